@@ -1,0 +1,1 @@
+//! Runs a node's replicas, and finds the leader of any partition.

@@ -1,0 +1,121 @@
+//! The parts of a row that a lock covers.
+
+use std::ops::{BitOr, BitOrAssign};
+
+use serde::{Deserialize, Serialize};
+
+/// A column of a table. Ids are never reused within a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ColumnId(pub u16);
+
+/// Some of a row's columns, and possibly the fact that the row exists.
+///
+/// Tables with over 63 columns share bits, which can cause a needless wait and nothing worse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnSet(u64);
+
+impl ColumnSet {
+    pub const NONE: ColumnSet = ColumnSet(0);
+    pub const EXISTENCE: ColumnSet = ColumnSet(1);
+    pub const ALL: ColumnSet = ColumnSet(u64::MAX);
+
+    pub const fn of(column: ColumnId) -> ColumnSet {
+        ColumnSet(2 << (column.0 % 63))
+    }
+
+    pub const fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub const fn overlaps(self, other: ColumnSet) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    pub const fn covers(self, other: ColumnSet) -> bool {
+        other.0 & !self.0 == 0
+    }
+}
+
+impl BitOr for ColumnSet {
+    type Output = ColumnSet;
+
+    fn bitor(self, other: ColumnSet) -> ColumnSet {
+        ColumnSet(self.0 | other.0)
+    }
+}
+
+impl BitOrAssign for ColumnSet {
+    fn bitor_assign(&mut self, other: ColumnSet) {
+        self.0 |= other.0;
+    }
+}
+
+impl FromIterator<ColumnId> for ColumnSet {
+    fn from_iter<I: IntoIterator<Item = ColumnId>>(columns: I) -> ColumnSet {
+        columns.into_iter().map(ColumnSet::of).fold(ColumnSet::NONE, BitOr::bitor)
+    }
+}
+
+/// What a transaction means to do with a row. Every access also reads the row's existence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// Locked against writers. It includes `write`.
+    read: ColumnSet,
+    /// Locked against readers and writers.
+    write: ColumnSet,
+}
+
+impl Access {
+    /// What a foreign key needs of its parent.
+    pub const EXISTS: Access = Access::read(ColumnSet::NONE);
+    /// What an insert or a delete needs.
+    pub const EXCLUSIVE: Access = Access::new(ColumnSet::ALL, ColumnSet::ALL);
+
+    pub const fn new(read: ColumnSet, write: ColumnSet) -> Access {
+        Access { read: ColumnSet(read.0 | write.0 | ColumnSet::EXISTENCE.0), write }
+    }
+
+    pub const fn read(columns: ColumnSet) -> Access {
+        Access::new(columns, ColumnSet::NONE)
+    }
+
+    pub const fn reads(self) -> ColumnSet {
+        self.read
+    }
+
+    pub const fn writes(self) -> ColumnSet {
+        self.write
+    }
+
+    pub const fn conflicts_with(self, other: Access) -> bool {
+        self.write.overlaps(other.read) || other.write.overlaps(self.read)
+    }
+
+    pub const fn covers(self, other: Access) -> bool {
+        self.read.covers(other.read) && self.write.covers(other.write)
+    }
+}
+
+impl BitOr for Access {
+    type Output = Access;
+
+    fn bitor(self, other: Access) -> Access {
+        Access { read: self.read | other.read, write: self.write | other.write }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accesses_conflict_only_where_one_writes_what_the_other_uses() {
+        let (tax, balance) = (ColumnSet::of(ColumnId(1)), ColumnSet::of(ColumnId(2)));
+        let payment = Access::new(ColumnSet::NONE, balance);
+        assert!(!payment.conflicts_with(Access::read(tax)));
+        assert!(!payment.conflicts_with(Access::EXISTS));
+        assert!(payment.conflicts_with(Access::read(balance)));
+        assert!(payment.conflicts_with(payment));
+        assert!(Access::EXCLUSIVE.conflicts_with(Access::EXISTS));
+    }
+}

@@ -1,0 +1,51 @@
+//! Why a transaction could not go on.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Every one of these but `OutcomeUnknown` means that nothing was applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("deadlock detected")]
+    Deadlock {
+        /// The cycle is all writers waiting for writers, so PostgreSQL would have met it too.
+        among_writers: bool,
+    },
+    #[error("could not serialize access: another transaction changed what this one read")]
+    StaleRead,
+    #[error("the transaction was lost in a failover")]
+    LeaderLost,
+    #[error("the database's rows have moved")]
+    StaleLayout,
+    #[error("the database is overloaded: {0}")]
+    Overloaded(String),
+    #[error("canceling statement due to lock timeout")]
+    LockTimeout,
+    #[error("the database has reached its size of {size_bytes} bytes; delete rows or resize it")]
+    Full { size_bytes: u64 },
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("a transaction with this idempotency key has already committed")]
+    AlreadyCommitted,
+    #[error("the transaction is read-only")]
+    ReadOnly,
+    #[error("this node could not read its disk: {0}")]
+    Disk(String),
+    #[error("the leader was lost during the commit, so its outcome is not yet known")]
+    OutcomeUnknown,
+}
+
+impl Error {
+    /// Whether running the same transaction again may well succeed.
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Error::Deadlock { .. }
+                | Error::StaleRead
+                | Error::LeaderLost
+                | Error::StaleLayout
+                | Error::Overloaded(_)
+        )
+    }
+}

@@ -1,0 +1,44 @@
+//! The ordered, transactional map that SQL runs on: its vocabulary, and nothing that keeps it.
+//!
+//! A tenant's data is a set of *indexes*, each an ordered map from key bytes to a row. A table is
+//! one index that holds its rows, plus one for each secondary index. A row is a list of
+//! [`cells`], one for each column, so that columns can be locked, logged and merged on their own
+//! by code that knows nothing of SQL types.
+//!
+//! [`Transaction`] is the whole interface between the SQL engine above and the partitions below.
+
+pub mod cells;
+mod columns;
+mod error;
+mod range;
+mod transaction;
+
+use serde::{Deserialize, Serialize};
+
+pub use columns::{Access, ColumnId, ColumnSet};
+pub use error::{Error, Result};
+pub use range::{Direction, KeyRange};
+pub use transaction::{
+    IndexSize, Pair, Savepoint, Scan, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
+    TransactionId, TransactionStatus, Wait,
+};
+
+/// The longest key, and the largest row, that an index takes.
+pub const KEY_BYTES_MAX: usize = 8 << 10;
+pub const ROW_BYTES_MAX: usize = 64 << 20;
+
+/// One ordered map within a tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IndexId(pub u32);
+
+impl IndexId {
+    /// The tenant's schema. A commit that writes here advances the [`SchemaVersion`].
+    pub const CATALOG: IndexId = IndexId(0);
+    /// The ids between the catalog and this one hold the partition's own records, which do not
+    /// count against the tenant's size.
+    pub const FIRST_USER: IndexId = IndexId(16);
+}
+
+/// Grows with every commit that changes the catalog.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SchemaVersion(pub u64);

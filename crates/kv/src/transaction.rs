@@ -1,0 +1,192 @@
+//! What a statement can do inside a transaction. Beginning and ending one is not its business.
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Direction, IndexId, KeyRange, Result, SchemaVersion};
+
+/// A strictly serializable transaction.
+///
+/// Reads take the locks that their [`Access`] names, on absent keys and on gaps too, and hold them
+/// to the end. A read returns the whole row, but only the columns that it named may be used.
+/// Writes are buffered, seen by this transaction alone, and spilled when they grow large.
+///
+/// Any call may be cancelled by dropping its future. After that or an error, the only things
+/// left to do are to roll back to a savepoint or to drop the transaction.
+#[async_trait]
+pub trait Transaction: Send {
+    /// Starts a statement: what was written so far becomes visible to [`Sees::EarlierStatements`].
+    fn begin_statement(&mut self);
+
+    /// Says that the statement will write or take write locks. Call it before the statement's
+    /// first read. A transaction that has only read gives way to writers; from here on it does
+    /// not, and if it already has, its reads are locked again and must be unchanged.
+    async fn intend_to_write(&mut self) -> Result<()>;
+
+    async fn get(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        sees: Sees,
+    ) -> Result<Option<Vec<u8>>>;
+
+    /// Returns the next rows of a scan and moves it past them. No rows means that it is over.
+    async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>>;
+
+    /// Locks a key without reading it. Returns false only under [`Wait::No`].
+    async fn lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        wait: Wait,
+    ) -> Result<bool>;
+
+    /// Locks a range without reading it, such as a whole index ahead of a bulk write.
+    async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()>;
+
+    /// Locks `key` and adds a row there. The caller knows that the key is absent: it has read it
+    /// with [`Access::EXCLUSIVE`], or the key holds something unique, such as a primary key.
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()>;
+
+    /// Locks and replaces the cells in `patch`, in a row that exists and was read as `old`.
+    async fn update(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+        patch: Vec<u8>,
+    ) -> Result<()>;
+
+    /// Locks and removes a row that exists and was read as `old`.
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()>;
+
+    /// Removes a whole index at commit, at a cost that does not grow with its size. The caller
+    /// has locked everyone else out through the catalog, and never uses this id again.
+    fn discard(&mut self, index: IndexId);
+
+    fn savepoint(&mut self) -> Savepoint;
+
+    /// Undoes the writes since `savepoint`, which stays, and forgets later savepoints. Locks are
+    /// kept, because the client may still use what it read.
+    fn rollback_to(&mut self, savepoint: Savepoint);
+
+    /// Forgets `savepoint` and those after it, and keeps their writes.
+    fn release(&mut self, savepoint: Savepoint);
+
+    /// The version of the committed catalog that the transaction would read at this moment.
+    fn schema_version(&mut self) -> Result<SchemaVersion>;
+
+    /// The whole committed catalog at one version, without locks or this transaction's writes.
+    /// To rely on an entry, lock it and then check that `schema_version` has not changed.
+    async fn read_catalog(&mut self) -> Result<(SchemaVersion, Vec<Pair>)>;
+
+    /// The committed size of an index, for planning. It takes no lock.
+    fn size(&self, index: IndexId) -> IndexSize;
+
+    /// A number below 2^63 that this tenant never gives out again, whatever aborts or crashes.
+    /// Later ones are larger, so rows without a primary key are kept in the order they came.
+    fn unique_id(&mut self) -> Result<u64>;
+
+    /// Draws from a sequence, outside the transaction: no rollback or crash gives a value back.
+    /// `None` means that the sequence has run out.
+    async fn sequence_next(&mut self, id: SequenceId, rule: &SequenceRule) -> Result<Option<i64>>;
+
+    /// Where a sequence stands, or `None` if it was never drawn from or set.
+    async fn sequence_state(&mut self, id: SequenceId) -> Result<Option<SequenceState>>;
+
+    /// Moves a sequence, durably and outside the transaction.
+    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> Result<()>;
+
+    /// Removes a sequence at commit.
+    async fn sequence_discard(&mut self, id: SequenceId) -> Result<()>;
+
+    /// This transaction's id, assigned on first use.
+    async fn id(&mut self) -> Result<TransactionId>;
+
+    fn id_if_assigned(&self) -> Option<TransactionId>;
+
+    async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus>;
+
+    /// Lets other tenants run. Call it every thousand rows or so of work that reads nothing.
+    async fn yield_now(&mut self);
+}
+
+/// Which of the transaction's own writes a read sees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sees {
+    /// For a statement's query, which must not meet the rows that the statement itself writes.
+    EarlierStatements,
+    /// For constraint checks and `ON CONFLICT`.
+    Everything,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    Yes,
+    No,
+}
+
+/// A key and its row.
+pub type Pair = (Vec<u8>, Vec<u8>);
+
+/// A scan in progress. It is plain data, so any number can be open at once.
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub index: IndexId,
+    /// What is still to be read.
+    pub range: KeyRange,
+    pub direction: Direction,
+    pub access: Access,
+    pub sees: Sees,
+    /// With a limit, a call returns at most that many rows and locks only as far as it read, so
+    /// taking the head of a queue does not block its tail. Without, it locks the whole range.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Savepoint(pub usize);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexSize {
+    pub rows: i64,
+    pub bytes: i64,
+}
+
+/// The counter behind a sequence, from [`Transaction::unique_id`]. To restart a sequence in a way
+/// that can be rolled back, give it a new counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SequenceId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceRule {
+    pub start: i64,
+    /// Never zero.
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    pub cycle: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceState {
+    pub last_value: i64,
+    /// Whether `last_value` has been given out, or is the next to be.
+    pub is_called: bool,
+}
+
+/// What `pg_current_xact_id()` returns. It fits a `bigint`, and locates its own outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransactionId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    InProgress,
+    Committed,
+    Aborted,
+    /// The outcome is no longer kept.
+    Expired,
+    /// The id has not been given out.
+    InTheFuture,
+}

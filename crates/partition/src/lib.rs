@@ -1,0 +1,1 @@
+//! A node's replicas as a state machine: consensus, sleep, recovery and snapshots.

@@ -1,0 +1,123 @@
+//! Time, tasks and chance.
+
+use std::ops::{Add, Sub};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, pending, poll_fn};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+/// One node's clocks, scheduler and source of randomness.
+pub trait Env: Send + Sync + 'static {
+    /// The steady clock. It may decide when to retry or give up, never what is true.
+    fn now(&self) -> Moment;
+
+    /// The wall clock, which may jump. It is data: SQL's `now()`, and the age of records.
+    fn wall_clock(&self) -> UnixMicros;
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs a job that may block, such as a disk write, where it holds up no task.
+    fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Unpredictable on a server, so fit for passwords; drawn from the seed in the simulator.
+    fn fill_random(&self, bytes: &mut [u8]);
+}
+
+pub type SharedEnv = Arc<dyn Env>;
+
+impl dyn Env {
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_boxed(Box::pin(task));
+    }
+
+    /// Starts `job` at once, off the tasks' threads. It runs to its end even if nobody waits.
+    pub fn offload<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.offload_boxed(Box::new(move || drop(sender.send(job()))));
+        async move {
+            match receiver.await {
+                Ok(result) => result,
+                // A job is dropped unrun only when its node stops, which ends this task too.
+                Err(_) => pending().await,
+            }
+        }
+    }
+
+    /// Drops `future` if it takes longer than `limit`. A future that is ready sets no timer.
+    pub async fn timeout<T>(
+        &self,
+        limit: Duration,
+        future: impl Future<Output = T>,
+    ) -> Result<T, Elapsed> {
+        tokio::select! {
+            biased;
+            result = future => Ok(result),
+            () = async { self.sleep(limit).await } => Err(Elapsed),
+        }
+    }
+
+    /// Lets the other tasks on this thread run. Long computations call it every so often.
+    pub async fn yield_now(&self) {
+        let mut yielded = false;
+        poll_fn(|context| {
+            if std::mem::replace(&mut yielded, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
+    }
+
+    pub fn random_u64(&self) -> u64 {
+        let mut bytes = [0; 8];
+        self.fill_random(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+}
+
+/// A time limit ran out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Elapsed;
+
+/// A reading of one node's steady clock. It means nothing on another node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(pub Duration);
+
+impl Add<Duration> for Moment {
+    type Output = Moment;
+
+    fn add(self, duration: Duration) -> Moment {
+        Moment(self.0.saturating_add(duration))
+    }
+}
+
+impl Sub for Moment {
+    type Output = Duration;
+
+    fn sub(self, earlier: Moment) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+/// A reading of the wall clock: microseconds since 1970-01-01 UTC.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UnixMicros(pub i64);
+
+impl Sub<Duration> for UnixMicros {
+    type Output = UnixMicros;
+
+    fn sub(self, duration: Duration) -> UnixMicros {
+        let micros = i64::try_from(duration.as_micros()).unwrap_or(i64::MAX);
+        UnixMicros(self.0.saturating_sub(micros))
+    }
+}

@@ -1,0 +1,122 @@
+//! One ordered map for all of a node's rows.
+//!
+//! The store has no log of its own. After a crash it holds some prefix of the batches written,
+//! each whole or not at all, and that prefix includes everything written before the last flush.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use crate::Result;
+
+/// Lays a patch over a value or over an earlier patch. It must be associative.
+pub type Merge = fn(base: &[u8], patch: &[u8]) -> Vec<u8>;
+
+pub trait Store: Send + Sync + 'static {
+    /// Applies a batch atomically. Several threads may write at once.
+    fn write(&self, batch: StoreBatch) -> Result<()>;
+
+    /// The store as it is now. Taking one is cheap; keeping one pins old versions.
+    fn snapshot(&self) -> Arc<dyn Snapshot>;
+
+    /// Makes every batch written so far durable.
+    fn flush(&self) -> Result<()>;
+}
+
+pub trait Snapshot: Send + Sync + 'static {
+    fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>>;
+
+    /// Shows `visit` each key and value in `keys` until it breaks. It may have seen some of them
+    /// when the scan fails.
+    fn scan(
+        &self,
+        keys: Range<&[u8]>,
+        order: Order,
+        reach: Reach,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<()>;
+}
+
+/// How far a read may go. Tasks try memory first, so that a cache miss stalls no neighbour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    Memory,
+    Disk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    Ascending,
+    Descending,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreWrite<'a> {
+    Put {
+        key: &'a [u8],
+        value: &'a [u8],
+    },
+    /// Merges without reading. Over an absent key, the patch becomes the value.
+    Merge {
+        key: &'a [u8],
+        patch: &'a [u8],
+    },
+    Delete {
+        key: &'a [u8],
+    },
+    DeleteRange {
+        start: &'a [u8],
+        end: &'a [u8],
+    },
+}
+
+/// Writes in order, packed into one buffer.
+#[derive(Clone, Debug, Default)]
+pub struct StoreBatch {
+    bytes: Vec<u8>,
+    writes: Vec<(Kind, usize, usize)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Put,
+    Merge,
+    Delete,
+    DeleteRange,
+}
+
+impl StoreBatch {
+    pub fn push(&mut self, write: StoreWrite<'_>) {
+        let (kind, first, second) = match write {
+            StoreWrite::Put { key, value } => (Kind::Put, key, value),
+            StoreWrite::Merge { key, patch } => (Kind::Merge, key, patch),
+            StoreWrite::Delete { key } => (Kind::Delete, key, &[][..]),
+            StoreWrite::DeleteRange { start, end } => (Kind::DeleteRange, start, end),
+        };
+        self.bytes.extend_from_slice(first);
+        self.bytes.extend_from_slice(second);
+        self.writes.push((kind, first.len(), second.len()));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = StoreWrite<'_>> {
+        let mut rest = self.bytes.as_slice();
+        self.writes.iter().map(move |&(kind, first_len, second_len)| {
+            let (first, second);
+            (first, rest) = rest.split_at(first_len);
+            (second, rest) = rest.split_at(second_len);
+            match kind {
+                Kind::Put => StoreWrite::Put { key: first, value: second },
+                Kind::Merge => StoreWrite::Merge { key: first, patch: second },
+                Kind::Delete => StoreWrite::Delete { key: first },
+                Kind::DeleteRange => StoreWrite::DeleteRange { start: first, end: second },
+            }
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}

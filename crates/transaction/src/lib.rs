@@ -1,0 +1,1 @@
+//! Strictly serializable transactions at a partition's leader.

@@ -3,10 +3,12 @@
 //! Both block, and neither knows what its bytes mean.
 
 mod log;
+mod memory;
 mod store;
 
 pub use log::{Entry, GroupId, Log, LogWrite};
-pub use store::{Merge, Order, Reach, Snapshot, Store, StoreBatch, StoreWrite};
+pub use memory::{MemoryLog, MemoryStore};
+pub use store::{Merge, Order, Reach, Snapshot, Store, StoreBatch, StoreWrite, Visit};
 
 pub type Result<T> = std::result::Result<T, Error>;
 

@@ -11,6 +11,9 @@ use crate::Result;
 /// Lays a patch over a value or over an earlier patch. It must be associative.
 pub type Merge = fn(base: &[u8], patch: &[u8]) -> Vec<u8>;
 
+/// Takes a key and its value, and says whether the scan goes on.
+pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
 pub trait Store: Send + Sync + 'static {
     /// Applies a batch atomically. Several threads may write at once.
     fn write(&self, batch: StoreBatch) -> Result<()>;
@@ -32,7 +35,7 @@ pub trait Snapshot: Send + Sync + 'static {
         keys: Range<&[u8]>,
         order: Order,
         reach: Reach,
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+        visit: &mut Visit<'_>,
     ) -> Result<()>;
 }
 

@@ -1,0 +1,135 @@
+//! A [`Store`] made of a persistent map, so that a snapshot is a clone.
+
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use parking_lot::Mutex;
+
+use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, Visit};
+
+type Rows = OrdMap<Arc<[u8]>, Arc<[u8]>>;
+
+pub struct MemoryStore {
+    merge: Merge,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    current: Rows,
+    flushed: Rows,
+    unflushed: Vec<StoreBatch>,
+    cold: bool,
+}
+
+impl MemoryStore {
+    pub fn new(merge: Merge) -> MemoryStore {
+        MemoryStore { merge, state: Mutex::default() }
+    }
+
+    /// How many batches a power loss could take away.
+    pub fn unflushed_batches(&self) -> usize {
+        self.state.lock().unflushed.len()
+    }
+
+    /// Another disk, which holds what was flushed here and at most `batches_kept` batches more.
+    pub fn after_power_loss(&self, batches_kept: usize) -> MemoryStore {
+        let state = self.state.lock();
+        let mut rows = state.flushed.clone();
+        for batch in state.unflushed.iter().take(batches_kept) {
+            apply(&mut rows, batch, self.merge);
+        }
+        let state = State { current: rows.clone(), flushed: rows, ..State::default() };
+        MemoryStore { merge: self.merge, state: Mutex::new(state) }
+    }
+
+    /// Another disk that holds everything written here so far.
+    pub fn copy(&self) -> MemoryStore {
+        self.after_power_loss(usize::MAX)
+    }
+
+    /// Snapshots taken while the store is cold refuse every read that is limited to memory.
+    pub fn set_cold(&self, cold: bool) {
+        self.state.lock().cold = cold;
+    }
+}
+
+fn apply(rows: &mut Rows, batch: &StoreBatch, merge: Merge) {
+    for write in batch.iter() {
+        match write {
+            StoreWrite::Put { key, value } => drop(rows.insert(key.into(), value.into())),
+            StoreWrite::Merge { key, patch } => {
+                let value = rows.get(key).map_or(patch.into(), |base| merge(base, patch).into());
+                rows.insert(key.into(), value);
+            }
+            StoreWrite::Delete { key } => drop(rows.remove(key)),
+            StoreWrite::DeleteRange { start, end } => {
+                for (key, _) in between(&rows.clone(), start..end) {
+                    rows.remove(key);
+                }
+            }
+        }
+    }
+}
+
+fn between<'a>(
+    rows: &'a Rows,
+    keys: Range<&[u8]>,
+) -> impl DoubleEndedIterator<Item = (&'a Arc<[u8]>, &'a Arc<[u8]>)> + use<'a> {
+    let bounds = (Bound::Included(keys.start), Bound::Excluded(keys.end));
+    (!keys.is_empty()).then(|| rows.range::<_, [u8]>(bounds)).into_iter().flatten()
+}
+
+impl Store for MemoryStore {
+    fn write(&self, batch: StoreBatch) -> Result<()> {
+        let mut state = self.state.lock();
+        apply(&mut state.current, &batch, self.merge);
+        state.unflushed.push(batch);
+        Ok(())
+    }
+
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        let state = self.state.lock();
+        Arc::new(MemorySnapshot { rows: state.current.clone(), cold: state.cold })
+    }
+
+    fn flush(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        state.flushed = state.current.clone();
+        state.unflushed.clear();
+        Ok(())
+    }
+}
+
+struct MemorySnapshot {
+    rows: Rows,
+    cold: bool,
+}
+
+impl MemorySnapshot {
+    fn rows(&self, reach: Reach) -> Result<&Rows> {
+        if self.cold && reach == Reach::Memory { Err(Error::NotInMemory) } else { Ok(&self.rows) }
+    }
+}
+
+impl Snapshot for MemorySnapshot {
+    fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>> {
+        Ok(self.rows(reach)?.get(key).map(|value| value.to_vec()))
+    }
+
+    fn scan(
+        &self,
+        keys: Range<&[u8]>,
+        order: Order,
+        reach: Reach,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
+        let mut rows = between(self.rows(reach)?, keys);
+        let _ = match order {
+            Order::Ascending => rows.try_for_each(|(key, value)| visit(key, value)),
+            Order::Descending => rows.rev().try_for_each(|(key, value)| visit(key, value)),
+        };
+        Ok(())
+    }
+}

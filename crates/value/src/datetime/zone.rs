@@ -1,0 +1,164 @@
+//! Time zones, from a database that is compiled in so that every node agrees.
+
+use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
+use serde::{Deserialize, Serialize};
+
+use super::{DAYS_PER_ERA, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp};
+use crate::scan::Scanner;
+use crate::{Error, Result, SqlState, Text};
+
+const NAME_BYTES_MAX: usize = 255;
+
+/// The abbreviations in common use, with their minutes east of Greenwich.
+#[rustfmt::skip]
+const ABBREVIATIONS: &[(&str, i32)] = &[
+    ("Z", 0), ("ZULU", 0), ("UT", 0), ("UTC", 0), ("GMT", 0), ("WET", 0), ("WETDST", 60),
+    ("BST", 60), ("CET", 60), ("MET", 60), ("WAT", 60), ("CEST", 120), ("MEST", 120), ("EET", 120),
+    ("IST", 120), ("SAST", 120), ("EEST", 180), ("EAT", 180), ("MSK", 180), ("PKT", 300),
+    ("ICT", 420), ("HKT", 480), ("SGT", 480), ("AWST", 480), ("JST", 540), ("KST", 540),
+    ("ACST", 570), ("AEST", 600), ("ACDT", 630), ("AEDT", 660), ("NZST", 720), ("NZDT", 780),
+    ("NDT", -150), ("BRT", -180), ("ADT", -180), ("NST", -210), ("AST", -240), ("EDT", -240),
+    ("EST", -300), ("CDT", -300), ("CST", -360), ("MDT", -360), ("MST", -420), ("PDT", -420),
+    ("PST", -480), ("AKDT", -480), ("AKST", -540), ("HST", -600),
+];
+
+/// Serialized as its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Text", try_from = "Text")]
+pub struct TimeZone {
+    name: Text,
+    rules: jiff::tz::TimeZone,
+}
+
+impl TimeZone {
+    pub const UTC: TimeZone =
+        TimeZone { name: Text::new_static("UTC"), rules: jiff::tz::TimeZone::UTC };
+
+    /// As `SET TIME ZONE` reads a name: `Europe/Oslo`, hours east such as `-8`, or a POSIX rule.
+    pub fn named(name: &str) -> Result<TimeZone> {
+        let hours_east = name.parse::<f64>().ok().filter(|hours| hours.abs() < 25.0);
+        hours_east
+            .map(|hours| TimeZone::fixed((hours * 3600.0) as i32))
+            .or_else(|| TimeZone::listed(name))
+            .map_or_else(|| TimeZone::in_expression(name), Ok)
+    }
+
+    /// As `AT TIME ZONE` and timestamp literals read a name. Abbreviations come first, so `CET` has
+    /// no summer time, and a bare number is a POSIX rule, so it counts westward.
+    pub fn in_expression(name: &str) -> Result<TimeZone> {
+        TimeZone::abbreviated(name)
+            .or_else(|| TimeZone::listed(name))
+            .or_else(|| TimeZone::posix(name))
+            .ok_or_else(|| {
+                let message = format!("time zone \"{name}\" not recognized");
+                Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            })
+    }
+
+    /// Offsets of more than a day are cut to a day.
+    pub fn fixed(east_seconds: i32) -> TimeZone {
+        let east_seconds = east_seconds.clamp(-86_400, 86_400);
+        let seconds = east_seconds.abs();
+        let amount = match (seconds / 3600, seconds / 60 % 60, seconds % 60) {
+            (hours, 0, 0) => format!("{hours:02}"),
+            (hours, minutes, 0) => format!("{hours:02}:{minutes:02}"),
+            (hours, minutes, seconds) => format!("{hours:02}:{minutes:02}:{seconds:02}"),
+        };
+        let (east, west) = if east_seconds < 0 { ('-', '+') } else { ('+', '-') };
+        TimeZone::offset(&format!("<{east}{amount}>{west}{amount}"), east_seconds)
+            .expect("a day is a valid offset")
+    }
+
+    fn offset(name: &str, east_seconds: i32) -> Option<TimeZone> {
+        let rules = Offset::from_seconds(east_seconds).ok()?.to_time_zone();
+        Some(TimeZone { name: name.into(), rules })
+    }
+
+    fn abbreviated(name: &str) -> Option<TimeZone> {
+        let (name, minutes) = ABBREVIATIONS.iter().find(|row| row.0.eq_ignore_ascii_case(name))?;
+        TimeZone::offset(name, minutes * 60)
+    }
+
+    fn listed(name: &str) -> Option<TimeZone> {
+        let rules = TimeZoneDatabase::bundled().get(name).ok()?;
+        Some(TimeZone { name: rules.iana_name()?.into(), rules })
+    }
+
+    fn posix(name: &str) -> Option<TimeZone> {
+        let name = (name.len() <= NAME_BYTES_MAX).then(|| name.to_ascii_uppercase())?;
+        let mut scanner = Scanner::new(&name);
+        if scanner.eat(b'<') {
+            scanner.take_while(|byte| byte != b'>');
+            scanner.eat(b'>');
+        } else {
+            scanner.letters();
+        }
+        let east = scanner.sign();
+        let mut seconds = i32::from(scanner.digits().parse::<u8>().ok()?) * 3600;
+        for unit_seconds in [60, 1] {
+            if scanner.eat(b':') {
+                seconds += i32::from(scanner.digits().parse::<u8>().ok()?) * unit_seconds;
+            }
+        }
+        if scanner.is_done() {
+            return TimeZone::offset(&name, if east { seconds } else { -seconds });
+        }
+        Some(TimeZone { rules: jiff::tz::TimeZone::posix(&name).ok()?, name: name.into() })
+    }
+
+    /// As `SHOW TimeZone` gives it, and [`TimeZone::named`] takes it.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Seconds east of Greenwich.
+    pub fn offset_at(&self, utc: Timestamp) -> i32 {
+        self.rules.to_offset(instant(utc)).seconds()
+    }
+
+    pub fn abbreviation_at(&self, utc: Timestamp) -> String {
+        self.rules.to_offset_info(instant(utc)).abbreviation().to_owned()
+    }
+
+    pub fn to_local(&self, utc: Timestamp) -> Result<Timestamp> {
+        utc.plus_micros(i64::from(self.offset_at(utc)) * MICROS_PER_SECOND)
+    }
+
+    /// A local time that a change of clocks skips or repeats is taken as the later instant.
+    pub fn to_utc(&self, local: Timestamp) -> Result<Timestamp> {
+        let civil = Offset::UTC.to_datetime(instant(local));
+        let (AmbiguousOffset::Unambiguous { offset }
+        | AmbiguousOffset::Gap { before: offset, .. }
+        | AmbiguousOffset::Fold { after: offset, .. }) =
+            self.rules.to_ambiguous_timestamp(civil).offset();
+        local.plus_micros(-i64::from(offset.seconds()) * MICROS_PER_SECOND)
+    }
+}
+
+/// The library stops at the year 9999, so later times go back by whole turns of the calendar.
+fn instant(timestamp: Timestamp) -> jiff::Timestamp {
+    const ERA: i64 = DAYS_PER_ERA * MICROS_PER_DAY;
+    let micros = if timestamp.0 >= 2 * ERA { ERA + timestamp.0 % ERA } else { timestamp.0 };
+    let seconds = Timestamp(micros).unix_micros().div_euclid(MICROS_PER_SECOND);
+    jiff::Timestamp::from_second(seconds).unwrap_or(jiff::Timestamp::MIN)
+}
+
+impl Default for TimeZone {
+    fn default() -> TimeZone {
+        TimeZone::UTC
+    }
+}
+
+impl From<TimeZone> for Text {
+    fn from(zone: TimeZone) -> Text {
+        zone.name
+    }
+}
+
+impl TryFrom<Text> for TimeZone {
+    type Error = Error;
+
+    fn try_from(name: Text) -> Result<TimeZone> {
+        if name == "UTC" { Ok(TimeZone::UTC) } else { TimeZone::named(&name) }
+    }
+}

@@ -1,0 +1,167 @@
+//! What a client is told when a statement fails, or has something to remark.
+
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+
+use serde::{Deserialize, Serialize};
+
+use crate::SqlState;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A boxed [`Report`], so that a `Result` is no larger than its value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Error(Box<Report>);
+
+/// The fields of PostgreSQL's ErrorResponse and NoticeResponse.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub state: SqlState,
+    pub message: String,
+    pub detail: Option<String>,
+    pub hint: Option<String>,
+    /// Where in the query text the fault lies, counted in characters from one.
+    pub position: Option<u32>,
+    /// What was being done, such as which line of a COPY.
+    pub context: Option<String>,
+    pub schema: Option<String>,
+    pub table: Option<String>,
+    pub column: Option<String>,
+    pub constraint: Option<String>,
+}
+
+macro_rules! builders {
+    ($($method:ident sets $field:ident,)*) => {$(
+        #[must_use]
+        pub fn $method(mut self, $field: impl Into<String>) -> Self {
+            self.$field = Some($field.into());
+            self
+        }
+    )*};
+}
+
+impl Error {
+    #[cold]
+    pub fn new(state: SqlState, message: impl Into<String>) -> Error {
+        Error(Box::new(Report {
+            state,
+            message: message.into(),
+            detail: None,
+            hint: None,
+            position: None,
+            context: None,
+            schema: None,
+            table: None,
+            column: None,
+            constraint: None,
+        }))
+    }
+
+    /// 0A000, reading "`feature` is not supported".
+    pub fn unsupported(feature: impl fmt::Display) -> Error {
+        Error::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{feature} is not supported"))
+    }
+
+    /// XX000: our own bug, reported in place of a panic because tenants share the process.
+    pub fn internal(message: impl Into<String>) -> Error {
+        Error::new(SqlState::INTERNAL_ERROR, message)
+    }
+
+    pub fn division_by_zero() -> Error {
+        Error::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+    }
+
+    pub(crate) fn syntax(state: SqlState, ty: impl fmt::Display, text: &str) -> Error {
+        Error::new(state, format!("invalid input syntax for type {ty}: \"{text}\""))
+    }
+
+    /// The innermost position is the most precise, so one already set is kept.
+    #[must_use]
+    pub fn with_position(mut self, position: u32) -> Self {
+        self.position.get_or_insert(position);
+        self
+    }
+
+    builders! {
+        with_detail sets detail,
+        with_hint sets hint,
+        with_context sets context,
+        with_schema sets schema,
+        with_table sets table,
+        with_column sets column,
+        with_constraint sets constraint,
+    }
+}
+
+impl Deref for Error {
+    type Target = Report;
+
+    fn deref(&self) -> &Report {
+        &self.0
+    }
+}
+
+impl DerefMut for Error {
+    fn deref_mut(&mut self) -> &mut Report {
+        &mut self.0
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.state, self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+/// A remark that does not end the statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub severity: Severity,
+    pub report: Report,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Severity {
+    Notice,
+    Warning,
+}
+
+impl Severity {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Severity::Notice => "NOTICE",
+            Severity::Warning => "WARNING",
+        }
+    }
+}
+
+impl Notice {
+    pub fn new(state: SqlState, message: impl Into<String>) -> Notice {
+        Notice { severity: Severity::Notice, report: *Error::new(state, message).0 }
+    }
+
+    pub fn warning(state: SqlState, message: impl Into<String>) -> Notice {
+        Notice { severity: Severity::Warning, ..Notice::new(state, message) }
+    }
+
+    builders! {
+        with_detail sets detail,
+        with_hint sets hint,
+    }
+}
+
+impl Deref for Notice {
+    type Target = Report;
+
+    fn deref(&self) -> &Report {
+        &self.report
+    }
+}
+
+impl DerefMut for Notice {
+    fn deref_mut(&mut self) -> &mut Report {
+        &mut self.report
+    }
+}

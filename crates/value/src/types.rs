@@ -1,0 +1,258 @@
+//! The table of types. A new type is a line here, and an arm in each format that it differs in.
+//!
+//! A type is serialized as its OID, so the order of the table is free to change, and types that a
+//! tenant defines can later join as one more variant that carries its OID.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Types of one category convert among themselves when an expression mixes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
+pub enum Category {
+    Array = b'A',
+    Boolean = b'B',
+    DateTime = b'D',
+    Numeric = b'N',
+    Pseudo = b'P',
+    String = b'S',
+    Timespan = b'T',
+    User = b'U',
+    Unknown = b'X',
+    Internal = b'Z',
+}
+
+impl Category {
+    /// `pg_type.typcategory`.
+    pub fn code(self) -> char {
+        char::from(self as u8)
+    }
+}
+
+struct Entry {
+    oid: u32,
+    /// Zero if there are no arrays of it.
+    array_oid: u32,
+    length: i16,
+    category: Category,
+    name: &'static str,
+    array_name: &'static str,
+    sql_name: &'static str,
+}
+
+macro_rules! types {
+    ($($ty:ident $oid:literal $array_oid:literal, $length:literal $category:ident
+       $name:literal $sql_name:literal;)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[serde(into = "u32", try_from = "u32")]
+        pub enum Type {
+            $($ty,)*
+            Array(Element),
+        }
+
+        /// Any type but an array.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        pub enum Element {
+            $($ty,)*
+        }
+
+        impl Element {
+            pub const fn ty(self) -> Type {
+                match self {
+                    $(Element::$ty => Type::$ty,)*
+                }
+            }
+        }
+
+        impl Type {
+            const SCALARS: &[Type] = &[$(Type::$ty,)*];
+
+            const fn base(self) -> Element {
+                match self {
+                    $(Type::$ty => Element::$ty,)*
+                    Type::Array(element) => element,
+                }
+            }
+
+            pub const fn from_oid(oid: u32) -> Option<Type> {
+                match oid {
+                    $($oid => Some(Type::$ty),)*
+                    $(_ if oid == $array_oid && oid != 0 => Some(Type::Array(Element::$ty)),)*
+                    _ => None,
+                }
+            }
+        }
+
+        const ENTRIES: &[Entry] = &[$(Entry {
+            oid: $oid,
+            array_oid: $array_oid,
+            length: $length,
+            category: Category::$category,
+            name: $name,
+            array_name: concat!("_", $name),
+            sql_name: $sql_name,
+        },)*];
+    };
+}
+
+types! {
+    // variant    oid  array  length category name           name in SQL
+    Unknown       705     0,  -2 Unknown  "unknown"      "unknown";
+    Bool           16  1000,   1 Boolean  "bool"         "boolean";
+    Int2           21  1005,   2 Numeric  "int2"         "smallint";
+    Int4           23  1007,   4 Numeric  "int4"         "integer";
+    Int8           20  1016,   8 Numeric  "int8"         "bigint";
+    Float4        700  1021,   4 Numeric  "float4"       "real";
+    Float8        701  1022,   8 Numeric  "float8"       "double precision";
+    Numeric      1700  1231,  -1 Numeric  "numeric"      "numeric";
+    Text           25  1009,  -1 String   "text"         "text";
+    Varchar      1043  1015,  -1 String   "varchar"      "character varying";
+    Bpchar       1042  1014,  -1 String   "bpchar"       "character";
+    Name           19  1003,  64 String   "name"         "name";
+    Char           18  1002,   1 Internal "char"         "\"char\"";
+    Oid            26  1028,   4 Numeric  "oid"          "oid";
+    Regclass     2205  2210,   4 Numeric  "regclass"     "regclass";
+    Regtype      2206  2211,   4 Numeric  "regtype"      "regtype";
+    Regproc        24  1008,   4 Numeric  "regproc"      "regproc";
+    Regnamespace 4089  4090,   4 Numeric  "regnamespace" "regnamespace";
+    Xid8         5069   271,   8 User     "xid8"         "xid8";
+    Bytea          17  1001,  -1 User     "bytea"        "bytea";
+    Uuid         2950  2951,  16 User     "uuid"         "uuid";
+    Date         1082  1182,   4 DateTime "date"         "date";
+    Time         1083  1183,   8 DateTime "time"         "time without time zone";
+    Timestamp    1114  1115,   8 DateTime "timestamp"    "timestamp without time zone";
+    Timestamptz  1184  1185,   8 DateTime "timestamptz"  "timestamp with time zone";
+    Interval     1186  1187,  16 Timespan "interval"     "interval";
+    Json          114   199,  -1 User     "json"         "json";
+    Jsonb        3802  3807,  -1 User     "jsonb"        "jsonb";
+    Void         2278     0,   4 Pseudo   "void"         "void";
+    Record       2249  2287,  -1 Pseudo   "record"       "record";
+    Int2Vector     22     0,  -1 Array    "int2vector"   "int2vector";
+    OidVector      30     0,  -1 Array    "oidvector"    "oidvector";
+}
+
+/// Spellings that the grammar would have rewritten, for names that arrive as strings.
+const ALIASES: &[(&str, Type)] = &[
+    ("int", Type::Int4),
+    ("float", Type::Float8),
+    ("decimal", Type::Numeric),
+    ("dec", Type::Numeric),
+];
+
+impl Type {
+    const fn entry(self) -> &'static Entry {
+        &ENTRIES[self.base() as usize]
+    }
+
+    /// Every type, arrays included.
+    pub fn all() -> impl Iterator<Item = Type> {
+        Type::SCALARS.iter().flat_map(|&ty| [Some(ty), ty.array()]).flatten()
+    }
+
+    /// By `pg_type.typname`: `int4`, `_text`.
+    pub fn from_name(name: &str) -> Option<Type> {
+        Type::all().find(|ty| ty.name() == name)
+    }
+
+    /// By any lower-case spelling: `int4`, `integer`, `int`, `character varying[]`.
+    pub fn from_sql_name(name: &str) -> Option<Type> {
+        let base = name.trim_end_matches("[]");
+        let ty = match base {
+            "char" => Type::Bpchar,
+            _ => Type::from_name(base)
+                .or_else(|| Type::SCALARS.iter().copied().find(|ty| ty.entry().sql_name == base))
+                .or_else(|| ALIASES.iter().find(|alias| alias.0 == base).map(|alias| alias.1))?,
+        };
+        if base == name { Some(ty) } else { ty.array() }
+    }
+
+    pub const fn oid(self) -> u32 {
+        if self.is_array() { self.entry().array_oid } else { self.entry().oid }
+    }
+
+    /// `pg_type.typname`, such as `int4`. `Display` gives the name in SQL, such as `integer`.
+    pub const fn name(self) -> &'static str {
+        if self.is_array() { self.entry().array_name } else { self.entry().name }
+    }
+
+    /// `pg_type.typlen`: bytes, or negative if they vary.
+    pub const fn length(self) -> i16 {
+        if self.is_array() { -1 } else { self.entry().length }
+    }
+
+    pub const fn category(self) -> Category {
+        if self.is_array() { Category::Array } else { self.entry().category }
+    }
+
+    /// Whether the others of its category give way to it when nothing else decides.
+    pub const fn is_preferred(self) -> bool {
+        use Type::*;
+        matches!(self, Bool | Float8 | Oid | Text | Timestamptz | Interval)
+    }
+
+    /// The type of arrays of this one.
+    pub const fn array(self) -> Option<Type> {
+        if self.is_array() || self.entry().array_oid == 0 {
+            return None;
+        }
+        Some(Type::Array(self.base()))
+    }
+
+    /// The type of the items of an array or a vector.
+    pub const fn element(self) -> Option<Type> {
+        match self {
+            Type::Array(element) => Some(element.ty()),
+            Type::Int2Vector => Some(Type::Int2),
+            Type::OidVector => Some(Type::Oid),
+            _ => None,
+        }
+    }
+
+    pub const fn is_array(self) -> bool {
+        matches!(self, Type::Array(_))
+    }
+
+    pub const fn is_integer(self) -> bool {
+        matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
+    }
+
+    pub const fn is_float(self) -> bool {
+        matches!(self, Type::Float4 | Type::Float8)
+    }
+
+    pub const fn is_string(self) -> bool {
+        matches!(self.category(), Category::String)
+    }
+
+    /// An OID that is shown as a name. Only the catalog knows the names, so here it is a number.
+    pub const fn is_oid_alias(self) -> bool {
+        matches!(self, Type::Regclass | Type::Regtype | Type::Regproc | Type::Regnamespace)
+    }
+
+    /// Whether values can be compared, and so sorted, grouped and indexed.
+    pub const fn is_ordered(self) -> bool {
+        !matches!(self.base(), Element::Json | Element::Void)
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.entry().sql_name)?;
+        if self.is_array() { f.write_str("[]") } else { Ok(()) }
+    }
+}
+
+impl From<Type> for u32 {
+    fn from(ty: Type) -> u32 {
+        ty.oid()
+    }
+}
+
+impl TryFrom<u32> for Type {
+    type Error = crate::Error;
+
+    fn try_from(oid: u32) -> crate::Result<Type> {
+        Type::from_oid(oid).ok_or_else(|| crate::Error::unsupported(format!("type OID {oid}")))
+    }
+}

@@ -1,0 +1,246 @@
+//! A value of any type, with SQL's order and a hash that agrees with it.
+//!
+//! Types that differ only in range or in how they are shown share a variant, so a value does not
+//! know its own type: the plan does. Cloning never allocates.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Date, Interval, Json, Numeric, Time, Timestamp, Type};
+
+/// A string that is held inline up to 23 bytes, and shared beyond that.
+pub type Text = smol_str::SmolStr;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Value {
+    Bool(bool),
+    /// int2, int4, int8, oid and its aliases.
+    Int(i64),
+    /// float8, and float4 widened.
+    Float(f64),
+    Numeric(Numeric),
+    /// text, varchar, name, "char", json and unknown.
+    Text(Text),
+    /// char(n), with the trailing blanks that comparison ignores.
+    Bpchar(Text),
+    Bytea(Arc<[u8]>),
+    Uuid([u8; 16]),
+    Xid8(u64),
+    Date(Date),
+    Time(Time),
+    /// timestamp, and timestamptz in UTC.
+    Timestamp(Timestamp),
+    Interval(Interval),
+    Jsonb(Arc<Json>),
+    /// Arrays, int2vector and oidvector.
+    Array(Arc<Array>),
+    Record(Arc<[(Type, Value)]>),
+    Void,
+    #[default]
+    Null,
+}
+
+const _: () = assert!(size_of::<Value>() <= 32);
+
+/// An array of one dimension.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Array {
+    pub element: Type,
+    /// The subscript of the first item. It is 1 in an empty array, and 0 in a vector.
+    pub lower_bound: i32,
+    pub items: Vec<Value>,
+}
+
+impl Value {
+    pub fn text(text: impl AsRef<str>) -> Value {
+        Value::Text(Text::new(text))
+    }
+
+    pub fn array(element: Type, items: Vec<Value>) -> Value {
+        Value::array_from(1, element, items)
+    }
+
+    /// An int2vector or an oidvector.
+    pub fn vector(element: Type, items: Vec<Value>) -> Value {
+        Value::array_from(0, element, items)
+    }
+
+    pub fn array_from(lower_bound: i32, element: Type, items: Vec<Value>) -> Value {
+        let lower_bound = if items.is_empty() { 1 } else { lower_bound };
+        Value::Array(Arc::new(Array { element, lower_bound, items }))
+    }
+
+    #[inline]
+    pub fn is_null(&self) -> bool {
+        matches!(self, Value::Null)
+    }
+
+    #[inline]
+    pub fn as_bool(&self) -> Option<bool> {
+        if let Value::Bool(truth) = self { Some(*truth) } else { None }
+    }
+
+    #[inline]
+    pub fn as_int(&self) -> Option<i64> {
+        if let Value::Int(int) = self { Some(*int) } else { None }
+    }
+
+    #[inline]
+    pub fn as_str(&self) -> Option<&str> {
+        if let Value::Text(text) | Value::Bpchar(text) = self { Some(text) } else { None }
+    }
+
+    pub fn as_array(&self) -> Option<&Array> {
+        if let Value::Array(array) = self { Some(array) } else { None }
+    }
+
+    /// Roughly the memory that the value keeps alive, for charging sorts and hash tables.
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Value>()
+            + match self {
+                Value::Text(text) | Value::Bpchar(text) if text.is_heap_allocated() => text.len(),
+                Value::Bytea(bytes) => bytes.len(),
+                Value::Numeric(numeric) => numeric.heap_bytes(),
+                Value::Jsonb(json) => json.memory_bytes(),
+                Value::Array(array) => array.items.iter().map(Value::memory_bytes).sum(),
+                Value::Record(fields) => fields.iter().map(|field| field.1.memory_bytes()).sum(),
+                _ => 0,
+            }
+    }
+
+    fn rank(&self) -> u8 {
+        match self {
+            Value::Bool(_) => 0,
+            Value::Int(_) => 1,
+            Value::Float(_) => 2,
+            Value::Numeric(_) => 3,
+            Value::Text(_) => 4,
+            Value::Bpchar(_) => 5,
+            Value::Bytea(_) => 6,
+            Value::Uuid(_) => 7,
+            Value::Xid8(_) => 8,
+            Value::Date(_) => 9,
+            Value::Time(_) => 10,
+            Value::Timestamp(_) => 11,
+            Value::Interval(_) => 12,
+            Value::Jsonb(_) => 13,
+            Value::Array(_) => 14,
+            Value::Record(_) => 15,
+            Value::Void => 16,
+            Value::Null => 17,
+        }
+    }
+}
+
+pub(crate) fn unpadded(text: &str) -> &str {
+    text.trim_end_matches(' ')
+}
+
+/// Bits that sort as the float does in SQL: the zeros are one value, and NaN is the greatest.
+pub(crate) fn ordered_bits(float: f64) -> u64 {
+    let bits = if float.is_nan() { f64::NAN.abs() } else { float + 0.0 }.to_bits();
+    if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
+}
+
+/// The order of ORDER BY, for two values of one type. NULL equals NULL and comes last.
+impl Ord for Value {
+    #[inline]
+    fn cmp(&self, other: &Value) -> Ordering {
+        match (self, other) {
+            (Value::Bool(a), Value::Bool(b)) => a.cmp(b),
+            (Value::Int(a), Value::Int(b)) => a.cmp(b),
+            (Value::Float(a), Value::Float(b)) => ordered_bits(*a).cmp(&ordered_bits(*b)),
+            (Value::Numeric(a), Value::Numeric(b)) => a.cmp(b),
+            (Value::Text(a), Value::Text(b)) => a.cmp(b),
+            (Value::Bpchar(a), Value::Bpchar(b)) => unpadded(a).cmp(unpadded(b)),
+            (Value::Bytea(a), Value::Bytea(b)) => a.cmp(b),
+            (Value::Uuid(a), Value::Uuid(b)) => a.cmp(b),
+            (Value::Xid8(a), Value::Xid8(b)) => a.cmp(b),
+            (Value::Date(a), Value::Date(b)) => a.cmp(b),
+            (Value::Time(a), Value::Time(b)) => a.cmp(b),
+            (Value::Timestamp(a), Value::Timestamp(b)) => a.cmp(b),
+            (Value::Interval(a), Value::Interval(b)) => a.cmp(b),
+            (Value::Jsonb(a), Value::Jsonb(b)) => Json::compare_documents(a, b),
+            (Value::Array(a), Value::Array(b)) => {
+                (&a.items, a.lower_bound).cmp(&(&b.items, b.lower_bound))
+            }
+            (Value::Record(a), Value::Record(b)) => {
+                a.iter().map(|field| &field.1).cmp(b.iter().map(|field| &field.1))
+            }
+            _ => self.rank().cmp(&other.rank()),
+        }
+    }
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Value) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    #[inline]
+    fn eq(&self, other: &Value) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Value::Bool(truth) => truth.hash(state),
+            Value::Int(int) => int.hash(state),
+            Value::Float(float) => ordered_bits(*float).hash(state),
+            Value::Numeric(numeric) => numeric.hash(state),
+            Value::Text(text) => text.hash(state),
+            Value::Bpchar(text) => unpadded(text).hash(state),
+            Value::Bytea(bytes) => bytes.hash(state),
+            Value::Uuid(bytes) => bytes.hash(state),
+            Value::Xid8(id) => id.hash(state),
+            Value::Date(date) => date.hash(state),
+            Value::Time(time) => time.hash(state),
+            Value::Timestamp(timestamp) => timestamp.hash(state),
+            Value::Interval(interval) => interval.hash(state),
+            Value::Jsonb(json) => json.hash(state),
+            Value::Array(array) => array.items.hash(state),
+            Value::Record(fields) => fields.iter().for_each(|field| field.1.hash(state)),
+            Value::Void | Value::Null => self.rank().hash(state),
+        }
+    }
+}
+
+macro_rules! conversions {
+    ($($variant:ident: $($source:ty),+;)*) => {$($(
+        impl From<$source> for Value {
+            #[inline]
+            fn from(source: $source) -> Value {
+                Value::$variant(source.into())
+            }
+        }
+    )+)*};
+}
+
+conversions! {
+    Bool: bool;
+    Int: i16, i32, i64, u32;
+    Float: f32, f64;
+    Numeric: Numeric;
+    Text: Text, String, &str;
+    Bytea: Vec<u8>, &[u8];
+    Date: Date;
+    Time: Time;
+    Timestamp: Timestamp;
+    Interval: Interval;
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(source: Option<T>) -> Value {
+        source.map_or(Value::Null, Into::into)
+    }
+}

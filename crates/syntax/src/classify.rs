@@ -1,0 +1,162 @@
+//! From a tree to its [`Class`].
+
+use crate::ast::{self, NodeEnum, a_const};
+use crate::lexer::{Kind, Lexer, Token};
+use crate::{
+    Class, Direction, Discard, Excerpt, Isolation, Setting, TransactionControl, TransactionModes,
+};
+
+// Bits of `DeclareCursorStmt::options`, from PostgreSQL's parsenodes.h.
+const CURSOR_BINARY: i32 = 0x01;
+const CURSOR_SCROLL: i32 = 0x02;
+const CURSOR_HOLD: i32 = 0x20;
+
+pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
+    match tree {
+        NodeEnum::TransactionStmt(statement) => transaction(statement),
+        NodeEnum::VariableSetStmt(statement) => set(statement),
+        NodeEnum::VariableShowStmt(show) => {
+            Class::Show(Some(show.name.to_ascii_lowercase()).filter(|name| name != "all"))
+        }
+        NodeEnum::DiscardStmt(discard) => Class::Discard(match discard.target() {
+            ast::DiscardMode::DiscardPlans => Discard::Plans,
+            ast::DiscardMode::DiscardSequences => Discard::Sequences,
+            ast::DiscardMode::DiscardTemp => Discard::Temporary,
+            ast::DiscardMode::DiscardAll | ast::DiscardMode::Undefined => Discard::All,
+        }),
+        NodeEnum::PrepareStmt(prepare) => Class::Prepare {
+            name: prepare.name.clone(),
+            parameter_types: if prepare.argtypes.is_empty() { vec![] } else { first_list(text) },
+            query: excerpt_after(text, "as"),
+        },
+        NodeEnum::ExecuteStmt(execute) => {
+            Class::Execute { name: execute.name.clone(), arguments: first_list(text) }
+        }
+        NodeEnum::DeallocateStmt(deallocate) => Class::Deallocate(unless_all(&deallocate.name)),
+        NodeEnum::DeclareCursorStmt(declare) => Class::DeclareCursor {
+            name: declare.portalname.clone(),
+            binary: declare.options & CURSOR_BINARY != 0,
+            scroll: declare.options & CURSOR_SCROLL != 0,
+            hold: declare.options & CURSOR_HOLD != 0,
+            query: excerpt_after(text, "for"),
+        },
+        NodeEnum::FetchStmt(fetch) => Class::Fetch {
+            cursor: fetch.portalname.clone(),
+            direction: match fetch.direction() {
+                ast::FetchDirection::FetchBackward => Direction::Backward,
+                ast::FetchDirection::FetchAbsolute => Direction::Absolute,
+                ast::FetchDirection::FetchRelative => Direction::Relative,
+                ast::FetchDirection::FetchForward | ast::FetchDirection::Undefined => {
+                    Direction::Forward
+                }
+            },
+            count: fetch.how_many,
+            returns_rows: !fetch.ismove,
+        },
+        NodeEnum::ClosePortalStmt(close) => Class::CloseCursor(unless_all(&close.portalname)),
+        NodeEnum::CopyStmt(copy) if copy.is_program || !copy.filename.is_empty() => {
+            Class::Unsupported("COPY with a file or program on the server")
+        }
+        NodeEnum::CopyStmt(copy) if copy.is_from => Class::CopyIn,
+        NodeEnum::CopyStmt(_) => Class::CopyOut,
+        _ => Class::Run,
+    }
+}
+
+fn unless_all(name: &str) -> Option<String> {
+    (!name.is_empty()).then(|| name.to_owned())
+}
+
+fn transaction(statement: &ast::TransactionStmt) -> Class {
+    use ast::TransactionStmtKind::*;
+    let begin = |tag| TransactionControl::Begin { modes: modes(&statement.options), tag };
+    let savepoint = statement.savepoint_name.clone();
+    Class::Transaction(match statement.kind() {
+        TransStmtBegin => begin("BEGIN"),
+        TransStmtStart => begin("START TRANSACTION"),
+        TransStmtCommit => TransactionControl::Commit { chain: statement.chain },
+        TransStmtRollback => TransactionControl::Rollback { chain: statement.chain },
+        TransStmtSavepoint => TransactionControl::Savepoint(savepoint),
+        TransStmtRelease => TransactionControl::Release(savepoint),
+        TransStmtRollbackTo => TransactionControl::RollbackTo(savepoint),
+        TransStmtPrepare | TransStmtCommitPrepared | TransStmtRollbackPrepared | Undefined => {
+            return Class::Unsupported("PREPARE TRANSACTION");
+        }
+    })
+}
+
+fn modes(options: &[ast::Node]) -> TransactionModes {
+    let mut modes = TransactionModes::default();
+    for option in options {
+        let Some(NodeEnum::DefElem(option)) = &option.node else { continue };
+        let value = option.arg.as_deref().and_then(constant).unwrap_or_default();
+        match option.defname.as_str() {
+            "transaction_isolation" => modes.isolation = Isolation::named(&value),
+            "transaction_read_only" => modes.read_only = Some(value == "1"),
+            _ => modes.deferrable = Some(value == "1"),
+        }
+    }
+    modes
+}
+
+fn set(statement: &ast::VariableSetStmt) -> Class {
+    use ast::VariableSetKind::*;
+    let name = statement.name.to_ascii_lowercase();
+    let setting = match (statement.kind(), name.as_str()) {
+        (VarSetValue, _) => match statement.args.iter().map(constant).collect() {
+            Some(values) => Setting::Values { name, values },
+            None => return Class::Unsupported("SET to anything but a constant"),
+        },
+        (VarSetDefault, _) => Setting::Default(name),
+        (VarReset, _) => Setting::Reset(Some(name)),
+        (VarResetAll, _) => Setting::Reset(None),
+        (VarSetMulti, "transaction") => Setting::Transaction(modes(&statement.args)),
+        (VarSetMulti, "session characteristics") => {
+            Setting::SessionCharacteristics(modes(&statement.args))
+        }
+        (VarSetMulti, _) => return Class::Unsupported("SET TRANSACTION SNAPSHOT"),
+        (VarSetCurrent | Undefined, _) => return Class::Unsupported("SET FROM CURRENT"),
+    };
+    Class::Set { setting, local: statement.is_local }
+}
+
+fn constant(node: &ast::Node) -> Option<String> {
+    match node.node.as_ref()? {
+        NodeEnum::AConst(constant) => match constant.val.as_ref()? {
+            a_const::Val::Ival(integer) => Some(integer.ival.to_string()),
+            a_const::Val::Fval(float) => Some(float.fval.clone()),
+            a_const::Val::Sval(string) => Some(string.sval.clone()),
+            a_const::Val::Boolval(_) | a_const::Val::Bsval(_) => None,
+        },
+        // SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE, flattened as PostgreSQL does.
+        NodeEnum::TypeCast(cast) => Some(format!("INTERVAL '{}'", constant(cast.arg.as_ref()?)?)),
+        _ => None,
+    }
+}
+
+/// The items in the first parentheses of `text`, as they were written.
+fn first_list(text: &str) -> Vec<String> {
+    let mut items = Vec::new();
+    let mut depth = 0_usize;
+    let mut item: Option<(usize, usize)> = None;
+    for token in Lexer::new(text).skip_while(|token| token.kind != Kind::Open).skip(1) {
+        if depth == 0 && matches!(token.kind, Kind::Comma | Kind::Close) {
+            items.extend(item.take().map(|(start, end)| text[start..end].to_owned()));
+            if token.kind == Kind::Close {
+                break;
+            }
+            continue;
+        }
+        depth =
+            depth + usize::from(token.kind == Kind::Open) - usize::from(token.kind == Kind::Close);
+        item = Some((item.map_or(token.start, |(start, _)| start), token.end()));
+    }
+    items
+}
+
+/// What follows the first `keyword`, which is a reserved one and so cannot be the statement's name.
+fn excerpt_after(text: &str, keyword: &str) -> Excerpt {
+    let mut rest = Lexer::new(text).skip_while(|token| !token.is_word(keyword)).skip(1);
+    let (before, query) = text.split_at(rest.next().map_or(text.len(), |token: Token| token.start));
+    Excerpt { text: query.to_owned(), characters_before: before.chars().count() }
+}

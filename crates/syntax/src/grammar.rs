@@ -1,0 +1,109 @@
+//! The call into PostgreSQL's parser.
+//!
+//! We call the C library that `pg_query` builds rather than `pg_query::parse`, which drops the
+//! position of an error, decodes the tree before its depth can be checked, and then walks it to
+//! list tables and functions, with assumptions that panic.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{CStr, CString, c_char, c_int};
+
+use prost::Message;
+use rookery_value::{Error, Result, SqlState};
+
+use crate::{ast, guard};
+
+/// `PgQueryProtobufParseResult` in `pg_query.h`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct RawOutcome {
+    tree_length: usize,
+    tree: *const u8,
+    stderr: *const c_char,
+    error: *const RawError,
+}
+
+/// `PgQueryError` in `pg_query.h`.
+#[repr(C)]
+struct RawError {
+    message: *const c_char,
+    function: *const c_char,
+    file: *const c_char,
+    line: c_int,
+    position: c_int,
+    context: *const c_char,
+}
+
+unsafe extern "C" {
+    fn pg_query_parse_protobuf(text: *const c_char) -> RawOutcome;
+    fn pg_query_free_protobuf_parse_result(outcome: RawOutcome);
+}
+
+/// Owns what the parser allocated.
+struct Outcome(RawOutcome);
+
+impl Outcome {
+    fn of(text: &CStr) -> Outcome {
+        // SAFETY: the text ends in a zero, and the parser keeps its state per thread.
+        Outcome(unsafe { pg_query_parse_protobuf(text.as_ptr()) })
+    }
+
+    fn tree(&self) -> Result<&[u8]> {
+        // SAFETY: the parser gives either an error with a message, or a tree of the stated length,
+        // which is never empty. Both live until `self` is dropped.
+        unsafe {
+            match self.0.error.as_ref() {
+                Some(error) => {
+                    Err(describe(&CStr::from_ptr(error.message).to_string_lossy(), error.position))
+                }
+                None => Ok(std::slice::from_raw_parts(self.0.tree, self.0.tree_length)),
+            }
+        }
+    }
+}
+
+impl Drop for Outcome {
+    fn drop(&mut self) {
+        // SAFETY: it came from the parser, and this is the only place that frees it.
+        unsafe { pg_query_free_protobuf_parse_result(self.0) }
+    }
+}
+
+/// The trees of the statements in a text that has passed [`guard::check_text`].
+pub(crate) fn parse(text: &str) -> Result<Vec<ast::NodeEnum>> {
+    let text = CString::new(text).map_err(|_| {
+        let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
+        Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
+    })?;
+    let outcome = Outcome::of(&text);
+    let encoded = outcome.tree()?;
+    guard::check_tree(encoded)?;
+    // The decoder refuses nothing but a string that escapes have made into bad UTF-8.
+    let decoded = ast::ParseResult::decode(encoded).map_err(|_| {
+        let message = "invalid byte sequence for encoding \"UTF8\"";
+        Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
+    })?;
+    Ok(decoded.stmts.into_iter().filter_map(|raw| raw.stmt?.node).collect())
+}
+
+/// The library does not pass on the SQLSTATE, so the few that are not 42601 are told by their text.
+fn describe(message: &str, position: c_int) -> Error {
+    let complaint = message.split(" at or near ").next().unwrap_or(message);
+    let says = |phrases: &[&str]| phrases.iter().any(|phrase| complaint.contains(phrase));
+    let state = if says(&["stack depth limit", "nested too deeply", "memory exhausted"]) {
+        return guard::too_deep();
+    } else if says(&["invalid byte sequence"]) {
+        SqlState::CHARACTER_NOT_IN_REPERTOIRE
+    } else if says(&["not supported", "no longer supported", "implemented", "cannot be marked"]) {
+        SqlState::FEATURE_NOT_SUPPORTED
+    } else if says(&["precision for type float"]) {
+        SqlState::INVALID_PARAMETER_VALUE
+    } else if complaint.starts_with("frame ") {
+        SqlState::WINDOWING_ERROR
+    } else {
+        SqlState::SYNTAX_ERROR
+    };
+    let mut error = Error::new(state, message);
+    error.position = u32::try_from(position).ok().filter(|&position| position > 0);
+    error
+}

@@ -1,0 +1,133 @@
+//! Bounds on a statement, so that none can overflow a stack or exhaust memory.
+//!
+//! There are two checks. [`check_text`] runs before the C parser. Tokens cannot tell how deep the
+//! tree will be, so it only refuses what would be dangerous for that parser, whose frames are small.
+//! [`check_tree`] runs on the encoded tree, where depth is a fact, before any Rust code recurses
+//! over it: the decoder, the binder, or `drop`. All of them may assume a stack of 8 MiB.
+
+use rookery_value::{Error, Result, SqlState};
+
+use crate::lexer::{Kind, Lexer};
+
+/// Tokens other than commas and closing brackets. Each may become a node of some hundred bytes.
+const TOKENS_MAX: usize = 500_000;
+/// Brackets within brackets.
+const NESTING_MAX: usize = 1_000;
+/// Tokens on one path into the brackets with no comma between them: what a chain of operators needs.
+const RUN_MAX: usize = 50_000;
+/// Joins and set operations. They chain across commas, and each is a level of the plan as well.
+const COMBINATIONS_MAX: usize = 500;
+/// As in the wire protocol.
+const PARAMETERS_MAX: usize = u16::MAX as usize;
+/// Messages within messages. An operator takes two, and a subquery four to eight.
+const TREE_DEPTH_MAX: usize = 1_280;
+
+pub(crate) struct Measure {
+    pub tokens: usize,
+    /// The highest `$n`.
+    pub parameter_count: usize,
+}
+
+/// The runs inside one pair of brackets.
+#[derive(Default)]
+struct Level {
+    /// Tokens since the last comma.
+    run: usize,
+    /// The longest run in any brackets since the last comma.
+    inner: usize,
+    longest: usize,
+}
+
+pub(crate) fn check_text(text: &str) -> Result<Measure> {
+    let mut measure = Measure { tokens: 0, parameter_count: 0 };
+    let mut combinations = 0;
+    let mut level = Level::default();
+    let mut outer = Vec::new();
+    for token in Lexer::new(text) {
+        match token.kind {
+            Kind::Comma => level = Level { longest: level.longest, ..Level::default() },
+            Kind::Close => {
+                let closed = std::mem::replace(&mut level, outer.pop().unwrap_or_default());
+                level.inner = level.inner.max(closed.longest);
+            }
+            _ => {
+                measure.tokens += 1;
+                level.run += 1;
+            }
+        }
+        level.longest = level.longest.max(level.run + level.inner);
+        within(level.longest, RUN_MAX, "tokens in one expression")?;
+        within(measure.tokens, TOKENS_MAX, "tokens")?;
+        if token.kind == Kind::Open {
+            outer.push(std::mem::take(&mut level));
+            within(outer.len(), NESTING_MAX, "levels of parentheses")?;
+        } else if token.kind == Kind::Parameter {
+            measure.parameter_count = measure.parameter_count.max(parameter_number(token.text)?);
+        } else if ["join", "union", "except", "intersect"].iter().any(|word| token.is_word(word)) {
+            combinations += 1;
+            within(combinations, COMBINATIONS_MAX, "joins and set operations")?;
+        }
+    }
+    Ok(measure)
+}
+
+fn parameter_number(token: &str) -> Result<usize> {
+    let number = token.trim_start_matches('$').parse().ok();
+    number.filter(|&number| number <= PARAMETERS_MAX).ok_or_else(|| {
+        Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {token}"))
+    })
+}
+
+/// Measures protobuf without its schema, by stepping into every field that has a length. A string
+/// stops being readable as a message within a few bytes, so this may overestimate, and slightly.
+pub(crate) fn check_tree(encoded: &[u8]) -> Result<()> {
+    const VARINT: u64 = 0;
+    const FIXED_64: u64 = 1;
+    const WITH_LENGTH: u64 = 2;
+    const FIXED_32: u64 = 5;
+
+    let mut unread = vec![encoded];
+    while let Some(mut message) = unread.pop() {
+        while let Some(tag) = varint(&mut message) {
+            let length = match tag & 7 {
+                VARINT => varint(&mut message).map(|_| 0),
+                FIXED_64 => Some(8),
+                FIXED_32 => Some(4),
+                WITH_LENGTH => varint(&mut message).and_then(|length| length.try_into().ok()),
+                _ => None,
+            };
+            let Some((field, rest)) = length.and_then(|length| message.split_at_checked(length))
+            else {
+                break;
+            };
+            message = rest;
+            if tag & 7 == WITH_LENGTH {
+                unread.push(std::mem::replace(&mut message, field));
+                if unread.len() > TREE_DEPTH_MAX {
+                    return Err(too_deep());
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn varint(bytes: &mut &[u8]) -> Option<u64> {
+    prost::encoding::decode_varint(bytes).ok()
+}
+
+fn within(count: usize, limit: usize, what: &str) -> Result<()> {
+    if count > limit {
+        return Err(too_complex(&format!("it has more than {limit} {what}")));
+    }
+    Ok(())
+}
+
+pub(crate) fn too_deep() -> Error {
+    too_complex("its expressions or subqueries are nested too deeply")
+}
+
+pub(crate) fn too_complex(reason: &str) -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, format!("statement is too complex: {reason}"))
+        .with_hint("Split it into several statements, or send long lists as arrays or with COPY.")
+}

@@ -1,0 +1,32 @@
+//! SQL text to statements, on PostgreSQL's own grammar.
+//!
+//! [`parse`] takes one statement, and [`parse_script`] a simple query, which may hold several.
+//! On its way a text is measured (`guard`), parsed by PostgreSQL's parser (`grammar`), and given a
+//! [`Class`] that tells a gateway what to do with it. Parsing costs more than running a small
+//! statement, so results are shared through one bounded cache for the process, and a script's
+//! literals are lifted into parameters (`lift`) so that texts which differ only in them are one.
+//!
+//! This crate knows nothing of tables, types or transactions. A result depends on the text alone.
+
+mod cache;
+mod class;
+mod classify;
+mod grammar;
+mod guard;
+mod lexer;
+mod lift;
+mod script;
+mod statement;
+
+pub use class::{
+    Class, Direction, Discard, Excerpt, Isolation, Setting, TransactionControl, TransactionModes,
+};
+pub use lift::{Literal, LiteralKind};
+pub use script::{Piece, parse_script};
+pub use statement::{Statement, parse};
+
+/// PostgreSQL's raw parse tree. A `location` in it is a byte offset into [`Statement::text`].
+pub mod ast {
+    pub use pg_query::NodeEnum;
+    pub use pg_query::protobuf::*;
+}

@@ -1,0 +1,121 @@
+//! A simple query: any number of statements, all of which are parsed before any runs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rookery_value::{Error, Result};
+
+use crate::cache::Footprint;
+use crate::lexer::{Kind, Lexer, Token};
+use crate::lift::{LITERALS_MAX, lift};
+use crate::{Literal, Statement, guard, parse};
+
+const STATEMENTS_MAX: usize = 1_000_000;
+/// What the statements of one script may hold between them, besides the last.
+const SCRIPT_BYTES_MAX: usize = 512 << 20;
+
+/// One statement of a script.
+#[derive(Debug)]
+pub struct Piece<'a> {
+    /// The statement as the client wrote it.
+    pub text: &'a str,
+    /// The statement to run, in which `$1`, `$2`... stand for `literals`.
+    ///
+    /// If there are literals, and it fails to bind or a literal is not valid for the type that its
+    /// parameter was given, run `text` instead. That either works, or fails as the client expects.
+    pub statement: Arc<Statement>,
+    pub literals: Vec<Literal<'a>>,
+    /// The script up to `text`.
+    before: &'a str,
+}
+
+impl Piece<'_> {
+    /// Turns an error's position in [`Piece::text`] into its position in the script.
+    pub fn locate(&self, error: Error) -> Error {
+        locate(self.before, error)
+    }
+}
+
+fn locate(before: &str, mut error: Error) -> Error {
+    if let Some(position) = &mut error.position {
+        let characters = before.chars().count().try_into().unwrap_or(u32::MAX);
+        *position = position.saturating_add(characters);
+    }
+    error
+}
+
+/// Splits and parses a script. Empty statements are left out, so the result may be empty.
+pub fn parse_script(script: &str) -> Result<Vec<Piece<'_>>> {
+    let mut tokens = Lexer::new(script);
+    let mut pieces: Vec<Piece> = Vec::new();
+    let mut counted = BTreeSet::new();
+    let mut held_bytes = 0;
+    while let Some(span) = Span::next(&mut tokens, script.len()) {
+        if let Some(last) = pieces.last() {
+            held_bytes += last.literals.capacity() * size_of::<Literal>();
+            if counted.insert(Arc::as_ptr(&last.statement)) {
+                held_bytes += last.statement.footprint_bytes();
+            }
+            if held_bytes > SCRIPT_BYTES_MAX || pieces.len() == STATEMENTS_MAX {
+                return Err(guard::too_complex("too many statements were sent as one query"));
+            }
+        }
+        let (before, text) = (&script[..span.start], &script[span.start..span.end]);
+        let (statement, literals) = match span.literals.and_then(|found| lift(text, &found)) {
+            Some(lifted) => lifted,
+            None => (parse(text).map_err(|error| locate(before, error))?, Vec::new()),
+        };
+        pieces.push(Piece { text, statement, literals, before });
+    }
+    Ok(pieces)
+}
+
+/// Where a statement lies, with its semicolon, which a syntax error may need to point at.
+struct Span<'a> {
+    start: usize,
+    end: usize,
+    /// Its numbers and strings, placed from its start. None if it is not one to lift them from.
+    literals: Option<Vec<Token<'a>>>,
+}
+
+impl<'a> Span<'a> {
+    fn next(tokens: &mut Lexer<'a>, script_length: usize) -> Option<Span<'a>> {
+        let first = tokens.find(|token| token.kind != Kind::Semicolon)?;
+        let verbs = ["select", "insert", "update", "delete", "with"];
+        let literals = verbs.iter().any(|verb| first.is_word(verb)).then(Vec::new);
+        let mut span = Span { start: first.start, end: script_length, literals };
+        let mut brackets = usize::from(first.kind == Kind::Open);
+        // CREATE FUNCTION ... BEGIN ATOMIC ... END has semicolons outside any brackets.
+        let mut blocks = 0_usize;
+        let creates = first.is_word("create");
+        let mut previous = first;
+        for token in tokens {
+            match token.kind {
+                Kind::Semicolon if brackets == 0 && blocks == 0 => {
+                    span.end = token.end();
+                    break;
+                }
+                Kind::Open => brackets += 1,
+                Kind::Close => brackets = brackets.saturating_sub(1),
+                Kind::Parameter => span.literals = None,
+                Kind::Number | Kind::String => match &mut span.literals {
+                    Some(found) if found.len() < LITERALS_MAX => {
+                        found.push(Token { start: token.start - span.start, ..token });
+                    }
+                    _ => span.literals = None,
+                },
+                Kind::Word if creates && brackets == 0 => {
+                    let opens_body = previous.is_word("begin") && token.is_word("atomic");
+                    if opens_body || (blocks > 0 && token.is_word("case")) {
+                        blocks += 1;
+                    } else if token.is_word("end") {
+                        blocks = blocks.saturating_sub(1);
+                    }
+                }
+                _ => {}
+            }
+            previous = token;
+        }
+        Some(span)
+    }
+}

@@ -1,4 +1,16 @@
-//! SQL types and values, exactly as PostgreSQL 15 has them.
+//! SQL types and values, as PostgreSQL 15 has them, and the error that every SQL layer reports.
+//!
+//! A [`Value`] has four forms as bytes. Clients speak [`text`] and [`binary`]; the store holds
+//! [`key`]s, which sort, and [`cell`]s, which lose nothing. [`cast`] converts between types.
+//!
+//! This crate knows nothing of SQL's grammar, the catalog, operators or functions. It leaves out
+//! arrays of several dimensions, and collations other than "C".
+
+pub mod binary;
+pub mod cast;
+pub mod cell;
+pub mod key;
+pub mod text;
 
 mod datetime;
 mod error;

@@ -9,7 +9,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Date, Interval, Json, Numeric, Time, Timestamp, Type};
+use crate::{Date, Error, Interval, Json, Numeric, Result, SqlState, Time, Timestamp, Type};
+
+/// Each level doubles the quotes in a record's text, so deep ones would exhaust memory.
+const RECORD_DEPTH_MAX: usize = 6;
 
 /// A string that is held inline up to 23 bytes, and shared beyond that.
 pub type Text = smol_str::SmolStr;
@@ -54,6 +57,21 @@ pub struct Array {
     pub items: Vec<Value>,
 }
 
+impl Array {
+    /// For a lower bound that a client chose: every subscript must be an int4.
+    pub(crate) fn checked(lower_bound: i32, element: Type, items: Vec<Value>) -> Result<Value> {
+        if i64::from(lower_bound) + items.len() as i64 > i32::MAX.into() {
+            let message = format!("array lower bound is too large: {lower_bound}");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        Ok(Value::array_from(lower_bound, element, items))
+    }
+
+    pub(crate) fn multidimensional() -> Error {
+        Error::unsupported("an array of more than one dimension")
+    }
+}
+
 impl Value {
     pub fn text(text: impl AsRef<str>) -> Value {
         Value::Text(Text::new(text))
@@ -71,6 +89,24 @@ impl Value {
     pub fn array_from(lower_bound: i32, element: Type, items: Vec<Value>) -> Value {
         let lower_bound = if items.is_empty() { 1 } else { lower_bound };
         Value::Array(Arc::new(Array { element, lower_bound, items }))
+    }
+
+    /// The way to make a record of values that may be records themselves.
+    pub fn record(fields: impl IntoIterator<Item = (Type, Value)>) -> Result<Value> {
+        let record = Value::Record(fields.into_iter().collect());
+        if record.depth() > RECORD_DEPTH_MAX {
+            let message = format!("rows and arrays may be nested at most {RECORD_DEPTH_MAX} deep");
+            return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+        }
+        Ok(record)
+    }
+
+    fn depth(&self) -> usize {
+        match self {
+            Value::Array(array) => 1 + array.items.iter().map(Value::depth).max().unwrap_or(0),
+            Value::Record(fields) => 1 + fields.iter().map(|f| f.1.depth()).max().unwrap_or(0),
+            _ => 0,
+        }
     }
 
     #[inline]

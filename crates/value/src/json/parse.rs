@@ -5,7 +5,7 @@ use super::{DEPTH_MAX, Json, too_deep};
 use crate::scan::Scanner;
 use crate::{Error, Result, SqlState, Text};
 
-/// A short literal such as `1e100000` stands for a great many digits, so their sum is bounded.
+/// A short literal such as `1e100000` stands for a great many digits, so what they add is bounded.
 const NUMBER_BYTES_MAX: usize = 16 << 20;
 
 struct Parser<'a> {
@@ -124,7 +124,8 @@ impl Parser<'_> {
             return Ok(Json::Null);
         }
         let number: crate::Numeric = token.parse()?;
-        self.number_bytes += number.heap_bytes() + number.scale() as usize;
+        self.number_bytes +=
+            (number.heap_bytes() + number.scale() as usize).saturating_sub(token.len());
         if self.number_bytes > NUMBER_BYTES_MAX {
             let message = format!("the numbers in a jsonb value exceed {NUMBER_BYTES_MAX} bytes");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));

@@ -1,0 +1,154 @@
+//! The text format of every type: what literals, text parameters and COPY hold, and clients see.
+
+mod bytes;
+mod composite;
+mod datetime;
+mod float;
+mod interval;
+mod moment;
+
+use crate::scan::{Scanner, trim};
+use crate::{Error, Interval, Json, Result, Settings, SqlState, Text, Type, Typmod, Value, cast};
+
+const NAME_BYTES_MAX: usize = 63;
+
+/// Checks bytes that came from a client. NUL is refused too, since text cannot hold it.
+pub fn utf8(bytes: &[u8]) -> Result<&str> {
+    let valid_bytes = match str::from_utf8(bytes) {
+        Ok(text) if !bytes.contains(&0) => return Ok(text),
+        Ok(text) => text.len(),
+        Err(error) => error.valid_up_to(),
+    };
+    let rest = &bytes[bytes[..valid_bytes].iter().position(|&b| b == 0).unwrap_or(valid_bytes)..];
+    let claimed_bytes = match rest[0].leading_ones() {
+        length @ 2..=4 => length as usize,
+        _ => 1,
+    };
+    let shown: String = rest.iter().take(claimed_bytes).map(|b| format!(" 0x{b:02x}")).collect();
+    let message = format!("invalid byte sequence for encoding \"UTF8\":{shown}");
+    Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+}
+
+/// The aliases of oid are read as numbers alone; whoever has the catalog resolves names first.
+pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
+    Ok(match ty {
+        Type::Unknown | Type::Text | Type::Varchar => Value::text(text),
+        Type::Bpchar => Value::Bpchar(text.into()),
+        Type::Name => Value::text(&text[..text.floor_char_boundary(NAME_BYTES_MAX)]),
+        Type::Char => char_value(parse_char(text)),
+        Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid(ty, text))?),
+        Type::Int2 | Type::Int4 | Type::Int8 => parse_integer(text, ty, |int| fit(int, ty))?,
+        Type::Oid | Type::Regclass | Type::Regtype | Type::Regproc | Type::Regnamespace => {
+            parse_integer(text, ty, |int| {
+                let wrapped = i32::try_from(int).map(i32::cast_unsigned);
+                wrapped.or(u32::try_from(int)).ok().map(Value::from)
+            })?
+        }
+        Type::Xid8 => parse_integer(text, ty, |int| int.try_into().ok().map(Value::Xid8))?,
+        Type::Float4 | Type::Float8 => Value::Float(float::parse(text, ty)?),
+        Type::Numeric => Value::Numeric(text.parse()?),
+        Type::Bytea => bytes::parse_bytea(text)?.into(),
+        Type::Uuid => Value::Uuid(bytes::parse_uuid(text).ok_or_else(|| invalid(ty, text))?),
+        Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz => {
+            moment::parse(text, ty, settings)?
+        }
+        Type::Interval => Interval::parse(text, Typmod::NONE)?.into(),
+        Type::Json => Json::check(text).map(|()| Value::text(text))?,
+        Type::Jsonb => Value::Jsonb(Json::parse(text)?.into()),
+        Type::Void => Value::Void,
+        Type::Record => return Err(Error::unsupported("input of anonymous composite types")),
+        Type::Array(element) => composite::parse_array(text, element.ty(), settings)?,
+        Type::Int2Vector => composite::parse_vector(text, Type::Int2, settings)?,
+        Type::OidVector => composite::parse_vector(text, Type::Oid, settings)?,
+    })
+}
+
+/// Appends the value. NULL has no text, so it appends nothing.
+pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
+    match value {
+        Value::Null | Value::Void => {}
+        Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
+        Value::Int(0) if ty.is_oid_alias() => out.push(b'-'),
+        Value::Int(int) => write_integer(*int, out),
+        Value::Xid8(id) => write_integer(*id, out),
+        Value::Float(float) => float::write(*float, ty, settings.extra_float_digits, out),
+        Value::Numeric(numeric) => numeric.write(out),
+        Value::Text(text) if ty == Type::Char && !text.is_ascii() => {
+            let byte = char_byte(text);
+            out.extend([b'\\', b'0' + (byte >> 6), b'0' + (byte >> 3 & 7), b'0' + (byte & 7)]);
+        }
+        Value::Text(text) | Value::Bpchar(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Bytea(bytes) => bytes::write_bytea(bytes, out),
+        Value::Uuid(bytes) => bytes::write_uuid(bytes, out),
+        Value::Date(date) => datetime::write_date(*date, out),
+        Value::Time(time) => datetime::write_clock(time.0.unsigned_abs(), out),
+        Value::Timestamp(timestamp) => {
+            let zone = (ty == Type::Timestamptz).then_some(&settings.zone);
+            datetime::write_timestamp(*timestamp, zone, out);
+        }
+        Value::Interval(interval) => datetime::write_interval(*interval, out),
+        Value::Jsonb(json) => json.write(out),
+        Value::Array(array) if matches!(ty, Type::Int2Vector | Type::OidVector) => {
+            composite::write_vector(array, settings, out);
+        }
+        Value::Array(array) => composite::write_array(array, settings, out),
+        Value::Record(fields) => composite::write_record(fields, settings, out),
+    }
+}
+
+pub fn to_string(value: &Value, ty: Type, settings: &Settings) -> String {
+    let mut out = Vec::new();
+    write(value, ty, settings, &mut out);
+    String::from_utf8(out).expect("every text format is UTF-8")
+}
+
+fn invalid(ty: Type, text: &str) -> Error {
+    Error::syntax(SqlState::INVALID_TEXT_REPRESENTATION, ty, text)
+}
+
+fn write_integer(integer: impl itoa::Integer, out: &mut Vec<u8>) {
+    out.extend_from_slice(itoa::Buffer::new().format(integer).as_bytes());
+}
+
+fn fit(int: i128, ty: Type) -> Option<Value> {
+    cast::fit_int(int.try_into().ok()?, ty).ok()
+}
+
+fn parse_integer(text: &str, ty: Type, fit: impl Fn(i128) -> Option<Value>) -> Result<Value> {
+    let mut scanner = Scanner::new(trim(text));
+    let (negative, digits) = (scanner.sign(), scanner.digits());
+    let magnitude = digits.parse::<u64>().ok().map(i128::from);
+    match magnitude.and_then(|magnitude| fit(if negative { -magnitude } else { magnitude })) {
+        Some(value) if scanner.is_done() => Ok(value),
+        None if !digits.is_empty() => Err(Error::new(
+            SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
+            format!("value \"{text}\" is out of range for type {ty}"),
+        )),
+        _ => Err(invalid(ty, text)),
+    }
+}
+
+/// Any unambiguous prefix of a word for true or false, in any case.
+pub fn parse_bool(text: &str) -> Option<bool> {
+    let text = trim(text);
+    let begins = |word: &&str| word.get(..text.len()).is_some_and(|w| w.eq_ignore_ascii_case(text));
+    let truth = ["true", "yes", "on", "1"].iter().any(begins);
+    let falsehood = ["false", "no", "off", "0"].iter().any(begins);
+    (truth != falsehood).then_some(truth)
+}
+
+fn parse_char(text: &str) -> u8 {
+    match text.as_bytes() {
+        [b'\\', octal @ ..] if octal.len() == 3 => bytes::octal(octal).unwrap_or(b'\\'),
+        bytes => bytes.first().copied().unwrap_or(0),
+    }
+}
+
+/// A "char" is one byte, held as the character of that number, or as nothing if it is zero.
+pub(crate) fn char_value(byte: u8) -> Value {
+    Value::Text(Text::from_iter((byte != 0).then_some(char::from(byte))))
+}
+
+pub(crate) fn char_byte(text: &str) -> u8 {
+    text.chars().next().map_or(0, |character| character as u8)
+}

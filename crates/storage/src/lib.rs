@@ -1,11 +1,19 @@
 //! A node's two durable things, each shared by all its tenants: the [`Log`] and the [`Store`].
 //!
-//! Both block, and neither knows what its bytes mean.
+//! Both block, and neither knows what its bytes mean. A server gets them from [`Storage`], on a
+//! real disk that a [`DiskSpec`] may slow down. The simulator has [`MemoryLog`] and
+//! [`MemoryStore`], which pass the same tests.
 
+mod disk;
+mod durable;
 mod log;
 mod memory;
 mod store;
+#[cfg(test)]
+mod tests;
 
+pub use disk::{DiskSpec, DiskSpecError};
+pub use durable::{Storage, StorageOptions};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};
 pub use store::{Merge, Order, Reach, Snapshot, Store, StoreBatch, StoreWrite, Visit};
@@ -21,4 +29,14 @@ pub enum Error {
     Damaged(String),
     #[error("the disk failed: {0}")]
     Io(String),
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        use std::io::ErrorKind::{InvalidData, NotFound};
+        match error.kind() {
+            InvalidData | NotFound => Error::Damaged(error.to_string()),
+            _ => Error::Io(error.to_string()),
+        }
+    }
 }

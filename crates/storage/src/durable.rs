@@ -1,0 +1,101 @@
+//! The log and the store on a real disk, as a pair.
+//!
+//! Each can be sound by itself and yet not fit the other, as when their directory was copied while
+//! the node ran. So each remembers how far the other had come, counted in writes to the log:
+//!
+//! P1. The store holds nothing from a time that the log has not reached.
+//! P2. The store holds everything that was flushed before the log's last write, since that write
+//!     may have dropped the entries that it came from.
+//!
+//! A pair that breaks either is damaged. A pair that is merely old passes, and is for R6 to catch.
+
+pub(crate) mod files;
+pub(crate) mod log;
+mod seal;
+mod store;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use raft_engine::env::DefaultFileSystem;
+
+use self::log::{DurableLog, LogOptions};
+use self::store::DurableStore;
+use crate::disk::Disk;
+use crate::{DiskSpec, Error, Log, Merge, Result, Store};
+
+const LOG_FILE_BYTES: u64 = 32 << 20;
+/// The log grows to this before any of it is reclaimed. A restart reads all of it.
+const LOG_BYTES: u64 = 256 << 20;
+
+pub struct Storage {
+    pub log: Arc<dyn Log>,
+    pub store: Arc<dyn Store>,
+}
+
+#[derive(Clone, Copy)]
+pub struct StorageOptions {
+    pub merge: Merge,
+    /// Random, kept from tenants, and the same at every opening. It marks the log's own notes.
+    pub salt: [u8; 16],
+    pub disk: DiskSpec,
+    /// The whole node's, of which the store takes a share.
+    pub memory_bytes: u64,
+    pub cores: usize,
+}
+
+/// What the log and the store tell each other.
+#[derive(Default)]
+pub(crate) struct Progress {
+    log_writes: AtomicU64,
+    /// `log_writes` as it was when the last finished flush of the store began.
+    store_flushed: AtomicU64,
+}
+
+impl Storage {
+    /// Makes an empty log and store in `directory`, which must hold neither.
+    pub fn create(directory: &Path, options: StorageOptions) -> Result<Storage> {
+        fs::create_dir(directory.join("log"))?;
+        let storage = Storage::start(directory, options, true)?;
+        sync_directory(directory)?;
+        Ok(storage)
+    }
+
+    /// Fails with [`Error::Damaged`] if anything that was durable is unreadable or missing.
+    pub fn open(directory: &Path, options: StorageOptions) -> Result<Storage> {
+        Storage::start(directory, options, false)
+    }
+
+    fn start(directory: &Path, options: StorageOptions, create: bool) -> Result<Storage> {
+        let disk = Arc::new(Disk::new(options.disk));
+        let progress = Arc::new(Progress::default());
+        let store = DurableStore::open(
+            &directory.join("store"),
+            &options,
+            create,
+            disk.clone(),
+            progress.clone(),
+        )?;
+        let log_options = LogOptions {
+            directory: directory.join("log"),
+            create,
+            salt: options.salt,
+            file_bytes: LOG_FILE_BYTES,
+            total_bytes: LOG_BYTES,
+            store_stamp: store.stamp(),
+        };
+        let log = DurableLog::open(log_options, DefaultFileSystem, disk, progress)?;
+        Ok(Storage { log: Arc::new(log), store: Arc::new(store) })
+    }
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+fn damaged<T>(reason: impl Into<String>) -> Result<T> {
+    Err(Error::Damaged(reason.into()))
+}

@@ -1,0 +1,152 @@
+//! The file system as `raft-engine` sees it: one that knows what is durable, refuses to cut that
+//! off, deletes nothing by itself, and is as slow as the simulated disk.
+
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
+
+use super::seal::{Extents, FileId};
+use super::sync_directory;
+use crate::disk::Disk;
+
+pub struct Files<F> {
+    pub real: F,
+    disk: Arc<Disk>,
+    extents: Arc<Mutex<Extents>>,
+}
+
+impl<F: FileSystem> Files<F> {
+    pub fn new(real: F, disk: Arc<Disk>, extents: Extents) -> Files<F> {
+        Files { real, disk, extents: Arc::new(Mutex::new(extents)) }
+    }
+
+    pub fn extents(&self) -> Extents {
+        *self.extents.lock()
+    }
+
+    fn wrap(&self, path: &Path, real: F::Handle) -> io::Result<File<F>> {
+        Ok(File {
+            id: identify(path)?,
+            real: Arc::new(real),
+            disk: self.disk.clone(),
+            extents: self.extents.clone(),
+            written_to: AtomicU64::new(0),
+            unsynced_bytes: AtomicU64::new(0),
+        })
+    }
+}
+
+fn identify(path: &Path) -> io::Result<FileId> {
+    FileId::of(path).ok_or_else(|| io::Error::other(format!("stray file {}", path.display())))
+}
+
+impl<F: FileSystem> FileSystem for Files<F> {
+    type Handle = File<F>;
+    type Reader = F::Reader;
+    type Writer = Writer<F>;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File<F>> {
+        let path = path.as_ref();
+        let real = self.real.create(path)?;
+        // A seal may name the file as soon as it is first synced.
+        self.disk.flush(0, || path.parent().map_or(Ok(()), sync_directory))?;
+        self.wrap(path, real)
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<File<F>> {
+        self.wrap(path.as_ref(), self.real.open(&path, permission)?)
+    }
+
+    /// Only moves the queue's start: the file must stay until a seal says that it is not needed.
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        let id = identify(path.as_ref())?;
+        let extent = &mut self.extents.lock()[id.queue];
+        extent.first_file = extent.first_file.max(id.number + 1);
+        Ok(())
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.real.rename(from, to)
+    }
+
+    fn new_reader(&self, file: Arc<File<F>>) -> io::Result<F::Reader> {
+        self.real.new_reader(file.real.clone())
+    }
+
+    fn new_writer(&self, file: Arc<File<F>>) -> io::Result<Writer<F>> {
+        Ok(Writer { real: self.real.new_writer(file.real.clone())?, file })
+    }
+}
+
+pub struct File<F: FileSystem> {
+    id: FileId,
+    real: Arc<F::Handle>,
+    disk: Arc<Disk>,
+    extents: Arc<Mutex<Extents>>,
+    // The engine writes and syncs a file under one lock, so these need no ordering of their own.
+    written_to: AtomicU64,
+    unsynced_bytes: AtomicU64,
+}
+
+impl<F: FileSystem> Handle for File<F> {
+    /// Called in recovery alone, to cut off what could not be read.
+    fn truncate(&self, offset: usize) -> io::Result<()> {
+        let extent = self.extents.lock()[self.id.queue];
+        if (self.id.number, offset as u64) < (extent.last_file, extent.last_file_bytes) {
+            let reason = format!("log file {} is unreadable at byte {offset}", self.id.name());
+            return Err(io::Error::new(ErrorKind::InvalidData, reason));
+        }
+        self.real.truncate(offset)
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        self.real.file_size()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.disk.flush(self.unsynced_bytes.swap(0, Ordering::Relaxed), || self.real.sync())?;
+        let synced = (self.id.number, self.written_to.load(Ordering::Relaxed));
+        let extent = &mut self.extents.lock()[self.id.queue];
+        (extent.last_file, extent.last_file_bytes) =
+            synced.max((extent.last_file, extent.last_file_bytes));
+        Ok(())
+    }
+}
+
+pub struct Writer<F: FileSystem> {
+    real: F::Writer,
+    file: Arc<File<F>>,
+}
+
+impl<F: FileSystem> Write for Writer<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.real.write(bytes)?;
+        self.file.written_to.store(self.real.stream_position()?, Ordering::Relaxed);
+        self.file.unsynced_bytes.fetch_add(written as u64, Ordering::Relaxed);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.real.flush()
+    }
+}
+
+impl<F: FileSystem> Seek for Writer<F> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.real.seek(position)
+    }
+}
+
+impl<F: FileSystem> WriteExt for Writer<F> {
+    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.real.truncate(offset)
+    }
+
+    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        self.real.allocate(offset, size)
+    }
+}

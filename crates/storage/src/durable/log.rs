@@ -1,0 +1,287 @@
+//! The [`Log`] on `raft-engine`.
+//!
+//! D1. A write is one batch, synced before it returns. The engine syncs no empty batch, and none
+//!     is empty, since each ends with a [`Seal`].
+//! D2. Recovery may cut off only what the newest seal does not vouch for, which is the last write.
+//!     If anything else is unreadable or missing, the log is damaged, and is left as it was found.
+//! D3. What recovery read is synced before anyone sees it: it may have come from the page cache.
+//! D4. A file is deleted only after what is needed of it, and then a seal without it, are synced.
+//! D5. Dropped entries stay dropped. The engine forgets a truncation when it deletes the file that
+//!     held it, and then revives the entries that it had moved to its rewrite queue. So a group
+//!     keeps its *floor*, below which it has no entries, and recovery truncates to it again.
+//! D6. A read that fails beside `reclaim` proves nothing, and is repeated after it.
+//!
+//! If a sync fails, the engine panics, and the node must exit. The engine also caches the block
+//! that each thread read last, by its position alone: one thread must not read from two logs.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use parking_lot::Mutex;
+use raft_engine::env::FileSystem;
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use rustc_hash::FxHashMap;
+
+use super::files::Files;
+use super::seal::{FileId, Seal};
+use super::{Progress, damaged};
+use crate::disk::Disk;
+use crate::{Entry, Error, GroupId, Log, LogWrite, Result};
+
+const RECORD_KEY: &[u8] = b"r";
+const FLOOR_KEY: &[u8] = b"f";
+const SEAL_KEY: &[u8] = b"s";
+/// The seal needs some group. Erasing that one does no harm, since the seal is written after.
+const SEAL_GROUP: u64 = 0;
+/// The floor of a group that has no entries.
+const ABOVE_ALL: u64 = u64::MAX;
+/// Only bulk loads are compressed: ordinary commits are short of processor time, not of bytes.
+const COMPRESS_FROM_BYTES: u64 = 128 << 10;
+
+pub struct LogOptions {
+    pub directory: PathBuf,
+    pub create: bool,
+    pub salt: [u8; 16],
+    pub file_bytes: u64,
+    pub total_bytes: u64,
+    /// The latest write to the log that the store's contents may depend on.
+    pub store_stamp: u64,
+}
+
+pub struct DurableLog<F: FileSystem> {
+    engine: Engine<Files<F>>,
+    files: Arc<Files<F>>,
+    options: LogOptions,
+    progress: Arc<Progress>,
+    writing: Mutex<()>,
+    reclaiming: Mutex<()>,
+}
+
+struct RaftEntries;
+
+impl MessageExt for RaftEntries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl<F: FileSystem> DurableLog<F> {
+    pub fn open(
+        options: LogOptions,
+        file_system: F,
+        disk: Arc<Disk>,
+        progress: Arc<Progress>,
+    ) -> Result<DurableLog<F>> {
+        let mut newest = Seal::default();
+        if !options.create {
+            newest = Seal::find(&options.directory, &options.salt)?;
+            newest.check_files(&options.directory)?;
+        }
+        let Some(dir) = options.directory.to_str().map(str::to_owned) else {
+            return Err(Error::Io("the path of the data directory is not UTF-8".into()));
+        };
+        let config = Config {
+            dir,
+            target_file_size: ReadableSize(options.file_bytes),
+            purge_threshold: ReadableSize(options.total_bytes),
+            batch_compression_threshold: ReadableSize(COMPRESS_FROM_BYTES),
+            recovery_read_block_size: ReadableSize::kb(256),
+            // A recycled file would be full of old seals.
+            enable_log_recycle: false,
+            ..Config::default()
+        };
+        let files = Arc::new(Files::new(file_system, disk, newest.extents));
+        let engine = Engine::open_with_file_system(config, files.clone())?;
+        let (writing, reclaiming) = Default::default();
+        let log = DurableLog { engine, files, options, progress, writing, reclaiming };
+        log.resume(&newest)?;
+        Ok(log)
+    }
+
+    fn resume(&self, newest: &Seal) -> Result<()> {
+        let recovered = self.engine.get(SEAL_GROUP, SEAL_KEY);
+        let recovered = recovered.and_then(|seal| Seal::decode(&seal[self.options.salt.len()..]));
+        let log_writes = recovered.unwrap_or_default().log_writes;
+        if self.options.store_stamp > log_writes {
+            return damaged("the log is older than the store"); // P1
+        }
+        if self.options.store_stamp < newest.store_flushed {
+            return damaged("the store is older than the log"); // P2
+        }
+        self.progress.log_writes.store(log_writes, Ordering::Release);
+        self.progress.store_flushed.store(newest.store_flushed, Ordering::Release);
+
+        let mut batch = LogBatch::default();
+        for group in self.engine.raft_groups() {
+            let floor = self.engine.get(group, FLOOR_KEY).and_then(|floor| floor.try_into().ok());
+            let floor = floor.map_or(0, u64::from_le_bytes);
+            if self.engine.first_index(group).is_some_and(|first| first < floor) {
+                batch.add_command(group, Command::Compact { index: floor }); // D5
+            }
+        }
+        self.commit(batch)?; // D3
+        self.delete_unneeded_files()
+    }
+
+    fn commit(&self, mut batch: LogBatch) -> Result<()> {
+        let _writing = self.writing.lock();
+        let seal = Seal {
+            log_writes: self.progress.log_writes.load(Ordering::Acquire) + 1,
+            store_flushed: self.progress.store_flushed.load(Ordering::Acquire),
+            extents: self.files.extents(),
+        };
+        batch.put(SEAL_GROUP, SEAL_KEY.to_vec(), seal.encode(&self.options.salt))?;
+        self.engine.write(&mut batch, true)?; // D1
+        self.progress.log_writes.store(seal.log_writes, Ordering::Release);
+        Ok(())
+    }
+
+    fn delete_unneeded_files(&self) -> Result<()> {
+        let extents = self.files.extents();
+        for file in FileId::list(&self.options.directory)? {
+            if file.number < extents[file.queue].first_file {
+                self.files.real.delete(self.options.directory.join(file.name()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The indexes of the group's entries.
+    fn held(&self, group: GroupId) -> Range<u64> {
+        let span = self.engine.first_index(group.0).zip(self.engine.last_index(group.0));
+        span.map_or(0..0, |(first, last)| first..last + 1)
+    }
+
+    fn fetch(
+        &self,
+        group: GroupId,
+        indexes: &Range<u64>,
+        bytes_max: usize,
+    ) -> raft_engine::Result<Vec<Entry>> {
+        use raft_engine::Error::{EntryCompacted, EntryNotFound};
+        loop {
+            let held = self.held(group);
+            let mut entries = Vec::new();
+            if indexes.is_empty() || !held.contains(&indexes.start) {
+                return Ok(entries);
+            }
+            let (start, end, limit) = (indexes.start, indexes.end.min(held.end), Some(bytes_max));
+            match self.engine.fetch_entries_to::<RaftEntries>(
+                group.0,
+                start,
+                end,
+                limit,
+                &mut entries,
+            ) {
+                Err(EntryCompacted | EntryNotFound) => {} // A write came in between.
+                outcome => return outcome.map(|_| entries),
+            }
+        }
+    }
+}
+
+/// Adds `write` to `batch`, and brings `held`, the indexes of its group's entries, up to date.
+fn encode(write: LogWrite, held: &mut Range<u64>, batch: &mut LogBatch) -> Result<()> {
+    let set_floor = |batch: &mut LogBatch, group: GroupId, floor: u64| {
+        batch.put(group.0, FLOOR_KEY.to_vec(), floor.to_le_bytes().to_vec())
+    };
+    match write {
+        LogWrite::Append { group, entries } => {
+            let Some(first) = entries.first().map(|entry| entry.index) else { return Ok(()) };
+            // Checked before the write, or the engine would panic at every recovery as well.
+            assert!(held.is_empty() || first <= held.end, "an append left a gap");
+            if held.is_empty() || first < held.start {
+                batch.add_command(group.0, Command::Compact { index: ABOVE_ALL });
+                set_floor(batch, group, first)?;
+                held.start = first;
+            }
+            held.end = first + entries.len() as u64;
+            batch.add_entries::<RaftEntries>(group.0, &entries)?;
+        }
+        LogWrite::Record { group, record } => batch.put(group.0, RECORD_KEY.to_vec(), record)?,
+        LogWrite::Truncate { group, index } => {
+            if !held.is_empty() && index > held.start {
+                held.start = if index < held.end { index } else { ABOVE_ALL };
+                batch.add_command(group.0, Command::Compact { index: held.start });
+                set_floor(batch, group, held.start)?;
+            }
+        }
+        LogWrite::Erase { group } => {
+            batch.add_command(group.0, Command::Clean);
+            *held = 0..0;
+        }
+    }
+    Ok(())
+}
+
+impl<F: FileSystem + 'static> Log for DurableLog<F> {
+    fn write(&self, writes: Vec<LogWrite>) -> Result<()> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let mut batch = LogBatch::with_capacity(writes.len() + 1);
+        let mut held = FxHashMap::default();
+        for write in writes {
+            let (LogWrite::Append { group, .. }
+            | LogWrite::Record { group, .. }
+            | LogWrite::Truncate { group, .. }
+            | LogWrite::Erase { group }) = write;
+            encode(write, held.entry(group).or_insert_with(|| self.held(group)), &mut batch)?;
+        }
+        self.commit(batch)
+    }
+
+    fn groups(&self) -> Vec<GroupId> {
+        let mut groups: Vec<_> = self.engine.raft_groups().into_iter().map(GroupId).collect();
+        groups.retain(|&group| self.record(group).is_some());
+        groups.sort();
+        groups
+    }
+
+    fn record(&self, group: GroupId) -> Option<Vec<u8>> {
+        self.engine.get(group.0, RECORD_KEY)
+    }
+
+    fn entries(
+        &self,
+        group: GroupId,
+        indexes: Range<u64>,
+        bytes_max: usize,
+    ) -> Result<Option<Vec<Entry>>> {
+        let entries = self.fetch(group, &indexes, bytes_max).or_else(|_| {
+            let _reclaiming = self.reclaiming.lock(); // D6
+            self.fetch(group, &indexes, bytes_max)
+        })?;
+        Ok(Some(entries).filter(|entries| !entries.is_empty()))
+    }
+
+    fn reclaim(&self) -> Result<()> {
+        let _reclaiming = self.reclaiming.lock();
+        let first_files = || self.files.extents().map(|extent| extent.first_file);
+        let before = first_files();
+        // The engine names groups that hold old files up. If they go on doing so it moves them.
+        self.engine.purge_expired_files()?;
+        if first_files() != before {
+            self.commit(LogBatch::default())?; // D4
+            self.delete_unneeded_files()?;
+        }
+        Ok(())
+    }
+}
+
+impl From<raft_engine::Error> for Error {
+    fn from(error: raft_engine::Error) -> Error {
+        use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
+        match error {
+            Io(error) => error.into(),
+            Corruption(_) | Codec(_) | Protobuf(_) => {
+                Error::Damaged(format!("in the log: {error}"))
+            }
+            _ => Error::Io(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! The [`Store`] on RocksDB.
+//!
+//! S1. RocksDB's own log is off. There is one column family, a batch lies in one memtable, and
+//!     memtables are flushed in order, so a crash keeps a prefix of whole batches.
+//! S2. Before any batch comes the *stamp*: how many writes the log had finished by then. It is
+//!     kept under the empty key, which no caller may use and no scan shows.
+//! S3. A read that was cut short for lack of a cached block is an error, never an absent key or
+//!     the end of a scan.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rocksdb::{
+    BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, ErrorKind, InfoLogger,
+    LogLevel, MergeOperands, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions,
+};
+
+use super::{Progress, StorageOptions, damaged};
+use crate::disk::Disk;
+use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, Visit};
+
+const STAMP_KEY: &[u8] = b"";
+const AFTER_STAMP_KEY: &[u8] = b"\0";
+
+const CACHE_PERCENT_OF_MEMORY: u64 = 40;
+const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
+const MEMTABLE_BYTES_MIN: u64 = 4 << 20;
+const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
+const MEMTABLES_MAX: i32 = 4;
+/// After this many patches in a row, a row is written whole, so that reading a hot one stays cheap.
+const PATCHES_IN_A_ROW_MAX: usize = 8;
+/// Every range deletion in the memtable slows the reads after it, so this many cause a flush.
+const RANGE_DELETIONS_MAX: usize = 512;
+
+/// Scans may add this much to the cache in each period. What is scanned often gets in soon, and
+/// one pass over a large table neither fills the cache nor empties it.
+const SCAN_ADMISSION_BYTES: usize = 1 << 20;
+const SCAN_ADMISSION_PERIOD: Duration = Duration::from_millis(100);
+
+pub struct DurableStore {
+    shared: Arc<Shared>,
+    unlogged: WriteOptions,
+    progress: Arc<Progress>,
+    stamp: Mutex<u64>,
+}
+
+struct Shared {
+    db: DB,
+    admission: Mutex<Admission>,
+}
+
+struct Admission {
+    since: Instant,
+    bytes: usize,
+}
+
+impl Admission {
+    fn has_room(&mut self) -> bool {
+        if self.since.elapsed() >= SCAN_ADMISSION_PERIOD {
+            *self = Admission { since: Instant::now(), bytes: 0 };
+        }
+        self.bytes < SCAN_ADMISSION_BYTES
+    }
+}
+
+impl DurableStore {
+    pub fn open(
+        directory: &Path,
+        options: &StorageOptions,
+        create: bool,
+        disk: Arc<Disk>,
+        progress: Arc<Progress>,
+    ) -> Result<DurableStore> {
+        if !create && !directory.join("CURRENT").try_exists()? {
+            return damaged("the store is missing");
+        }
+        let mut tuning = tuning(options)?;
+        tuning.create_if_missing(create);
+        tuning.set_info_logger(InfoLogger::new_callback_logger(
+            LogLevel::Info,
+            move |level, line| {
+                observe(&disk, level, line);
+            },
+        ));
+        let db = DB::open(&tuning, directory)?;
+        let stamp = db.get(STAMP_KEY)?.and_then(|stamp| stamp.try_into().ok());
+        let mut unlogged = WriteOptions::new();
+        unlogged.disable_wal(true); // S1
+        let admission = Mutex::new(Admission { since: Instant::now(), bytes: 0 });
+        let stamp = Mutex::new(stamp.map_or(0, u64::from_le_bytes));
+        Ok(DurableStore { shared: Arc::new(Shared { db, admission }), unlogged, progress, stamp })
+    }
+
+    pub fn stamp(&self) -> u64 {
+        *self.stamp.lock()
+    }
+}
+
+fn tuning(options: &StorageOptions) -> Result<Options> {
+    let share = |percent| options.memory_bytes / 100 * percent;
+    let mut table = BlockBasedOptions::default();
+    table
+        .set_block_cache(&Cache::new_hyper_clock_cache(share(CACHE_PERCENT_OF_MEMORY) as usize, 0));
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    table.set_bloom_filter(10.0, false);
+    table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+
+    let mut tuning = Options::default()
+        .get_options_from_string(format!("memtable_max_range_deletions={RANGE_DELETIONS_MAX}"))?;
+    tuning.set_block_based_table_factory(&table);
+    tuning.set_compression_type(DBCompressionType::Lz4);
+    let merge = options.merge;
+    tuning.set_merge_operator_associative(
+        "cells",
+        move |_: &[u8], base: Option<&[u8]>, patches: &MergeOperands| {
+            merge_all(merge, base.into_iter().chain(patches))
+        },
+    );
+    tuning.set_max_successive_merges(PATCHES_IN_A_ROW_MAX);
+
+    let memtable_bytes =
+        share(MEMTABLE_PERCENT_OF_MEMORY).clamp(MEMTABLE_BYTES_MIN, MEMTABLE_BYTES_MAX);
+    tuning.set_write_buffer_size(memtable_bytes as usize);
+    tuning.set_max_write_buffer_number(MEMTABLES_MAX);
+    tuning.set_memtable_whole_key_filtering(true);
+    tuning.set_memtable_prefix_bloom_ratio(0.02);
+    // Writers that wait for each other sleep: spinning would spend processor time that tenants need.
+    tuning.set_enable_write_thread_adaptive_yield(false);
+
+    // A file's filter and index are cached whole, so smaller memories get smaller files.
+    tuning.set_target_file_size_base(memtable_bytes / 2);
+    tuning.set_max_background_jobs(options.cores.clamp(2, 6) as i32);
+    // A file that is written back as it grows does not hold up the log's syncs at its end.
+    tuning.set_bytes_per_sync(1 << 20);
+    // A table used as a queue leaves runs of tombstones that every scan would have to cross.
+    tuning.add_compact_on_deletion_collector_factory(4096, 2048, 0.0);
+    tuning.set_avoid_unnecessary_blocking_io(true);
+    tuning.set_stats_dump_period_sec(0);
+    tuning.set_stats_persist_period_sec(0);
+    Ok(tuning)
+}
+
+fn merge_all<'a>(merge: Merge, mut layers: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
+    let lowest = layers.next()?;
+    let start = layers.next().map_or_else(|| lowest.to_vec(), |patch| merge(lowest, patch));
+    Some(layers.fold(start, |merged, patch| merge(&merged, patch)))
+}
+
+/// RocksDB reports each file on the thread that wrote it, before the file counts and with no lock
+/// held. That is the one place where the bindings let us make it wait for the simulated disk.
+fn observe(disk: &Disk, level: LogLevel, line: &str) {
+    if let Some(bytes) = created_file_bytes(line) {
+        disk.flush(bytes, || ());
+        // Its directory, and the manifest.
+        disk.flush(0, || ());
+        disk.flush(0, || ());
+    } else if matches!(level, LogLevel::Warn | LogLevel::Error | LogLevel::Fatal) {
+        tracing::warn!("store: {}", line.trim_end());
+    }
+}
+
+fn created_file_bytes(line: &str) -> Option<u64> {
+    let (_, event) = line.split_once(r#""event": "table_file_creation""#)?;
+    let (_, size) = event.split_once(r#""file_size": "#)?;
+    size.split(',').next()?.parse().ok()
+}
+
+impl DurableStore {
+    /// S2. The lock keeps stamps in order.
+    fn renew_stamp(&self) -> Result<()> {
+        let mut stamp = self.stamp.lock();
+        let log_writes = self.progress.log_writes.load(Ordering::Acquire);
+        if *stamp < log_writes {
+            self.shared.db.put_opt(STAMP_KEY, log_writes.to_le_bytes(), &self.unlogged)?;
+            *stamp = log_writes;
+        }
+        Ok(())
+    }
+}
+
+impl Store for DurableStore {
+    fn write(&self, batch: StoreBatch) -> Result<()> {
+        let mut writes = WriteBatch::with_capacity_bytes(batch.size_bytes() * 9 / 8 + 64);
+        for write in batch.iter() {
+            match write {
+                StoreWrite::Put { key, value } => writes.put(key, value),
+                StoreWrite::Merge { key, patch } => writes.merge(key, patch),
+                StoreWrite::Delete { key } => writes.delete(key),
+                StoreWrite::DeleteRange { start, end } => {
+                    let start = start.max(AFTER_STAMP_KEY);
+                    if start < end {
+                        writes.delete_range(start, end);
+                    }
+                }
+            }
+        }
+        self.renew_stamp()?;
+        Ok(self.shared.db.write_opt(writes, &self.unlogged)?)
+    }
+
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        Arc::new(DurableSnapshot::new(self.shared.clone(), |shared| View {
+            gets: Default::default(),
+            snapshot: shared.db.snapshot(),
+        }))
+    }
+
+    fn flush(&self) -> Result<()> {
+        let stamp = self.stamp();
+        self.shared.db.flush()?;
+        self.progress.store_flushed.fetch_max(stamp, Ordering::AcqRel);
+        Ok(())
+    }
+}
+
+self_cell::self_cell! {
+    struct DurableSnapshot {
+        owner: Arc<Shared>,
+        #[covariant]
+        dependent: View,
+    }
+}
+
+struct View<'a> {
+    /// By reach, each made on first use.
+    gets: [OnceLock<ReadOptions>; 2],
+    snapshot: rocksdb::Snapshot<'a>,
+}
+
+impl View<'_> {
+    fn options(&self, reach: Reach) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(&self.snapshot);
+        if reach == Reach::Memory {
+            options.set_read_tier(ReadTier::BlockCache);
+        }
+        options
+    }
+}
+
+impl Snapshot for DurableSnapshot {
+    fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>> {
+        let view = self.borrow_dependent();
+        let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
+        Ok(self.borrow_owner().db.get_pinned_opt(key, options)?.map(|value| value.to_vec()))
+    }
+
+    fn scan(
+        &self,
+        keys: Range<&[u8]>,
+        order: Order,
+        reach: Reach,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
+        let start = keys.start.max(AFTER_STAMP_KEY);
+        if start >= keys.end {
+            return Ok(());
+        }
+        let shared = self.borrow_owner();
+        let admitted = reach == Reach::Disk && shared.admission.lock().has_room();
+        let mut options = self.borrow_dependent().options(reach);
+        options.set_iterate_range(start..keys.end);
+        options.fill_cache(admitted);
+
+        let mut rows = shared.db.raw_iterator_opt(options);
+        match order {
+            Order::Ascending => rows.seek(start),
+            Order::Descending => rows.seek_to_last(),
+        }
+        let mut bytes = 0;
+        while let Some((key, value)) = rows.item() {
+            bytes += key.len() + value.len();
+            if visit(key, value).is_break() {
+                break;
+            }
+            match order {
+                Order::Ascending => rows.next(),
+                Order::Descending => rows.prev(),
+            }
+        }
+        if admitted {
+            shared.admission.lock().bytes += bytes;
+        }
+        Ok(rows.status()?) // S3
+    }
+}
+
+impl From<rocksdb::Error> for Error {
+    fn from(error: rocksdb::Error) -> Error {
+        let missing = || error.as_ref().contains("No such file or directory");
+        match error.kind() {
+            ErrorKind::Incomplete => Error::NotInMemory,
+            ErrorKind::Corruption => Error::Damaged(format!("in the store: {error}")),
+            ErrorKind::IOError if missing() => Error::Damaged(format!("in the store: {error}")),
+            _ => Error::Io(error.into_string()),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Damage is reported, and is not mistaken for an old disk or a torn write.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use raft_engine::env::DefaultFileSystem;
+use tempfile::TempDir;
+
+use super::{append, copy_directory, log, options, record, truncate};
+use crate::{Error, Log, Reach, Storage, StoreBatch, StoreWrite};
+
+fn commit(storage: &Storage, index: u64) {
+    storage.log.write(vec![record(1, "r"), append(1, index..index + 1, b"entry")]).unwrap();
+    let mut batch = StoreBatch::default();
+    batch.push(StoreWrite::Put { key: b"applied", value: &[index as u8] });
+    storage.store.write(batch).unwrap();
+}
+
+/// Takes copies of a running node: after one commit, and after a second that it has truncated.
+fn old_and_new() -> [TempDir; 2] {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::create(directory.path(), options()).unwrap();
+    [1, 2].map(|index| {
+        commit(&storage, index);
+        storage.store.flush().unwrap();
+        storage.log.write(vec![truncate(1, index + 1)]).unwrap();
+        assemble(directory.path(), directory.path())
+    })
+}
+
+fn assemble(log_from: &Path, store_from: &Path) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    copy_directory(&log_from.join("log"), &directory.path().join("log"));
+    copy_directory(&store_from.join("store"), &directory.path().join("store"));
+    directory
+}
+
+fn files(directory: &Path, suffix: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths: Vec<_> = paths.filter(|path| path.to_str().unwrap().ends_with(suffix)).collect();
+    paths.sort();
+    paths
+}
+
+#[track_caller]
+fn assert_damaged<T>(outcome: crate::Result<T>) {
+    let error = outcome.err();
+    assert!(matches!(error, Some(Error::Damaged(_))), "{error:?}");
+}
+
+#[test]
+fn a_crash_loses_only_what_the_store_had_not_flushed() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::create(directory.path(), options()).unwrap();
+    commit(&storage, 1);
+    storage.store.flush().unwrap();
+    commit(&storage, 2);
+    let crashed = assemble(directory.path(), directory.path());
+    let storage = Storage::open(crashed.path(), options()).unwrap();
+    assert_eq!(storage.store.snapshot().get(b"applied", Reach::Disk), Ok(Some(vec![1])));
+    assert_eq!(super::entries(&*storage.log, 1).len(), 2);
+}
+
+#[test]
+fn an_old_pair_opens_and_a_mixed_one_does_not() {
+    let [old, new] = old_and_new();
+    assert_damaged(Storage::open(assemble(old.path(), new.path()).path(), options()));
+    assert_damaged(Storage::open(assemble(new.path(), old.path()).path(), options()));
+    Storage::open(old.path(), options()).unwrap();
+    Storage::open(new.path(), options()).unwrap();
+}
+
+#[test]
+fn a_missing_part_is_damage() {
+    let [_, whole] = old_and_new();
+    let parts = [("log", ".raftlog"), ("log", ".rewrite"), ("store", ".sst"), ("store", "CURRENT")];
+    for (part, suffix) in parts {
+        let copy = assemble(whole.path(), whole.path());
+        fs::remove_file(&files(&copy.path().join(part), suffix)[0]).unwrap();
+        assert_damaged(Storage::open(copy.path(), options()));
+        fs::remove_dir_all(copy.path().join(part)).unwrap();
+        assert_damaged(Storage::open(copy.path(), options()));
+    }
+}
+
+#[test]
+fn damage_to_any_log_file_is_reported_and_left_as_found() {
+    let directory = tempfile::tempdir().unwrap();
+    let whole = log::open(directory.path(), DefaultFileSystem, true).unwrap();
+    whole.write(vec![record(2, "idle, and so rewritten")]).unwrap();
+    for _ in 0..100 {
+        whole.write(vec![record(1, "busy")]).unwrap();
+        whole.reclaim().unwrap();
+    }
+    // Reclaiming may have left one file in each queue, and an older, closed one is wanted too.
+    (0..25).for_each(|_| whole.write(vec![record(1, "busy")]).unwrap());
+    drop(whole);
+    let logs = [files(directory.path(), ".raftlog"), files(directory.path(), ".rewrite")].concat();
+    assert!(logs.len() > 2);
+    for file in logs {
+        let copy = tempfile::tempdir().unwrap();
+        copy_directory(directory.path(), copy.path());
+        let file = copy.path().join(file.file_name().unwrap());
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[45] ^= 1;
+        fs::write(&file, &bytes).unwrap();
+        assert_damaged(log::open(copy.path(), DefaultFileSystem, false));
+        assert_eq!(fs::read(&file).unwrap(), bytes);
+    }
+}

@@ -1,0 +1,160 @@
+use std::ops::{ControlFlow, Range};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::{merge, options, record};
+use crate::StoreWrite::{Delete, DeleteRange, Merge, Put};
+use crate::{Error, MemoryStore, Order, Reach, Snapshot, Storage, Store, StoreBatch, StoreWrite};
+
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+fn on_both(story: impl Fn(&dyn Store)) {
+    let directory = tempfile::tempdir().unwrap();
+    story(&*Storage::create(directory.path(), options()).unwrap().store);
+    story(&MemoryStore::new(merge));
+}
+
+fn write(store: &dyn Store, writes: &[StoreWrite<'_>]) {
+    let mut batch = StoreBatch::default();
+    writes.iter().for_each(|&write| batch.push(write));
+    store.write(batch).unwrap();
+}
+
+/// Up to `limit` rows, and how the scan ended.
+fn scan(
+    snapshot: &dyn Snapshot,
+    keys: Range<&[u8]>,
+    (order, reach, limit): (Order, Reach, usize),
+) -> (Rows, crate::Result<()>) {
+    let mut rows = Rows::new();
+    let outcome = snapshot.scan(keys, order, reach, &mut |key, value| {
+        rows.push((key.to_vec(), value.to_vec()));
+        if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    (rows, outcome)
+}
+
+fn show(snapshot: &dyn Snapshot, keys: Range<&str>, order: Order) -> String {
+    let keys = keys.start.as_bytes()..keys.end.as_bytes();
+    let (rows, outcome) = scan(snapshot, keys, (order, Reach::Disk, usize::MAX));
+    outcome.unwrap();
+    let row =
+        |(key, value): (Vec<u8>, Vec<u8>)| String::from_utf8([key, value].join(&b'=')).unwrap();
+    rows.into_iter().map(row).collect::<Vec<_>>().join(" ")
+}
+
+fn all(store: &dyn Store) -> String {
+    show(&*store.snapshot(), "".."z", Order::Ascending)
+}
+
+#[test]
+fn writes_take_effect_in_order_and_leave_snapshots_alone() {
+    on_both(|store| {
+        write(store, &[Put { key: b"a", value: b"1" }, Merge { key: b"b", patch: b"2" }]);
+        write(store, &[Put { key: b"c", value: b"" }, Put { key: b"d", value: b"4" }]);
+        let before = store.snapshot();
+        write(store, &[Merge { key: b"a", patch: b"x" }, Merge { key: b"a", patch: b"y" }]);
+        write(store, &[DeleteRange { start: b"b", end: b"d" }, Merge { key: b"b", patch: b"z" }]);
+        write(store, &[DeleteRange { start: b"d", end: b"a" }, Delete { key: b"e" }]);
+        store.flush().unwrap();
+        assert_eq!(all(store), "a=1xy b=z d=4");
+        assert_eq!(show(&*before, "b".."d", Order::Descending), "c= b=2");
+        assert_eq!(show(&*before, "d".."b", Order::Ascending), "");
+        assert_eq!(before.get(b"c", Reach::Disk), Ok(Some(Vec::new())));
+        assert_eq!(before.get(b"e", Reach::Disk), Ok(None));
+    });
+}
+
+#[test]
+fn batches_from_many_threads_are_seen_whole() {
+    on_both(|store| {
+        std::thread::scope(|scope| {
+            for writer in 0..4 {
+                scope.spawn(move || {
+                    let patch = &[writer];
+                    for _ in 0..500 {
+                        write(store, &[Merge { key: b"a", patch }, Merge { key: b"b", patch }]);
+                        let snapshot = store.snapshot();
+                        let [a, b] = [b"a", b"b"].map(|key| snapshot.get(key, Reach::Disk));
+                        assert_eq!(a, b);
+                    }
+                });
+            }
+        });
+    });
+}
+
+#[test]
+fn a_store_in_memory_falls_back_to_any_prefix_since_its_flush() {
+    let store = MemoryStore::new(merge);
+    write(&store, &[Merge { key: b"a", patch: b"1" }]);
+    store.flush().unwrap();
+    write(&store, &[Merge { key: b"a", patch: b"2" }]);
+    write(&store, &[Merge { key: b"a", patch: b"3" }]);
+    assert_eq!(store.unflushed_batches(), 2);
+    assert_eq!([0, 1].map(|kept| all(&store.after_power_loss(kept))), ["a=1", "a=12"]);
+    assert_eq!(all(&store.copy().after_power_loss(0)), "a=123");
+    store.set_cold(true);
+    assert_eq!(store.snapshot().get(b"a", Reach::Memory), Err(Error::NotInMemory));
+}
+
+fn random_batch(random: &mut StdRng) -> StoreBatch {
+    let mut batch = StoreBatch::default();
+    for _ in 0..100 {
+        let keys = if random.random_bool(0.3) { 5 } else { 3000 };
+        let number = random.random_range(0..keys);
+        let [key, end] = &[number, number + random.random_range(0..20)].map(u16::to_be_bytes);
+        let value = &vec![random.random(); random.random_range(0..200)];
+        batch.push(match random.random_range(0..100) {
+            0 => DeleteRange { start: key, end },
+            1..10 => Delete { key },
+            10..40 => Put { key, value },
+            _ => Merge { key, patch: value },
+        });
+    }
+    batch
+}
+
+/// Rows and their patches end up spread over the memtable and files that are partly cached.
+#[test]
+fn a_read_limited_to_memory_is_right_or_says_that_it_needs_the_disk() {
+    let mut random = StdRng::seed_from_u64(3);
+    let directory = tempfile::tempdir().unwrap();
+    let Storage { log, store } = Storage::create(directory.path(), options()).unwrap();
+    let model = MemoryStore::new(merge);
+    let (mut refused_gets, mut scans_cut_short) = (0, 0);
+    for round in 0..200 {
+        let batch = random_batch(&mut random);
+        model.write(batch.clone()).unwrap();
+        store.write(batch).unwrap();
+        if round % 20 == 19 {
+            log.write(vec![record(1, "a new stamp")]).unwrap();
+            store.flush().unwrap();
+        }
+        let (real, model) = (store.snapshot(), model.snapshot());
+        for _ in 0..50 {
+            let reach = if random.random_bool(0.05) { Reach::Disk } else { Reach::Memory };
+            let number = random.random_range(0..3000_u16);
+            let [key, end] = &[number, number + 60].map(u16::to_be_bytes);
+            match real.get(key, reach) {
+                Err(Error::NotInMemory) if reach == Reach::Memory => refused_gets += 1,
+                value => assert_eq!(value, model.get(key, reach)),
+            }
+            let order = if random.random() { Order::Ascending } else { Order::Descending };
+            let how = (order, reach, random.random_range(1..80));
+            let (expected, _) = scan(&*model, key..end, how);
+            match scan(&*real, key..end, how) {
+                (rows, Err(Error::NotInMemory)) if reach == Reach::Memory => {
+                    assert!(expected.starts_with(&rows));
+                    scans_cut_short += usize::from(!rows.is_empty());
+                }
+                outcome => assert_eq!(outcome, (expected, Ok(()))),
+            }
+        }
+    }
+    assert!(refused_gets > 0 && scans_cut_short > 0, "the cache was never partly cold");
+    let everything = (Order::Ascending, Reach::Disk, usize::MAX);
+    let [real, model] = [&*store, &model].map(|it| scan(&*it.snapshot(), b""..b"\xff", everything));
+    assert_eq!(real, model);
+}

@@ -1,6 +1,6 @@
 //! The parts of a row that a lock covers.
 
-use std::ops::{BitOr, BitOrAssign};
+use std::ops::{BitAnd, BitOr, BitOrAssign};
 
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,14 @@ impl BitOr for ColumnSet {
     }
 }
 
+impl BitAnd for ColumnSet {
+    type Output = ColumnSet;
+
+    fn bitand(self, other: ColumnSet) -> ColumnSet {
+        ColumnSet(self.0 & other.0)
+    }
+}
+
 impl BitOrAssign for ColumnSet {
     fn bitor_assign(&mut self, other: ColumnSet) {
         self.0 |= other.0;
@@ -56,7 +64,7 @@ impl FromIterator<ColumnId> for ColumnSet {
     }
 }
 
-/// What a transaction means to do with a row. Every access also reads the row's existence.
+/// What a transaction means to do with a row. Every lock also reads the row's existence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     /// Locked against writers. It includes `write`.
@@ -70,6 +78,9 @@ impl Access {
     pub const EXISTS: Access = Access::read(ColumnSet::NONE);
     /// What an insert or a delete needs.
     pub const EXCLUSIVE: Access = Access::new(ColumnSet::ALL, ColumnSet::ALL);
+    /// A look that takes no lock and never waits, to find rows that are worth trying to lock.
+    /// Nothing that it shows may reach a client.
+    pub const UNLOCKED: Access = Access { read: ColumnSet::NONE, write: ColumnSet::NONE };
 
     pub const fn new(read: ColumnSet, write: ColumnSet) -> Access {
         Access { read: ColumnSet(read.0 | write.0 | ColumnSet::EXISTENCE.0), write }

@@ -170,7 +170,9 @@ fn write_numeric(numeric: &Numeric, out: &mut Vec<u8>) {
         (false, true) => sign::NEG_INFINITY,
     };
     let count = (out.len() - start - 8) / 2;
-    let header = [count as u16, weight.unwrap_or(0) as u16, sign, numeric.scale() as u16];
+    // PostgreSQL's infinities happen to have a scale of 32 on the wire.
+    let scale = if numeric.is_finite() || numeric.is_nan() { numeric.scale() as u16 } else { 32 };
+    let header = [count as u16, weight.unwrap_or(0) as u16, sign, scale];
     out[start..start + 8].copy_from_slice(header.map(u16::to_be_bytes).as_flattened());
 }
 
@@ -233,5 +235,5 @@ fn take_array(bytes: &mut &[u8], element: Type) -> Result<Value> {
         _ => return Err(Array::multidimensional()),
     };
     let items = (0..count).map(|_| take_framed(bytes, |item| parse(item, element)));
-    Array::checked(lower_bound, element, items.collect::<Result<_>>()?)
+    Array::gather(lower_bound, element, items)
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Date, Error, Interval, Json, Numeric, Result, SqlState, Time, Timestamp, Type};
 
+const ARRAY_BYTES_MAX: usize = 128 << 20;
 /// Each level doubles the quotes in a record's text, so deep ones would exhaust memory.
 const RECORD_DEPTH_MAX: usize = 6;
 
@@ -58,11 +59,27 @@ pub struct Array {
 }
 
 impl Array {
-    /// For a lower bound that a client chose: every subscript must be an int4.
-    pub(crate) fn checked(lower_bound: i32, element: Type, items: Vec<Value>) -> Result<Value> {
+    /// Gathers an array whose bounds and items a client chose. Short input can stand for large
+    /// items, such as `1e100000`, so it stops as soon as they are too much.
+    pub(crate) fn gather(
+        lower_bound: i32,
+        element: Type,
+        results: impl Iterator<Item = Result<Value>>,
+    ) -> Result<Value> {
+        let beyond = |message: String| Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        let (mut items, mut bytes) = (Vec::new(), 0);
+        for item in results {
+            let item = item?;
+            bytes += item.memory_bytes();
+            if bytes > ARRAY_BYTES_MAX {
+                return beyond(format!(
+                    "array size exceeds the maximum allowed ({ARRAY_BYTES_MAX})"
+                ));
+            }
+            items.push(item);
+        }
         if i64::from(lower_bound) + items.len() as i64 > i32::MAX.into() {
-            let message = format!("array lower bound is too large: {lower_bound}");
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+            return beyond(format!("array lower bound is too large: {lower_bound}"));
         }
         Ok(Value::array_from(lower_bound, element, items))
     }
@@ -139,7 +156,7 @@ impl Value {
             + match self {
                 Value::Text(text) | Value::Bpchar(text) if text.is_heap_allocated() => text.len(),
                 Value::Bytea(bytes) => bytes.len(),
-                Value::Numeric(numeric) => numeric.heap_bytes(),
+                Value::Numeric(numeric) => numeric.extra_bytes(),
                 Value::Jsonb(json) => json.memory_bytes(),
                 Value::Array(array) => array.items.iter().map(Value::memory_bytes).sum(),
                 Value::Record(fields) => fields.iter().map(|field| field.1.memory_bytes()).sum(),

@@ -3,8 +3,8 @@
 use super::{context, is_oid, is_relabel};
 use crate::text::{self, char_byte, char_value};
 use crate::value::unpadded;
+use crate::{Array, Timestamp, Type, Value};
 use crate::{Error, Interval, Json, MICROS_PER_DAY, Numeric, Result, Settings, SqlState, Time};
-use crate::{Timestamp, Type, Value};
 
 pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<Value> {
     if value.is_null() || is_relabel(from, to) {
@@ -45,7 +45,7 @@ pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<V
         (Value::Array(array), Type::Array(element)) => {
             let (from, to) = (from.element().unwrap_or(array.element), element.ty());
             let items = array.items.iter().map(|item| cast(item.clone(), from, to, settings));
-            Ok(Value::array_from(array.lower_bound, to, items.collect::<Result<_>>()?))
+            Array::gather(array.lower_bound, to, items)
         }
         _ if context(from, to).is_some() => {
             text::parse(&text::to_string(&value, from, settings), to, settings)

@@ -6,8 +6,8 @@ use super::CastContext;
 use crate::datetime::out_of_range;
 use crate::typmod::field;
 use crate::value::unpadded;
+use crate::{Array, Timestamp, Type, Typmod, Value};
 use crate::{Error, Interval, MICROS_PER_HOUR, MICROS_PER_MINUTE, Result, SqlState, Time};
-use crate::{Timestamp, Type, Typmod, Value};
 
 /// A string that is too long is cut by an explicit cast, and otherwise only if the rest is blank.
 pub fn apply_typmod(value: Value, ty: Type, typmod: Typmod, context: CastContext) -> Result<Value> {
@@ -51,7 +51,7 @@ pub fn apply_typmod(value: Value, ty: Type, typmod: Typmod, context: CastContext
             let element = ty.element().unwrap_or(array.element);
             let items =
                 array.items.iter().map(|v| apply_typmod(v.clone(), element, typmod, context));
-            Value::array_from(array.lower_bound, element, items.collect::<Result<_>>()?)
+            Array::gather(array.lower_bound, element, items)?
         }
         _ => value,
     })

@@ -81,7 +81,7 @@ impl Json {
         size_of::<Json>()
             + match self {
                 Json::String(text) => text.len(),
-                Json::Number(number) => number.heap_bytes(),
+                Json::Number(number) => number.extra_bytes(),
                 Json::Array(items) => items.iter().map(Json::memory_bytes).sum(),
                 Json::Object(pairs) => pairs
                     .iter()

@@ -124,8 +124,7 @@ impl Parser<'_> {
             return Ok(Json::Null);
         }
         let number: crate::Numeric = token.parse()?;
-        self.number_bytes +=
-            (number.heap_bytes() + number.scale() as usize).saturating_sub(token.len());
+        self.number_bytes += number.extra_bytes().saturating_sub(token.len());
         if self.number_bytes > NUMBER_BYTES_MAX {
             let message = format!("the numbers in a jsonb value exceed {NUMBER_BYTES_MAX} bytes");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));

@@ -165,12 +165,10 @@ impl Numeric {
         self.round(0).ok()?.small()?.0.try_into().ok()
     }
 
-    pub(crate) fn heap_bytes(&self) -> usize {
-        if let Repr::Big { coefficient, .. } = &self.0 {
-            coefficient.bits() as usize / 8
-        } else {
-            0
-        }
+    /// Roughly what it takes to hold or to show, beyond the size of a `Numeric`.
+    pub(crate) fn extra_bytes(&self) -> usize {
+        let bits = if let Repr::Big { coefficient, .. } = &self.0 { coefficient.bits() } else { 0 };
+        (bits as usize / 8).max(self.scale() as usize)
     }
 
     fn rank(&self) -> u8 {

@@ -43,7 +43,7 @@ pub(super) fn parse_array(text: &str, element: Type, settings: &Settings) -> Res
         Some(text) => parse(&text, element, settings),
         None => Ok(Value::Null),
     };
-    Array::checked(lower_bound, element, items.into_iter().map(parse_item).collect::<Result<_>>()?)
+    Array::gather(lower_bound, element, items.into_iter().map(parse_item))
 }
 
 fn refuse_dimension(scanner: &mut Scanner, opener: u8) -> Result<()> {
@@ -93,7 +93,7 @@ fn take_item(scanner: &mut Scanner) -> Result<Option<String>, Option<char>> {
 
 pub(super) fn parse_vector(text: &str, element: Type, settings: &Settings) -> Result<Value> {
     let items = text.split_ascii_whitespace().map(|item| parse(item, element, settings));
-    Ok(Value::vector(element, items.collect::<Result<_>>()?))
+    Array::gather(0, element, items)
 }
 
 pub(super) fn write_array(array: &Array, settings: &Settings, out: &mut Vec<u8>) {

@@ -1,6 +1,5 @@
-//! Floats as text. The standard library finds the digits, and this lays them out as C's `%g` does.
+//! Floats as text. Ryu finds the digits, as in PostgreSQL, and this lays them out as C's `%g` does.
 
-use std::fmt::LowerExp;
 use std::io::Write;
 use std::iter::repeat_n;
 
@@ -31,35 +30,43 @@ struct Decimal {
 }
 
 impl Decimal {
-    /// In so many digits, or else in the fewest that read back exactly.
-    fn of(magnitude: impl LowerExp, digits: Option<i32>) -> Decimal {
-        let mut buffer = [b' '; 32];
-        let written = match digits {
-            Some(digits) => write!(&mut buffer[..], "{magnitude:.*e}", digits as usize - 1),
-            None => write!(&mut buffer[..], "{magnitude:e}"),
+    /// Reads a finite magnitude as Rust prints it, with or without an exponent.
+    fn read(text: &str) -> Decimal {
+        let (mantissa, exponent) = text.split_once('e').unwrap_or((text, "0"));
+        let exponent: i32 = exponent.parse().expect("an exponent is an integer");
+        let digits = mantissa.trim_end_matches(['0', '.']).bytes().filter(u8::is_ascii_digit);
+        let Some(zeros) = digits.clone().position(|digit| digit != b'0') else {
+            return Decimal { significand: 0, digits: 1, exponent: 0 };
         };
-        let text = written.ok().and_then(|()| str::from_utf8(&buffer).ok()?.split_once('e'));
-        let (mantissa, exponent) = text.expect("a finite float fits and has an exponent");
-        let digits = mantissa.trim_end_matches('0').bytes().filter(u8::is_ascii_digit);
         Decimal {
             significand: digits.clone().fold(0, |sum, digit| sum * 10 + u64::from(digit - b'0')),
-            digits: digits.count() as i32,
-            exponent: exponent.trim_end().parse().expect("an exponent is an integer"),
+            digits: (digits.count() - zeros) as i32,
+            exponent: exponent + mantissa.find('.').unwrap_or(mantissa.len()) as i32
+                - zeros as i32
+                - 1,
         }
+    }
+
+    fn rounded(magnitude: f64, digits: i32) -> Decimal {
+        let mut buffer = [b' '; 32];
+        write!(&mut buffer[..], "{magnitude:.*e}", digits as usize - 1).expect("17 digits fit");
+        Decimal::read(str::from_utf8(&buffer).expect("digits are ASCII").trim_end())
     }
 
     /// PostgreSQL never lands exactly halfway to the next float, though that would read back too.
     fn shortest(magnitude: f64, ty: Type) -> Decimal {
-        let single = magnitude as f32;
+        let (single, mut ryu) = (magnitude as f32, ryu::Buffer::new());
         let (mut decimal, gap) = match ty {
-            Type::Float4 => (Decimal::of(single, None), f64::from(single.next_up() - single)),
-            _ => (Decimal::of(magnitude, None), magnitude.next_up() - magnitude),
+            Type::Float4 => {
+                (Decimal::read(ryu.format(single)), f64::from(single.next_up() - single))
+            }
+            _ => (Decimal::read(ryu.format(magnitude)), magnitude.next_up() - magnitude),
         };
         let mut digits = decimal.digits;
         let is_halfway = |int: u128| int.abs_diff(magnitude as u128) == gap as u128 / 2;
         while gap >= 2.0 && digits < 17 && decimal.integer().is_some_and(is_halfway) {
             digits += 1;
-            decimal = Decimal::of(magnitude, Some(digits));
+            decimal = Decimal::rounded(magnitude, digits);
         }
         decimal
     }
@@ -84,7 +91,7 @@ pub(super) fn write(float: f64, ty: Type, extra_digits: i32, out: &mut Vec<u8>) 
     let precision = (exact_digits + extra_digits.min(0)).max(1);
     let Decimal { significand, exponent, .. } = match extra_digits {
         1.. => Decimal::shortest(float.abs(), ty),
-        _ => Decimal::of(float.abs(), Some(precision)),
+        _ => Decimal::rounded(float.abs(), precision),
     };
     let mut buffer = itoa::Buffer::new();
     let digits = buffer.format(significand).as_bytes();

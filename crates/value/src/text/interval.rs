@@ -60,7 +60,7 @@ impl Interval {
         };
         let mut sum = Sum::default();
         let scanned = match text.strip_prefix('P') {
-            Some(iso) => sum.scan_iso(Scanner::new(iso)),
+            Some(iso) => sum.scan_iso(iso),
             None => sum.scan_words(trim(text), typmod.interval_fields()),
         };
         scanned.and_then(|()| sum.total()).map_err(refuse)
@@ -69,13 +69,14 @@ impl Interval {
 
 /// A signed number, as its whole part and its fraction.
 fn take_amount(scanner: &mut Scanner, negative: bool, digits: &str) -> Result<(i64, f64), Fault> {
-    let whole: i64 = match digits {
+    let whole: i128 = match digits {
         "" if scanner.peek() == Some(b'.') => 0,
         "" => return Err(Fault::Syntax),
         _ => digits.parse().map_err(|_| Fault::Field)?,
     };
+    let whole = i64::try_from(if negative { -whole } else { whole }).map_err(|_| Fault::Field)?;
     let fraction = take_fraction(scanner);
-    Ok(if negative { (-whole, -fraction) } else { (whole, fraction) })
+    Ok((whole, if negative { -fraction } else { fraction }))
 }
 
 /// The unit of a number that names none: days before a time, and otherwise the type's last field.
@@ -158,26 +159,35 @@ impl Sum {
         self.add(*unit, amount).map(|()| Some(*unit))
     }
 
-    fn scan_iso(&mut self, mut scanner: Scanner) -> Result<(), Fault> {
-        let mut in_time = false;
+    /// Numbers name their units (`P1Y2M`), or else take them by position (`P0001-02-03T04:05`).
+    fn scan_iso(&mut self, text: &str) -> Result<(), Fault> {
+        let (date, time) = text.split_once('T').unwrap_or((text, ""));
+        let date_units = [(b'Y', YEAR), (b'M', Unit::Month), (b'D', DAY), (b'W', WEEK)];
+        self.scan_iso_part(date, b'-', &date_units)?;
+        self.scan_iso_part(time, b':', &[(b'H', HOUR), (b'M', MINUTE), (b'S', SECOND)])
+    }
+
+    fn scan_iso_part(
+        &mut self,
+        text: &str,
+        separator: u8,
+        units: &[(u8, Unit)],
+    ) -> Result<(), Fault> {
+        let mut scanner = Scanner::new(text);
+        let is_positional = !text.bytes().any(|byte| byte.is_ascii_alphabetic());
+        let mut positions = units[..3].iter();
         while !scanner.is_done() {
-            if scanner.eat(b'T') {
-                in_time = true;
-                continue;
-            }
             let (negative, digits) = (scanner.eat(b'-'), scanner.digits());
             let amount = take_amount(&mut scanner, negative, digits)?;
-            let unit = match (in_time, scanner.take_char()) {
-                (false, Some('Y')) => YEAR,
-                (false, Some('M')) => Unit::Month,
-                (false, Some('W')) => WEEK,
-                (false, Some('D')) => DAY,
-                (true, Some('H')) => HOUR,
-                (true, Some('M')) => MINUTE,
-                (true, Some('S')) => SECOND,
-                _ => return Err(Fault::Syntax),
+            let unit = if is_positional {
+                // Run-together forms such as `P00010203` would be mistaken for one large number.
+                positions
+                    .next()
+                    .filter(|_| digits.len() <= 4 && (scanner.is_done() || scanner.eat(separator)))
+            } else {
+                units.iter().find(|(letter, _)| scanner.eat(*letter))
             };
-            self.add(unit, amount)?;
+            self.add(unit.ok_or(Fault::Syntax)?.1, amount)?;
         }
         Ok(())
     }
@@ -187,6 +197,11 @@ impl Sum {
         let at = UNITS.iter().position(|row| row.0 == unit).expect("every unit is listed");
         if std::mem::replace(&mut self.given[at], true) {
             return Err(Fault::Syntax);
+        }
+        if unit == SECOND && fraction != 0.0 {
+            // The fraction has spoken for the smaller units.
+            self.add(Unit::Micros(1000), (0, 0.0))?;
+            self.add(Unit::Micros(1), (0, 0.0))?;
         }
         let whole = i128::from(whole);
         match unit {

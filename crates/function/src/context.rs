@@ -1,0 +1,28 @@
+//! All that a function may know besides its arguments.
+
+use rookery_value::{Result, Settings, Timestamp};
+
+/// The session that a statement runs in. Immutable functions do not depend on it.
+pub trait Context {
+    /// The time zone, and in `now` the start of the transaction.
+    fn settings(&self) -> &Settings;
+
+    fn statement_start(&self) -> Timestamp;
+
+    fn wall_clock(&self) -> Timestamp;
+
+    /// Keys are made of these bytes, so they must not repeat from one session to the next.
+    fn fill_random(&mut self, bytes: &mut [u8]);
+
+    fn database(&self) -> &str;
+
+    fn user(&self) -> &str;
+
+    fn backend_pid(&self) -> i32;
+
+    /// What SHOW would say, or `None` if there is no such setting. The name is in lower case.
+    fn setting(&self, name: &str) -> Option<String>;
+
+    /// SET or SET LOCAL; `None` is RESET. The name is in lower case. Returns the new value as shown.
+    fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<String>;
+}

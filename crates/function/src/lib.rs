@@ -1,0 +1,30 @@
+//! PostgreSQL 15's operators, functions and aggregates, and the choice among their overloads.
+//!
+//! The binder gives [`resolve_operator`] or [`resolve_function`] a name and the types of the
+//! arguments, and gets a [`Call`]: the types to cast the arguments to, the type of the result, and
+//! the means to compute it. Each function is one entry in `library`, such as
+//!
+//! ```text
+//! r.function("starts_with(text, text) -> bool", pure!(|s: &str, head: &str| s.starts_with(head)));
+//! ```
+//!
+//! Nothing here reads a clock, a catalog or a transaction: all that is not an argument comes through
+//! [`Context`]. Forms that do not evaluate every argument (CASE, COALESCE, AND) are the executor's.
+
+mod accumulator;
+mod argument;
+mod call;
+mod context;
+mod library;
+mod limit;
+mod overload;
+mod registry;
+mod signature;
+
+pub use accumulator::Accumulator;
+pub use call::{Call, Rows, resolve_function, resolve_named, resolve_operator};
+pub use context::Context;
+pub use library::quote_identifier;
+pub use overload::{Choice, choose};
+pub use registry::{Comparison, Kind, Volatility, is_aggregate, is_set_returning};
+pub use signature::Signature;

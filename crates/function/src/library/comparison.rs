@@ -1,0 +1,42 @@
+//! The six comparisons, for every type that has an order.
+
+use rookery_value::Value;
+
+use super::number::{FLOATS, INTEGERS};
+use crate::Comparison;
+use crate::argument::pure;
+use crate::registry::{Body, Registry};
+
+const OPERATORS: [(&str, Comparison); 6] = [
+    ("=", Comparison::Equal),
+    ("<>", Comparison::NotEqual),
+    ("<", Comparison::Less),
+    ("<=", Comparison::LessOrEqual),
+    (">", Comparison::Greater),
+    (">=", Comparison::GreaterOrEqual),
+];
+
+/// The other types compare as one of these: varchar as text, regclass as oid.
+const TYPES: &str = "bool numeric text bpchar name char oid xid8 bytea uuid date time timestamp \
+                     timestamptz interval jsonb record anyarray";
+
+pub fn register(r: &mut Registry) {
+    // Widths mix without a cast, so that an index on the narrower side stays usable.
+    let mixed = |types: &'static [&str]| {
+        types.iter().flat_map(move |&left| types.iter().map(move |&right| (left, right)))
+    };
+    let alike = TYPES.split(' ').map(|ty| (ty, ty));
+    for (left, right) in mixed(&INTEGERS).chain(mixed(&FLOATS)).chain(alike) {
+        for (symbol, comparison) in OPERATORS {
+            r.add(format!("{symbol}({left}, {right}) -> bool"), Body::Comparison(comparison));
+        }
+    }
+    r.function("booleq(bool, bool) -> bool", pure!(|a: bool, b: bool| a == b));
+    r.function("num_nulls(any...) -> int4", |_, values, _| Ok(count(values, true))).takes_nulls();
+    r.function("num_nonnulls(any...) -> int4", |_, values, _| Ok(count(values, false)))
+        .takes_nulls();
+}
+
+fn count(values: &[Value], null: bool) -> Value {
+    Value::Int(values.iter().filter(|value| value.is_null() == null).count() as i64)
+}

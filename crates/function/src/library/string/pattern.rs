@@ -1,0 +1,343 @@
+//! PostgreSQL's regular expressions, translated for an engine that takes linear time.
+//!
+//! That engine prefers the first alternative that matches, where PostgreSQL prefers the longest
+//! match, so a second pass from the same start finds the longest. Back references and lookaround
+//! cannot run in linear time, and are refused.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use regex_automata::meta::Regex;
+use regex_automata::util::captures::Captures;
+use regex_automata::util::syntax;
+use regex_automata::{Anchored, Input, MatchKind};
+use rookery_value::{Error, Result, SqlState};
+
+use crate::library::invalid_parameter;
+
+const SOURCE_BYTES_MAX: usize = 32 << 10;
+const AUTOMATON_BYTES_MAX: usize = 8 << 20;
+const SEARCH_STATE_BYTES_MAX: usize = 128 << 10;
+const NESTING_MAX: u32 = 40;
+/// A search keeps every group's bounds for every state.
+const GROUPS_MAX: usize = 64;
+/// For each thread.
+const CACHED_PATTERNS_MAX: usize = 32;
+const CACHED_BYTES_MAX: usize = 8 << 20;
+
+thread_local! {
+    /// Most recently used first.
+    static CACHE: RefCell<VecDeque<Rc<Pattern>>> = const { RefCell::new(VecDeque::new()) };
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Flags {
+    pub global: bool,
+    pub ignore_case: bool,
+    dot_stops_at_newline: bool,
+    anchors_see_lines: bool,
+    literal: bool,
+    expanded: bool,
+}
+
+impl Flags {
+    pub fn parse(letters: &str) -> Result<Flags> {
+        Flags::default().with(letters)
+    }
+
+    fn with(mut self, letters: &str) -> Result<Flags> {
+        for letter in letters.chars() {
+            match letter {
+                'g' => self.global = true,
+                'i' | 'c' => self.ignore_case = letter == 'i',
+                'x' | 't' => self.expanded = letter == 'x',
+                'q' => self.literal = true,
+                'n' | 'm' | 'p' | 'w' | 's' => {
+                    self.dot_stops_at_newline = "nmp".contains(letter);
+                    self.anchors_see_lines = "nmw".contains(letter);
+                }
+                'b' | 'e' => return Err(Error::unsupported("POSIX basic and extended syntax")),
+                _ => {
+                    let message = format!("invalid regular expression option: \"{letter}\"");
+                    return Err(invalid_parameter(message));
+                }
+            }
+        }
+        Ok(self)
+    }
+}
+
+pub struct Pattern {
+    source: String,
+    flags: Flags,
+    first: Regex,
+    /// Absent if the pattern asks for the shortest match.
+    longest: Option<Regex>,
+}
+
+impl Pattern {
+    pub fn cached(source: &str, flags: Flags) -> Result<Rc<Pattern>> {
+        CACHE.with_borrow_mut(|cache| {
+            let found = cache.iter().position(|p| p.flags == flags && p.source == source);
+            if let Some(pattern) = found.and_then(|index| cache.remove(index)) {
+                cache.push_front(pattern.clone());
+                return Ok(pattern);
+            }
+            let pattern = Rc::new(Pattern::compile(source, flags)?);
+            cache.truncate(CACHED_PATTERNS_MAX - 1);
+            let mut bytes = pattern.memory_bytes();
+            cache.retain(|older| {
+                bytes += older.memory_bytes();
+                bytes <= CACHED_BYTES_MAX
+            });
+            cache.push_front(pattern.clone());
+            Ok(pattern)
+        })
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        self.first.is_match(text)
+    }
+
+    pub fn groups(&self) -> usize {
+        self.first.captures_len() - 1
+    }
+
+    /// The matches that start at byte `from` or later and do not overlap.
+    pub fn matches(&self, text: &str, mut from: usize) -> impl Iterator<Item = Captures> {
+        std::iter::from_fn(move || {
+            text.get(from..)?;
+            let start = self.first.search(&Input::new(text).range(from..))?.start();
+            let regex = self.longest.as_ref().unwrap_or(&self.first);
+            let mut captures = regex.create_captures();
+            let anchored = Input::new(text).range(start..).anchored(Anchored::Yes);
+            regex.search_captures(&anchored, &mut captures);
+            from = captures.get_match()?.end();
+            if from == start {
+                from += text.get(from..)?.chars().next().map_or(1, char::len_utf8);
+            }
+            Some(captures)
+        })
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.first.memory_usage() + self.longest.as_ref().map_or(0, Regex::memory_usage)
+    }
+
+    fn compile(source: &str, given: Flags) -> Result<Pattern> {
+        if source.len() > SOURCE_BYTES_MAX {
+            return Err(too_complex());
+        }
+        let (rest, flags) = split_embedded_flags(source, given)?;
+        let mut translator = Translator { rest, flags, output: String::new(), shortest: None };
+        translator.translate()?;
+        let build = |kind| {
+            let syntax = syntax::Config::new()
+                .case_insensitive(flags.ignore_case)
+                .multi_line(flags.anchors_see_lines)
+                .dot_matches_new_line(!flags.dot_stops_at_newline)
+                .nest_limit(NESTING_MAX);
+            let config = Regex::config()
+                .match_kind(kind)
+                .nfa_size_limit(Some(AUTOMATON_BYTES_MAX))
+                .hybrid_cache_capacity(SEARCH_STATE_BYTES_MAX);
+            let built = Regex::builder().syntax(syntax).configure(config).build(&translator.output);
+            built.map_err(|error| match error.syntax_error().map(ToString::to_string) {
+                Some(report) => malformed(report.rsplit("error: ").next().unwrap_or_default()),
+                None => too_complex(),
+            })
+        };
+        let first = build(MatchKind::LeftmostFirst)?;
+        if first.captures_len() > GROUPS_MAX {
+            return Err(too_complex());
+        }
+        let longest = (translator.shortest != Some(true)).then(|| build(MatchKind::All));
+        Ok(Pattern { source: source.to_owned(), flags: given, first, longest: longest.transpose()? })
+    }
+}
+
+fn split_embedded_flags(source: &str, flags: Flags) -> Result<(&str, Flags)> {
+    if flags.literal {
+        return Ok((source, flags));
+    }
+    if let Some(literal) = source.strip_prefix("***=") {
+        return Ok((literal, flags.with("q")?));
+    }
+    let source = source.strip_prefix("***:").unwrap_or(source);
+    match source.strip_prefix("(?").and_then(|rest| rest.split_once(')')) {
+        Some((letters, rest)) if letters.starts_with(char::is_alphabetic) => {
+            Ok((rest, flags.with(letters).map_err(|_| malformed("invalid embedded option"))?))
+        }
+        _ => Ok((source, flags)),
+    }
+}
+
+fn malformed(why: &str) -> Error {
+    Error::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {why}"))
+}
+
+fn too_complex() -> Error {
+    malformed("regular expression is too complex")
+}
+
+struct Translator<'a> {
+    rest: &'a str,
+    flags: Flags,
+    output: String,
+    /// The first quantifier decides whether the whole match is to be the shortest or the longest.
+    shortest: Option<bool>,
+}
+
+impl Translator<'_> {
+    fn translate(&mut self) -> Result<()> {
+        while let Some(c) = self.next() {
+            match c {
+                _ if self.flags.literal => self.literal(c),
+                _ if self.flags.expanded && c.is_whitespace() => {}
+                '#' if self.flags.expanded => _ = self.until("\n"),
+                '\\' => self.escape()?,
+                '[' => self.brackets()?,
+                '(' if self.eat("?#") => _ = self.until(")"),
+                '(' if self.eat("?:") => self.output += "(?:",
+                '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|form| self.eat(form)) => {
+                    return Err(Error::unsupported("lookaround in a regular expression"));
+                }
+                '(' if self.eat("?") => return Err(malformed("quantifier operand invalid")),
+                '{' if self.rest.starts_with(|c: char| c.is_ascii_digit()) => self.bound()?,
+                '*' | '+' | '?' => self.quantifier(&c.to_string(), true)?,
+                '(' | ')' | '|' | '.' | '^' | '$' => self.output.push(c),
+                _ => self.literal(c),
+            }
+        }
+        Ok(())
+    }
+
+    fn bound(&mut self) -> Result<()> {
+        let bound = self.until("}").ok_or_else(|| malformed("braces {} not balanced"))?;
+        if bound.split(',').any(|count| !count.is_empty() && count.parse::<u8>().is_err()) {
+            return Err(malformed("invalid repetition count(s)"));
+        }
+        self.quantifier(&format!("{{{bound}}}"), bound.contains(','))
+    }
+
+    fn quantifier(&mut self, quantifier: &str, has_preference: bool) -> Result<()> {
+        let lazy = self.eat("?");
+        if self.rest.starts_with(['*', '+', '?']) {
+            return Err(malformed("quantifier operand invalid"));
+        }
+        // `{1,1}?` makes all that it follows lazy, which SUBSTRING ... SIMILAR relies on.
+        if lazy && quantifier == "{1,1}" {
+            self.output = self.output.replace(".*?", ".*").replace(".*", ".*?");
+        }
+        if has_preference {
+            self.shortest.get_or_insert(lazy);
+        }
+        self.output += quantifier;
+        self.output += if lazy { "?" } else { "" };
+        Ok(())
+    }
+
+    fn escape(&mut self) -> Result<()> {
+        let invalid = || malformed("invalid escape \\ sequence");
+        let c = self.next().ok_or_else(invalid)?;
+        self.output += match c {
+            'd' => "[0-9]",
+            'D' => "[^0-9]",
+            'w' => r"\w",
+            'W' => r"\W",
+            's' => r"\s",
+            'S' => r"\S",
+            'A' => r"\A",
+            'Z' => r"\z",
+            'm' => r"\b{start}",
+            'M' => r"\b{end}",
+            'y' => r"\b",
+            'Y' => r"\B",
+            '1'..='9' => return Err(Error::unsupported("a back reference in a regular expression")),
+            _ => {
+                let c = self.escaped_character(c).ok_or_else(invalid)?;
+                self.literal(c);
+                ""
+            }
+        };
+        Ok(())
+    }
+
+    fn escaped_character(&mut self, c: char) -> Option<char> {
+        let (radix, digits_max) = match c {
+            'x' => (16, 8),
+            'u' => (16, 4),
+            'U' => (16, 8),
+            '0' if self.rest.starts_with(|c: char| c.is_digit(8)) => (8, 2),
+            _ if !c.is_ascii_alphanumeric() => return Some(c),
+            _ => return "\0\x07\x08\\\x1b\x0c\n\r\t\x0b".chars().nth("0abBefnrtv".find(c)?),
+        };
+        let count = self.rest.chars().take(digits_max).take_while(|c| c.is_digit(radix)).count();
+        let (digits, rest) = self.rest.split_at(count);
+        self.rest = rest;
+        char::from_u32(u32::from_str_radix(digits, radix).ok()?)
+    }
+
+    fn brackets(&mut self) -> Result<()> {
+        let unbalanced = || malformed("brackets [] not balanced");
+        let negated = self.eat("^");
+        self.output += if negated { "[^" } else { "[" };
+        let start = self.output.len();
+        loop {
+            let first = self.output.len() == start;
+            match self.next().ok_or_else(unbalanced)? {
+                ']' if !first => break,
+                '[' if self.eat(":") => {
+                    let name = self.until(":]").ok_or_else(unbalanced)?;
+                    self.output += &class(&name)?;
+                }
+                '[' if self.rest.starts_with(['.', '=']) => {
+                    return Err(Error::unsupported("a collating element in a regular expression"));
+                }
+                '\\' => self.escape()?,
+                '-' if !first && !self.rest.starts_with(']') && !self.output.ends_with('-') => {
+                    self.output.push('-');
+                }
+                c => self.literal(c),
+            }
+        }
+        self.output += if negated && self.flags.dot_stops_at_newline { r"\n]" } else { "]" };
+        Ok(())
+    }
+
+    fn literal(&mut self, c: char) {
+        self.output += &format!(r"\x{{{:x}}}", u32::from(c));
+    }
+
+    fn next(&mut self) -> Option<char> {
+        let mut chars = self.rest.chars();
+        let c = chars.next();
+        self.rest = chars.as_str();
+        c
+    }
+
+    fn eat(&mut self, prefix: &str) -> bool {
+        self.rest.strip_prefix(prefix).map(|rest| self.rest = rest).is_some()
+    }
+
+    /// Consumes through `end`, or everything if there is none.
+    fn until(&mut self, end: &str) -> Option<String> {
+        let split = self.rest.split_once(end);
+        self.rest = split.map_or("", |(_, rest)| rest);
+        split.map(|(before, _)| before.to_owned())
+    }
+}
+
+fn class(name: &str) -> Result<String> {
+    Ok(match name {
+        "alpha" | "upper" | "lower" | "space" => format!(r"\p{{{name}}}"),
+        "alnum" => r"\p{alpha}0-9".to_owned(),
+        "word" => r"\w".to_owned(),
+        "print" => r"\P{Cc}".to_owned(),
+        "graph" => r"[^\p{Cc}\s]".to_owned(),
+        "ascii" | "blank" | "cntrl" | "digit" | "punct" | "xdigit" => format!("[:{name}:]"),
+        "<" | ">" => return Err(Error::unsupported("[[:<:]] and [[:>:]] in a regular expression")),
+        _ => return Err(malformed("invalid character class")),
+    })
+}

@@ -1,0 +1,213 @@
+//! The operators and functions that take a regular expression.
+
+use std::rc::Rc;
+
+use regex_automata::util::captures::Captures;
+use rookery_value::{Result, Type, Value};
+
+use super::like::similar_to_regex;
+use super::pattern::{Flags, Pattern};
+use super::{length, split_at_char};
+use crate::argument::{pure, with};
+use crate::library::{invalid_parameter, rows};
+use crate::limit;
+use crate::registry::{Registry, ScalarBody};
+
+pub fn register(r: &mut Registry) {
+    let operators: [(&str, ScalarBody); 4] = [
+        ("~", pure!(|s: &str, p: &str| compile(p, "")?.is_match(s))),
+        ("!~", pure!(|s: &str, p: &str| !compile(p, "")?.is_match(s))),
+        ("~*", pure!(|s: &str, p: &str| compile(p, "i")?.is_match(s))),
+        ("!~*", pure!(|s: &str, p: &str| !compile(p, "i")?.is_match(s))),
+    ];
+    for (symbol, body) in operators {
+        r.function(format!("{symbol}(text, text) -> bool"), body);
+        r.function(format!("{symbol}(bpchar, text) -> bool"), body);
+    }
+    r.function("substring(text, text) -> text", pure!(|s: &str, p: &str| substring(s, p)?));
+    r.function(
+        "substring(text, text, text) -> text",
+        pure!(|s: &str, p: &str, escape: &str| substring(s, &similar_to_regex(p, escape)?)?),
+    );
+    r.function(
+        "regexp_like(text, text, text = '') -> bool",
+        with!(call, _, |s: &str, p: &str, flags: &str| once(call.name(), p, flags)?.is_match(s)),
+    );
+    r.function(
+        "regexp_match(text, text, text = '') -> text[]",
+        with!(call, _, |s: &str, p: &str, flags: &str| {
+            let found = once(call.name(), p, flags)?.matches(s, 0).next();
+            found.map(|found| groups(s, &found)).transpose()?
+        }),
+    );
+    r.set(
+        "regexp_matches(text, text, text = '') -> text[]",
+        with!(_, _, |s: &str, p: &str, flags: &str| {
+            let count = if Flags::parse(flags)?.global { usize::MAX } else { 1 };
+            let pattern = compile(p, flags)?;
+            rows(limit::collect(pattern.matches(s, 0).take(count).map(|found| groups(s, &found)))?)
+        }),
+    );
+    r.function(
+        "regexp_split_to_array(text, text, text = '') -> text[]",
+        with!(call, _, |s: &str, p: &str, flags: &str| {
+            Value::array(Type::Text, split(s, &*once(call.name(), p, flags)?)?)
+        }),
+    );
+    r.set(
+        "regexp_split_to_table(text, text, text = '') -> text",
+        with!(call, _, |s: &str, p: &str, flags: &str| {
+            rows(split(s, &*once(call.name(), p, flags)?)?)
+        }),
+    );
+    r.function(
+        "regexp_replace(text, text, text, text = '') -> text",
+        pure!(|s: &str, p: &str, with: &str, flags: &str| replace(s, p, with, 1, None, flags)?),
+    );
+    register_positional(r);
+}
+
+/// Those that take a character to start at, and which match is wanted.
+fn register_positional(r: &mut Registry) {
+    r.function(
+        "regexp_replace(text, text, text, int4) -> text",
+        pure!(|s: &str, p: &str, with: &str, start: i64| replace(s, p, with, start, None, "")?),
+    );
+    r.function(
+        "regexp_replace(text, text, text, int4, int4, text = '') -> text",
+        pure!(|s: &str, p: &str, with: &str, start: i64, n: i64, flags: &str| {
+            replace(s, p, with, start, Some(n), flags)?
+        }),
+    );
+    r.function(
+        "regexp_count(text, text, int4 = 1, text = '') -> int4",
+        with!(call, _, |s: &str, p: &str, start: i64, flags: &str| {
+            once(call.name(), p, flags)?.matches(s, offset(s, start)?).count() as i64
+        }),
+    );
+    r.function(
+        "regexp_substr(text, text, int4 = 1, int4 = 1, text = '', int4 = 0) -> text",
+        with!(call, _, |s: &str, p: &str, start: i64, n: i64, flags: &str, group: i64| {
+            find(s, &*once(call.name(), p, flags)?, start, n, group)?.map(|span| &s[span])
+        }),
+    );
+    r.function(
+        "regexp_instr(text, text, int4 = 1, int4 = 1, int4 = 0, text = '', int4 = 0) -> int4",
+        with!(call, _, |s: &str, p: &str, start: i64, n: i64, end: i64, flags: &str, group: i64| {
+            if !(0..=1).contains(&end) {
+                return Err(bad_parameter("endoption", end));
+            }
+            let span = find(s, &*once(call.name(), p, flags)?, start, n, group)?;
+            span.map_or(0, |span| length(&s[..if end == 0 { span.start } else { span.end }]) + 1)
+        }),
+    );
+}
+
+fn compile(source: &str, flags: &str) -> Result<Rc<Pattern>> {
+    Pattern::cached(source, Flags::parse(flags)?)
+}
+
+/// For a function to which the flag `g` makes no sense.
+fn once(function: &str, source: &str, flags: &str) -> Result<Rc<Pattern>> {
+    if Flags::parse(flags)?.global {
+        return Err(invalid_parameter(format!("{function}() does not support the \"global\" option")));
+    }
+    compile(source, flags)
+}
+
+fn bad_parameter(name: &str, value: i64) -> rookery_value::Error {
+    invalid_parameter(format!("invalid value for parameter \"{name}\": {value}"))
+}
+
+/// How far `value` is above the least that is allowed.
+fn above(least: i64, name: &str, value: i64) -> Result<usize> {
+    usize::try_from(value - least).map_err(|_| bad_parameter(name, value))
+}
+
+/// The byte at which a search from character `start` begins; past the end if there is none.
+fn offset(text: &str, start: i64) -> Result<usize> {
+    let skipped = above(1, "start", start)?;
+    Ok(if start > length(text) + 1 { usize::MAX } else { split_at_char(text, skipped).0.len() })
+}
+
+fn group<'a>(text: &'a str, found: &Captures, index: usize) -> Option<&'a str> {
+    found.get_group(index).map(|span| &text[span])
+}
+
+/// The groups, or the whole match if there are none.
+fn groups(text: &str, found: &Captures) -> Result<Value> {
+    let indexes = usize::from(found.group_len() > 1)..found.group_len();
+    let items = limit::collect(indexes.map(|index| Ok(group(text, found, index).into())))?;
+    Ok(Value::array(Type::Text, items))
+}
+
+fn substring<'a>(text: &'a str, source: &str) -> Result<Option<&'a str>> {
+    let pattern = compile(source, "")?;
+    let found = pattern.matches(text, 0).next();
+    Ok(found.and_then(|found| group(text, &found, pattern.groups().min(1))))
+}
+
+fn find(
+    text: &str,
+    pattern: &Pattern,
+    start: i64,
+    n: i64,
+    group: i64,
+) -> Result<Option<regex_automata::Span>> {
+    let group = match above(0, "subexpr", group)? {
+        1 if pattern.groups() == 0 => 0,
+        group => group,
+    };
+    let found = pattern.matches(text, offset(text, start)?).nth(above(1, "n", n)?);
+    Ok(found.and_then(|found| found.get_group(group)))
+}
+
+fn split(text: &str, pattern: &Pattern) -> Result<Vec<Value>> {
+    let mut from = 0;
+    let cuts = pattern.matches(text, 0).filter_map(|found| found.get_group(0)).map(Some);
+    limit::collect(cuts.chain([None]).filter_map(|cut| match cut {
+        // An empty match cuts nothing at either end, or right after another cut.
+        Some(cut) if cut.start == text.len() || cut.end == from => None,
+        Some(cut) => Some(Ok(text[std::mem::replace(&mut from, cut.end)..cut.start].into())),
+        None => Some(Ok(text[from..].into())),
+    }))
+}
+
+/// Replaces match number `n`, or all of them if it is zero.
+fn replace(
+    text: &str,
+    source: &str,
+    template: &str,
+    start: i64,
+    n: Option<i64>,
+    flags: &str,
+) -> Result<String> {
+    let (skip, count) = match above(0, "n", n.unwrap_or((!Flags::parse(flags)?.global).into()))? {
+        0 => (0, usize::MAX),
+        n => (n - 1, 1),
+    };
+    let (mut result, mut from) = (String::new(), 0);
+    for found in compile(source, flags)?.matches(text, offset(text, start)?).skip(skip).take(count) {
+        let Some(whole) = found.get_group(0) else { break };
+        limit::push(&mut result, &text[from..whole.start])?;
+        expand(&mut result, template, |index| group(text, &found, index).unwrap_or_default())?;
+        from = whole.end;
+    }
+    limit::push(&mut result, &text[from..])?;
+    Ok(result)
+}
+
+fn expand<'a>(result: &mut String, template: &str, group: impl Fn(usize) -> &'a str) -> Result<()> {
+    let mut rest = template;
+    while let Some((before, after)) = rest.split_once('\\') {
+        let (replacement, used) = match after.bytes().next() {
+            Some(digit @ b'1'..=b'9') => (group(usize::from(digit - b'0')), 1),
+            Some(b'&') => (group(0), 1),
+            next => ("\\", usize::from(next == Some(b'\\'))),
+        };
+        limit::push(result, before)?;
+        limit::push(result, replacement)?;
+        rest = &after[used..];
+    }
+    limit::push(result, rest)
+}

@@ -1,0 +1,214 @@
+//! The choice among overloads, by the steps in the "Type Conversion" chapter of PostgreSQL's manual.
+
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{Category, Error, Result, SqlState, Type};
+
+use crate::signature::{Pattern, Signature};
+
+const ARGUMENTS_MAX: usize = 100;
+const CAST_HINT: &str = "You might need to add explicit type casts.";
+
+/// The overload that a call means.
+pub struct Choice<'a, T> {
+    pub overload: &'a T,
+    /// What each argument must be cast to.
+    pub arguments: Vec<Type>,
+    pub result: Type,
+    /// The parameter that each argument is given for.
+    pub(crate) positions: Vec<usize>,
+}
+
+/// How a call was written.
+#[derive(Clone, Copy)]
+pub(crate) enum Notation<'a> {
+    Operator,
+    /// With the names of the last arguments.
+    Function(&'a [&'a str]),
+}
+
+struct Candidate<'a, T> {
+    overload: &'a T,
+    positions: Vec<usize>,
+    patterns: Vec<Pattern>,
+}
+
+/// Chooses among functions that are implemented elsewhere, such as those that need a catalog.
+pub fn choose<'a, T: AsRef<Signature>>(
+    name: &str,
+    overloads: impl IntoIterator<Item = &'a T>,
+    given: &[Type],
+) -> Result<Choice<'a, T>> {
+    choose_written(name, Notation::Function(&[]), overloads, given)
+}
+
+pub(crate) fn choose_written<'a, T: AsRef<Signature>>(
+    name: &str,
+    notation: Notation<'_>,
+    overloads: impl IntoIterator<Item = &'a T>,
+    given: &[Type],
+) -> Result<Choice<'a, T>> {
+    if given.len() > ARGUMENTS_MAX {
+        let message = format!("cannot pass more than {ARGUMENTS_MAX} arguments to a function");
+        return Err(Error::new(SqlState::TOO_MANY_ARGUMENTS, message));
+    }
+    let names = if let Notation::Function(names) = notation { names } else { &[] };
+    let candidate = |overload: &'a T| {
+        let signature = overload.as_ref();
+        let positions = signature.positions(given.len(), names)?;
+        let patterns: Vec<_> = positions.iter().map(|&p| signature.parameters[p].pattern).collect();
+        accepts(&patterns, given).then_some(Candidate { overload, positions, patterns })
+    };
+    let mut candidates: Vec<_> = overloads.into_iter().filter_map(candidate).collect();
+    if candidates.is_empty() {
+        return Err(notation.undefined(name, given));
+    }
+    narrow(&mut candidates, notation, given);
+    let Ok([Candidate { overload, positions, patterns }]) = <[_; 1]>::try_from(candidates) else {
+        return Err(notation.ambiguous(name, given));
+    };
+    let element = element_type(&patterns, given).unwrap_or(Type::Unknown);
+    let arguments = patterns.iter().zip(given).map(|(&p, &given)| instantiate(p, given, element));
+    let arguments = arguments.collect::<Result<_>>()?;
+    let result = instantiate(overload.as_ref().result, Type::Unknown, element)?;
+    Ok(Choice { overload, arguments, result, positions })
+}
+
+fn accepts(patterns: &[Pattern], given: &[Type]) -> bool {
+    let castable = |(pattern, &given): (&Pattern, &Type)| match *pattern {
+        Pattern::Exactly(ty) => casts_implicitly(given, ty),
+        _ => true,
+    };
+    patterns.iter().zip(given).all(castable) && element_type(patterns, given).is_some()
+}
+
+fn casts_implicitly(from: Type, to: Type) -> bool {
+    from == to || from == Type::Unknown || cast::allowed(from, to, CastContext::Implicit)
+}
+
+/// The type that the polymorphic arguments agree on: unknown if none says, `None` if they differ.
+fn element_type(patterns: &[Pattern], given: &[Type]) -> Option<Type> {
+    let mut elements = Vec::new();
+    for (pattern, &ty) in patterns.iter().zip(given).filter(|pair| *pair.1 != Type::Unknown) {
+        match pattern {
+            Pattern::Exactly(_) | Pattern::Any => {}
+            Pattern::NonArray if ty.element().is_some() => return None,
+            Pattern::Element | Pattern::NonArray | Pattern::Compatible => elements.push(ty),
+            Pattern::Array | Pattern::CompatibleArray => elements.push(ty.element()?),
+        }
+    }
+    if patterns.iter().any(|p| matches!(p, Pattern::Compatible | Pattern::CompatibleArray)) {
+        let common = cast::common_type("arguments", elements.iter().copied()).ok()?;
+        let fits = elements.iter().all(|&ty| casts_implicitly(ty, common));
+        return (fits && common.array().is_some()).then_some(common);
+    }
+    let first = elements.first().copied().unwrap_or(Type::Unknown);
+    elements.iter().all(|&ty| ty == first).then_some(first)
+}
+
+fn instantiate(pattern: Pattern, given: Type, element: Type) -> Result<Type> {
+    match pattern {
+        Pattern::Exactly(ty) => Ok(ty),
+        Pattern::Any => Ok(if given == Type::Unknown { Type::Text } else { given }),
+        _ if element == Type::Unknown => Err(Error::new(
+            SqlState::DATATYPE_MISMATCH,
+            "could not determine polymorphic type because input has type unknown",
+        )),
+        Pattern::Element | Pattern::NonArray | Pattern::Compatible => Ok(element),
+        Pattern::Array if given != Type::Unknown => Ok(given),
+        Pattern::Array | Pattern::CompatibleArray => element.array().ok_or_else(|| {
+            let message = format!("could not find array type for data type {element}");
+            Error::new(SqlState::UNDEFINED_OBJECT, message)
+        }),
+    }
+}
+
+/// Applies each tie-breaker in turn. None of them leaves the list empty.
+fn narrow<T>(candidates: &mut Vec<Candidate<'_, T>>, notation: Notation<'_>, given: &[Type]) {
+    // An operator first tries a literal of unknown type as the type on its other side.
+    if let (Notation::Operator, &[ty, Type::Unknown] | &[Type::Unknown, ty]) = (notation, given) {
+        keep_best(candidates, |patterns| patterns == [Pattern::Exactly(ty); 2]);
+    }
+    let known = || given.iter().copied().enumerate().filter(|pair| pair.1 != Type::Unknown);
+    keep_best(candidates, |patterns| {
+        known().filter(|&(index, ty)| patterns[index] == Pattern::Exactly(ty)).count()
+    });
+    keep_best(candidates, |patterns| {
+        let suits = |&(index, ty): &(usize, Type)| {
+            patterns[index] == Pattern::Exactly(ty) || is_preferred(patterns[index], ty.category())
+        };
+        known().filter(suits).count()
+    });
+    narrow_by_category(candidates, given);
+    if let Some((_, ty)) = known().next()
+        && known().all(|other| other.1 == ty)
+    {
+        keep_best(candidates, |patterns| accepts(patterns, &vec![ty; given.len()]));
+    }
+}
+
+/// Takes each literal of unknown type for a string if it can be one, or else for the only category
+/// that the candidates have in its place.
+fn narrow_by_category<T>(candidates: &mut Vec<Candidate<'_, T>>, given: &[Type]) {
+    let mut wishes = Vec::new();
+    for index in (0..given.len()).filter(|&index| given[index] == Type::Unknown) {
+        let offered = || candidates.iter().map(|candidate| candidate.patterns[index]);
+        let first = category(candidates[0].patterns[index]);
+        let wanted = if offered().any(|pattern| category(pattern) == Category::String) {
+            Category::String
+        } else if offered().all(|pattern| category(pattern) == first) {
+            first
+        } else {
+            return;
+        };
+        wishes.push((index, wanted, offered().any(|pattern| is_preferred(pattern, wanted))));
+    }
+    keep_best(candidates, |patterns| {
+        wishes.iter().all(|&(index, wanted, preferred)| {
+            category(patterns[index]) == wanted
+                && is_preferred(patterns[index], wanted) == preferred
+        })
+    });
+}
+
+fn keep_best<T, S: Ord>(candidates: &mut Vec<Candidate<'_, T>>, score: impl Fn(&[Pattern]) -> S) {
+    let best = candidates.iter().map(|candidate| score(&candidate.patterns)).max();
+    candidates.retain(|candidate| Some(score(&candidate.patterns)) == best);
+}
+
+fn category(pattern: Pattern) -> Category {
+    if let Pattern::Exactly(ty) = pattern { ty.category() } else { Category::Pseudo }
+}
+
+fn is_preferred(pattern: Pattern, among: Category) -> bool {
+    matches!(pattern, Pattern::Exactly(ty) if ty.is_preferred() && ty.category() == among)
+}
+
+impl Notation<'_> {
+    fn undefined(self, name: &str, given: &[Type]) -> Error {
+        let (noun, message) = self.complain(name, given, "does not exist");
+        Error::new(SqlState::UNDEFINED_FUNCTION, message)
+            .with_hint(format!("No {noun} matches the given name and argument types. {CAST_HINT}"))
+    }
+
+    fn ambiguous(self, name: &str, given: &[Type]) -> Error {
+        let (noun, message) = self.complain(name, given, "is not unique");
+        Error::new(SqlState::AMBIGUOUS_FUNCTION, message)
+            .with_hint(format!("Could not choose a best candidate {noun}. {CAST_HINT}"))
+    }
+
+    fn complain(self, name: &str, given: &[Type], fault: &str) -> (&'static str, String) {
+        let mut words: Vec<_> = given.iter().map(Type::to_string).collect();
+        match self {
+            Notation::Operator => {
+                words.insert(words.len().saturating_sub(1), name.to_owned());
+                ("operator", format!("operator {fault}: {}", words.join(" ")))
+            }
+            Notation::Function(names) => {
+                for (word, name) in words.iter_mut().rev().zip(names.iter().rev()) {
+                    *word = format!("{name} => {word}");
+                }
+                ("function", format!("function {name}({}) {fault}", words.join(", ")))
+            }
+        }
+    }
+}

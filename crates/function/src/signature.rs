@@ -1,0 +1,125 @@
+//! What a function takes and returns, read from one line of text.
+//!
+//! ```text
+//! substr(text, int4, int4) -> text
+//! concat(any...) -> text                            one or more
+//! make_interval(years int4 = 0, ...) -> interval    with names and defaults
+//! json_each(json) -> (key text, value json)         with named columns
+//! ```
+
+use rookery_value::{Settings, Type, Value, text};
+
+#[derive(Debug)]
+pub struct Signature {
+    pub name: &'static str,
+    pub(crate) parameters: Vec<Parameter>,
+    /// The last parameter repeats.
+    pub(crate) variadic: bool,
+    pub(crate) result: Pattern,
+    pub(crate) columns: Vec<(&'static str, Type)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Parameter {
+    pub name: Option<&'static str>,
+    pub pattern: Pattern,
+    pub default: Option<Value>,
+}
+
+/// A type, or one of PostgreSQL's pseudo-types that stand for many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pattern {
+    Exactly(Type),
+    /// Any type, whatever the other arguments are.
+    Any,
+    /// These three agree exactly on one element type.
+    Element,
+    NonArray,
+    Array,
+    /// These two are cast to a common element type.
+    Compatible,
+    CompatibleArray,
+}
+
+impl Signature {
+    /// Panics on a malformed line: it is our source code, never a client's text.
+    pub fn parse(line: &'static str) -> Signature {
+        let (name, rest) = line.split_once('(').expect(line);
+        let (list, result) = rest.split_once(") -> ").expect(line);
+        let variadic = list.ends_with("...");
+        let parameters = Parameter::parse_list(list.trim_end_matches("..."));
+        let Some(columns) = result.strip_prefix('(') else {
+            let result = Pattern::parse(result);
+            return Signature { name, parameters, variadic, result, columns: Vec::new() };
+        };
+        let column = |text: &'static str| {
+            let (name, ty) = text.split_once(' ').expect(line);
+            (name, Type::from_name(ty).expect(line))
+        };
+        let columns: Vec<_> = columns.trim_end_matches(')').split(", ").map(column).collect();
+        let result = Pattern::Exactly(if let [only] = columns[..] { only.1 } else { Type::Record });
+        Signature { name, parameters, variadic, result, columns }
+    }
+
+    /// For each of `count` arguments, the parameter that it is given for, if they can be matched
+    /// up. `names` are those of the last arguments.
+    pub(crate) fn positions(&self, count: usize, names: &[&str]) -> Option<Vec<usize>> {
+        let unnamed = count.checked_sub(names.len())?;
+        if count > self.parameters.len() && !self.variadic || self.variadic && !names.is_empty() {
+            return None;
+        }
+        let last = self.parameters.len().saturating_sub(1);
+        let mut positions: Vec<_> = (0..unnamed).map(|index| index.min(last)).collect();
+        for &name in names {
+            let position = self.parameters.iter().position(|p| p.name == Some(name));
+            positions.push(position.filter(|position| !positions.contains(position))?);
+        }
+        let mut parameters = self.parameters.iter().enumerate();
+        parameters
+            .all(|(position, p)| p.default.is_some() || positions.contains(&position))
+            .then_some(positions)
+    }
+}
+
+impl AsRef<Signature> for Signature {
+    fn as_ref(&self) -> &Signature {
+        self
+    }
+}
+
+impl Parameter {
+    fn parse_list(list: &'static str) -> Vec<Parameter> {
+        list.split(", ").filter(|item| !item.is_empty()).map(Parameter::parse).collect()
+    }
+
+    fn parse(item: &'static str) -> Parameter {
+        let (item, default) = item.split_once(" = ").map_or((item, None), |(a, b)| (a, Some(b)));
+        let (name, ty) = item.split_once(' ').map_or((None, item), |(a, b)| (Some(a), b));
+        let pattern = Pattern::parse(ty);
+        let default = default.map(|default| match (default, pattern) {
+            ("null", _) => Value::Null,
+            (_, Pattern::Exactly(ty)) => {
+                text::parse(default.trim_matches('\''), ty, &Settings::default()).expect(item)
+            }
+            _ => panic!("{item} is polymorphic, so it cannot have a default"),
+        });
+        Parameter { name, pattern, default }
+    }
+}
+
+impl Pattern {
+    fn parse(name: &str) -> Pattern {
+        match name {
+            "any" => Pattern::Any,
+            "anyelement" => Pattern::Element,
+            "anynonarray" => Pattern::NonArray,
+            "anyarray" => Pattern::Array,
+            "anycompatible" => Pattern::Compatible,
+            "anycompatiblearray" => Pattern::CompatibleArray,
+            _ => {
+                let ty = Type::from_name(name).or_else(|| Type::from_sql_name(name));
+                Pattern::Exactly(ty.expect(name))
+            }
+        }
+    }
+}

@@ -31,3 +31,15 @@ pub fn collect(items: impl IntoIterator<Item = Result<Value>>) -> Result<Vec<Val
     };
     items.into_iter().map(charge).collect()
 }
+
+pub fn join(
+    parts: impl IntoIterator<Item = Result<impl AsRef<str>>>,
+    separator: &str,
+) -> Result<String> {
+    let mut joined = String::new();
+    for (index, part) in parts.into_iter().enumerate() {
+        push(&mut joined, if index == 0 { "" } else { separator })?;
+        push(&mut joined, part?.as_ref())?;
+    }
+    Ok(joined)
+}

@@ -115,6 +115,7 @@ fn instantiate(pattern: Pattern, given: Type, element: Type) -> Result<Type> {
         )),
         Pattern::Element | Pattern::NonArray | Pattern::Compatible => Ok(element),
         Pattern::Array if given != Type::Unknown => Ok(given),
+        _ if element.is_array() => Err(Error::unsupported("an array of more than one dimension")),
         Pattern::Array | Pattern::CompatibleArray => element.array().ok_or_else(|| {
             let message = format!("could not find array type for data type {element}");
             Error::new(SqlState::UNDEFINED_OBJECT, message)

@@ -1,10 +1,14 @@
 //! The entries, a module for each subject. Each module lists its entries first, in `register`.
 
+mod aggregate;
+mod array;
 mod comparison;
+mod json;
 mod number;
+mod series;
 mod session;
 mod string;
-//MODS
+mod time;
 
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -14,11 +18,15 @@ use crate::registry::Registry;
 pub use string::quote_identifier;
 
 pub fn register(r: &mut Registry) {
+    aggregate::register(r);
+    array::register(r);
     comparison::register(r);
+    json::register(r);
     number::register(r);
+    series::register(r);
     session::register(r);
     string::register(r);
-    //REGS
+    time::register(r);
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

@@ -3,6 +3,7 @@
 mod float;
 mod integer;
 mod numeric;
+mod picture;
 mod transcendental;
 
 use rookery_value::{Error, SqlState};
@@ -11,6 +12,7 @@ use crate::registry::Registry;
 
 pub use float::fit_float;
 pub use integer::fit;
+pub use picture::ordinal_suffix;
 pub use transcendental::square_root;
 
 /// Narrowest first.
@@ -21,14 +23,15 @@ pub fn register(r: &mut Registry) {
     integer::register(r);
     float::register(r);
     numeric::register(r);
+    picture::register(r);
 }
 
 /// Every pair of `types`, and the wider of the two.
 fn pairs(types: &[&'static str]) -> impl Iterator<Item = [&'static str; 3]> {
     let indexes = 0..types.len();
-    indexes.clone().flat_map(move |a| {
-        indexes.clone().map(move |b| [types[a], types[b], types[a.max(b)]])
-    })
+    indexes
+        .clone()
+        .flat_map(move |a| indexes.clone().map(move |b| [types[a], types[b], types[a.max(b)]]))
 }
 
 fn out_of_range(message: impl Into<String>) -> Error {

@@ -193,7 +193,11 @@ impl Decimal {
         let weight = (estimate.clamp(-EXPONENT_MAX, EXPONENT_MAX) * LOG10_E) as i64;
         let scale = result_scale(weight, least_scale);
         if estimate.abs() >= EXPONENT_MAX {
-            return if estimate > 0.0 { Err(overflow()) } else { Numeric::ZERO.round(scale as i32) };
+            return if estimate > 0.0 {
+                Err(overflow())
+            } else {
+                Numeric::ZERO.round(scale as i32)
+            };
         }
         let working = scale + weight.max(0) + GUARD_DIGITS;
         let one = power_of_ten(working);

@@ -179,5 +179,7 @@ fn decode(encoded: &str, code: &str) -> Result<Value> {
     };
     let symbols: Vec<_> = encoded.bytes().filter(|byte| !byte.is_ascii_whitespace()).collect();
     let decoded = encoding.decode(&symbols);
-    decoded.map(Value::from).map_err(|error| invalid_parameter(format!("invalid {code} data: {error}")))
+    decoded
+        .map(Value::from)
+        .map_err(|error| invalid_parameter(format!("invalid {code} data: {error}")))
 }

@@ -163,7 +163,9 @@ fn chr(code: i32) -> Result<char> {
         Err(_) => return Err(invalid_parameter("character number must be positive")),
         Ok(Some('\0')) => "null character not permitted".to_owned(),
         Ok(Some(c)) => return Ok(c),
-        Ok(None) if code > 0x10ffff => format!("requested character too large for encoding: {code}"),
+        Ok(None) if code > 0x10ffff => {
+            format!("requested character too large for encoding: {code}")
+        }
         Ok(None) => format!("requested character not valid for encoding: {code}"),
     };
     Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))

@@ -84,18 +84,14 @@ fn shown(
 }
 
 fn concat(separator: &str, parts: impl Iterator<Item = Option<String>>) -> Result<Value> {
-    let mut joined = String::new();
-    for (index, part) in parts.flatten().enumerate() {
-        limit::push(&mut joined, if index == 0 { "" } else { separator })?;
-        limit::push(&mut joined, &part)?;
-    }
-    Ok(joined.into())
+    Ok(limit::join(parts.flatten().map(Ok), separator)?.into())
 }
 
 fn format(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
     let Some(template) = take(values.first())? else { return Ok(Value::Null) };
     let settings = context.settings();
-    let mut formatter = Formatter { rest: template, types: &call.arguments, values, settings, used: 0 };
+    let mut formatter =
+        Formatter { rest: template, types: &call.arguments, values, settings, used: 0 };
     let mut result = String::new();
     while let Some((before, after)) = formatter.rest.split_once('%') {
         formatter.rest = after;
@@ -175,13 +171,15 @@ impl Formatter<'_> {
         let (digits, rest) = self.rest.split_at(count);
         self.rest = rest;
         let parse = || digits.parse::<i32>().map(i64::from);
-        let too_large = |_| Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "number is out of range");
+        let too_large =
+            |_| Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "number is out of range");
         (count > 0).then(parse).transpose().map_err(too_large)
     }
 
     fn argument(&mut self, position: Option<i64>) -> Result<Option<String>> {
         self.used = position.map_or(self.used + 1, |position| position as usize);
-        let (Some(value), Some(&ty)) = (self.values.get(self.used), self.types.get(self.used)) else {
+        let (Some(value), Some(&ty)) = (self.values.get(self.used), self.types.get(self.used))
+        else {
             return Err(invalid_parameter("too few arguments for format()"));
         };
         Ok((!value.is_null()).then(|| text::to_string(value, ty, self.settings)))

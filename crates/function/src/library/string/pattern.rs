@@ -153,7 +153,12 @@ impl Pattern {
             return Err(too_complex());
         }
         let longest = (translator.shortest != Some(true)).then(|| build(MatchKind::All));
-        Ok(Pattern { source: source.to_owned(), flags: given, first, longest: longest.transpose()? })
+        Ok(Pattern {
+            source: source.to_owned(),
+            flags: given,
+            first,
+            longest: longest.transpose()?,
+        })
     }
 }
 
@@ -241,7 +246,7 @@ impl Translator<'_> {
     fn escape(&mut self) -> Result<()> {
         let invalid = || malformed("invalid escape \\ sequence");
         let c = self.next().ok_or_else(invalid)?;
-        self.output += match c {
+        let translated = match c {
             'd' => "[0-9]",
             'D' => "[^0-9]",
             'w' => r"\w",
@@ -254,13 +259,16 @@ impl Translator<'_> {
             'M' => r"\b{end}",
             'y' => r"\b",
             'Y' => r"\B",
-            '1'..='9' => return Err(Error::unsupported("a back reference in a regular expression")),
+            '1'..='9' => {
+                return Err(Error::unsupported("a back reference in a regular expression"));
+            }
             _ => {
                 let c = self.escaped_character(c).ok_or_else(invalid)?;
                 self.literal(c);
-                ""
+                return Ok(());
             }
         };
+        self.output += translated;
         Ok(())
     }
 

@@ -93,7 +93,13 @@ fn register_positional(r: &mut Registry) {
     );
     r.function(
         "regexp_instr(text, text, int4 = 1, int4 = 1, int4 = 0, text = '', int4 = 0) -> int4",
-        with!(call, _, |s: &str, p: &str, start: i64, n: i64, end: i64, flags: &str, group: i64| {
+        with!(call, _, |s: &str,
+                        p: &str,
+                        start: i64,
+                        n: i64,
+                        end: i64,
+                        flags: &str,
+                        group: i64| {
             if !(0..=1).contains(&end) {
                 return Err(bad_parameter("endoption", end));
             }
@@ -110,7 +116,9 @@ fn compile(source: &str, flags: &str) -> Result<Rc<Pattern>> {
 /// For a function to which the flag `g` makes no sense.
 fn once(function: &str, source: &str, flags: &str) -> Result<Rc<Pattern>> {
     if Flags::parse(flags)?.global {
-        return Err(invalid_parameter(format!("{function}() does not support the \"global\" option")));
+        return Err(invalid_parameter(format!(
+            "{function}() does not support the \"global\" option"
+        )));
     }
     compile(source, flags)
 }
@@ -187,7 +195,8 @@ fn replace(
         n => (n - 1, 1),
     };
     let (mut result, mut from) = (String::new(), 0);
-    for found in compile(source, flags)?.matches(text, offset(text, start)?).skip(skip).take(count) {
+    for found in compile(source, flags)?.matches(text, offset(text, start)?).skip(skip).take(count)
+    {
         let Some(whole) = found.get_group(0) else { break };
         limit::push(&mut result, &text[from..whole.start])?;
         expand(&mut result, template, |index| group(text, &found, index).unwrap_or_default())?;

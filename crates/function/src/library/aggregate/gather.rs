@@ -1,0 +1,139 @@
+//! Aggregates that keep every value, and join them at the end.
+
+use rookery_value::{Array, Result, Settings, Type, Value};
+
+use crate::argument::take;
+use crate::library::json::{document, key_text, to_text};
+use crate::registry::Registry;
+use crate::{Accumulator, Call, limit};
+
+pub fn register(r: &mut Registry) {
+    r.aggregate("array_agg(anyelement) -> anyarray", |call| {
+        gather(
+            call,
+            |_, row, _| take::<&Value>(row.first()).cloned(),
+            |call, items| Ok(Value::array(call.arguments[0], items.to_vec())),
+        )
+    });
+    for t in ["text", "bytea"] {
+        r.aggregate(format!("string_agg({t}, {t}) -> {t}"), |call| {
+            Box::new(Joined { result: call.result, bytes: Vec::new(), start: None })
+        });
+    }
+    for t in ["json", "jsonb"] {
+        r.aggregate(format!("{t}_agg(anyelement) -> {t}"), |call| gather(call, item, array))
+            .stable();
+        r.aggregate(format!("{t}_object_agg(any, any) -> {t}"), |call| gather(call, pair, object))
+            .stable();
+    }
+}
+
+type Keep = fn(&Call, &[Value], &Settings) -> Result<Value>;
+type Finish = fn(&Call, &[Value]) -> Result<Value>;
+
+struct Gather {
+    call: Call,
+    items: Vec<Value>,
+    bytes: usize,
+    keep: Keep,
+    finish: Finish,
+}
+
+fn gather(call: &Call, keep: Keep, finish: Finish) -> Box<dyn Accumulator> {
+    Box::new(Gather { call: call.clone(), items: Vec::new(), bytes: 0, keep, finish })
+}
+
+impl Gather {
+    fn push(&mut self, item: Value) -> Result<()> {
+        self.bytes += item.memory_bytes();
+        self.items.push(item);
+        limit::check_bytes(self.bytes)
+    }
+}
+
+impl Accumulator for Gather {
+    fn add(&mut self, arguments: &[Value], settings: &Settings) -> Result<()> {
+        self.push((self.keep)(&self.call, arguments, settings)?)
+    }
+
+    fn partial(&self) -> Value {
+        Value::array(self.call.result.element().unwrap_or(Type::Text), self.items.clone())
+    }
+
+    fn merge(&mut self, partial: &Value) -> Result<()> {
+        take::<&Array>(Some(partial))?.items.iter().try_for_each(|item| self.push(item.clone()))
+    }
+
+    fn finish(&self) -> Result<Value> {
+        if self.items.is_empty() { Ok(Value::Null) } else { (self.finish)(&self.call, &self.items) }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of::<Gather>() + self.bytes
+    }
+}
+
+fn item(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
+    Ok(to_text(take(row.first())?, call.arguments[0], settings)?.into())
+}
+
+fn pair(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
+    let key = key_text(take(row.first())?, call.arguments[0], settings)?;
+    let value = to_text(take(row.get(1))?, call.arguments[1], settings)?;
+    Ok(format!("{key} : {value}").into())
+}
+
+fn array(call: &Call, items: &[Value]) -> Result<Value> {
+    let nested = call.arguments[0].is_array() || call.arguments[0] == Type::Record;
+    document(format!("[{}]", join(items, if nested { ", \n " } else { ", " })?), call.result)
+}
+
+fn object(call: &Call, pairs: &[Value]) -> Result<Value> {
+    document(format!("{{ {} }}", join(pairs, ", ")?), call.result)
+}
+
+fn join(items: &[Value], separator: &str) -> Result<String> {
+    limit::join(items.iter().map(|item| take::<&str>(Some(item))), separator)
+}
+
+/// `string_agg`. Even the first value's delimiter is kept, in case this state follows another.
+struct Joined {
+    result: Type,
+    bytes: Vec<u8>,
+    /// Where the first value starts, once there is one.
+    start: Option<usize>,
+}
+
+impl Accumulator for Joined {
+    fn add(&mut self, arguments: &[Value], _: &Settings) -> Result<()> {
+        let bytes = |index| match arguments.get(index) {
+            Some(Value::Text(text)) => Ok(Some(text.as_bytes())),
+            other => take::<Option<&[u8]>>(other),
+        };
+        let Some(value) = bytes(0)? else { return Ok(()) };
+        self.bytes.extend_from_slice(bytes(1)?.unwrap_or_default());
+        self.start.get_or_insert(self.bytes.len());
+        self.bytes.extend_from_slice(value);
+        limit::check_bytes(self.bytes.len())
+    }
+
+    fn partial(&self) -> Value {
+        let (delimiter, value) = self.bytes.split_at(self.start.unwrap_or(0));
+        Value::array(Type::Bytea, vec![self.start.map(|_| value).into(), delimiter.into()])
+    }
+
+    fn merge(&mut self, partial: &Value) -> Result<()> {
+        self.add(&take::<&Array>(Some(partial))?.items, &Settings::default())
+    }
+
+    fn finish(&self) -> Result<Value> {
+        Ok(match self.start.map(|start| &self.bytes[start..]) {
+            Some(bytes) if self.result == Type::Text => Value::text(String::from_utf8_lossy(bytes)),
+            bytes => bytes.into(),
+        })
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of::<Joined>() + self.bytes.capacity()
+    }
+}

@@ -1,0 +1,26 @@
+//! Aggregates. All but those that gather arrays and documents skip NULLs.
+
+mod fold;
+mod gather;
+mod statistics;
+
+use rookery_value::{Result, Type, Value};
+
+use crate::argument::{Argument, mistyped, take};
+use crate::registry::Registry;
+
+pub fn register(r: &mut Registry) {
+    fold::register(r);
+    gather::register(r);
+    statistics::register(r);
+}
+
+/// A partial state of several parts.
+fn pack<const N: usize>(parts: [(Type, Value); N]) -> Value {
+    Value::Record(parts.into())
+}
+
+fn unpack<'a, T: Argument<'a>>(partial: &'a Value, index: usize) -> Result<T> {
+    let Value::Record(parts) = partial else { return Err(mistyped()) };
+    take(parts.get(index).map(|part| &part.1))
+}

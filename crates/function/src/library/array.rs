@@ -1,0 +1,219 @@
+//! Arrays, which have one dimension.
+
+use std::sync::Arc;
+
+use rookery_value::{Array, Error, Result, Settings, SqlState, Type, Value, text};
+use rustc_hash::FxHashSet;
+
+use super::rows;
+use crate::argument::{pure, with};
+use crate::limit;
+use crate::registry::{Registry, ScalarBody};
+
+const ARRAY: &str = "anycompatiblearray";
+
+pub fn register(r: &mut Registry) {
+    r.function("cardinality(anyarray) -> int4", pure!(|a: &Array| a.items.len() as i64));
+    r.function("array_ndims(anyarray) -> int4", pure!(|a: &Array| bounds(a, 1).map(|_| 1)));
+    r.function(
+        "array_length(anyarray, int4) -> int4",
+        pure!(|a: &Array, n: i64| bounds(a, n).map(|_| a.items.len() as i64)),
+    );
+    r.function(
+        "array_lower(anyarray, int4) -> int4",
+        pure!(|a: &Array, n: i64| bounds(a, n).map(|(lower, _)| lower)),
+    );
+    r.function(
+        "array_upper(anyarray, int4) -> int4",
+        pure!(|a: &Array, n: i64| bounds(a, n).map(|(_, upper)| upper)),
+    );
+    r.function(
+        "array_dims(anyarray) -> text",
+        pure!(|a: &Array| bounds(a, 1).map(|(lower, upper)| format!("[{lower}:{upper}]"))),
+    );
+    r.function(
+        "@>(anyarray, anyarray) -> bool",
+        pure!(|a: &Array, b: &Array| found(b, a)?.all(|x| x)),
+    );
+    r.function(
+        "<@(anyarray, anyarray) -> bool",
+        pure!(|a: &Array, b: &Array| found(a, b)?.all(|x| x)),
+    );
+    r.function(
+        "&&(anyarray, anyarray) -> bool",
+        pure!(|a: &Array, b: &Array| found(a, b)?.any(|x| x)),
+    );
+    r.function(
+        "array_to_string(anyarray, text, text = null) -> text",
+        with!(_, context, |a: Option<&Array>, separator: Option<&str>, null: Option<&str>| {
+            let joined = |(a, separator)| join(a, separator, null, context.settings());
+            a.zip(separator).map(joined).transpose()?
+        }),
+    )
+    .takes_nulls()
+    .stable();
+    r.set(
+        "unnest(anyarray) -> anyelement",
+        pure!(|a: Arc<Array>| rows((0..a.items.len()).map(move |index| a.items[index].clone()))),
+    );
+    r.set(
+        "generate_subscripts(anyarray, int4, bool = false) -> int4",
+        pure!(|a: &Array, n: i64, reverse: bool| {
+            let (lower, upper) = bounds(a, n).unwrap_or((1, 0));
+            rows(
+                (lower..=upper)
+                    .map(move |at| Value::Int(if reverse { lower + upper - at } else { at })),
+            )
+        }),
+    );
+    register_building(r);
+    register_searching(r);
+}
+
+fn register_building(r: &mut Registry) {
+    let append: ScalarBody = with!(call, _, |a: Option<&Array>, item: &Value| {
+        build(call.arguments[1], a, items(a).chain([item]))?
+    });
+    let prepend: ScalarBody = with!(call, _, |item: &Value, a: Option<&Array>| {
+        build(call.arguments[0], a, [item].into_iter().chain(items(a)))?
+    });
+    let concatenate: ScalarBody = pure!(|a: Option<&Array>, b: Option<&Array>| {
+        let first = a.filter(|a| !a.items.is_empty()).or(b).or(a);
+        first
+            .map(|first| build(first.element, Some(first), items(a).chain(items(b))))
+            .transpose()?
+    });
+    for (name, parameters, body) in [
+        ("array_append", format!("{ARRAY}, anycompatible"), append),
+        ("array_prepend", format!("anycompatible, {ARRAY}"), prepend),
+        ("array_cat", format!("{ARRAY}, {ARRAY}"), concatenate),
+    ] {
+        r.function(format!("{name}({parameters}) -> {ARRAY}"), body).takes_nulls();
+        r.function(format!("||({parameters}) -> {ARRAY}"), body).takes_nulls();
+    }
+    r.function(
+        "trim_array(anyarray, int4) -> anyarray",
+        pure!(|a: &Array, n: i64| {
+            let kept = usize::try_from(n).ok().and_then(|n| a.items.len().checked_sub(n));
+            let kept = kept.ok_or_else(|| {
+                let most = a.items.len();
+                subscript_error(format!("number of elements to trim must be between 0 and {most}"))
+            })?;
+            build(a.element, None, a.items.iter().take(kept))?
+        }),
+    );
+    r.function(
+        "array_fill(anyelement, int4[]) -> anyarray",
+        with!(call, _, |item: &Value, lengths: Option<&Array>| {
+            build(call.arguments[0], None, std::iter::repeat_n(item, fill_length(lengths)?))?
+        }),
+    )
+    .takes_nulls();
+}
+
+/// These take NULL to equal NULL.
+fn register_searching(r: &mut Registry) {
+    r.function(
+        format!("array_position({ARRAY}, anycompatible, int4 = -2147483648) -> int4"),
+        pure!(|a: Option<&Array>, item: &Value, from: Option<i64>| {
+            let from = from.ok_or_else(|| null_error("initial position must not be null"))?;
+            a.map(|a| positions(a, item))
+                .transpose()?
+                .and_then(|mut all| all.find(|&at| at >= from))
+        }),
+    )
+    .takes_nulls();
+    r.function(
+        format!("array_positions({ARRAY}, anycompatible) -> int4[]"),
+        pure!(|a: Option<&Array>, item: &Value| {
+            let all = a.map(|a| positions(a, item)).transpose()?;
+            all.map(|all| Value::array(Type::Int4, all.map(Value::Int).collect()))
+        }),
+    )
+    .takes_nulls();
+    r.function(
+        format!("array_remove({ARRAY}, anycompatible) -> {ARRAY}"),
+        pure!(|a: Option<&Array>, old: &Value| {
+            let kept = items(a).filter(|&item| item != old);
+            a.map(|array| build(comparable(array)?, a, kept)).transpose()?
+        }),
+    )
+    .takes_nulls();
+    r.function(
+        format!("array_replace({ARRAY}, anycompatible, anycompatible) -> {ARRAY}"),
+        pure!(|a: Option<&Array>, old: &Value, new: &Value| {
+            let replaced = items(a).map(|item| if item == old { new } else { item });
+            a.map(|array| build(comparable(array)?, a, replaced)).transpose()?
+        }),
+    )
+    .takes_nulls();
+}
+
+fn subscript_error(message: String) -> Error {
+    Error::new(SqlState::ARRAY_SUBSCRIPT_ERROR, message)
+}
+
+fn null_error(message: &str) -> Error {
+    Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, message)
+}
+
+fn items(array: Option<&Array>) -> impl Iterator<Item = &Value> {
+    array.into_iter().flat_map(|array| &array.items)
+}
+
+/// The first and last subscripts. An empty array has no dimension.
+fn bounds(array: &Array, dimension: i64) -> Option<(i64, i64)> {
+    let lower = i64::from(array.lower_bound);
+    (dimension == 1 && !array.items.is_empty())
+        .then(|| (lower, lower + array.items.len() as i64 - 1))
+}
+
+/// An array whose subscripts start where those of `like` do.
+fn build<'a>(
+    element: Type,
+    like: Option<&Array>,
+    items: impl Iterator<Item = &'a Value>,
+) -> Result<Value> {
+    let items = limit::collect(items.cloned().map(Ok))?;
+    let lower_bound = like.map_or(1, |array| array.lower_bound);
+    super::number::fit(Some(i64::from(lower_bound) + items.len() as i64), Type::Int4)?;
+    Ok(Value::array_from(lower_bound, element, items))
+}
+
+fn fill_length(lengths: Option<&Array>) -> Result<usize> {
+    match lengths.map(|lengths| &lengths.items[..]) {
+        Some([]) => Ok(0),
+        Some(&[Value::Int(length)]) => Ok(usize::try_from(length).unwrap_or(usize::MAX)),
+        Some([_]) | None => Err(null_error("dimension values cannot be null")),
+        Some(_) => Err(Error::unsupported("an array of more than one dimension")),
+    }
+}
+
+fn comparable(array: &Array) -> Result<Type> {
+    if array.element.is_ordered() {
+        return Ok(array.element);
+    }
+    let message = format!("could not identify an equality operator for type {}", array.element);
+    Err(Error::new(SqlState::UNDEFINED_FUNCTION, message))
+}
+
+/// For each item of `wanted`, whether it is `within` the other. NULL never is.
+fn found(wanted: &Array, within: &Array) -> Result<impl Iterator<Item = bool>> {
+    comparable(within)?;
+    let within: FxHashSet<_> = within.items.iter().filter(|item| !item.is_null()).collect();
+    Ok(wanted.items.iter().map(move |item| within.contains(item)))
+}
+
+fn positions(array: &Array, wanted: &Value) -> Result<impl Iterator<Item = i64>> {
+    comparable(array)?;
+    let numbered = (i64::from(array.lower_bound)..).zip(&array.items);
+    Ok(numbered.filter(move |(_, item)| *item == wanted).map(|(position, _)| position))
+}
+
+fn join(array: &Array, separator: &str, null: Option<&str>, settings: &Settings) -> Result<Value> {
+    let show = |item: &Value| match item {
+        Value::Null => null.map(str::to_owned),
+        _ => Some(text::to_string(item, array.element, settings)),
+    };
+    Ok(limit::join(array.items.iter().filter_map(show).map(Ok), separator)?.into())
+}

@@ -79,7 +79,7 @@ impl<F: FileSystem> DurableLog<F> {
         let mut newest = Seal::default();
         if !options.create {
             newest = Seal::find(&options.directory, &options.salt)?;
-            newest.check_files(&options.directory)?;
+            newest.adopt_files(&options.directory)?;
         }
         let Some(dir) = options.directory.to_str().map(str::to_owned) else {
             return Err(Error::Io("the path of the data directory is not UTF-8".into()));

@@ -110,9 +110,14 @@ impl Seal {
         damaged("the log is empty, or is another node's")
     }
 
-    /// Checks that the files that this seal vouches for are there.
-    pub fn check_files(&self, directory: &Path) -> Result<()> {
-        for (queue, extent) in self.extents.iter().enumerate() {
+    /// Checks that the files that this seal vouches for are there. Older ones that a crash kept
+    /// from being deleted are needed again, since the engine will read them and rely on them.
+    pub fn adopt_files(&mut self, directory: &Path) -> Result<()> {
+        for (queue, extent) in self.extents.iter_mut().enumerate() {
+            let exists = |number| directory.join(FileId { queue, number }.name()).exists();
+            while extent.first_file > 1 && exists(extent.first_file - 1) {
+                extent.first_file -= 1;
+            }
             for number in extent.first_file..=extent.last_file {
                 let name = FileId { queue, number }.name();
                 let path = directory.join(&name);

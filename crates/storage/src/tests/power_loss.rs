@@ -127,3 +127,22 @@ fn a_loss_of_power_at_any_step_keeps_every_finished_write() {
     }
     assert!(!directory.path().join("0000000000000001.raftlog").exists(), "nothing was reclaimed");
 }
+
+#[test]
+fn a_file_that_outlived_its_reclaiming_is_kept_while_the_engine_relies_on_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = open(directory.path(), DefaultFileSystem, true).unwrap();
+    (0..100).for_each(|_| log.write(vec![super::record(1, "filler")]).unwrap());
+    let before = tempfile::tempdir().unwrap();
+    super::copy_directory(directory.path(), before.path());
+    log.reclaim().unwrap();
+    drop(log);
+    let oldest = "0000000000000001.raftlog";
+    assert!(!directory.path().join(oldest).exists());
+
+    super::copy_directory(directory.path(), before.path());
+    let log = open(before.path(), DefaultFileSystem, false).unwrap();
+    assert!(before.path().join(oldest).exists());
+    log.reclaim().unwrap();
+    assert!(!before.path().join(oldest).exists());
+}

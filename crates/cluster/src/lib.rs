@@ -1,1 +1,156 @@
-//! Runs a node's replicas, and finds the leader of any partition.
+//! Runs a node's replicas, and takes requests to the leader of any partition.
+//!
+//! The `driver` is the thin shell around the `partition` crate's state machine: one task that feeds
+//! it events and carries out its effects. The `router` finds a partition's leader, wherever it is,
+//! and the `door` on that node lets the request in once the leader is awake.
+//!
+//! It knows nothing of what requests mean, and reaches the world only through `Env` and `Network`.
+
+mod door;
+mod driver;
+mod reshape;
+mod router;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use rookery_layout::PartitionId;
+use rookery_partition::Event;
+use rookery_runtime::{NodeId, ServiceId, SharedEnv, SharedNetwork};
+use rookery_storage::{self as storage, Log, Store};
+use rookery_transaction::Leader;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+pub use door::LeaderService;
+pub use rookery_partition::Status;
+pub use router::RouteError;
+
+/// How long a leader waits for its transactions to end before it hands over.
+const DRAIN_MAX: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// One node's part in the cluster.
+pub struct Cluster {
+    env: SharedEnv,
+    network: SharedNetwork,
+    /// Unbounded in form only: whoever sends here has a bound of its own on what is unanswered.
+    events: mpsc::UnboundedSender<Event>,
+    questions: mpsc::UnboundedSender<driver::Question>,
+    leaders: RwLock<BTreeMap<PartitionId, Arc<Leader>>>,
+    /// Requests that wait at this node for a partition's leader to be known.
+    waiting: Mutex<BTreeMap<PartitionId, Vec<oneshot::Sender<door::Found>>>>,
+    routes: router::Routes,
+    failure: OnceLock<storage::Error>,
+    failing: Notify,
+}
+
+impl Cluster {
+    /// `store` must merge with `rookery_kv::cells::merge`. `newborn` says that this very process
+    /// made the node's identity, and so has no earlier promises to recall.
+    pub fn start(
+        env: SharedEnv,
+        network: SharedNetwork,
+        log: Arc<dyn Log>,
+        store: Arc<dyn Store>,
+        newborn: bool,
+    ) -> Arc<Cluster> {
+        let (events, event_queue) = mpsc::unbounded_channel();
+        let (questions, question_queue) = mpsc::unbounded_channel();
+        let cluster = Arc::new(Cluster {
+            env,
+            network,
+            events,
+            questions,
+            leaders: RwLock::default(),
+            waiting: Mutex::default(),
+            routes: router::Routes::default(),
+            failure: OnceLock::new(),
+            failing: Notify::new(),
+        });
+        let disk = driver::Disk { log, store };
+        cluster.env.spawn(driver::run(cluster.clone(), disk, newborn, event_queue, question_queue));
+        cluster.serve(ServiceId::Membership, Arc::new(reshape::Membership(cluster.clone())));
+        cluster
+    }
+
+    pub fn env(&self) -> &SharedEnv {
+        &self.env
+    }
+
+    pub fn network(&self) -> &SharedNetwork {
+        &self.network
+    }
+
+    /// Erases this node's replica for good, because its tenant was dropped.
+    pub fn destroy(&self, partition: PartitionId) {
+        self.tell(Event::Destroy { partition });
+    }
+
+    /// Stops this node waiting to hear from `node`, until it restarts.
+    pub fn forget(&self, node: NodeId) {
+        self.tell(Event::Forget { node });
+    }
+
+    pub async fn status(&self) -> Status {
+        self.ask(|host| host.status()).await
+    }
+
+    pub async fn hosted(&self) -> Vec<PartitionId> {
+        self.ask(|host| host.hosted().collect()).await
+    }
+
+    /// Lets running transactions finish, hands over every leadership, and seeks no more.
+    pub async fn retire(&self) {
+        self.tell(Event::Retire);
+        let leaders: Vec<_> = self.leaders.read().values().cloned().collect();
+        futures::future::join_all(leaders.iter().map(|leader| self.hand_over(leader, Vec::new())))
+            .await;
+        // The heirs need the last entries and the word to campaign before this node goes.
+        self.env.sleep(2 * rookery_partition::TICK).await;
+    }
+
+    /// Resolves if the disk fails. The node has then stopped taking part, and should exit.
+    pub async fn failed(&self) -> storage::Error {
+        loop {
+            let failing = self.failing.notified();
+            match self.failure.get() {
+                Some(error) => return error.clone(),
+                None => failing.await,
+            }
+        }
+    }
+
+    fn fail(&self, error: storage::Error) {
+        self.failure.get_or_init(|| error);
+        self.failing.notify_waiters();
+    }
+
+    async fn hand_over(&self, leader: &Leader, heirs: Vec<NodeId>) {
+        leader.drain();
+        let deadline = self.env.now() + DRAIN_MAX;
+        while !leader.is_idle() && self.env.now() < deadline {
+            self.env.sleep(POLL_INTERVAL).await;
+        }
+        self.tell(Event::HandOver { partition: leader.partition(), heirs });
+        leader.deposed().await;
+    }
+
+    fn tell(&self, event: Event) {
+        // The driver stops only when the disk has failed, and `failed` reports that.
+        let _ = self.events.send(event);
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&rookery_partition::Host) -> T + Send + 'static,
+    ) -> T {
+        let (sender, answer) = oneshot::channel();
+        let _ = self.questions.send(Box::new(move |host| drop(sender.send(question(host)))));
+        match answer.await {
+            Ok(answer) => answer,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

@@ -1,1 +1,45 @@
-//! A node's replicas as a state machine: consensus, sleep, recovery and snapshots.
+//! A node's replicas, as one state machine.
+//!
+//! Each partition is a Raft group (TiKV's `raft`), and the [`Host`] holds this node's replica of
+//! each. It takes [`Event`]s and returns [`Effect`]s. It does no I/O, reads no clock and draws
+//! only from its seed; work for the disk leaves as a [`Job`] and comes back as an event.
+//!
+//! It differs from textbook Raft in four ways, all so that a tenant is free while it is idle:
+//!
+//! - **Liveness is per node** (`peers`). Groups have no heartbeat and no election timer. A group
+//!   is ticked only while it has work unfinished, and leaves memory after a minute without any.
+//! - **Elections are on demand** (`replica::election`). A group whose leader died stays leaderless
+//!   until somebody wants it, so losing a node that led thousands of idle tenants causes no storm.
+//! - **Reads are confirmed outside the log** (`replica::leading`), in messages that share one
+//!   envelope with everything else bound for the same node.
+//! - **A restarted node trusts nothing on its disk** until its peers have told it what it once
+//!   promised (`recall`).
+//!
+//! Left out: locks and transactions, which a leader keeps in memory above this crate, and joint
+//! consensus, since members change one at a time.
+
+mod apply;
+mod command;
+mod host;
+mod job;
+mod members;
+mod message;
+mod outside;
+mod peers;
+mod recall;
+mod record;
+mod replica;
+mod state;
+mod survey;
+mod tail;
+mod view;
+
+pub use command::{Change, Command, Commit, RunId, Write};
+pub use host::{Effect, Event, Host, Status, TICK};
+pub use job::{Done, Job};
+pub use members::Members;
+pub use message::Envelope;
+pub use record::Position;
+pub use state::State;
+pub use survey::Survey;
+pub use view::{Space, View};

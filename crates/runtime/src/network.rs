@@ -46,6 +46,8 @@ pub struct NodeInfo {
 pub enum ServiceId {
     /// Consensus, liveness and snapshots.
     Replication,
+    /// Creating and moving replicas, at the leader of any partition.
+    Membership,
     /// Statements, at the leader of a tenant's partition.
     Backend,
     /// Tenants and nodes, at the leader of the directory.

@@ -1,1 +1,30 @@
 //! Strictly serializable transactions at a partition's leader.
+//!
+//! The method is strict two-phase locking, with no timestamps. A transaction locks what it reads
+//! and writes (`locks`), keeps its writes to itself (`buffer`), and commits them as one log entry.
+//! Its locks are freed in the same instant that the [`Leader`]'s view comes to include that entry.
+//! So whoever holds a lock finds the latest committed row in the current view, and every view is a
+//! durable state that a reader may keep.
+//!
+//! Locks live only in the leader's memory. A leader lasts one term, and when it ends so do all its
+//! transactions; what became of those that were committing is recorded in rows (`outcome`).
+//!
+//! Readers give way. A transaction that has only read, and is in a writer's way or has waited long
+//! behind one, keeps the current view and lets its locks go. Nothing that it read can have changed
+//! while it held them, so it simply goes on reading there. If it later wants to write, it locks
+//! its reads again and checks that they are unchanged.
+//!
+//! Left out: transactions across partitions, and passing a lock on before the commit is durable.
+
+mod buffer;
+mod expiry;
+mod leader;
+mod locks;
+mod outcome;
+mod read;
+mod sequence;
+mod transaction;
+
+pub use leader::{Leader, Usage};
+pub use outcome::{NOTE_BYTES_MAX, Receipt, Resolution, Ticket};
+pub use transaction::LocalTransaction;

@@ -1,0 +1,136 @@
+//! The task that owns the host: events in, effects out, and no decision of its own.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rookery_layout::PartitionId;
+use rookery_partition::{Effect, Event, Host, Job, Survey, TICK};
+use rookery_runtime::{NodeId, Service, ServiceId, format};
+use rookery_storage::{Log, Store};
+use rookery_transaction::Leader;
+use tokio::sync::mpsc;
+
+use crate::Cluster;
+use crate::door::Found;
+
+/// Events that share one round of effects, and so their envelopes and their log write.
+const BATCH_EVENTS_MAX: usize = 1024;
+const TICKS_PER_TENDING: u64 = 10;
+
+pub(crate) type Question = Box<dyn FnOnce(&Host) + Send>;
+
+#[derive(Clone)]
+pub(crate) struct Disk {
+    pub log: Arc<dyn Log>,
+    pub store: Arc<dyn Store>,
+}
+
+pub(crate) async fn run(
+    cluster: Arc<Cluster>,
+    disk: Disk,
+    newborn: bool,
+    mut events: mpsc::UnboundedReceiver<Event>,
+    mut questions: mpsc::UnboundedReceiver<Question>,
+) {
+    let (env, surveyed) = (&cluster.env, disk.clone());
+    let survey = match env.offload(move || Survey::take(&*surveyed.log, &*surveyed.store)).await {
+        Ok(survey) => survey,
+        Err(error) => return cluster.fail(error),
+    };
+    let mut host = Host::new(cluster.network.me(), newborn, survey, env.random_u64(), env.now());
+    cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.events.clone())));
+    env.spawn(tick(cluster.clone()));
+    let mut batch = Vec::new();
+    while cluster.failure.get().is_none() {
+        tokio::select! {
+            biased;
+            Some(question) = questions.recv() => question(&host),
+            _ = events.recv_many(&mut batch, BATCH_EVENTS_MAX) => {}
+        }
+        let now = env.now();
+        for event in batch.drain(..) {
+            host.step(now, event);
+        }
+        for effect in host.flush() {
+            cluster.carry_out(effect, &disk);
+        }
+    }
+    for leader in std::mem::take(&mut *cluster.leaders.write()).values() {
+        leader.on_deposed();
+    }
+}
+
+async fn tick(cluster: Arc<Cluster>) {
+    for ticks in 1_u64.. {
+        let linked = cluster.network.linked().iter().map(|node| node.id).collect();
+        cluster.tell(Event::Tick { linked });
+        if ticks.is_multiple_of(TICKS_PER_TENDING) {
+            let now = cluster.env.now();
+            cluster.leaders.read().values().for_each(|leader| leader.tend(now));
+            cluster.waiting.lock().retain(|_, waiters| {
+                waiters.retain(|waiter| !waiter.is_closed());
+                !waiters.is_empty()
+            });
+        }
+        cluster.env.sleep(TICK).await;
+    }
+}
+
+impl Cluster {
+    fn carry_out(self: &Arc<Self>, effect: Effect, disk: &Disk) {
+        match effect {
+            Effect::Send { to, envelope } => {
+                self.network.send(to, ServiceId::Replication, format::encode(&envelope).into());
+            }
+            Effect::Run(job) => self.run(job, disk.clone()),
+            Effect::Leading { partition, term, state } => {
+                let (env, store, host) =
+                    (self.env.clone(), disk.store.clone(), self.events.clone());
+                let leader = Leader::new(partition, term, state, env, store, host);
+                self.leaders.write().insert(partition, leader.clone());
+                self.answer_waiters(partition, &Found::Here(leader));
+            }
+            Effect::Applied { view, commands } => {
+                self.leading(view.partition).on_applied(view, commands)
+            }
+            Effect::Confirmed { partition, round } => self.leading(partition).on_confirmed(round),
+            Effect::Deposed { partition } => {
+                self.leading(partition).on_deposed();
+                self.leaders.write().remove(&partition);
+            }
+            Effect::Elsewhere { partition, leader } => {
+                self.answer_waiters(partition, &Found::Elsewhere(leader))
+            }
+            Effect::Gone { partition } => self.answer_waiters(partition, &Found::Gone),
+        }
+    }
+
+    fn run(self: &Arc<Self>, job: Job, disk: Disk) {
+        let cluster = self.clone();
+        self.env.offload_boxed(Box::new(move || match job.run(&*disk.log, &*disk.store) {
+            Ok(done) => cluster.tell(Event::Done(done)),
+            Err(error) => cluster.fail(error),
+        }));
+    }
+
+    fn leading(&self, partition: PartitionId) -> Arc<Leader> {
+        self.leaders.read().get(&partition).expect("the host reports only while it leads").clone()
+    }
+
+    fn answer_waiters(&self, partition: PartitionId, found: &Found) {
+        for waiter in self.waiting.lock().remove(&partition).into_iter().flatten() {
+            let _ = waiter.send(found.clone());
+        }
+    }
+}
+
+struct Inbox(mpsc::UnboundedSender<Event>);
+
+impl Service for Inbox {
+    fn receive(&self, from: NodeId, message: Bytes) {
+        match format::decode(&message) {
+            Ok(envelope) => drop(self.0.send(Event::Received { from, envelope })),
+            Err(error) => tracing::warn!(%from, %error, "dropped a message from a peer"),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Creating a partition, and changing which nodes hold it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rookery_layout::PartitionId;
+use rookery_partition::Event;
+use rookery_runtime::{Caller, NodeId, ServiceId, format};
+use rookery_transaction::Leader;
+use serde::{Deserialize, Serialize};
+
+use crate::door::{Knock, Verdict};
+use crate::{Cluster, LeaderService, POLL_INTERVAL, RouteError};
+
+/// One request waits this long for the shape, so that none outlives a caller that gave up.
+const WAIT_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+struct Shape {
+    voters: Vec<NodeId>,
+    lead: Option<NodeId>,
+}
+
+impl Cluster {
+    /// Creates a partition, led by the first of `voters` that can be reached, and waits until it
+    /// serves. Call it once for an id, ever: the replicas trust that they have no past.
+    pub async fn create(
+        &self,
+        partition: PartitionId,
+        voters: &[NodeId],
+        patience: Duration,
+    ) -> Result<(), RouteError> {
+        let request = Knock::Founding.seal(partition, format::encode(voters).into());
+        for &founder in voters {
+            if let Verdict::Answered(_) =
+                self.knock(founder, ServiceId::Membership, request.clone()).await?
+            {
+                self.routes.set(partition, founder);
+                return self.reshape(partition, voters, voters, None, patience).await;
+            }
+        }
+        Err(RouteError::Unavailable)
+    }
+
+    pub(crate) fn found(&self, partition: PartitionId, voters: &[u8]) {
+        if let Ok(voters) = format::decode(voters) {
+            self.tell(Event::Create { partition, voters });
+        }
+    }
+
+    /// Moves replicas, live, until `voters` hold the partition and `lead`, if given, leads it.
+    /// If it fails, the move may go on or stop midway; calling again resumes it.
+    pub async fn reshape(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        voters: &[NodeId],
+        lead: Option<NodeId>,
+        patience: Duration,
+    ) -> Result<(), RouteError> {
+        assert!(!voters.is_empty() && lead.is_none_or(|lead| voters.contains(&lead)));
+        let request = Bytes::from(format::encode(&Shape { voters: voters.to_vec(), lead }));
+        let (hints, deadline) = ([hints, voters].concat(), self.env.now() + patience);
+        loop {
+            let patience = deadline - self.env.now();
+            match self
+                .call(partition, &hints, ServiceId::Membership, request.clone(), patience)
+                .await
+            {
+                Ok((_, reply)) if format::decode(&reply) == Ok(true) => return Ok(()),
+                Err(RouteError::Gone) => return Err(RouteError::Gone),
+                _ if self.env.now() >= deadline => return Err(RouteError::Lost),
+                _ => self.env.sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Works toward `shape` for a while, and returns whether the partition has it.
+    async fn approach(&self, leader: &Leader, Shape { voters: goal, lead }: Shape) -> bool {
+        let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
+        let (partition, term) = (leader.partition(), leader.term());
+        self.tell(Event::Reshape { partition, term, voters: goal.clone() });
+        while self.env.now() < deadline {
+            let voters = leader.voters();
+            let joined = goal.iter().all(|node| voters.contains(node));
+            if joined && voters.iter().all(|node| goal.contains(node) || *node == me) {
+                if goal.contains(&me) && lead.is_none_or(|lead| lead == me) {
+                    return true;
+                }
+                let (heirs, alive) =
+                    (lead.map_or(goal, |lead| vec![lead]), self.status().await.alive);
+                if heirs.iter().any(|heir| alive.contains(heir)) {
+                    self.hand_over(leader, heirs).await;
+                }
+                return false;
+            }
+            if self.env.timeout(POLL_INTERVAL, leader.deposed()).await.is_ok() {
+                break;
+            }
+        }
+        false
+    }
+}
+
+pub(crate) struct Membership(pub Arc<Cluster>);
+
+#[async_trait]
+impl LeaderService for Membership {
+    async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
+        let reached = match format::decode(&request) {
+            Ok(shape) => self.0.approach(&leader, shape).await,
+            Err(_) => false,
+        };
+        format::encode(&reached).into()
+    }
+}

@@ -1,0 +1,129 @@
+//! The sending end of a routed request: finding a partition's leader by asking.
+//!
+//! Nothing here has to be right. A node that does not lead says so without having done anything,
+//! so the request can be sent on, and it is carried out at most once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use rookery_layout::PartitionId;
+use rookery_runtime::{CallError, NodeId, ServiceId};
+
+use crate::Cluster;
+use crate::door::{Knock, Verdict};
+
+const ROUTES_MAX: usize = 1 << 17;
+/// The pause after asking every likely node in vain doubles between these.
+const PAUSE_MIN: Duration = Duration::from_millis(5);
+const PAUSE_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RouteError {
+    #[error("no leader could be reached, and the request was not carried out")]
+    Unavailable,
+    #[error("the partition has been destroyed")]
+    Gone,
+    #[error("the leader was lost, and the request may or may not have been carried out")]
+    Lost,
+}
+
+/// Where each partition's leader was last found.
+#[derive(Default)]
+pub(crate) struct Routes(RwLock<BTreeMap<PartitionId, NodeId>>);
+
+impl Routes {
+    fn get(&self, partition: PartitionId) -> Option<NodeId> {
+        self.0.read().get(&partition).copied()
+    }
+
+    pub fn set(&self, partition: PartitionId, leader: NodeId) {
+        let mut routes = self.0.write();
+        if routes.len() >= ROUTES_MAX {
+            routes.pop_first();
+        }
+        routes.insert(partition, leader);
+    }
+}
+
+impl Cluster {
+    /// Calls a partition's leader, and says which node that was. `hints` are nodes that probably
+    /// hold a replica. The search gives up after `patience`; the request itself may take longer.
+    pub async fn call(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        id: ServiceId,
+        request: Bytes,
+        patience: Duration,
+    ) -> Result<(NodeId, Bytes), RouteError> {
+        let request = Knock::Fresh.seal(partition, request);
+        let known = self.routes.get(partition);
+        let (mut next, mut asked) = (known, Vec::new());
+        let (mut deadline, mut pause) = (None, PAUSE_MIN);
+        loop {
+            let Some(node) = next.take().or_else(|| self.next_to_ask(hints, &asked)) else {
+                let now = self.env.now();
+                if now >= *deadline.get_or_insert(now + patience) {
+                    return Err(RouteError::Unavailable);
+                }
+                self.env.sleep(pause).await;
+                (next, pause) = (self.routes.get(partition), (pause * 2).min(PAUSE_MAX));
+                asked.clear();
+                continue;
+            };
+            match self.knock(node, id, request.clone()).await? {
+                Verdict::Answered(reply) => {
+                    if known != Some(node) {
+                        self.routes.set(partition, node);
+                    }
+                    return Ok((node, reply));
+                }
+                Verdict::Gone => return Err(RouteError::Gone),
+                Verdict::Elsewhere(leader) => {
+                    // A node that was asked before may since have won, so it is asked once more.
+                    asked.push(node);
+                    next =
+                        leader.filter(|leader| asked.iter().filter(|&it| it == leader).count() < 2);
+                    deadline.get_or_insert_with(|| self.env.now() + patience);
+                }
+            }
+        }
+    }
+
+    /// Calls one node, to continue work that began at the leader there.
+    pub async fn call_at(
+        &self,
+        node: NodeId,
+        partition: PartitionId,
+        id: ServiceId,
+        request: Bytes,
+    ) -> Result<Bytes, RouteError> {
+        match self.knock(node, id, Knock::Continuing.seal(partition, request)).await? {
+            Verdict::Answered(reply) => Ok(reply),
+            Verdict::Elsewhere(_) => Err(RouteError::Unavailable),
+            Verdict::Gone => Err(RouteError::Gone),
+        }
+    }
+
+    pub(crate) async fn knock(
+        &self,
+        node: NodeId,
+        id: ServiceId,
+        sealed: Bytes,
+    ) -> Result<Verdict, RouteError> {
+        match self.network.call(node, id, sealed).await {
+            Ok(reply) => Verdict::unseal(reply).ok_or(RouteError::Lost),
+            Err(CallError::NotSent) => Ok(Verdict::Elsewhere(None)),
+            Err(CallError::Lost) => Err(RouteError::Lost),
+        }
+    }
+
+    /// Every gateway asks in the same order, so they mostly start one election and not several.
+    fn next_to_ask(&self, hints: &[NodeId], asked: &[NodeId]) -> Option<NodeId> {
+        let unasked = |node: &NodeId| !asked.contains(node);
+        let anyone = || self.network.linked().iter().map(|node| node.id).find(unasked);
+        hints.iter().copied().find(unasked).or_else(anyone)
+    }
+}

@@ -1,0 +1,129 @@
+//! Turning committed entries into writes to the store.
+//!
+//! A1. Rows and the [`State`] that counts them go in one batch, so a crash leaves the store at an
+//!     entry's edge, and the log replays from there.
+//! A2. Publishing staged runs is the exception: it takes many batches, and the state comes last.
+//!     Replaying it is harmless, since the runs are dropped only together with that last write,
+//!     and nobody sees it half done, since views are taken only between jobs.
+//! A3. Applying reads no row, so a follower's cache holds nothing for it.
+
+use std::ops::ControlFlow;
+
+use rookery_layout::PartitionId;
+use rookery_runtime::format;
+use rookery_storage::{self as storage, Entry, Order, Reach, Store, StoreBatch, StoreWrite};
+
+use crate::state::Prefix;
+use crate::{Change, Command, Commit, Position, RunId, State};
+
+const PUBLISH_BATCH_BYTES: usize = 1 << 20;
+
+pub(crate) struct Applier<'a> {
+    pub partition: PartitionId,
+    pub state: State,
+    pub store: &'a dyn Store,
+    pub batch: &'a mut StoreBatch,
+}
+
+impl Applier<'_> {
+    /// Leaves the last writes in `batch`, and returns how many entries held a command.
+    pub fn apply(&mut self, entries: &[Entry]) -> storage::Result<usize> {
+        let mut commands = 0;
+        for entry in entries {
+            assert_eq!(entry.index, self.state.applied.index + 1, "a gap in {}", self.partition);
+            if entry.term > self.state.applied.term && std::mem::take(&mut self.state.has_staged) {
+                self.rows().staged().erase(self.batch);
+            }
+            if entry.get_entry_type() != raft::eraftpb::EntryType::EntryNormal {
+                self.state.members.follow(entry);
+            } else if !entry.data.is_empty() {
+                self.command(format::decode(&entry.data).map_err(|error| {
+                    let (index, partition) = (entry.index, self.partition);
+                    storage::Error::Damaged(format!("entry {index} of {partition}: {error}"))
+                })?)?;
+                commands += 1;
+            }
+            self.state.applied = Position { term: entry.term, index: entry.index };
+        }
+        self.state.write(self.partition, self.batch);
+        Ok(commands)
+    }
+
+    fn command(&mut self, command: Command<'_>) -> storage::Result<()> {
+        match command {
+            Command::Commit(commit) => self.commit(&commit)?,
+            Command::Stage { run, writes } => {
+                self.state.has_staged = true;
+                let mut buffer = Vec::new();
+                for write in writes {
+                    let key = self.rows().run(run).index(write.index).then(write.key);
+                    push(self.batch, &key, write.change.to_staged(&mut buffer));
+                }
+            }
+            Command::Unstage { runs } => self.unstage(&runs),
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, commit: &Commit<'_>) -> storage::Result<()> {
+        if !commit.runs.is_empty() {
+            self.state.write(self.partition, self.batch);
+            self.store.write(std::mem::take(self.batch))?;
+            commit.runs.iter().try_for_each(|&run| self.publish(run))?;
+            self.unstage(&commit.runs);
+        }
+        for write in &commit.writes {
+            let key = self.rows().index(write.index).then(write.key);
+            push(self.batch, &key, write.change);
+        }
+        for &(index, growth) in &commit.growth {
+            let size = self.state.sizes.entry(index).or_default();
+            size.rows += growth.rows;
+            size.bytes += growth.bytes;
+        }
+        for index in &commit.discards {
+            // Range tombstones slow every read, so an index that is empty gets none.
+            if self.state.sizes.remove(index).is_some_and(|size| size.rows != 0) {
+                self.rows().index(*index).erase(self.batch);
+            }
+        }
+        self.state.schema.0 += u64::from(commit.changes_schema);
+        self.state.committed += commit.transactions;
+        Ok(())
+    }
+
+    fn publish(&self, run: RunId) -> storage::Result<()> {
+        let staged = self.rows().run(run);
+        let (mut batch, mut written) = (StoreBatch::default(), Ok(()));
+        let keys = staged.bytes()..&staged.end();
+        self.store.snapshot().scan(keys, Order::Ascending, Reach::Disk, &mut |key, value| {
+            let key = self.rows().then(&key[staged.bytes().len()..]);
+            push(&mut batch, &key, Change::from_staged(value));
+            if batch.size_bytes() >= PUBLISH_BATCH_BYTES {
+                written = self.store.write(std::mem::take(&mut batch));
+            }
+            if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        written?;
+        self.store.write(batch)
+    }
+
+    fn unstage(&mut self, runs: &[RunId]) {
+        for &run in runs {
+            self.rows().run(run).erase(self.batch);
+        }
+    }
+
+    fn rows(&self) -> Prefix {
+        Prefix::rows(self.partition, self.state.generation)
+    }
+}
+
+fn push(batch: &mut StoreBatch, key: &Prefix, change: Change<'_>) {
+    let key = key.bytes();
+    batch.push(match change {
+        Change::Put(value) => StoreWrite::Put { key, value },
+        Change::Patch(patch) => StoreWrite::Merge { key, patch },
+        Change::Delete => StoreWrite::Delete { key },
+    });
+}

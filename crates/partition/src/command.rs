@@ -1,0 +1,127 @@
+//! What a log entry says.
+//!
+//! An ordinary commit is one entry that carries its writes, and an update carries only the columns
+//! that changed. A transaction too large for that first *stages* its writes in runs that only it
+//! can see, and its commit entry names the runs to publish.
+
+use rookery_kv::{ColumnId, IndexId, IndexSize, cells};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command<'a> {
+    #[serde(borrow)]
+    Commit(Commit<'a>),
+    Stage {
+        run: RunId,
+        writes: Vec<Write<'a>>,
+    },
+    /// Drops runs that were rolled back. A new term drops them all, as it ends all transactions.
+    Unstage {
+        runs: Vec<RunId>,
+    },
+}
+
+impl Command<'_> {
+    /// Whether an encoded command publishes staged runs, which may take long however small it is.
+    pub(crate) fn publishes(bytes: &[u8]) -> bool {
+        // A commit's encoding starts with its variant and its runs, and the rest is not needed.
+        rookery_runtime::format::decode::<(u32, Vec<RunId>)>(bytes)
+            .is_ok_and(|(variant, runs)| variant == 0 && !runs.is_empty())
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Commit<'a> {
+    /// Published first, in order.
+    pub runs: Vec<RunId>,
+    #[serde(borrow)]
+    pub writes: Vec<Write<'a>>,
+    /// Worked out by the leader, which has read the old rows, so that followers need not.
+    pub growth: Vec<(IndexId, IndexSize)>,
+    /// Indexes to remove, last of all.
+    pub discards: Vec<IndexId>,
+    pub changes_schema: bool,
+    /// How many of the tenant's transactions to count, read-only ones since the last entry too.
+    pub transactions: u64,
+}
+
+/// A set of staged writes, unique within a term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Write<'a> {
+    pub index: IndexId,
+    #[serde(with = "serde_bytes")]
+    pub key: &'a [u8],
+    #[serde(borrow)]
+    pub change: Change<'a>,
+}
+
+impl Write<'_> {
+    pub fn size_bytes(&self) -> usize {
+        match self.change {
+            Change::Put(bytes) | Change::Patch(bytes) => self.key.len() + bytes.len(),
+            Change::Delete => self.key.len(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change<'a> {
+    Put(#[serde(with = "serde_bytes")] &'a [u8]),
+    Patch(#[serde(with = "serde_bytes")] &'a [u8]),
+    Delete,
+}
+
+/// A staged put or delete ends with a cell in this column, which no table has. A staged patch has
+/// no such cell, so the store's ordinary merge folds it into whatever was staged before it.
+const MARK: ColumnId = ColumnId(u16::MAX);
+const PUT_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x01];
+const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
+
+impl<'a> Change<'a> {
+    /// Reads a value from a staged run.
+    pub fn from_staged(value: &'a [u8]) -> Change<'a> {
+        match cells::iter(value).last() {
+            Some((MARK, Some(_))) => Change::Put(&value[..value.len() - PUT_MARK.len()]),
+            Some((MARK, None)) => Change::Delete,
+            _ => Change::Patch(value),
+        }
+    }
+
+    /// The write that stages this change.
+    pub(crate) fn to_staged(self, buffer: &'a mut Vec<u8>) -> Change<'a> {
+        let (row, mark) = match self {
+            Change::Put(row) => (row, PUT_MARK),
+            Change::Delete => (&[][..], DELETE_MARK),
+            Change::Patch(_) => return self,
+        };
+        buffer.clear();
+        buffer.extend_from_slice(row);
+        buffer.extend_from_slice(mark);
+        Change::Put(buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn staged(change: Change<'_>) -> Vec<u8> {
+        match change.to_staged(&mut Vec::new()) {
+            Change::Put(value) | Change::Patch(value) => value.to_vec(),
+            Change::Delete => panic!("a staged delete is a value"),
+        }
+    }
+
+    #[test]
+    fn staged_changes_read_back_and_merge() {
+        let (old, new) = (cells::single(b"old"), cells::single(b"new"));
+        for change in [Change::Put(&old), Change::Put(&[]), Change::Patch(&old), Change::Delete] {
+            assert_eq!(Change::from_staged(&staged(change)), change);
+        }
+        let merged = cells::merge(&staged(Change::Put(&old)), &staged(Change::Patch(&new)));
+        assert_eq!(Change::from_staged(&merged), Change::Put(&new));
+    }
+}

@@ -1,0 +1,400 @@
+//! All the replicas of one node, and the events and effects that connect them to the world.
+
+mod inbox;
+mod slots;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rookery_layout::PartitionId;
+use rookery_runtime::{Moment, NodeId};
+
+use crate::job::{Application, Outcome, Work};
+use crate::message::{Message, ReplicaMessage};
+use crate::outside::Outside;
+use crate::peers::PULSE_INTERVAL;
+use crate::recall::Recall;
+use crate::record::Standing;
+use crate::replica::Replica;
+use crate::{Done, Envelope, Job, State, Survey, View};
+use slots::{Input, Slot};
+
+/// How often the shell sends [`Event::Tick`].
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// The store is flushed and the log truncated this often, which bounds the replay after a crash.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+const CHECKPOINT_LOG_BYTES: usize = 128 << 20;
+const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
+const RECALL_INTERVAL: Duration = Duration::from_millis(500);
+/// A node whose log takes this long over one write gives up leading.
+const LOG_STALL_MAX: Duration = Duration::from_secs(4);
+/// Chunks of snapshots that this node has asked for and not yet written.
+const CHUNKS_IN_FLIGHT_MAX: usize = 16;
+/// An application with an entry this large runs alone, so that it holds up no other tenant.
+const SHARED_ENTRY_BYTES_MAX: usize = 64 << 10;
+
+pub enum Event {
+    /// `linked` is the nodes that the network has a link to.
+    Tick {
+        linked: Vec<NodeId>,
+    },
+    Received {
+        from: NodeId,
+        envelope: Envelope,
+    },
+    Done(Done),
+    /// Somebody needs the partition's leader. The answer is `Leading`, `Elsewhere`, `Gone`, or none.
+    Want {
+        partition: PartitionId,
+    },
+    Propose {
+        partition: PartitionId,
+        term: u64,
+        command: Bytes,
+    },
+    /// Rounds are numbered upward within a term.
+    Confirm {
+        partition: PartitionId,
+        term: u64,
+        round: u64,
+    },
+    /// Founds a partition with this node as its first leader. Once per id, on one node, ever.
+    Create {
+        partition: PartitionId,
+        voters: Vec<NodeId>,
+    },
+    /// Works toward these voters, except that a leader does not remove itself.
+    Reshape {
+        partition: PartitionId,
+        term: u64,
+        voters: Vec<NodeId>,
+    },
+    HandOver {
+        partition: PartitionId,
+        heirs: Vec<NodeId>,
+    },
+    Destroy {
+        partition: PartitionId,
+    },
+    Forget {
+        node: NodeId,
+    },
+    /// The node is about to stop, and seeks no more leaderships.
+    Retire,
+}
+
+pub enum Effect {
+    Send {
+        to: NodeId,
+        envelope: Envelope,
+    },
+    /// Run the job, and pass its result back as [`Event::Done`].
+    Run(Job),
+    /// This node now serves the partition, whose store is at `state` until it proposes something.
+    Leading {
+        partition: PartitionId,
+        term: u64,
+        state: Arc<State>,
+    },
+    /// The next `commands` that this leader proposed are durable on a majority, and in `view`.
+    Applied {
+        view: View,
+        commands: usize,
+    },
+    Confirmed {
+        partition: PartitionId,
+        round: u64,
+    },
+    /// This node serves the partition no longer. What it had proposed may or may not commit.
+    Deposed {
+        partition: PartitionId,
+    },
+    Elsewhere {
+        partition: PartitionId,
+        leader: Option<NodeId>,
+    },
+    Gone {
+        partition: PartitionId,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// Whether every replica here knows what it promised and holds what it owed (R6).
+    pub caught_up: bool,
+    pub replicas: usize,
+    pub leaders: usize,
+    /// This node and the peers that it is in touch with, in order.
+    pub alive: Vec<NodeId>,
+    /// The nodes that it must hear from before it can catch up.
+    pub awaited: Vec<NodeId>,
+}
+
+pub struct Host {
+    out: Outside,
+    slots: BTreeMap<PartitionId, Slot>,
+    recall: Recall,
+    /// This process made the node's identity, so it remembers all that the node ever promised.
+    newborn: bool,
+    retiring: bool,
+    /// The replicas that an event has touched since the last [`Host::flush`].
+    touched: BTreeSet<PartitionId>,
+    /// The replicas that are ticked. The rest are asleep, or not in memory at all.
+    awake: BTreeSet<PartitionId>,
+    /// The replicas with applied entries still in the log.
+    untruncated: BTreeSet<PartitionId>,
+    fetching: Vec<PartitionId>,
+    flushing_store: bool,
+    due: Deadlines,
+}
+
+#[derive(Default)]
+struct Deadlines {
+    pulse: Moment,
+    recall: Moment,
+    checkpoint: Moment,
+    eviction: Moment,
+}
+
+impl Host {
+    /// `seed` must differ between any two runs of a node.
+    pub fn new(me: NodeId, newborn: bool, survey: Survey, seed: u64, now: Moment) -> Host {
+        let mut host = Host {
+            out: Outside::new(me, seed, now),
+            slots: BTreeMap::new(),
+            recall: Recall::new(me),
+            newborn,
+            retiring: false,
+            touched: BTreeSet::new(),
+            awake: BTreeSet::new(),
+            untruncated: BTreeSet::new(),
+            fetching: Vec::new(),
+            flushing_store: false,
+            due: Deadlines::default(),
+        };
+        for (partition, mut record) in survey.records {
+            if record.standing == Standing::Member && record.is_blank() {
+                // It may not know whom to ask, so it waits to be invited again.
+                record.standing = Standing::Removed;
+            } else if record.standing == Standing::Member {
+                host.recall.begin(partition, record.members.clone());
+            }
+            host.slots.insert(partition, Slot::Dormant(Box::new(record)));
+        }
+        host.finish_recalls();
+        host
+    }
+
+    pub fn step(&mut self, now: Moment, event: Event) {
+        self.out.now = now;
+        match event {
+            Event::Tick { linked } => self.tick(&linked),
+            Event::Received { from, envelope } => self.receive(from, envelope),
+            Event::Done(Done(outcome)) => self.done(outcome),
+            Event::Want { partition } => self.deliver(partition, Input::Want),
+            Event::Propose { partition, term, command } => {
+                self.with(partition, |replica, _| replica.propose(term, command));
+            }
+            Event::Confirm { partition, term, round } => {
+                self.with(partition, |replica, _| replica.confirm(term, round));
+            }
+            Event::Create { partition, voters } => self.found(partition, voters),
+            Event::Reshape { partition, term, voters } => {
+                self.with(partition, |replica, _| replica.reshape(term, voters));
+            }
+            Event::HandOver { partition, heirs } => {
+                self.with(partition, |replica, out| replica.hand_over(&heirs, out));
+            }
+            Event::Destroy { partition } => self.deliver(partition, Input::Drop),
+            Event::Forget { node } => {
+                if self.recall.forgotten.insert(node) {
+                    self.finish_recalls();
+                    self.replicas().for_each(|(_, replica, _)| replica.forget(node));
+                }
+            }
+            Event::Retire => self.retiring = true,
+        }
+    }
+
+    /// Acts on the events since the last call. The more there were, the more they share.
+    pub fn flush(&mut self) -> Vec<Effect> {
+        while let Some(partition) = self.touched.pop_first() {
+            let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) else { continue };
+            replica.advance(&mut self.out);
+            if replica.is_closed() {
+                self.erase(partition);
+            }
+            while let Some((partition, members)) = self.out.removals.pop() {
+                self.deliver(partition, Input::Remove(members));
+            }
+        }
+        self.start_fetches();
+        self.out.post_all();
+        if let Some(work) = self.out.log.start(self.out.now) {
+            self.out.run(work);
+        }
+        self.start_applications();
+        std::mem::take(&mut self.out.effects)
+    }
+
+    pub fn status(&self) -> Status {
+        let serving = |slot: &&Slot| matches!(slot, Slot::Loaded(replica) if replica.is_serving());
+        let alive: BTreeSet<NodeId> = self.out.peers.alive().chain([self.out.me]).collect();
+        Status {
+            caught_up: self.recall.is_done() && !self.slots.values().any(Slot::may_owe),
+            replicas: self.hosted().count(),
+            leaders: self.slots.values().filter(serving).count(),
+            alive: alive.into_iter().collect(),
+            awaited: self.recall.questions().into_keys().collect(),
+        }
+    }
+
+    pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {
+        let members = self.slots.iter().filter(|(_, it)| it.record().standing == Standing::Member);
+        members.map(|(&partition, _)| partition)
+    }
+
+    /// Acts on a replica, if it is in memory, and wakes it.
+    fn with(&mut self, partition: PartitionId, act: impl FnOnce(&mut Replica, &mut Outside)) {
+        if let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) {
+            replica.used_at = self.out.now;
+            act(replica, &mut self.out);
+            self.touched.insert(partition);
+            self.awake.insert(partition);
+        }
+    }
+
+    fn replicas(&mut self) -> impl Iterator<Item = (PartitionId, &mut Replica, &Outside)> {
+        self.slots.iter_mut().filter_map(|(&partition, slot)| match slot {
+            Slot::Loaded(replica) => Some((partition, &mut **replica, &self.out)),
+            _ => None,
+        })
+    }
+
+    fn done(&mut self, outcome: Outcome) {
+        match outcome {
+            Outcome::LogWritten => {
+                for partition in self.out.log.finish() {
+                    self.with(partition, Replica::log_written);
+                }
+            }
+            Outcome::StoreFlushed => {
+                self.flushing_store = false;
+                for partition in std::mem::take(&mut self.untruncated) {
+                    let mut truncated = true;
+                    self.with(partition, |replica, out| truncated = replica.flush_finished(out));
+                    self.untruncated.extend((!truncated).then_some(partition));
+                }
+            }
+            Outcome::Applied(views) => {
+                for (view, commands) in views {
+                    self.untruncated.insert(view.partition);
+                    self.with(view.partition, |replica, out| replica.applied(view, commands, out));
+                }
+            }
+            Outcome::Loaded(partition, loaded) => self.loaded(partition, loaded.0, loaded.1),
+            Outcome::Erased(partition) => self.erased(partition),
+            Outcome::EntriesRead(partition, entries) => {
+                self.with(partition, |replica, _| replica.entries_read(entries));
+            }
+            Outcome::ChunkRead { partition, chunk, to } => {
+                let bytes = chunk.rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+                let message = Message::Replica(partition, ReplicaMessage::Chunk(chunk));
+                self.out.send_sized(to, message, bytes);
+            }
+            Outcome::Installed(partition, state) => {
+                self.untruncated.insert(partition);
+                self.with(partition, |replica, out| replica.installed(state, out));
+            }
+        }
+    }
+
+    fn tick(&mut self, linked: &[NodeId]) {
+        let now = self.out.now;
+        let stalled = self.out.log.writing_since.is_some_and(|since| now - since >= LOG_STALL_MAX);
+        self.out.fit = !stalled && !self.retiring;
+        if self.out.peers.expire(linked, now) || stalled {
+            self.recall.inventories.retain(|&node| self.out.peers.is_alive(node));
+            let unable = self.replicas().filter(|(_, it, out)| stalled || it.is_stranded(out));
+            for partition in unable.map(|(partition, ..)| partition).collect::<Vec<_>>() {
+                self.with(partition, Replica::step_down);
+            }
+        }
+        if is_due(&mut self.due.pulse, now, PULSE_INTERVAL - TICK / 2) {
+            let me = self.out.me;
+            linked.iter().filter(|&&node| node != me).for_each(|&node| self.pulse(node));
+        }
+        if now >= self.due.recall {
+            self.ask_recall();
+        }
+        self.awake.retain(|partition| {
+            let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) else { return false };
+            self.touched.insert(*partition);
+            replica.tick(&mut self.out)
+        });
+        self.checkpoint();
+        if is_due(&mut self.due.eviction, now, EVICTION_INTERVAL) {
+            self.evict();
+        }
+    }
+
+    fn checkpoint(&mut self) {
+        let urgent =
+            self.out.flush_wanted || self.out.log.bytes_since_checkpoint >= CHECKPOINT_LOG_BYTES;
+        let due = self.out.now >= self.due.checkpoint && !self.untruncated.is_empty();
+        if self.flushing_store || !(urgent || due) {
+            return;
+        }
+        self.due.checkpoint = self.out.now + CHECKPOINT_INTERVAL;
+        (self.flushing_store, self.out.flush_wanted) = (true, false);
+        self.out.log.bytes_since_checkpoint = 0;
+        for partition in &self.untruncated {
+            if let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) {
+                replica.flush_started();
+            }
+        }
+        self.out.run(Work::FlushStore);
+    }
+
+    fn start_fetches(&mut self) {
+        self.fetching.retain(|partition| {
+            matches!(self.slots.get(partition), Some(Slot::Loaded(replica)) if replica.holds_chunk())
+        });
+        while self.fetching.len() < CHUNKS_IN_FLIGHT_MAX
+            && let Some(partition) = self.out.fetch_queue.pop_front()
+        {
+            self.with(partition, Replica::fetch);
+            self.fetching.push(partition);
+        }
+    }
+
+    fn start_applications(&mut self) {
+        let is_small = |application: &Application| {
+            application.entries.as_ref().is_some_and(|entries| {
+                let small = |data: &Bytes| {
+                    data.len() <= SHARED_ENTRY_BYTES_MAX && !crate::Command::publishes(data)
+                };
+                entries.iter().all(|entry| small(&entry.data))
+            })
+        };
+        let applications = std::mem::take(&mut self.out.applications);
+        let (small, large): (Vec<_>, Vec<_>) = applications.into_iter().partition(is_small);
+        if !small.is_empty() {
+            self.out.run(Work::Apply(small));
+        }
+        for application in large {
+            self.out.run(Work::Apply(vec![application]));
+        }
+    }
+}
+
+fn is_due(deadline: &mut Moment, now: Moment, interval: Duration) -> bool {
+    let due = now >= *deadline;
+    if due {
+        *deadline = now + interval;
+    }
+    due
+}

@@ -1,0 +1,233 @@
+//! The life of a replica on a node: created or invited, loaded, evicted, and at last erased.
+//!
+//! ```text
+//!            input               loaded              closed              erased
+//! Dormant ----------> Waiting ----------> Loaded ----------> Waiting ----------> Dormant
+//!    ^                                      |                                  (a tombstone)
+//!    +------------- a minute idle ----------+
+//! ```
+
+use rookery_layout::PartitionId;
+use rookery_runtime::NodeId;
+use rookery_storage::Entry;
+
+use super::Host;
+use crate::job::Work;
+use crate::message::{Message, ReplicaMessage};
+use crate::recall::Recollection;
+use crate::record::{Record, Standing};
+use crate::replica::Replica;
+use crate::tail::Tail;
+use crate::{Effect, Members, Position, State};
+
+/// Messages and requests beyond this are dropped while a replica loads. Their senders repeat them.
+const WAITING_INPUTS_MAX: usize = 64;
+
+pub(super) enum Slot {
+    Dormant(Box<Record>),
+    /// A job is loading or erasing the replica.
+    Waiting(Box<Record>, Vec<Input>),
+    Loaded(Box<Replica>),
+}
+
+pub(super) enum Input {
+    Message(NodeId, ReplicaMessage),
+    Want,
+    Recalled(Recollection),
+    Remove(Members),
+    Drop,
+}
+
+impl Slot {
+    pub fn record(&self) -> &Record {
+        match self {
+            Slot::Dormant(record) | Slot::Waiting(record, _) => record,
+            Slot::Loaded(replica) => replica.record(),
+        }
+    }
+
+    pub fn may_owe(&self) -> bool {
+        match self {
+            Slot::Dormant(_) => false,
+            Slot::Waiting(_, inputs) => inputs.iter().any(|it| matches!(it, Input::Recalled(_))),
+            Slot::Loaded(replica) => replica.owes(),
+        }
+    }
+}
+
+impl Host {
+    pub(super) fn found(&mut self, partition: PartitionId, voters: Vec<NodeId>) {
+        let members = Members { voters, learners: Vec::new(), since: Position::BIRTH.index };
+        if self.create(partition, members.clone()) {
+            let me = self.out.me;
+            for voter in members.all().filter(|&voter| voter != me) {
+                self.out.send(voter, Message::Create { partition, members: members.clone() });
+            }
+            self.with(partition, Replica::campaign_unopposed);
+        }
+    }
+
+    /// Returns false if the node has held this partition before.
+    pub(super) fn create(&mut self, partition: PartitionId, members: Members) -> bool {
+        if self.slots.contains_key(&partition) {
+            return false;
+        }
+        self.recall.cancel(partition);
+        let record = Record::at(Position::BIRTH, members);
+        self.out.log.push(partition, [record.write(partition)]);
+        self.instantiate(partition, record);
+        true
+    }
+
+    /// Makes a replica that has nothing on the disk to load.
+    fn instantiate(&mut self, partition: PartitionId, record: Record) {
+        let state = State::initial(&record);
+        let replica = Replica::new(partition, Tail::new(record, Vec::new()), state, &self.out);
+        self.slots.insert(partition, Slot::Loaded(Box::new(replica)));
+    }
+
+    pub(super) fn deliver(&mut self, partition: PartitionId, input: Input) {
+        if let Some(Slot::Waiting(_, inputs)) = self.slots.get_mut(&partition) {
+            let repeated = matches!(input, Input::Message(..) | Input::Want);
+            if !repeated || inputs.len() < WAITING_INPUTS_MAX {
+                inputs.push(input);
+            }
+            return;
+        }
+        let standing = self.slots.get(&partition).map(|slot| slot.record().standing);
+        match (input, standing) {
+            (input, Some(Standing::Dropped)) => self.turn_away(partition, input),
+            (Input::Drop, _) => self.close(partition, Standing::Dropped, None),
+            (Input::Remove(members), Some(Standing::Member)) => self.remove(partition, members),
+            (Input::Remove(_), _) => {}
+            (input, _) if self.recall.is_open(partition) => self.turn_away(partition, input),
+            (input, Some(Standing::Member)) => self.deliver_to_member(partition, input),
+            (input, _) => self.deliver_to_stranger(partition, input),
+        }
+    }
+
+    fn deliver_to_member(&mut self, partition: PartitionId, input: Input) {
+        if let Some(Slot::Dormant(record)) = self.slots.get(&partition) {
+            let record = record.clone();
+            if !record.is_blank() {
+                self.out.run(Work::Load(partition, record.clone()));
+                self.slots.insert(partition, Slot::Waiting(record, vec![input]));
+                return;
+            }
+            self.instantiate(partition, *record);
+        }
+        self.with(partition, |replica, out| match input {
+            Input::Message(from, message) => replica.receive(from, message, out),
+            Input::Want => replica.want_leader(out),
+            Input::Recalled(recollection) => replica.recalled(recollection, out),
+            Input::Remove(_) | Input::Drop => {
+                unreachable!("these end a replica, and never reach it")
+            }
+        });
+    }
+
+    /// A node that holds no replica gets a blank one when a leader speaks to it as a member, but
+    /// not before it has recalled: it may have held one on a newer disk.
+    fn deliver_to_stranger(&mut self, partition: PartitionId, input: Input) {
+        match &input {
+            _ if matches!(self.slots.get(&partition), Some(Slot::Loaded(_))) => {
+                // The last replica is still closing, and a recall must not be lost meanwhile.
+                return self.turn_away(partition, input);
+            }
+            Input::Message(from, ReplicaMessage::Raft(message)) if message.is_from_leader() => {
+                if !self.newborn {
+                    self.recall
+                        .begin(partition, Members { voters: vec![*from], ..Members::default() });
+                    self.due.recall = self.out.now;
+                    return;
+                }
+            }
+            Input::Recalled(_) => {}
+            _ => return self.turn_away(partition, input),
+        }
+        let record = self.slots.get(&partition).map(|slot| slot.record().blanked());
+        self.instantiate(partition, record.unwrap_or_default());
+        self.deliver_to_member(partition, input);
+    }
+
+    fn turn_away(&mut self, partition: PartitionId, input: Input) {
+        let standing = self.slots.get(&partition).map(|slot| slot.record().standing);
+        match (input, standing == Some(Standing::Dropped)) {
+            (Input::Want, true) => self.out.effects.push(Effect::Gone { partition }),
+            (Input::Want, false) => {
+                self.out.effects.push(Effect::Elsewhere { partition, leader: None })
+            }
+            (Input::Message(from, _), true) => self.out.send(from, Message::Dropped { partition }),
+            _ => {}
+        }
+    }
+
+    fn remove(&mut self, partition: PartitionId, members: Members) {
+        let known_since = self.slots[&partition].record().members.since;
+        if members.since >= known_since && members.since > 0 && !members.contains(self.out.me) {
+            self.close(partition, Standing::Removed, Some(members));
+        }
+    }
+
+    fn close(&mut self, partition: PartitionId, standing: Standing, members: Option<Members>) {
+        self.recall.cancel(partition);
+        let held = self.slots.get(&partition).map(Slot::record);
+        let mut tombstone = held.map(Record::blanked).unwrap_or_default();
+        tombstone.standing = standing;
+        tombstone.members = members.unwrap_or(tombstone.members);
+        match self.slots.get(&partition) {
+            Some(Slot::Loaded(_)) => {
+                self.with(partition, |replica, out| replica.close(tombstone, out))
+            }
+            Some(_) => {
+                self.slots.insert(partition, Slot::Dormant(Box::new(tombstone)));
+                self.erase(partition);
+            }
+            None => {}
+        }
+    }
+
+    /// Puts the slot's tombstone in place of its log, and clears its rows.
+    pub(super) fn erase(&mut self, partition: PartitionId) {
+        let tombstone = self.slots[&partition].record().clone();
+        self.out.log.push(partition, tombstone.rewrite(partition));
+        self.out.run(Work::Erase(partition));
+        self.untruncated.remove(&partition);
+        self.slots.insert(partition, Slot::Waiting(Box::new(tombstone), Vec::new()));
+    }
+
+    pub(super) fn erased(&mut self, partition: PartitionId) {
+        self.resume(partition, |record, _| Slot::Dormant(record));
+    }
+
+    pub(super) fn loaded(&mut self, partition: PartitionId, state: State, undigested: Vec<Entry>) {
+        self.untruncated.insert(partition);
+        self.resume(partition, |record, host| {
+            let tail = Tail::new(*record, undigested);
+            Slot::Loaded(Box::new(Replica::new(partition, tail, state, &host.out)))
+        });
+    }
+
+    fn resume(&mut self, partition: PartitionId, slot: impl FnOnce(Box<Record>, &Host) -> Slot) {
+        let Some(Slot::Waiting(record, inputs)) = self.slots.remove(&partition) else {
+            unreachable!("a slot waits until its job is done");
+        };
+        self.slots.insert(partition, slot(record, self));
+        for input in inputs {
+            self.deliver(partition, input);
+        }
+    }
+
+    pub(super) fn evict(&mut self) {
+        for (partition, slot) in &mut self.slots {
+            if let Slot::Loaded(replica) = slot
+                && replica.is_evictable(self.out.now)
+                && !self.awake.contains(partition)
+                && !self.untruncated.contains(partition)
+            {
+                replica.end_leadership(&mut self.out);
+                *slot = Slot::Dormant(Box::new(replica.record().clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Work for the disk. The host describes it, the shell runs it where it may block, and the result
+//! comes back as an event. Jobs may run in any order and at once; the host starts only those that
+//! can.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use rookery_layout::PartitionId;
+use rookery_runtime::NodeId;
+use rookery_storage::{
+    self as storage, Entry, GroupId, Log, LogWrite, Order, Reach, Store, StoreBatch, StoreWrite,
+};
+use serde_bytes::ByteBuf;
+
+use crate::apply::Applier;
+use crate::message::Chunk;
+use crate::record::Record;
+use crate::state::{Generation, Prefix};
+use crate::{State, View};
+
+/// The most that one job reads from the log, or one chunk of a snapshot holds.
+pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
+
+pub struct Job(pub(crate) Work);
+
+pub struct Done(pub(crate) Outcome);
+
+pub(crate) enum Work {
+    WriteLog(Vec<LogWrite>),
+    FlushStore,
+    /// Small applications for many partitions, which share one write to the store.
+    Apply(Vec<Application>),
+    Load(PartitionId, Box<Record>),
+    Erase(PartitionId),
+    ReadEntries(PartitionId, Range<u64>),
+    ReadChunk {
+        view: View,
+        start: ByteBuf,
+        to: NodeId,
+    },
+    Install(Box<Installation>),
+}
+
+pub(crate) enum Outcome {
+    LogWritten,
+    StoreFlushed,
+    /// For each partition, its new view and how many commands that includes.
+    Applied(Vec<(View, usize)>),
+    Loaded(PartitionId, Box<(State, Vec<Entry>)>),
+    Erased(PartitionId),
+    EntriesRead(PartitionId, Vec<Entry>),
+    ChunkRead {
+        partition: PartitionId,
+        chunk: Box<Chunk>,
+        to: NodeId,
+    },
+    Installed(PartitionId, Option<Box<State>>),
+}
+
+pub(crate) struct Application {
+    pub partition: PartitionId,
+    pub state: Arc<State>,
+    pub through: u64,
+    /// The next entries, or `None` if they must be read from the log.
+    pub entries: Option<Vec<Entry>>,
+}
+
+pub(crate) struct Installation {
+    pub partition: PartitionId,
+    pub generation: Generation,
+    /// The replica has no rows, so whatever state the store holds for it is left from long ago.
+    pub blank: bool,
+    pub chunk: Chunk,
+}
+
+impl Job {
+    /// An error means that the disk cannot be trusted, and the node must stop.
+    pub fn run(self, log: &dyn Log, store: &dyn Store) -> storage::Result<Done> {
+        Ok(Done(match self.0 {
+            Work::WriteLog(writes) => log.write(writes).map(|()| Outcome::LogWritten)?,
+            Work::FlushStore => {
+                store.flush()?;
+                log.reclaim()?;
+                Outcome::StoreFlushed
+            }
+            Work::Apply(applications) => Outcome::Applied(apply(applications, log, store)?),
+            Work::Load(partition, record) => {
+                Outcome::Loaded(partition, Box::new(load(partition, &record, log, store)?))
+            }
+            Work::Erase(partition) => {
+                let mut batch = StoreBatch::default();
+                Prefix::partition(partition).erase(&mut batch);
+                store.write(batch).map(|()| Outcome::Erased(partition))?
+            }
+            Work::ReadEntries(partition, indexes) => {
+                // They may have been truncated meanwhile, and Raft will then ask for a snapshot.
+                let entries = log.entries(GroupId(partition.0), indexes, READ_BYTES_MAX)?;
+                Outcome::EntriesRead(partition, entries.unwrap_or_default())
+            }
+            Work::ReadChunk { view, start, to } => {
+                let chunk = Box::new(read_chunk(&view, start)?);
+                Outcome::ChunkRead { partition: view.partition, chunk, to }
+            }
+            Work::Install(installation) => install(*installation, store)?,
+        }))
+    }
+}
+
+fn apply(
+    applications: Vec<Application>,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Vec<(View, usize)>> {
+    let mut batch = StoreBatch::default();
+    let mut applied = Vec::with_capacity(applications.len());
+    for Application { partition, state, through, entries } in applications {
+        let indexes = state.applied.index + 1..through + 1;
+        let entries = entries.map_or_else(|| read_held(log, partition, indexes), Ok)?;
+        let state = Arc::unwrap_or_clone(state);
+        let mut applier = Applier { partition, state, store, batch: &mut batch };
+        let commands = applier.apply(&entries)?;
+        applied.push((partition, Arc::new(applier.state), commands));
+    }
+    store.write(batch)?;
+    let snapshot = store.snapshot();
+    let view = |(partition, state, commands)| {
+        (View { partition, state, snapshot: snapshot.clone() }, commands)
+    };
+    Ok(applied.into_iter().map(view).collect())
+}
+
+/// The first of some entries that the replica's record says the log holds.
+fn read_held(
+    log: &dyn Log,
+    partition: PartitionId,
+    indexes: Range<u64>,
+) -> storage::Result<Vec<Entry>> {
+    if indexes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let first = indexes.start;
+    log.entries(GroupId(partition.0), indexes, READ_BYTES_MAX)?
+        .ok_or_else(|| storage::Error::Damaged(format!("entry {first} of {partition} is missing")))
+}
+
+fn load(
+    partition: PartitionId,
+    record: &Record,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<(State, Vec<Entry>)> {
+    let state = State::read(partition, &*store.snapshot())?;
+    let mut entries = Vec::new();
+    while let next = record.digested + 1 + entries.len() as u64
+        && next <= record.last_index
+    {
+        entries.extend(read_held(log, partition, next..record.last_index + 1)?);
+    }
+    Ok((state.unwrap_or_else(|| State::initial(record)), entries))
+}
+
+fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
+    let prefix = Prefix::rows(view.partition, view.state.generation);
+    let (first, end) = (prefix.clone().then(&start), prefix.end());
+    let (mut rows, mut bytes) = (Vec::new(), 0);
+    view.snapshot.scan(first.bytes()..&end, Order::Ascending, Reach::Disk, &mut |key, value| {
+        rows.push((ByteBuf::from(&key[prefix.bytes().len()..]), ByteBuf::from(value)));
+        bytes += key.len() + value.len();
+        if bytes < READ_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    let state = (bytes < READ_BYTES_MAX).then(|| State::clone(&view.state));
+    Ok(Chunk { index: view.state.applied.index, start, rows, state })
+}
+
+fn install(installation: Installation, store: &dyn Store) -> storage::Result<Outcome> {
+    let Installation { partition, generation, blank, chunk } = installation;
+    let prefix = Prefix::rows(partition, generation);
+    let mut batch = StoreBatch::default();
+    if chunk.start.is_empty() {
+        if blank {
+            State::delete(partition, &mut batch);
+        }
+        erase_if_used(&prefix, store, &mut batch)?;
+    }
+    for (key, value) in &chunk.rows {
+        batch.push(StoreWrite::Put { key: prefix.clone().then(key).bytes(), value });
+    }
+    let state = chunk.state.map(|state| Box::new(State { generation, ..state }));
+    if let Some(state) = &state {
+        state.write(partition, &mut batch);
+        erase_if_used(&Prefix::rows(partition, generation.other()), store, &mut batch)?;
+    }
+    store.write(batch)?;
+    Ok(Outcome::Installed(partition, state))
+}
+
+/// Range tombstones slow every read, and a node that is being filled would write thousands.
+fn erase_if_used(
+    prefix: &Prefix,
+    store: &dyn Store,
+    batch: &mut StoreBatch,
+) -> storage::Result<()> {
+    let keys = prefix.bytes()..&prefix.end();
+    store.snapshot().scan(keys, Order::Ascending, Reach::Disk, &mut |_, _| {
+        prefix.erase(batch);
+        ControlFlow::Break(())
+    })
+}

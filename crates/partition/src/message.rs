@@ -1,0 +1,147 @@
+//! What hosts say to each other. Everything bound for one node at one moment shares an envelope.
+
+use bytes::Bytes;
+use protobuf::ProtobufEnum;
+use raft::eraftpb::{self, Entry, EntryType, MessageType};
+use rookery_layout::PartitionId;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::peers::Incarnation;
+use crate::recall::Promise;
+use crate::{Members, Position, State};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub(crate) from: Incarnation,
+    /// What was said to an earlier run of a node assumes a disk that it may no longer have.
+    pub(crate) to: Incarnation,
+    pub(crate) messages: Vec<Message>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Pulse {
+        hears_you: bool,
+        /// Whether the sender is able and willing to lead.
+        fit: bool,
+    },
+    /// Asks for the receiver's promises for `partitions`, and with `inventory`, for all others of
+    /// which the sender is a member.
+    Recall {
+        partitions: Vec<PartitionId>,
+        inventory: bool,
+    },
+    Recalled {
+        promises: Vec<(PartitionId, Promise)>,
+        inventory: bool,
+    },
+    /// From the first voter of a new partition to the others, once.
+    Create {
+        partition: PartitionId,
+        members: Members,
+    },
+    /// The members have moved on, and the receiver is not among them.
+    Removed {
+        partition: PartitionId,
+        members: Members,
+    },
+    Dropped {
+        partition: PartitionId,
+    },
+    Replica(PartitionId, ReplicaMessage),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ReplicaMessage {
+    Raft(RaftMessage),
+    /// Somebody needs a leader: show yourself if you are one, and otherwise find one.
+    Wake,
+    /// Have you heard of a term after this one?
+    Confirm {
+        term: u64,
+        round: u64,
+    },
+    /// No.
+    Confirmed {
+        term: u64,
+        round: u64,
+    },
+    /// Asks for the rows of the snapshot at `index` from `start` on.
+    Fetch {
+        index: u64,
+        start: ByteBuf,
+    },
+    Chunk(Box<Chunk>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub index: u64,
+    pub start: ByteBuf,
+    /// Keys, less the partition and the generation, and their values.
+    pub rows: Vec<(ByteBuf, ByteBuf)>,
+    /// Comes with the last chunk.
+    pub state: Option<State>,
+}
+
+/// The fields of a Raft message that we use, so that protobuf's decoder never meets the network.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: i32,
+    term: u64,
+    log: Position,
+    commit: Position,
+    reject_hint: Option<u64>,
+    /// The term, the type and the data of each entry after `log`.
+    entries: Vec<(u64, i32, Bytes)>,
+    snapshot: Option<Box<(Position, Members)>>,
+}
+
+impl RaftMessage {
+    pub fn new(mut message: eraftpb::Message) -> RaftMessage {
+        let entries = message.take_entries().into_iter();
+        let snapshot = message.snapshot.take().map(|snapshot| {
+            rookery_runtime::format::decode(&snapshot.data).expect("the tail encoded it")
+        });
+        RaftMessage {
+            kind: message.msg_type.value(),
+            term: message.term,
+            log: Position { term: message.log_term, index: message.index },
+            commit: Position { term: message.commit_term, index: message.commit },
+            reject_hint: message.reject.then_some(message.reject_hint),
+            entries: entries.map(|it| (it.term, it.entry_type.value(), it.data)).collect(),
+            snapshot,
+        }
+    }
+
+    /// Whether only a leader sends this.
+    pub fn is_from_leader(&self) -> bool {
+        [MessageType::MsgAppend, MessageType::MsgHeartbeat]
+            .map(|it| it.value())
+            .contains(&self.kind)
+    }
+
+    pub fn into_raft(self, from: u64, to: u64) -> Option<eraftpb::Message> {
+        let entries = self.entries.into_iter().zip(self.log.index.checked_add(1)?..);
+        let entries = entries.map(|((term, kind, data), index)| {
+            let entry_type = EntryType::from_i32(kind)?;
+            Some(Entry { entry_type, term, index, data, ..Entry::default() })
+        });
+        Some(eraftpb::Message {
+            msg_type: MessageType::from_i32(self.kind)?,
+            from,
+            to,
+            term: self.term,
+            log_term: self.log.term,
+            index: self.log.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or_default(),
+            entries: entries.collect::<Option<_>>()?,
+            snapshot: self.snapshot.map(|it| crate::tail::describe_snapshot(it.0, &it.1)).into(),
+            ..eraftpb::Message::default()
+        })
+    }
+}

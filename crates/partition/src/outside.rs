@@ -1,0 +1,148 @@
+//! All that a replica can see of the node around it, and all that it can ask of it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rookery_layout::PartitionId;
+use rookery_runtime::{Moment, NodeId};
+use rookery_storage::LogWrite;
+
+use crate::job::{Application, Work};
+use crate::message::{Envelope, Message};
+use crate::peers::{Incarnation, Peers};
+use crate::{Effect, Job, Members};
+
+/// An envelope is closed at about this size, so that none nears the network's limit.
+const ENVELOPE_BYTES: usize = 1 << 20;
+
+pub(crate) struct Outside {
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    pub now: Moment,
+    pub peers: Peers,
+    /// Whether this node is able and willing to lead.
+    pub fit: bool,
+    pub log: GroupCommit,
+    pub applications: Vec<Application>,
+    /// Replicas waiting for their turn to fetch a chunk of a snapshot.
+    pub fetch_queue: VecDeque<PartitionId>,
+    /// Replicas that have found their own removal in their log.
+    pub removals: Vec<(PartitionId, Members)>,
+    pub flush_wanted: bool,
+    pub effects: Vec<Effect>,
+    pub logger: slog::Logger,
+    outbox: BTreeMap<NodeId, (Vec<Message>, usize)>,
+    random: u64,
+}
+
+impl Outside {
+    pub fn new(me: NodeId, seed: u64, now: Moment) -> Outside {
+        Outside {
+            me,
+            incarnation: Incarnation(seed | 1),
+            now,
+            peers: Peers::default(),
+            fit: true,
+            log: GroupCommit::default(),
+            applications: Vec::new(),
+            fetch_queue: VecDeque::new(),
+            removals: Vec::new(),
+            flush_wanted: false,
+            effects: Vec::new(),
+            logger: slog::Logger::root(slog::Discard, slog::o!()),
+            outbox: BTreeMap::new(),
+            random: seed | 1,
+        }
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        node == self.me || self.peers.is_alive(node)
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.send_sized(to, message, 0);
+    }
+
+    pub fn send_sized(&mut self, to: NodeId, message: Message, size_bytes: usize) {
+        let (messages, bytes) = self.outbox.entry(to).or_default();
+        messages.push(message);
+        *bytes += size_bytes;
+        if *bytes >= ENVELOPE_BYTES {
+            self.post(to);
+        }
+    }
+
+    /// Drops what was meant for a run of `node` that has ended.
+    pub fn unsend(&mut self, node: NodeId) {
+        self.outbox.remove(&node);
+    }
+
+    pub fn post_all(&mut self) {
+        while let Some((&to, _)) = self.outbox.first_key_value() {
+            self.post(to);
+        }
+    }
+
+    fn post(&mut self, to: NodeId) {
+        let (messages, _) = self.outbox.remove(&to).unwrap_or_default();
+        let envelope =
+            Envelope { from: self.incarnation, to: self.peers.incarnation(to), messages };
+        self.effects.push(Effect::Send { to, envelope });
+    }
+
+    pub fn run(&mut self, work: Work) {
+        self.effects.push(Effect::Run(Job(work)));
+    }
+
+    /// Between `duration` and twice that.
+    pub fn jitter(&mut self, duration: Duration) -> Duration {
+        self.random ^= self.random << 13;
+        self.random ^= self.random >> 7;
+        self.random ^= self.random << 17;
+        duration + duration * (self.random % 1024) as u32 / 1024
+    }
+}
+
+/// One write to the log at a time, holding all that every replica asked for meanwhile (R9).
+#[derive(Default)]
+pub(crate) struct GroupCommit {
+    waiting: Vec<LogWrite>,
+    /// The replicas to tell when `waiting`, and when the write in flight, is durable.
+    waiting_for: Vec<PartitionId>,
+    writing_for: Vec<PartitionId>,
+    pub writing_since: Option<Moment>,
+    /// Writes are numbered from one.
+    started: u64,
+    pub durable: u64,
+    pub bytes_since_checkpoint: usize,
+}
+
+impl GroupCommit {
+    /// Returns the number of the write that will hold `writes`.
+    pub fn push(
+        &mut self,
+        partition: PartitionId,
+        writes: impl IntoIterator<Item = LogWrite>,
+    ) -> u64 {
+        self.waiting.extend(writes);
+        if self.waiting_for.last() != Some(&partition) {
+            self.waiting_for.push(partition);
+        }
+        self.started + 1
+    }
+
+    pub fn start(&mut self, now: Moment) -> Option<Work> {
+        if self.writing_since.is_some() || self.waiting.is_empty() {
+            return None;
+        }
+        self.started += 1;
+        self.writing_since = Some(now);
+        self.writing_for = std::mem::take(&mut self.waiting_for);
+        Some(Work::WriteLog(std::mem::take(&mut self.waiting)))
+    }
+
+    pub fn finish(&mut self) -> Vec<PartitionId> {
+        (self.durable, self.writing_since) = (self.started, None);
+        std::mem::take(&mut self.writing_for)
+    }
+}

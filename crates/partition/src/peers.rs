@@ -1,0 +1,88 @@
+//! Which other nodes are alive: judged once for each node, never for each group (R8).
+//!
+//! A peer is alive while we hear its pulse and its pulse says that it hears ours, so a cut in one
+//! direction counts as a cut. This only ever decides when to try something, never what is true.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rookery_runtime::{Moment, NodeId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const PULSE_INTERVAL: Duration = Duration::from_millis(200);
+const SILENCE_MAX: Duration = Duration::from_millis(1000);
+/// A peer that stays silent for this long is dropped from the table, which bounds it.
+const MEMORY: Duration = Duration::from_secs(300);
+
+/// One run of a node's process, drawn at random. Runs cannot be counted, since the counter would
+/// be on a disk that may be old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Incarnation(pub u64);
+
+#[derive(Debug, Default)]
+pub(crate) struct Peers(BTreeMap<NodeId, Peer>);
+
+#[derive(Debug, Default)]
+struct Peer {
+    incarnation: Incarnation,
+    heard_at: Moment,
+    heard: bool,
+    hears_us: bool,
+    fit: bool,
+}
+
+impl Peers {
+    /// Notes an envelope, and returns whether it comes from a run of the peer that is new to us.
+    pub fn hear(&mut self, node: NodeId, incarnation: Incarnation, now: Moment) -> bool {
+        let peer = self.0.entry(node).or_default();
+        let restarted = peer.incarnation != incarnation;
+        if restarted {
+            *peer = Peer { incarnation, ..Peer::default() };
+        }
+        (peer.heard_at, peer.heard) = (now, true);
+        restarted
+    }
+
+    pub fn pulse(&mut self, node: NodeId, hears_us: bool, fit: bool) {
+        let peer = self.0.entry(node).or_default();
+        (peer.hears_us, peer.fit) = (hears_us, fit);
+    }
+
+    /// Gives up on peers that are silent or no longer linked, and returns whether there were any.
+    pub fn expire(&mut self, linked: &[NodeId], now: Moment) -> bool {
+        self.0.retain(|_, peer| now - peer.heard_at < MEMORY);
+        let mut any = false;
+        for (node, peer) in self.0.iter_mut().filter(|(_, peer)| peer.heard) {
+            if now - peer.heard_at > SILENCE_MAX || !linked.contains(node) {
+                (peer.heard, peer.hears_us) = (false, false);
+                any = true;
+            }
+        }
+        any
+    }
+
+    pub fn incarnation(&self, node: NodeId) -> Incarnation {
+        self.0.get(&node).map_or(Incarnation::default(), |peer| peer.incarnation)
+    }
+
+    pub fn is_heard(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|peer| peer.heard)
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|peer| peer.heard && peer.hears_us)
+    }
+
+    pub fn is_fit(&self, node: NodeId) -> bool {
+        self.is_alive(node) && self.0[&node].fit
+    }
+
+    /// Whether the peer was heard lately enough that it may well come back.
+    pub fn is_remembered(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    pub fn alive(&self) -> impl Iterator<Item = NodeId> {
+        self.0.keys().copied().filter(|&node| self.is_alive(node))
+    }
+}

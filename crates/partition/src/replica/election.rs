@@ -1,0 +1,213 @@
+//! Elections on demand.
+//!
+//! No timer starts an election. A replica campaigns when somebody wants a leader and it knows of
+//! none on a fit node. If it does know one it says so, and *doubts* it: the leader is asked to show
+//! itself, and is forgotten if it does not. A replica with a leader that it has no reason to forget
+//! ignores pre-votes, so one node with a bad link cannot unseat a good leader.
+
+use std::time::Duration;
+
+use raft::eraftpb::{self, MessageType};
+use rookery_runtime::{Moment, NodeId};
+
+use super::Replica;
+use crate::message::{Message, ReplicaMessage};
+use crate::outside::Outside;
+use crate::recall::Recollection;
+use crate::{Effect, Position};
+
+/// How long one request for a leader keeps a replica trying.
+const WANTED_FOR: Duration = Duration::from_secs(1);
+const DOUBT_FOR: Duration = Duration::from_secs(1);
+/// The pause between campaigns. It doubles with each term that yields no leader, for slow disks.
+const BACKOFF_MIN: Duration = Duration::from_millis(100);
+const BACKOFF_DOUBLINGS_MAX: u64 = 4;
+const WAKE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Election {
+    wanted_until: Moment,
+    doubt_until: Option<Moment>,
+    campaign_after: Moment,
+    /// Logs that this one must reach before the replica is itself again (P4), and who has them.
+    owed: Vec<(NodeId, Position)>,
+    wake_after: Moment,
+}
+
+impl Replica {
+    fn leader(&self) -> Option<NodeId> {
+        Some(NodeId(self.raft.raft.leader_id)).filter(|leader| leader.0 != 0)
+    }
+
+    /// Another node that leads, as far as we know, and is fit to.
+    fn fit_leader(&self, out: &Outside) -> Option<NodeId> {
+        self.leader().filter(|&leader| out.peers.is_fit(leader))
+    }
+
+    pub(super) fn forget_leader(&mut self) {
+        self.raft.raft.become_follower(self.term(), 0);
+        self.election.doubt_until = None;
+    }
+
+    pub fn want_leader(&mut self, out: &mut Outside) {
+        self.election.wanted_until = out.now + WANTED_FOR;
+        self.doubt_leader(out);
+        if !self.is_leader() && !self.may_lead(out) {
+            out.effects.push(Effect::Elsewhere {
+                partition: self.partition,
+                leader: self.fit_leader(out),
+            });
+            self.election.wanted_until = out.now;
+        }
+    }
+
+    fn doubt_leader(&mut self, out: &mut Outside) {
+        if let (Some(leader), None) = (self.fit_leader(out), self.election.doubt_until) {
+            self.election.doubt_until = Some(out.now + DOUBT_FOR);
+            self.send(leader, ReplicaMessage::Wake, out);
+        }
+    }
+
+    fn may_lead(&self, out: &Outside) -> bool {
+        out.fit && self.raft.raft.promotable() && !self.owes() && !self.is_switching()
+    }
+
+    /// Stands for election in a partition that has just been created, where nobody can object.
+    pub fn campaign_unopposed(&mut self, out: &mut Outside) {
+        self.raft.raft.campaign(raft::CAMPAIGN_ELECTION);
+        self.back_off(out);
+    }
+
+    pub(super) fn advance_election(&mut self, out: &mut Outside) {
+        let log = &self.raft.raft.raft_log;
+        if !self.election.owed.is_empty()
+            && let Ok(term) = log.term(log.persisted)
+        {
+            let durable = Position { term, index: log.persisted };
+            self.election.owed.retain(|&(_, owed)| owed > durable);
+        }
+        if self.is_leader() || out.now >= self.election.wanted_until {
+            return;
+        }
+        if let Some(leader) = self.fit_leader(out) {
+            self.election.wanted_until = out.now;
+            out.effects.push(Effect::Elsewhere { partition: self.partition, leader: Some(leader) });
+        } else if out.now >= self.election.campaign_after
+            && self.may_lead(out)
+            && self.unwritten.is_empty()
+            && !self.raft.has_ready()
+            && self.members().majority(|voter| out.is_alive(voter))
+        {
+            self.raft.campaign().expect("a campaign cannot be refused");
+            self.back_off(out);
+        }
+    }
+
+    fn back_off(&mut self, out: &mut Outside) {
+        let barren_terms = self.term().saturating_sub(self.last().term).min(BACKOFF_DOUBLINGS_MAX);
+        self.election.campaign_after = out.now + out.jitter(BACKOFF_MIN * (1 << barren_terms));
+    }
+
+    /// Whether Raft may see a message.
+    pub(super) fn admits(&mut self, message: &eraftpb::Message, out: &mut Outside) -> bool {
+        let from = NodeId(message.from);
+        match message.msg_type {
+            MessageType::MsgAppend | MessageType::MsgHeartbeat if message.term >= self.term() => {
+                self.election.doubt_until = None;
+                self.election.campaign_after = out.now;
+                true
+            }
+            MessageType::MsgTimeoutNow => self.may_lead(out),
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                if !self.members().contains(from) {
+                    let (partition, members) = (self.partition, self.members().clone());
+                    out.send(from, Message::Removed { partition, members });
+                }
+                self.admits_candidate(message, out)
+            }
+            _ => true,
+        }
+    }
+
+    fn admits_candidate(&mut self, request: &eraftpb::Message, out: &mut Outside) -> bool {
+        let (candidate, log) =
+            (NodeId(request.from), Position { term: request.log_term, index: request.index });
+        if let Some(&(holder, _)) = self.election.owed.iter().find(|&&(_, owed)| owed > log) {
+            self.send(holder, ReplicaMessage::Wake, out);
+            return false;
+        }
+        if self.record().is_blank() {
+            return false;
+        }
+        if request.msg_type == MessageType::MsgRequestPreVote {
+            if self.is_leader() {
+                // Either the candidate learns that we lead, or its reply shows that we do not.
+                self.raft.ping();
+                return false;
+            }
+            if self.leader() == Some(candidate) {
+                self.forget_leader();
+            } else if self.fit_leader(out).is_some() {
+                self.doubt_leader(out);
+                return false;
+            }
+        }
+        if log < self.last() {
+            // It cannot win, and whoever wanted it to still needs a leader.
+            self.election.wanted_until = out.now + WANTED_FOR;
+        } else {
+            self.back_off(out);
+        }
+        true
+    }
+
+    pub(super) fn tick_election(&mut self, out: &mut Outside) -> bool {
+        if self.election.doubt_until.is_some_and(|until| out.now >= until) {
+            self.election.doubt_until = None;
+            if !self.is_leader() {
+                self.forget_leader();
+            }
+        }
+        if self.owes() && out.now >= self.election.wake_after {
+            self.election.wake_after = out.now + WAKE_INTERVAL;
+            let holders = self.election.owed.iter().filter(|(node, _)| out.is_alive(*node));
+            if let Some(&(holder, _)) = holders.max_by_key(|(_, log)| log) {
+                self.send(self.fit_leader(out).unwrap_or(holder), ReplicaMessage::Wake, out);
+            }
+        }
+        let wanted = !self.is_leader() && out.now < self.election.wanted_until;
+        wanted || self.owes() || self.election.doubt_until.is_some()
+    }
+
+    /// Takes on what the other replicas remember (P3, P4).
+    pub fn recalled(&mut self, recollection: Recollection, out: &mut Outside) {
+        if recollection.term > self.term() {
+            self.raft.raft.become_follower(recollection.term, 0);
+            self.raft.raft.vote = out.me.0;
+        }
+        self.election.owed = recollection.logs;
+        self.advance_election(out);
+        self.tick_election(out);
+    }
+
+    pub fn owes(&self) -> bool {
+        !self.election.owed.is_empty()
+    }
+
+    /// Stops waiting for a log that only a forgotten node had.
+    pub fn forget(&mut self, node: NodeId) {
+        self.election.owed.retain(|&(holder, _)| holder != node);
+    }
+
+    /// Unlearns what we knew of a node, since it may have come back with an older disk.
+    pub fn peer_restarted(&mut self, node: NodeId) {
+        let next_index = self.last().index + 1;
+        let raft = &mut self.raft.raft;
+        raft.msgs.retain(|message| message.to != node.0);
+        if raft.leader_id == node.0 {
+            self.forget_leader();
+        } else if let Some(progress) = raft.mut_prs().get_mut(node.0) {
+            *progress = raft::Progress::new(next_index, super::APPENDS_IN_FLIGHT_MAX);
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! What a leader does: take proposals, confirm that it still leads, and change the members.
+//!
+//! A leader *serves* once it has applied the empty entry that opens its term, and with it every
+//! commit of earlier terms. It serves at most once per term. So the layer above can keep locks and
+//! counters in memory, and know that the commands applied while it serves are its own, in order.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::ProgressState;
+use raft::eraftpb::{self, ConfChange, ConfChangeType, MessageType};
+use rookery_runtime::{Moment, NodeId};
+use rookery_storage::Entry;
+
+use super::Replica;
+use crate::Effect;
+use crate::message::ReplicaMessage;
+use crate::outside::Outside;
+use crate::peers::Incarnation;
+
+/// A learner this close to the end of the log can be promoted without stalling commits.
+const PROMOTION_LAG_ENTRIES_MAX: u64 = 1024;
+const HANDOVER_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Leadership {
+    term: u64,
+    phase: Phase,
+    proposals: Vec<Entry>,
+    rounds: Rounds,
+    /// The voters that the partition should come to have.
+    goal: Option<Vec<NodeId>>,
+    /// The learner that this leader added, and which run of it.
+    invited: Option<(NodeId, Incarnation)>,
+    pub offer: super::transfer::Offer,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Opening,
+    Serving,
+    HandingOver {
+        until: Moment,
+    },
+}
+
+/// Rounds of confirmation (R1). A round is numbered before it is sent, so a majority that answers
+/// it had seen no later term at some moment after the reader arrived. One is in flight at a time,
+/// and it answers for all who asked before it left.
+#[derive(Default)]
+struct Rounds {
+    wanted: u64,
+    sent: u64,
+    confirmed: u64,
+    answers: Vec<(NodeId, u64)>,
+}
+
+impl Replica {
+    pub fn is_serving(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|it| it.phase == Phase::Serving)
+    }
+
+    fn serving(&mut self, term: u64) -> Option<&mut Leadership> {
+        self.leadership.as_deref_mut().filter(|it| it.term == term && it.phase == Phase::Serving)
+    }
+
+    /// A proposal for a term that has ended is dropped, and its sender has been told of the end.
+    pub fn propose(&mut self, term: u64, command: Bytes) {
+        if let Some(leadership) = self.serving(term) {
+            leadership.proposals.push(Entry { data: command, ..Entry::default() });
+        }
+    }
+
+    pub fn confirm(&mut self, term: u64, round: u64) {
+        if let Some(leadership) = self.serving(term) {
+            leadership.rounds.wanted = leadership.rounds.wanted.max(round);
+        }
+    }
+
+    pub(super) fn confirmed(&mut self, from: NodeId, term: u64, round: u64) {
+        let Some(Leadership { rounds, .. }) = self.serving(term) else { return };
+        match rounds.answers.iter_mut().find(|(node, _)| *node == from) {
+            Some((_, answered)) => *answered = round.max(*answered),
+            None => rounds.answers.push((from, round)),
+        }
+    }
+
+    pub fn reshape(&mut self, term: u64, voters: Vec<NodeId>) {
+        if let Some(leadership) = self.serving(term) {
+            leadership.goal = Some(voters);
+        }
+    }
+
+    /// Stops serving, and passes the lead to the best of `heirs`, or of all voters if none fits.
+    pub fn hand_over(&mut self, heirs: &[NodeId], out: &mut Outside) {
+        let voters = self
+            .followers()
+            .filter(|&(node, _)| self.members().voters.contains(&node) && out.peers.is_fit(node));
+        let heir = voters.max_by_key(|&(node, it)| (heirs.contains(&node), it.matched, node));
+        let heir = heir.map(|(node, _)| node);
+        self.advance_leadership(out);
+        let Some(leadership) = self.leadership.as_deref_mut() else { return };
+        let until = out.now + if heir.is_some() { HANDOVER_MAX } else { Duration::ZERO };
+        if std::mem::replace(&mut leadership.phase, Phase::HandingOver { until }) == Phase::Serving
+        {
+            out.effects.push(Effect::Deposed { partition: self.partition });
+        }
+        heir.inspect(|heir| self.raft.transfer_leader(heir.0));
+    }
+
+    pub fn end_leadership(&mut self, out: &mut Outside) {
+        if self.is_serving() {
+            out.effects.push(Effect::Deposed { partition: self.partition });
+        }
+        self.leadership = None;
+        self.raft.mut_store().offer = None;
+    }
+
+    /// Whether this replica leads though it could not commit.
+    pub fn is_stranded(&self, out: &Outside) -> bool {
+        self.is_leader() && !self.members().majority(|voter| out.is_alive(voter))
+    }
+
+    pub fn step_down(&mut self, out: &mut Outside) {
+        if self.is_leader() {
+            self.forget_leader();
+            self.end_leadership(out);
+        }
+    }
+
+    pub(super) fn advance_leadership(&mut self, out: &mut Outside) {
+        let term = self.term();
+        if !self.raft.raft.promotable() {
+            self.step_down(out);
+        }
+        if self.leadership.as_ref().is_some_and(|it| it.term != term || !self.is_leader()) {
+            self.end_leadership(out);
+        }
+        if !self.is_leader() {
+            return;
+        }
+        let leadership = self
+            .leadership
+            .get_or_insert_with(|| Box::new(Leadership { term, ..Leadership::default() }));
+        if leadership.phase == Phase::Opening && self.state.applied.term == term {
+            leadership.phase = Phase::Serving;
+            let (partition, state) = (self.partition, self.state.clone());
+            out.effects.push(Effect::Leading { partition, term, state });
+        }
+        if leadership.phase != Phase::Serving {
+            return;
+        }
+        if !leadership.proposals.is_empty() {
+            let entries = std::mem::take(&mut leadership.proposals).into();
+            let (msg_type, from) = (MessageType::MsgPropose, out.me.0);
+            let proposal = eraftpb::Message { msg_type, from, entries, ..Default::default() };
+            self.raft.step(proposal).expect("a serving leader takes every proposal");
+        }
+        self.advance_rounds(out);
+        self.advance_goal(out);
+    }
+
+    fn advance_rounds(&mut self, out: &mut Outside) {
+        let members = &self.raft.store().record.members;
+        let Some(Leadership { rounds, .. }) = self.leadership.as_deref_mut() else { return };
+        let mut unsent = false;
+        while rounds.confirmed < rounds.wanted {
+            if rounds.sent == rounds.confirmed {
+                (rounds.sent, unsent) = (rounds.wanted, true);
+            }
+            let answered =
+                |voter| voter == out.me || rounds.answers.contains(&(voter, rounds.sent));
+            if !members.majority(answered) {
+                break;
+            }
+            rounds.confirmed = rounds.sent;
+            out.effects.push(Effect::Confirmed { partition: self.partition, round: rounds.sent });
+        }
+        if unsent {
+            self.send_round(out);
+        }
+    }
+
+    /// Sends the round in flight, and returns whether there is one.
+    fn send_round(&self, out: &mut Outside) -> bool {
+        let Some(Leadership { term, rounds, .. }) = self.leadership.as_deref() else {
+            return false;
+        };
+        let (term, round, me) = (*term, rounds.sent, out.me);
+        let in_flight = rounds.sent > rounds.confirmed;
+        for &voter in self.members().voters.iter().filter(|&&voter| in_flight && voter != me) {
+            self.send(voter, ReplicaMessage::Confirm { term, round }, out);
+        }
+        in_flight
+    }
+
+    pub(super) fn vouches_for(&self, node: NodeId, out: &Outside) -> bool {
+        let invited = self.leadership.as_ref().and_then(|leadership| leadership.invited);
+        invited == Some((node, out.peers.incarnation(node)))
+            && self.members().learners.contains(&node)
+    }
+
+    fn advance_goal(&mut self, out: &mut Outside) {
+        let Some(goal) = self.leadership.as_ref().and_then(|it| it.goal.as_deref()) else { return };
+        if self.raft.raft.has_pending_conf() {
+            return;
+        }
+        let Some((kind, node)) = self.next_change(goal, out) else { return };
+        if let (ConfChangeType::AddLearnerNode, Some(leadership)) = (kind, &mut self.leadership) {
+            leadership.invited = Some((node, out.peers.incarnation(node)));
+        }
+        let change = ConfChange { change_type: kind, node_id: node.0, ..ConfChange::default() };
+        self.raft.propose_conf_change(Vec::new(), change).expect("no other change is pending");
+    }
+
+    /// Adds before it removes, so that there are never fewer copies than the goal asks for.
+    fn next_change(&self, goal: &[NodeId], out: &Outside) -> Option<(ConfChangeType, NodeId)> {
+        let members = self.members();
+        let keeps_up = |node: NodeId| {
+            node == out.me
+                || out.is_alive(node)
+                    && self.followers().any(|(follower, progress)| {
+                        follower == node
+                            && progress.state == ProgressState::Replicate
+                            && progress.matched >= members.since
+                            && self.last().index - progress.matched <= PROMOTION_LAG_ENTRIES_MAX
+                    })
+        };
+        if let Some(&learner) = members.learners.first() {
+            // A learner that nobody vouches for might wait for ever to recall, so it starts over.
+            if !goal.contains(&learner) || !self.vouches_for(learner, out) {
+                return Some((ConfChangeType::RemoveNode, learner));
+            }
+            return keeps_up(learner).then_some((ConfChangeType::AddNode, learner));
+        }
+        let mut missing = goal.iter().filter(|&&node| !members.contains(node)).peekable();
+        if missing.peek().is_some() {
+            return missing
+                .find(|&&node| out.is_alive(node))
+                .map(|&node| (ConfChangeType::AddLearnerNode, node));
+        }
+        // A leader is removed by its heir: Raft would have it go on leading from outside.
+        let extra = members.voters.iter().filter(|&&node| !goal.contains(&node) && node != out.me);
+        let extra = *extra.min_by_key(|&&node| out.is_alive(node))?;
+        let able = members.voters.iter().filter(|&&node| node != extra && keeps_up(node)).count();
+        (able > (members.voters.len() - 1) / 2).then_some((ConfChangeType::RemoveNode, extra))
+    }
+
+    pub(super) fn tick_leadership(&mut self, out: &mut Outside) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let phase = leadership.phase;
+        if self.is_stranded(out)
+            || matches!(phase, Phase::HandingOver { until } if out.now >= until)
+        {
+            self.step_down(out);
+            return false;
+        }
+        let (last, committed) = (self.last().index, self.raft.raft.raft_log.committed);
+        let lagging = self.followers().any(|(node, progress)| {
+            out.is_alive(node) && (progress.matched < last || progress.committed_index < committed)
+        });
+        // A heartbeat finds what was lost, and tells a leader that has been replaced.
+        let unfinished = self.send_round(out) || lagging || committed < last;
+        if unfinished {
+            self.raft.ping();
+        }
+        unfinished || phase != Phase::Serving
+    }
+}

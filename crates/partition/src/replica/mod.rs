@@ -1,0 +1,391 @@
+//! One replica that is in memory: a Raft node, and its way to the log and the store.
+//!
+//! D1. A vote or an acknowledgement leaves only after the log write that holds it is durable.
+//!     A leader sends entries while it writes them, and counts itself only once it has.
+//! D2. An entry is applied only when it is committed and durable here.
+//! D3. The log is truncated only up to what the store has flushed.
+//! D4. A snapshot is acknowledged, and replaces the log, only after the store has flushed it.
+//! D5. At most one job writes a replica's rows at a time.
+
+mod election;
+mod leading;
+mod transfer;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::eraftpb::{self, MessageType};
+use raft::{ProgressState, RawNode, Ready, StateRole};
+use rookery_layout::PartitionId;
+use rookery_runtime::{Moment, NodeId};
+use rookery_storage::{Entry, GroupId, LogWrite};
+
+use crate::job::{Application, READ_BYTES_MAX, Work};
+use crate::message::{Message, RaftMessage, ReplicaMessage};
+use crate::outside::Outside;
+use crate::peers::Incarnation;
+use crate::recall::Promise;
+use crate::record::Record;
+use crate::tail::{Need, Tail};
+use crate::{Effect, Members, Position, State, View};
+
+const APPEND_BYTES_MAX: u64 = 256 << 10;
+const APPENDS_IN_FLIGHT_MAX: usize = 128;
+/// Entries beyond this are read back from the log by whoever still needs them.
+const CACHE_BYTES_MAX: usize = 32 << 20;
+/// The log is kept for a lagging follower while it is smaller than the snapshot that would
+/// replace it, within these bounds.
+const RETAINED_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(4 << 30);
+/// A replica leaves memory after this long without a request or a message.
+const IDLE_MAX: Duration = Duration::from_secs(60);
+
+pub(crate) struct Replica {
+    partition: PartitionId,
+    raft: RawNode<Tail>,
+    state: Arc<State>,
+    /// Raft's batches that the log has yet to make durable, oldest first.
+    unwritten: VecDeque<Unwritten>,
+    store_busy: bool,
+    reading_entries: bool,
+    /// What was applied when the running flush of the store began.
+    flushing: u64,
+    /// About how much of the log is this replica's.
+    log_bytes: u64,
+    election: election::Election,
+    leadership: Option<Box<leading::Leadership>>,
+    incoming: Option<Box<transfer::Incoming>>,
+    /// The record that the replica leaves behind, once its jobs have come back.
+    tombstone: Option<Box<Record>>,
+    pub used_at: Moment,
+}
+
+struct Unwritten {
+    ready: u64,
+    log_write: u64,
+    /// Held back by D1, each for the run of its receiver that it was meant for.
+    messages: Vec<(Incarnation, eraftpb::Message)>,
+}
+
+impl Replica {
+    pub fn new(partition: PartitionId, mut tail: Tail, state: State, out: &Outside) -> Replica {
+        // It may have voted in this term on a newer disk (P3). A vote for itself blocks another.
+        if tail.record.vote == 0 && tail.record.term > 0 {
+            tail.record.vote = out.me.0;
+        }
+        let config = raft::Config {
+            id: out.me.0,
+            applied: tail.record.digested,
+            pre_vote: true,
+            max_size_per_msg: APPEND_BYTES_MAX,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            // Followers learn of a commit with the next entry or the next tick.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        Replica {
+            partition,
+            raft: RawNode::new(&config, tail, &out.logger).expect("the configuration is valid"),
+            state: Arc::new(state),
+            unwritten: VecDeque::new(),
+            store_busy: false,
+            reading_entries: false,
+            flushing: 0,
+            log_bytes: 0,
+            election: election::Election::default(),
+            leadership: None,
+            incoming: None,
+            tombstone: None,
+            used_at: out.now,
+        }
+    }
+
+    pub fn record(&self) -> &Record {
+        self.tombstone.as_deref().unwrap_or(&self.raft.store().record)
+    }
+
+    /// Includes what is not yet durable: too much is safe, and too little is not.
+    pub fn promise(&self, to: NodeId, out: &Outside) -> Promise {
+        let mut promise = Promise::from(self.record());
+        if self.tombstone.is_none() {
+            (promise.term, promise.last) = (self.term(), self.last());
+            promise.vouches = self.vouches_for(to, out);
+        }
+        promise
+    }
+
+    fn members(&self) -> &Members {
+        &self.record().members
+    }
+
+    fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    fn last(&self) -> Position {
+        let log = &self.raft.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    fn send(&self, to: NodeId, message: ReplicaMessage, out: &mut Outside) {
+        out.send(to, Message::Replica(self.partition, message));
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: ReplicaMessage, out: &mut Outside) {
+        match message {
+            ReplicaMessage::Raft(message) => {
+                if let Some(message) = message.into_raft(from.0, out.me.0) {
+                    self.receive_raft(message, out);
+                }
+            }
+            ReplicaMessage::Wake if self.is_leader() => self.raft.ping(),
+            ReplicaMessage::Wake => self.want_leader(out),
+            ReplicaMessage::Confirm { term, round } if self.term() <= term => {
+                self.send(from, ReplicaMessage::Confirmed { term, round }, out);
+            }
+            ReplicaMessage::Confirm { .. } => {}
+            ReplicaMessage::Confirmed { term, round } => self.confirmed(from, term, round),
+            ReplicaMessage::Fetch { index, start } => self.serve_chunk(from, index, start, out),
+            ReplicaMessage::Chunk(chunk) => self.receive_chunk(from, chunk),
+        }
+    }
+
+    fn receive_raft(&mut self, message: eraftpb::Message, out: &mut Outside) {
+        if self.is_switching() || !self.admits(&message, out) {
+            return;
+        }
+        match message.msg_type {
+            MessageType::MsgSnapshot => self.receive_offer(message, out),
+            // From a deposed leader that remembers a replica which has since been blanked.
+            MessageType::MsgHeartbeat if message.commit > self.last().index => {}
+            // Raft refuses answers from nodes that are no longer members, and that is all.
+            _ => drop(self.raft.step(message)),
+        }
+    }
+
+    /// Makes whatever progress is possible. The host calls it after any event that touched us.
+    pub fn advance(&mut self, out: &mut Outside) {
+        if self.tombstone.is_some() {
+            return;
+        }
+        loop {
+            self.advance_election(out);
+            self.advance_leadership(out);
+            if !self.raft.has_ready() {
+                break;
+            }
+            let ready = self.raft.ready();
+            self.take_ready(ready, out);
+        }
+        self.advance_transfer(out);
+        self.start_jobs(out);
+    }
+
+    fn take_ready(&mut self, mut ready: Ready, out: &mut Outside) {
+        for message in ready.take_messages() {
+            self.send_raft(message, out);
+        }
+        for entry in ready.take_committed_entries() {
+            self.digest(&entry, out);
+        }
+        let log_write = self.write_ready(&mut ready, out);
+        let messages = ready.take_persisted_messages().into_iter();
+        let messages = messages.map(|it| (out.peers.incarnation(NodeId(it.to)), it)).collect();
+        let log_write = log_write.or(self.unwritten.back().map(|it| it.log_write)).unwrap_or(0);
+        self.unwritten.push_back(Unwritten { ready: ready.number(), log_write, messages });
+        self.raft.advance_append_async(ready);
+        self.raft.advance_apply();
+        self.log_written(out);
+    }
+
+    /// Queues what `ready` must make durable, and returns the number of the write that will.
+    fn write_ready(&mut self, ready: &mut Ready, out: &mut Outside) -> Option<u64> {
+        let (partition, group) = (self.partition, GroupId(self.partition.0));
+        let tail = self.raft.mut_store();
+        if !ready.snapshot().is_empty() {
+            let record = tail.record.restarted_at(self.state.applied, self.state.members.clone());
+            assert_eq!(record.last_index, ready.snapshot().get_metadata().index);
+            *tail = Tail::new(record, Vec::new());
+            out.log.push(partition, [LogWrite::Erase { group }]);
+            (self.log_bytes, self.flushing) = (0, 0);
+        }
+        if let Some(hard) = ready.hs() {
+            (tail.record.term, tail.record.vote) = (hard.term, hard.vote);
+            tail.record.commit = hard.commit;
+        }
+        if !ready.entries().is_empty() {
+            let entries = ready.take_entries();
+            let bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
+            self.log_bytes += bytes as u64;
+            out.log.bytes_since_checkpoint += bytes;
+            tail.append(&entries);
+            out.log.push(partition, [LogWrite::Append { group, entries }]);
+        }
+        ready.must_sync().then(|| out.log.push(partition, [tail.record.write(partition)]))
+    }
+
+    /// Takes note of a committed entry. Members change now; rows change when it is applied.
+    fn digest(&mut self, entry: &Entry, out: &mut Outside) {
+        let record = &mut self.raft.mut_store().record;
+        record.digested = entry.index;
+        let Some(change) = record.members.follow(entry) else { return };
+        let (partition, members) = (self.partition, record.members.clone());
+        self.raft.apply_conf_change(&change).expect("a leader checked the change");
+        let node = NodeId(change.node_id);
+        if !members.contains(node) {
+            if node == out.me {
+                out.removals.push((partition, members));
+            } else {
+                out.send(node, Message::Removed { partition, members });
+            }
+        }
+    }
+
+    fn send_raft(&self, message: eraftpb::Message, out: &mut Outside) {
+        let to = NodeId(message.to);
+        let bytes = message.entries.iter().map(|entry| entry.data.len()).sum();
+        let message = ReplicaMessage::Raft(RaftMessage::new(message));
+        out.send_sized(to, Message::Replica(self.partition, message), bytes);
+    }
+
+    pub fn log_written(&mut self, out: &mut Outside) {
+        while let Some(written) = self.unwritten.pop_front_if(|it| it.log_write <= out.log.durable)
+        {
+            self.raft.on_persist_ready(written.ready);
+            for (incarnation, message) in written.messages {
+                if incarnation == out.peers.incarnation(NodeId(message.to)) {
+                    self.send_raft(message, out);
+                }
+            }
+        }
+    }
+
+    fn start_jobs(&mut self, out: &mut Outside) {
+        let mut view_wanted = false;
+        for need in self.raft.mut_store().take_needs() {
+            match need {
+                Need::Entries(_) if self.reading_entries => {}
+                Need::Entries(indexes) => {
+                    self.reading_entries = true;
+                    out.run(Work::ReadEntries(self.partition, indexes));
+                }
+                Need::Snapshot => view_wanted |= self.want_offer(),
+            }
+        }
+        let (applied, through) = (self.state.applied.index, self.record().digested);
+        if !self.store_busy && !self.is_switching() && (applied < through || view_wanted) {
+            self.store_busy = true;
+            let entries = self.raft.store().cached(applied + 1..through + 1, READ_BYTES_MAX as u64);
+            let (partition, state) = (self.partition, self.state.clone());
+            out.applications.push(Application { partition, state, through, entries });
+        }
+    }
+
+    pub fn applied(&mut self, view: View, commands: usize, out: &mut Outside) {
+        self.store_busy = false;
+        self.state = view.state.clone();
+        let unneeded = self.followers().filter(|&(node, _)| out.is_alive(node));
+        let unneeded = unneeded.map(|(_, it)| it.matched).fold(self.state.applied.index, u64::min);
+        self.raft.mut_store().shed(unneeded, CACHE_BYTES_MAX);
+        if self.is_serving() {
+            self.offer(&view, out);
+            out.effects.push(Effect::Applied { view, commands });
+        }
+    }
+
+    /// Has Raft try again for the followers that were waiting for old entries.
+    pub fn entries_read(&mut self, entries: Vec<Entry>) {
+        self.reading_entries = false;
+        if self.is_leader() && self.tombstone.is_none() {
+            self.raft.mut_store().fetched = entries;
+            self.raft.raft.bcast_append();
+        }
+    }
+
+    /// How far each other member has come, if this replica leads.
+    fn followers(&self) -> impl Iterator<Item = (NodeId, &raft::Progress)> {
+        let raft = &self.raft.raft;
+        let others = raft.prs().iter().filter(move |&(&id, _)| self.is_leader() && id != raft.id);
+        others.map(|(&id, progress)| (NodeId(id), progress))
+    }
+
+    pub fn flush_started(&mut self) {
+        self.flushing = self.state.applied.index;
+    }
+
+    /// Truncates the log, and returns whether nothing is left to truncate.
+    pub fn flush_finished(&mut self, out: &mut Outside) -> bool {
+        if self.tombstone.is_some() {
+            return true;
+        }
+        if self.is_switching() {
+            self.finish_switch();
+            return false;
+        }
+        let (start, end) = (self.record().truncated.index, self.record().last_index);
+        let (least, most) = RETAINED_BYTES.into_inner();
+        let retained_entries_max = self.state.used_bytes().clamp(least, most)
+            / (self.log_bytes / (end - start).max(1)).max(1);
+        let needed = self.followers().filter(|&(node, _)| out.peers.is_remembered(node));
+        let needed = needed.map(|(_, progress)| match progress.state {
+            ProgressState::Snapshot => progress.pending_snapshot,
+            _ => progress.matched.max(start),
+        });
+        let needed = needed.filter(|&index| end - index <= retained_entries_max);
+        let index = needed.fold(self.flushing, u64::min);
+        if index > start {
+            self.log_bytes -= self.log_bytes / (end - start) * (index - start);
+            let tail = self.raft.mut_store();
+            tail.record.truncate_through(index);
+            tail.shed(index, CACHE_BYTES_MAX);
+            let truncate =
+                LogWrite::Truncate { group: GroupId(self.partition.0), index: index + 1 };
+            out.log.push(self.partition, [tail.record.write(self.partition), truncate]);
+        }
+        self.record().truncated.index == self.state.applied.index
+    }
+
+    /// Repeats what may have been lost, and returns whether there is any reason to tick again.
+    pub fn tick(&mut self, out: &mut Outside) -> bool {
+        if self.tombstone.is_some() {
+            return false;
+        }
+        let busy = self.tick_election(out) | self.tick_leadership(out) | self.tick_transfer(out);
+        if !busy && !self.store_busy {
+            let applied = self.state.applied.index;
+            self.raft.mut_store().shed(applied, CACHE_BYTES_MAX);
+            self.raft.mut_store().shrink();
+            self.raft.raft.maybe_free_inflight_buffers();
+            self.unwritten.shrink_to_fit();
+        }
+        busy || self.store_busy
+    }
+
+    fn has_jobs(&self) -> bool {
+        self.store_busy || self.reading_entries || !self.unwritten.is_empty()
+    }
+
+    pub fn is_evictable(&self, now: Moment) -> bool {
+        now - self.used_at >= IDLE_MAX && !self.has_jobs() && !self.owes()
+    }
+
+    /// Ends the replica's work. The host erases it once it [`Replica::is_closed`].
+    pub fn close(&mut self, mut tombstone: Record, out: &mut Outside) {
+        self.end_leadership(out);
+        self.incoming = None;
+        tombstone.term = self.term();
+        self.tombstone = Some(Box::new(tombstone));
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.tombstone.is_some()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closing() && !self.has_jobs()
+    }
+}

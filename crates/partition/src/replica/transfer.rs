@@ -1,0 +1,215 @@
+//! Snapshots, for a follower that is behind the log.
+//!
+//! The leader offers a view of its store. The follower pulls it a chunk at a time, asking for the
+//! next only when it has written the last, so memory is bounded and a slow disk sets the pace. The
+//! chunks go to the generation not in use, and until the last one the follower is what it was.
+//! From then until the store has flushed, it is *switching*, and deaf to Raft.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::eraftpb;
+use raft::{ProgressState, SnapshotStatus};
+use rookery_kv::KeyRange;
+use rookery_runtime::{Moment, NodeId};
+use serde_bytes::ByteBuf;
+
+use super::Replica;
+use crate::job::{Installation, Work};
+use crate::message::{Chunk, ReplicaMessage};
+use crate::outside::Outside;
+use crate::{State, View};
+
+const FETCH_RETRY: Duration = Duration::from_secs(1);
+/// Either side gives a transfer up after this long without progress, and it starts again.
+const STALL_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Offer {
+    wanted: bool,
+    used_at: Moment,
+}
+
+pub(super) struct Incoming {
+    /// Raft's description of the snapshot, which Raft sees only once the rows are durable.
+    offer: eraftpb::Message,
+    start: ByteBuf,
+    step: Step,
+    progressed_at: Moment,
+}
+
+enum Step {
+    Queued,
+    Fetching { since: Moment },
+    Received(Box<Chunk>),
+    Writing,
+    Switching,
+}
+
+impl Incoming {
+    fn index(&self) -> u64 {
+        self.offer.get_snapshot().get_metadata().index
+    }
+}
+
+impl Replica {
+    /// Notes that Raft lacks a snapshot to offer, and returns whether a view can be taken for it.
+    pub(super) fn want_offer(&mut self) -> bool {
+        let serving = self.is_serving();
+        self.leadership.iter_mut().for_each(|leadership| leadership.offer.wanted = true);
+        serving
+    }
+
+    pub(super) fn offer(&mut self, view: &View, out: &Outside) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|it| it.offer.wanted) {
+            leadership.offer = Offer { wanted: false, used_at: out.now };
+            self.raft.mut_store().offer = Some(view.clone());
+            self.raft.ping();
+        }
+    }
+
+    pub(super) fn serve_chunk(
+        &mut self,
+        to: NodeId,
+        index: u64,
+        start: ByteBuf,
+        out: &mut Outside,
+    ) {
+        let offer =
+            self.raft.store().offer.as_ref().filter(|view| view.state.applied.index == index);
+        if let (Some(view), Some(leadership)) = (offer, &mut self.leadership) {
+            leadership.offer.used_at = out.now;
+            out.run(Work::ReadChunk { view: view.clone(), start, to });
+        }
+    }
+
+    /// Whether Raft would replace its log with the snapshot that `offer` describes.
+    fn needs(&self, offer: &eraftpb::Message) -> bool {
+        let (snapshot, raft) = (offer.get_snapshot().get_metadata(), &self.raft.raft);
+        let members = snapshot.get_conf_state();
+        (offer.term, offer.from) == (raft.term, raft.leader_id)
+            && members.voters.iter().chain(&members.learners).any(|&member| member == raft.id)
+            && snapshot.index > raft.raft_log.committed
+            && !raft.raft_log.match_term(snapshot.index, snapshot.term)
+    }
+
+    pub(super) fn receive_offer(&mut self, offer: eraftpb::Message, out: &mut Outside) {
+        let snapshot = offer.get_snapshot().get_metadata();
+        let log = &self.raft.raft.raft_log;
+        if snapshot.index < log.committed || log.match_term(snapshot.index, snapshot.term) {
+            // Raft answers with how far the log already reaches.
+            drop(self.raft.step(offer));
+        } else if self.needs(&offer) && self.incoming.is_none() {
+            let (start, step) = (ByteBuf::new(), Step::Queued);
+            self.incoming = Some(Box::new(Incoming { offer, start, step, progressed_at: out.now }));
+            out.fetch_queue.push_back(self.partition);
+        }
+    }
+
+    /// Asks for the next chunk, now that it is this replica's turn.
+    pub fn fetch(&mut self, out: &mut Outside) {
+        let Some(incoming) = self.incoming.as_deref_mut() else { return };
+        match incoming.step {
+            Step::Queued => incoming.progressed_at = out.now,
+            Step::Fetching { .. } => {}
+            _ => return,
+        }
+        incoming.step = Step::Fetching { since: out.now };
+        let (leader, index, start) =
+            (NodeId(incoming.offer.from), incoming.index(), incoming.start.clone());
+        self.send(leader, ReplicaMessage::Fetch { index, start }, out);
+    }
+
+    /// Whether a chunk for this replica is on the network or in memory.
+    pub fn holds_chunk(&self) -> bool {
+        self.incoming.as_ref().is_some_and(|it| !matches!(it.step, Step::Queued | Step::Switching))
+    }
+
+    pub(super) fn receive_chunk(&mut self, from: NodeId, chunk: Box<Chunk>) {
+        if let Some(incoming) = self.incoming.as_deref_mut()
+            && matches!(incoming.step, Step::Fetching { .. })
+            && (from.0, chunk.index, &chunk.start)
+                == (incoming.offer.from, incoming.index(), &incoming.start)
+        {
+            incoming.step = Step::Received(chunk);
+        }
+    }
+
+    pub(super) fn advance_transfer(&mut self, out: &mut Outside) {
+        if self.store_busy || self.is_switching() {
+            return;
+        }
+        let Some(mut incoming) = self.incoming.take().filter(|it| self.needs(&it.offer)) else {
+            return;
+        };
+        incoming.step = match incoming.step {
+            Step::Received(chunk) => {
+                if let Some((last, _)) = chunk.rows.last() {
+                    incoming.start = KeyRange::successor(last).into();
+                }
+                let step = if chunk.state.is_some() { Step::Switching } else { Step::Writing };
+                self.store_busy = true;
+                out.run(Work::Install(Box::new(Installation {
+                    partition: self.partition,
+                    generation: self.state.generation.other(),
+                    blank: self.record().is_blank(),
+                    chunk: *chunk,
+                })));
+                step
+            }
+            step => step,
+        };
+        self.incoming = Some(incoming);
+    }
+
+    pub fn installed(&mut self, state: Option<Box<State>>, out: &mut Outside) {
+        self.store_busy = false;
+        let Some(incoming) = self.incoming.as_deref_mut() else { return };
+        if let Some(state) = state {
+            self.state = Arc::from(state);
+            out.flush_wanted = true;
+        } else {
+            incoming.step = Step::Queued;
+            out.fetch_queue.push_back(self.partition);
+        }
+    }
+
+    pub(super) fn is_switching(&self) -> bool {
+        self.incoming.as_ref().is_some_and(|incoming| matches!(incoming.step, Step::Switching))
+    }
+
+    /// Lets Raft see the snapshot, if the flush that has just finished covered it (D4).
+    pub(super) fn finish_switch(&mut self) {
+        if let Some(incoming) = self.incoming.take_if(|it| it.index() == self.flushing) {
+            self.raft.step(incoming.offer).expect("the offer is from the leader");
+            assert!(self.raft.snap().is_some(), "nothing changes while a replica is switching");
+        }
+    }
+
+    pub(super) fn tick_transfer(&mut self, out: &mut Outside) -> bool {
+        if let Some(incoming) = &self.incoming
+            && let Step::Fetching { since } = incoming.step
+        {
+            if out.now - incoming.progressed_at >= STALL_MAX {
+                self.incoming = None;
+            } else if out.now - since >= FETCH_RETRY {
+                self.fetch(out);
+            }
+        }
+        self.tick_offer(out);
+        self.incoming.is_some() || self.raft.store().offer.is_some()
+    }
+
+    fn tick_offer(&mut self, out: &Outside) {
+        let Some(leadership) = &self.leadership else { return };
+        let idle = out.now - leadership.offer.used_at;
+        let takers = self.followers().filter(|(_, it)| it.state == ProgressState::Snapshot);
+        let takers: Vec<NodeId> = takers.map(|(node, _)| node).collect();
+        if idle >= STALL_MAX || (takers.is_empty() && idle >= FETCH_RETRY) {
+            self.raft.mut_store().offer = None;
+            for taker in takers {
+                self.raft.report_snapshot(taker.0, SnapshotStatus::Failure);
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What a replica knows about its rows, and where the store keeps them.
+//!
+//! ```text
+//! partition (8) | generation (1) | index (4)                        | key  ->  row
+//! partition (8) | generation (1) | ff ff ff ff | run (8) | index (4) | key  ->  staged change
+//! partition (8) | ff                                                       ->  State
+//! ```
+//!
+//! A replica is one range of the store, so it is copied by one scan and erased by one tombstone.
+//! So is an index, and so is a family, which is a key prefix within an index. A snapshot is
+//! received into the generation not in use, and one write of the [`State`] switches over.
+
+use std::collections::BTreeMap;
+
+use rookery_kv::{IndexId, IndexSize, SchemaVersion};
+use rookery_layout::{LayoutVersion, PartitionId};
+use rookery_runtime::format;
+use rookery_storage::{self as storage, Reach, Snapshot, StoreBatch, StoreWrite};
+use serde::{Deserialize, Serialize};
+
+use crate::record::Record;
+use crate::{Members, Position};
+
+/// Written in the same batch as the rows that it describes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub applied: Position,
+    pub members: Members,
+    pub schema: SchemaVersion,
+    pub layout: LayoutVersion,
+    /// The tenant's transactions committed so far.
+    pub committed: u64,
+    pub sizes: BTreeMap<IndexId, IndexSize>,
+    pub(crate) has_staged: bool,
+    pub(crate) generation: Generation,
+}
+
+impl State {
+    pub fn used_bytes(&self) -> u64 {
+        self.sizes.values().map(|size| size.bytes.max(0) as u64).sum()
+    }
+
+    /// The state of a replica that has applied nothing yet.
+    pub(crate) fn initial(record: &Record) -> State {
+        let applied = if record.is_blank() { Position::default() } else { Position::BIRTH };
+        State { applied, members: record.members.clone(), ..State::default() }
+    }
+
+    pub(crate) fn read(
+        partition: PartitionId,
+        store: &dyn Snapshot,
+    ) -> storage::Result<Option<State>> {
+        let damaged = |error| storage::Error::Damaged(format!("the state of {partition}: {error}"));
+        let bytes = store.get(&state_key(partition), Reach::Disk)?;
+        bytes.map(|bytes| format::decode(&bytes).map_err(damaged)).transpose()
+    }
+
+    pub(crate) fn write(&self, partition: PartitionId, batch: &mut StoreBatch) {
+        batch.push(StoreWrite::Put { key: &state_key(partition), value: &format::encode(self) });
+    }
+
+    pub(crate) fn delete(partition: PartitionId, batch: &mut StoreBatch) {
+        batch.push(StoreWrite::Delete { key: &state_key(partition) });
+    }
+}
+
+fn state_key(partition: PartitionId) -> [u8; 9] {
+    let mut key = [0xff; 9];
+    key[..8].copy_from_slice(&partition.0.to_be_bytes());
+    key
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Generation(bool);
+
+impl Generation {
+    pub fn other(self) -> Generation {
+        Generation(!self.0)
+    }
+}
+
+/// The start of a range of the store's keys.
+#[derive(Clone, Debug)]
+pub(crate) struct Prefix(smallvec::SmallVec<[u8; 64]>);
+
+impl Prefix {
+    pub fn partition(partition: PartitionId) -> Prefix {
+        Prefix(partition.0.to_be_bytes()[..].into())
+    }
+
+    pub fn rows(partition: PartitionId, generation: Generation) -> Prefix {
+        Prefix::partition(partition).then(&[u8::from(generation.0)])
+    }
+
+    pub fn index(self, index: IndexId) -> Prefix {
+        self.then(&index.0.to_be_bytes())
+    }
+
+    pub fn staged(self) -> Prefix {
+        self.index(IndexId(u32::MAX))
+    }
+
+    pub fn run(self, run: crate::RunId) -> Prefix {
+        self.staged().then(&run.0.to_be_bytes())
+    }
+
+    pub fn then(mut self, bytes: &[u8]) -> Prefix {
+        self.0.extend_from_slice(bytes);
+        self
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// The first key after all that have this prefix.
+    pub fn end(&self) -> Vec<u8> {
+        rookery_kv::KeyRange::prefixed(&self.0).end.expect("partition ids are not all ones")
+    }
+
+    pub fn erase(&self, batch: &mut StoreBatch) {
+        batch.push(StoreWrite::DeleteRange { start: &self.0, end: &self.end() });
+    }
+}

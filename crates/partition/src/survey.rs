@@ -1,0 +1,64 @@
+//! What a node finds on its disk when it starts.
+//!
+//! The log and the store are flushed apart, and a disk may be a copy that caught them at different
+//! moments. The survey brings each replica's record into line with its rows, so that afterwards
+//! the log always continues where the store ends.
+
+use rookery_layout::PartitionId;
+use rookery_runtime::format;
+use rookery_storage::{self as storage, Log, Store, StoreBatch};
+
+use crate::State;
+use crate::record::{Record, Standing};
+use crate::state::Prefix;
+
+pub struct Survey {
+    pub(crate) records: Vec<(PartitionId, Record)>,
+}
+
+impl Survey {
+    pub fn take(log: &dyn Log, store: &dyn Store) -> storage::Result<Survey> {
+        let snapshot = store.snapshot();
+        let (mut records, mut repairs, mut leftovers) = (vec![], vec![], StoreBatch::default());
+        for group in log.groups() {
+            let partition = PartitionId(group.0);
+            let bytes = log.record(group).unwrap_or_default();
+            let mut record: Record = format::decode(&bytes).map_err(|error| {
+                storage::Error::Damaged(format!("the record of {partition}: {error}"))
+            })?;
+            let state = State::read(partition, &*snapshot)?;
+            if record.standing != Standing::Member || record.is_blank() {
+                state.inspect(|_| Prefix::partition(partition).erase(&mut leftovers));
+            } else if let Some(repaired) = reconcile(&mut record, state) {
+                tracing::warn!(%partition, "the log and the store disagree; catching up from peers");
+                repairs.extend(repaired.rewrite(partition));
+                record = repaired;
+            }
+            records.push((partition, record));
+        }
+        if !repairs.is_empty() {
+            log.write(repairs)?;
+        }
+        if !leftovers.is_empty() {
+            store.write(leftovers)?;
+        }
+        Ok(Survey { records })
+    }
+}
+
+/// Returns a record to replace the whole log, if the log does not continue from the store.
+fn reconcile(record: &mut Record, state: Option<State>) -> Option<Record> {
+    let State { applied, members, .. } = state.unwrap_or_else(|| State::initial(record));
+    if members.since > record.members.since {
+        record.members = members;
+    }
+    if applied.index < record.truncated.index {
+        return Some(record.blanked());
+    }
+    if record.position(applied.index) != Some(applied) {
+        return Some(record.restarted_at(applied, record.members.clone()));
+    }
+    record.digested = record.digested.max(applied.index);
+    record.commit = record.commit.max(applied.index);
+    None
+}

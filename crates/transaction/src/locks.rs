@@ -1,0 +1,421 @@
+//! The lock table: who holds which columns of which keys and ranges, and who waits for whom.
+//!
+//! It is plain data. Requests that must wait are answered later, through [`LockTable::verdicts`].
+//!
+//! Waiting is first come, first served, so that a stream of readers cannot starve a writer. Each
+//! waiter points at one transaction that it cannot pass, and is looked at again when that one
+//! leaves. A deadlock is a cycle of those pointers, found at the moment that it closes. It costs an
+//! abort only if nobody in it can jump a queue and nobody in it has only read.
+
+use std::collections::BTreeMap;
+
+use rookery_kv::{Access, IndexId, KeyRange};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+/// Each time a transaction's locks on one index come to weigh this much, they are replaced by one
+/// range that spans them, if that is free. A key weighs one.
+const SPAN_WEIGHT: usize = 1 << 16;
+/// At this weight the transaction waits for that range, which bounds its memory.
+const WEIGHT_MAX: usize = 8 * SPAN_WEIGHT;
+/// Ranges are searched one by one, so there may be far fewer of them.
+const RANGE_WEIGHT: usize = 256;
+
+pub(crate) type Key = SmallVec<[u8; 32]>;
+
+/// One transaction, to the lock table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(crate) struct Owner(pub u64);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Claim {
+    pub index: IndexId,
+    pub span: Span,
+    pub access: Access,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Span {
+    Key(Key),
+    Range(KeyRange),
+}
+
+#[derive(Debug)]
+pub(crate) enum Verdict {
+    Granted,
+    Deadlock {
+        among_writers: bool,
+    },
+    /// The owner, waiting or not, has lost these locks, and must keep the present view instead.
+    GaveWay(Vec<Claim>),
+}
+
+#[derive(Default)]
+pub(crate) struct LockTable {
+    indexes: FxHashMap<IndexId, IndexLocks>,
+    holdings: FxHashMap<Owner, Holdings>,
+    /// In order of arrival.
+    waiters: Vec<Waiter>,
+    pub verdicts: Vec<(Owner, Verdict)>,
+}
+
+#[derive(Default)]
+struct IndexLocks {
+    keys: BTreeMap<Key, SmallVec<[(Owner, Access); 1]>>,
+    ranges: Vec<(Owner, Access, KeyRange)>,
+}
+
+#[derive(Default)]
+struct Holdings {
+    claims: Vec<Claim>,
+    weights: SmallVec<[(Class, usize); 8]>,
+    /// It has said that it will write, so it does not give way.
+    writer: bool,
+}
+
+/// Locks that may be replaced by one: those on one index that all write, or all do not.
+type Class = (IndexId, bool);
+
+struct Waiter {
+    owner: Owner,
+    claim: Claim,
+    blocker: Blocker,
+    jumps_queue: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Blocker {
+    owner: Owner,
+    reason: Reason,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    BothWrite,
+    OneWrites,
+    QueuedEarlier,
+}
+
+impl Claim {
+    pub fn key(index: IndexId, key: &[u8], access: Access) -> Claim {
+        Claim { index, span: Span::Key(Key::from_slice(key)), access }
+    }
+
+    pub fn range(index: IndexId, range: KeyRange, access: Access) -> Claim {
+        Claim { index, span: Span::Range(range), access }
+    }
+
+    pub fn to_range(&self) -> KeyRange {
+        match &self.span {
+            Span::Key(key) => KeyRange { start: key.to_vec(), end: Some(KeyRange::successor(key)) },
+            Span::Range(range) => range.clone(),
+        }
+    }
+
+    fn class(&self) -> Class {
+        (self.index, !self.access.writes().is_empty())
+    }
+
+    fn touches(&self, range: &KeyRange) -> bool {
+        match &self.span {
+            Span::Key(key) => range.contains(key),
+            Span::Range(own) => range.overlaps(own),
+        }
+    }
+
+    fn conflicts_with(&self, other: &Claim) -> bool {
+        self.index == other.index
+            && self.access.conflicts_with(other.access)
+            && match (&self.span, &other.span) {
+                (Span::Key(key), Span::Key(other)) => key == other,
+                (_, Span::Range(range)) => self.touches(range),
+                (Span::Range(range), _) => other.touches(range),
+            }
+    }
+}
+
+impl IndexLocks {
+    /// Every lock on any key of `claim`.
+    fn overlapping(&self, claim: &Claim) -> impl Iterator<Item = (Owner, Access)> {
+        let (one, many) = match &claim.span {
+            Span::Key(key) => (self.keys.get(key), None),
+            Span::Range(range) => (None, Some(self.keys.range::<[u8], _>(range.bounds()))),
+        };
+        let keys = one.into_iter().chain(many.into_iter().flatten().map(|(_, holders)| holders));
+        let ranges = self.ranges.iter().filter(|(_, _, range)| claim.touches(range));
+        keys.flatten().copied().chain(ranges.map(|&(owner, access, _)| (owner, access)))
+    }
+
+    fn holds(&self, owner: Owner, claim: &Claim) -> bool {
+        let enough = |holder: Owner, access: Access| holder == owner && access.covers(claim.access);
+        let mut ranges = self.ranges.iter().filter(|it| enough(it.0, it.1)).map(|it| &it.2);
+        match &claim.span {
+            Span::Range(wanted) => ranges.any(|range| range.covers(wanted)),
+            Span::Key(key) => {
+                ranges.any(|range| range.contains(key))
+                    || self.keys.get(key).is_some_and(|it| it.iter().any(|it| enough(it.0, it.1)))
+            }
+        }
+    }
+
+    fn remove(&mut self, owner: Owner, claim: &Claim) {
+        let it = (owner, claim.access);
+        match &claim.span {
+            Span::Key(key) => {
+                let std::collections::btree_map::Entry::Occupied(mut holders) =
+                    self.keys.entry(key.clone())
+                else {
+                    unreachable!("a claim that is held is in the table");
+                };
+                holders.get_mut().retain(|holder| *holder != it);
+                if holders.get().is_empty() {
+                    holders.remove();
+                }
+            }
+            Span::Range(range) => {
+                self.ranges.retain(|held| (held.0, held.1) != it || held.2 != *range)
+            }
+        }
+    }
+}
+
+impl LockTable {
+    /// Grants `claim` if that needs no waiting, and otherwise hands it back.
+    pub fn try_acquire(&mut self, owner: Owner, claim: Claim) -> Result<(), Claim> {
+        if self.indexes.get(&claim.index).is_some_and(|locks| locks.holds(owner, &claim)) {
+            return Ok(());
+        }
+        let claim = match self.weight(owner, claim.class()) {
+            WEIGHT_MAX.. => self.spanning(owner, claim),
+            _ => claim,
+        };
+        if self.blocker(owner, &claim, self.waiters.len()).is_some() {
+            return Err(claim);
+        }
+        self.grant(owner, claim);
+        Ok(())
+    }
+
+    /// Queues a claim that [`LockTable::try_acquire`] handed back. A verdict follows, maybe at once.
+    pub fn wait(&mut self, owner: Owner, claim: Claim) {
+        let blocker = Blocker { owner, reason: Reason::QueuedEarlier };
+        self.waiters.push(Waiter { owner, claim, blocker, jumps_queue: false });
+        self.reconsider(vec![owner]);
+    }
+
+    pub fn cancel_wait(&mut self, owner: Owner) {
+        let unblocked = self.dequeue(owner);
+        self.reconsider(unblocked);
+    }
+
+    pub fn release(&mut self, owner: Owner) {
+        self.take_claims(owner);
+        self.cancel_wait(owner);
+    }
+
+    pub fn mark_writer(&mut self, owner: Owner) {
+        self.holdings.entry(owner).or_default().writer = true;
+    }
+
+    /// Takes the locks of a transaction that has only read.
+    pub fn give_way(&mut self, owner: Owner) {
+        let unblocked = self.evict(owner);
+        self.reconsider(unblocked);
+    }
+
+    /// Makes every transaction that has only read, and that holds up `waiter`, give way.
+    pub fn clear_readers_before(&mut self, waiter: Owner) {
+        if let Some(position) = self.position(waiter) {
+            self.clear_readers(waiter, &self.waiters[position].claim.clone());
+        }
+    }
+
+    pub fn clear_readers(&mut self, owner: Owner, claim: &Claim) {
+        let holders = self.conflicting(owner, claim);
+        let mut readers: Vec<_> =
+            holders.map(|it| it.owner).filter(|&it| !self.is_writer(it)).collect();
+        readers.sort_unstable();
+        readers.dedup();
+        let unblocked = readers.into_iter().flat_map(|reader| self.evict(reader)).collect();
+        self.reconsider(unblocked);
+    }
+
+    pub fn shrink(&mut self) {
+        self.indexes.retain(|_, locks| !locks.keys.is_empty() || !locks.ranges.is_empty());
+        self.indexes.shrink_to_fit();
+        self.holdings.shrink_to_fit();
+        self.waiters.shrink_to_fit();
+    }
+
+    fn is_writer(&self, owner: Owner) -> bool {
+        self.holdings.get(&owner).is_some_and(|holdings| holdings.writer)
+    }
+
+    fn position(&self, owner: Owner) -> Option<usize> {
+        self.waiters.iter().position(|waiter| waiter.owner == owner)
+    }
+
+    fn conflicting(&self, owner: Owner, claim: &Claim) -> impl Iterator<Item = Blocker> {
+        let locks = self.indexes.get(&claim.index).into_iter().flat_map(|it| it.overlapping(claim));
+        let locks = locks.filter(move |&(holder, access)| {
+            holder != owner && access.conflicts_with(claim.access)
+        });
+        locks.map(|(owner, access)| {
+            let both_write = access.writes().overlaps(claim.access.writes());
+            Blocker {
+                owner,
+                reason: if both_write { Reason::BothWrite } else { Reason::OneWrites },
+            }
+        })
+    }
+
+    /// Somebody whom `claim` cannot pass: the nearest of the first `queued` waiters, or a holder.
+    fn blocker(&self, owner: Owner, claim: &Claim, queued: usize) -> Option<Blocker> {
+        if let Some(waiter) =
+            self.waiters[..queued].iter().rfind(|it| it.claim.conflicts_with(claim))
+        {
+            return Some(Blocker { owner: waiter.owner, reason: Reason::QueuedEarlier });
+        }
+        let mut holders = self.conflicting(owner, claim);
+        let first = holders.next()?;
+        // A holder that is itself waiting may be waiting for us, and the sooner we know the better.
+        Some(holders.take(16).find(|it| self.position(it.owner).is_some()).unwrap_or(first))
+    }
+
+    fn grant(&mut self, owner: Owner, claim: Claim) {
+        let before = self.weight(owner, claim.class());
+        if before >= WEIGHT_MAX {
+            return self.replace_with_span(owner, claim);
+        }
+        let crosses_mark = (before + weight(&claim)) / SPAN_WEIGHT > before / SPAN_WEIGHT;
+        if crosses_mark {
+            let span = self.spanning(owner, claim.clone());
+            if self.conflicting(owner, &span).next().is_none() {
+                return self.replace_with_span(owner, span);
+            }
+        }
+        self.record(owner, claim);
+    }
+
+    fn record(&mut self, owner: Owner, claim: Claim) {
+        let locks = self.indexes.entry(claim.index).or_default();
+        match &claim.span {
+            Span::Key(key) => {
+                locks.keys.entry(key.clone()).or_default().push((owner, claim.access))
+            }
+            Span::Range(range) => locks.ranges.push((owner, claim.access, range.clone())),
+        }
+        let holdings = self.holdings.entry(owner).or_default();
+        match holdings.weights.iter_mut().find(|(class, _)| *class == claim.class()) {
+            Some((_, total)) => *total += weight(&claim),
+            None => holdings.weights.push((claim.class(), weight(&claim))),
+        }
+        holdings.claims.push(claim);
+    }
+
+    fn weight(&self, owner: Owner, class: Class) -> usize {
+        let weights = self.holdings.get(&owner).map_or(&[][..], |holdings| &holdings.weights);
+        weights.iter().find(|it| it.0 == class).map_or(0, |it| it.1)
+    }
+
+    /// One claim that covers `claim` and all that `owner` holds of its class.
+    fn spanning(&self, owner: Owner, claim: Claim) -> Claim {
+        let (mut span, mut access) = (claim.to_range(), claim.access);
+        for held in self.holdings[&owner].claims.iter().filter(|it| it.class() == claim.class()) {
+            let KeyRange { start, end } = held.to_range();
+            span.start = span.start.min(start);
+            span.end = span.end.zip(end).map(|(one, other)| one.max(other));
+            access = access | held.access;
+        }
+        Claim::range(claim.index, span, access)
+    }
+
+    fn replace_with_span(&mut self, owner: Owner, span: Claim) {
+        let holdings = self.holdings.entry(owner).or_default();
+        let locks = self.indexes.entry(span.index).or_default();
+        holdings.weights.retain(|(class, _)| *class != span.class());
+        for claim in holdings.claims.extract_if(.., |claim| claim.class() == span.class()) {
+            locks.remove(owner, &claim);
+        }
+        self.record(owner, span);
+    }
+
+    fn take_claims(&mut self, owner: Owner) -> Vec<Claim> {
+        let claims = self.holdings.remove(&owner).unwrap_or_default().claims;
+        for claim in &claims {
+            self.indexes.entry(claim.index).or_default().remove(owner, claim);
+        }
+        claims
+    }
+
+    /// Ends `owner`'s wait, and returns the waiters that point at it.
+    fn dequeue(&mut self, owner: Owner) -> Vec<Owner> {
+        self.waiters.retain(|waiter| waiter.owner != owner);
+        self.waiters.iter().filter(|it| it.blocker.owner == owner).map(|it| it.owner).collect()
+    }
+
+    fn evict(&mut self, reader: Owner) -> Vec<Owner> {
+        let claims = self.take_claims(reader);
+        self.verdicts.push((reader, Verdict::GaveWay(claims)));
+        self.dequeue(reader)
+    }
+
+    fn reconsider(&mut self, owners: Vec<Owner>) {
+        let mut owners = std::collections::VecDeque::from(owners);
+        while let Some(owner) = owners.pop_front() {
+            let Some(position) = self.position(owner) else { continue };
+            let Waiter { claim, jumps_queue, .. } = &self.waiters[position];
+            match self.blocker(owner, claim, if *jumps_queue { 0 } else { position }) {
+                Some(blocker) => {
+                    self.waiters[position].blocker = blocker;
+                    owners.extend(self.break_cycle(position));
+                }
+                None => {
+                    let claim = self.waiters.remove(position).claim;
+                    self.grant(owner, claim);
+                    self.verdicts.push((owner, Verdict::Granted));
+                    owners.extend(self.dequeue(owner));
+                }
+            }
+        }
+    }
+
+    /// Breaks the cycle through a waiter, if there is one, and returns whom to look at again.
+    fn break_cycle(&mut self, start: usize) -> Vec<Owner> {
+        let Some(cycle) = self.cycle(start) else { return Vec::new() };
+        let reason = |position: &usize| self.waiters[*position].blocker.reason;
+        if let Some(&queued) = cycle.iter().find(|it| reason(it) == Reason::QueuedEarlier) {
+            self.waiters[queued].jumps_queue = true;
+            return vec![self.waiters[queued].owner];
+        }
+        let mut owners = cycle.iter().map(|&position| self.waiters[position].owner);
+        if let Some(reader) = owners.find(|&owner| !self.is_writer(owner)) {
+            return self.evict(reader);
+        }
+        let among_writers = cycle.iter().all(|it| reason(it) == Reason::BothWrite);
+        let victim = self.waiters[start].owner;
+        self.verdicts.push((victim, Verdict::Deadlock { among_writers }));
+        self.dequeue(victim)
+    }
+
+    fn cycle(&self, start: usize) -> Option<Vec<usize>> {
+        let owner = self.waiters[start].owner;
+        if self.waiters.iter().all(|waiter| waiter.blocker.owner != owner) {
+            return None;
+        }
+        let mut cycle = vec![start];
+        // A longer path has run into another cycle, whose own waiter is about to be looked at.
+        while cycle.len() <= self.waiters.len() {
+            let next = self.position(self.waiters[cycle[cycle.len() - 1]].blocker.owner)?;
+            if next == start {
+                return Some(cycle);
+            }
+            cycle.push(next);
+        }
+        None
+    }
+}
+
+fn weight(claim: &Claim) -> usize {
+    if matches!(claim.span, Span::Key(_)) { 1 } else { RANGE_WEIGHT }
+}

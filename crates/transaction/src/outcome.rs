@@ -1,0 +1,200 @@
+//! Finding out what became of a commit (R4), in three ways, all of them ordinary rows that are
+//! written by the commit's own log entry:
+//!
+//! - A gateway's **ticket**. Each of a gateway's lanes has a row with the last ticket decided on
+//!   it. A commit and a resolution both lock that row, so exactly one of them decides the ticket.
+//! - A client's **transaction id**. It has a row if it committed. If it has none and is not running
+//!   at the present leader, it never will: only the leader that gave it out could commit it, and
+//!   any later leader has applied all that one ever will commit.
+//! - A client's **idempotency key**, locked when it is set (hazard H9).
+
+use std::sync::Arc;
+
+use rookery_kv::{
+    self as kv, Access, IndexId, Sees, Transaction, TransactionId, TransactionStatus, cells,
+};
+use rookery_runtime::{UnixMicros, format};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::buffer::Pending;
+use crate::locks::Claim;
+use crate::read::Reader;
+use crate::{Leader, LocalTransaction, expiry};
+
+pub(crate) const LANES: IndexId = IndexId(1);
+pub(crate) const TRANSACTIONS: IndexId = IndexId(2);
+pub(crate) const IDEMPOTENCY_KEYS: IndexId = IndexId(3);
+
+pub const NOTE_BYTES_MAX: usize = 4 << 10;
+
+/// Names one attempt to commit, before it is sent.
+///
+/// A lane carries one attempt at a time, until its outcome is known, and `sequence` grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// Drawn at random by each run of a gateway.
+    pub gateway: u64,
+    pub lane: u32,
+    pub sequence: u64,
+    pub issued: UnixMicros,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub ticket: Ticket,
+    /// Handed to whoever resolves the ticket, such as a reply that was lost with its leader.
+    pub note: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resolution {
+    Committed(Vec<u8>),
+    /// It did not commit, and never will.
+    Aborted,
+    Expired,
+}
+
+/// The value of every row in these indexes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    /// A unique id drawn when the row was written, which dates it without a clock.
+    pub stamp: u64,
+    pub ticket: Option<Decided>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Decided {
+    sequence: u64,
+    pub issued: UnixMicros,
+    resolution: Resolution,
+}
+
+impl Ticket {
+    fn key(self) -> [u8; 12] {
+        let mut key = [0; 12];
+        key[..8].copy_from_slice(&self.gateway.to_be_bytes());
+        key[8..].copy_from_slice(&self.lane.to_be_bytes());
+        key
+    }
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(row: &[u8]) -> kv::Result<T> {
+    format::decode(cells::first(row)).map_err(|error| kv::Error::Disk(error.to_string()))
+}
+
+/// The partition's own records, which are not charged to the tenant.
+impl LocalTransaction {
+    pub(crate) async fn lock_record<T: DeserializeOwned>(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+    ) -> kv::Result<Option<T>> {
+        let row = self.get(index, key, Access::EXCLUSIVE, Sees::Everything).await?;
+        row.map(|row| decode(&row)).transpose()
+    }
+
+    /// The caller holds the lock on `key`, or is the only one who knows the key.
+    pub(crate) fn put_record(&mut self, index: IndexId, key: &[u8], record: &impl Serialize) {
+        let row = cells::single(&format::encode(record));
+        self.buffer.statement().write(index, key.to_vec(), Pending::Put(row));
+    }
+
+    fn put_outcome(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        ticket: Option<Decided>,
+    ) -> kv::Result<()> {
+        let stamp = self.unique_id()?;
+        self.put_record(index, key, &Outcome { stamp, ticket });
+        Ok(())
+    }
+
+    /// Fails with [`kv::Error::AlreadyCommitted`] if a transaction with this key has committed,
+    /// and waits for one that is running.
+    pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<()> {
+        if key.len() > kv::KEY_BYTES_MAX {
+            return Err(kv::Error::TooLarge(format!(
+                "an idempotency key has at most {} bytes",
+                kv::KEY_BYTES_MAX
+            )));
+        }
+        let (index, key) = (IDEMPOTENCY_KEYS, key.as_bytes());
+        let view = self.acquire(Claim::key(index, key, Access::EXCLUSIVE)).await?;
+        // Not through our own writes: setting the same key twice is no proof of a commit.
+        let committed = Reader { env: &self.leader.env, view: &view, layers: &[] };
+        if committed.get(index, key).await?.is_some() {
+            return Err(kv::Error::AlreadyCommitted);
+        }
+        self.put_outcome(index, key, None)
+    }
+
+    /// Locks a ticket's lane, and returns what has been decided for the ticket, if anything.
+    async fn lock_lane(&mut self, ticket: Ticket) -> kv::Result<Option<Resolution>> {
+        let outcome: Option<Outcome> = self.lock_record(LANES, &ticket.key()).await?;
+        Ok(match outcome.and_then(|outcome| outcome.ticket) {
+            Some(last) if last.sequence == ticket.sequence => Some(last.resolution),
+            Some(last) => (last.sequence > ticket.sequence).then_some(Resolution::Expired),
+            None => (ticket.issued <= self.leader.horizon().await?.tickets)
+                .then_some(Resolution::Expired),
+        })
+    }
+
+    fn decide(&mut self, ticket: Ticket, resolution: Resolution) -> kv::Result<()> {
+        let decided = Decided { sequence: ticket.sequence, issued: ticket.issued, resolution };
+        self.put_outcome(LANES, &ticket.key(), Some(decided))
+    }
+
+    /// Adds the rows that will show that this transaction committed. The lane is locked by a
+    /// transaction of its own, which is returned, since this one may be reading without locks.
+    pub(crate) async fn record_outcome(
+        &mut self,
+        receipt: Option<Receipt>,
+    ) -> kv::Result<Option<LocalTransaction>> {
+        if let Some(id) = self.id_if_assigned() {
+            self.put_outcome(TRANSACTIONS, &id.0.to_be_bytes(), None)?;
+        }
+        let Some(Receipt { ticket, note }) = receipt else { return Ok(None) };
+        assert!(note.len() <= NOTE_BYTES_MAX);
+        let mut lane = self.leader.begin(None)?;
+        if lane.lock_lane(ticket).await?.is_some() {
+            return Err(kv::Error::LeaderLost);
+        }
+        self.decide(ticket, Resolution::Committed(note))?;
+        Ok(Some(lane))
+    }
+}
+
+impl Leader {
+    /// Whether the commit that carried `ticket` happened. If it has not, it is barred for good.
+    pub async fn resolve(self: &Arc<Self>, ticket: Ticket) -> kv::Result<Resolution> {
+        let mut transaction = self.begin(None)?;
+        let known = transaction.lock_lane(ticket).await?;
+        if known.is_none() {
+            transaction.decide(ticket, Resolution::Aborted)?;
+        }
+        transaction.commit(None).await?;
+        Ok(known.unwrap_or(Resolution::Aborted))
+    }
+
+    pub(crate) async fn status_of(&self, id: TransactionId) -> kv::Result<TransactionStatus> {
+        let (running, next_id, view) = {
+            let mut shared = self.lock()?;
+            (shared.running.contains(&id), self.unique_id(&mut shared)?, self.view(&mut shared))
+        };
+        self.confirm().await?;
+        let reader = Reader { env: &self.env, view: &view, layers: &[] };
+        Ok(if running {
+            TransactionStatus::InProgress
+        } else if id.0 >= next_id {
+            TransactionStatus::InTheFuture
+        } else if reader.get(TRANSACTIONS, &id.0.to_be_bytes()).await?.is_some() {
+            TransactionStatus::Committed
+        } else if id.0 < expiry::Horizon::read(&reader).await?.stamps {
+            TransactionStatus::Expired
+        } else {
+            TransactionStatus::Aborted
+        })
+    }
+}

@@ -1,0 +1,227 @@
+//! Reading a view through a transaction's own writes. Locks are not this module's concern.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rookery_kv::{self as kv, ColumnSet, Direction, IndexId, KeyRange, Pair, cells};
+use rookery_partition::{Change, Space, View};
+use rookery_runtime::SharedEnv;
+use rookery_storage::{self as storage, Reach};
+
+use crate::buffer::{Layer, Pending};
+use crate::locks::Claim;
+
+/// The most rows that one step of a scan reads.
+pub(crate) const BATCH_ROWS_MAX: usize = 512;
+
+pub(crate) struct Reader<'a> {
+    pub env: &'a SharedEnv,
+    pub view: &'a Arc<View>,
+    /// Oldest first.
+    pub layers: &'a [Layer],
+}
+
+/// One step of a scan.
+pub(crate) struct Batch {
+    pub rows: Vec<Pair>,
+    /// The key that the step read up to, or `None` if it read to the end.
+    pub through: Option<Vec<u8>>,
+}
+
+/// The first writes of one layer or run within a range, and whether they are all of them.
+type Overlay = (Vec<(Vec<u8>, Pending)>, bool);
+
+impl Reader<'_> {
+    pub async fn get(&self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
+        let mut found: Option<Pending> = None;
+        let mut add = |older: &Pending| {
+            let write = found.take().map_or_else(|| older.clone(), |newer| newer.over(older));
+            !matches!(found.insert(write), Pending::Patch(_))
+        };
+        'layers: for layer in self.layers.iter().rev() {
+            if layer.memory.get(&index).and_then(|writes| writes.get(key)).is_some_and(&mut add) {
+                break;
+            }
+            for run in layer.runs.iter().rev() {
+                if run.bounds.get(&index).is_some_and(|bounds| bounds.contains(key))
+                    && let Some(value) = self.get_stored(Space::Staged(run.id, index), key).await?
+                    && add(&Pending::from_change(Change::from_staged(&value)))
+                {
+                    break 'layers;
+                }
+            }
+        }
+        match found {
+            Some(Pending::Put(row)) => Ok(Some(row)),
+            Some(Pending::Delete) => Ok(None),
+            Some(Pending::Patch(patch)) => {
+                let row = self.get_stored(Space::Committed(index), key).await?;
+                Ok(row.map(|row| cells::merge(&row, &patch)))
+            }
+            None => self.get_stored(Space::Committed(index), key).await,
+        }
+    }
+
+    /// Reads the start of a range that is not empty. Own deletes may leave a batch with no rows.
+    pub async fn scan(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        direction: Direction,
+        rows_max: usize,
+    ) -> kv::Result<Batch> {
+        let (rows, complete) =
+            self.scan_stored(Space::Committed(index), range, direction, rows_max).await?;
+        let overlays = self.overlays(index, range, direction, rows_max).await?;
+        let mut through = rows.last().filter(|_| !complete).map(|(key, _)| key.clone());
+        if overlays.iter().all(|(writes, _)| writes.is_empty()) {
+            return Ok(Batch { rows, through });
+        }
+        let beyond = |key: &[u8], through: &Option<Vec<u8>>| match (through, direction) {
+            (None, _) => false,
+            (Some(through), Direction::Forward) => *key > **through,
+            (Some(through), Direction::Backward) => *key < **through,
+        };
+        let mut merged: BTreeMap<_, _> =
+            rows.into_iter().map(|(key, row)| (key, Pending::Put(row))).collect();
+        for (writes, complete) in overlays {
+            if let Some((last, _)) =
+                writes.last().filter(|(last, _)| !complete && !beyond(last, &through))
+            {
+                through = Some(last.clone());
+            }
+            for (key, write) in writes {
+                let older = merged.remove(&key);
+                merged.insert(key, write.over(&older.unwrap_or(Pending::Patch(Vec::new()))));
+            }
+        }
+        let rows = merged.into_iter().filter_map(|(key, write)| match write {
+            Pending::Put(row) if !beyond(&key, &through) => Some((key, row)),
+            _ => None,
+        });
+        let mut rows = in_direction(rows, direction, usize::MAX);
+        if rows.len() > rows_max {
+            rows.truncate(rows_max);
+            through = rows.last().map(|(key, _)| key.clone());
+        }
+        Ok(Batch { rows, through })
+    }
+
+    /// Oldest first.
+    async fn overlays(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        direction: Direction,
+        rows_max: usize,
+    ) -> kv::Result<Vec<Overlay>> {
+        let mut overlays = Vec::new();
+        for layer in self.layers {
+            for run in &layer.runs {
+                if run.bounds.get(&index).is_some_and(|bounds| bounds.overlaps(range)) {
+                    let space = Space::Staged(run.id, index);
+                    let (rows, complete) =
+                        self.scan_stored(space, range, direction, rows_max).await?;
+                    let decode = |(key, value): Pair| {
+                        (key, Pending::from_change(Change::from_staged(&value)))
+                    };
+                    overlays.push((rows.into_iter().map(decode).collect(), complete));
+                }
+            }
+            if let Some(writes) = layer.memory.get(&index) {
+                let writes = writes.range::<[u8], _>(range.bounds());
+                let writes = in_direction(
+                    writes.map(|(key, it)| (key.clone(), it.clone())),
+                    direction,
+                    rows_max,
+                );
+                let complete = writes.len() < rows_max;
+                overlays.push((writes, complete));
+            }
+        }
+        Ok(overlays)
+    }
+
+    async fn get_stored(&self, space: Space, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
+        match self.view.get(space, key, Reach::Memory) {
+            Err(storage::Error::NotInMemory) => {
+                let (view, key) = (self.view.clone(), key.to_vec());
+                self.env.offload(move || view.get(space, &key, Reach::Disk)).await
+            }
+            read => read,
+        }
+        .map_err(disk_error)
+    }
+
+    async fn scan_stored(
+        &self,
+        space: Space,
+        range: &KeyRange,
+        direction: Direction,
+        rows_max: usize,
+    ) -> kv::Result<(Vec<Pair>, bool)> {
+        match self.view.scan(space, range, direction, rows_max, Reach::Memory) {
+            Err(storage::Error::NotInMemory) => {
+                let (view, range) = (self.view.clone(), range.clone());
+                self.env
+                    .offload(move || view.scan(space, &range, direction, rows_max, Reach::Disk))
+                    .await
+            }
+            read => read,
+        }
+        .map_err(disk_error)
+    }
+
+    /// Whether this reader and `other` find the same under `claim`.
+    pub async fn agrees_with(&self, other: &Reader<'_>, claim: &Claim) -> kv::Result<bool> {
+        let mut rest = claim.to_range();
+        while !rest.is_empty() {
+            let ours = self.scan(claim.index, &rest, Direction::Forward, BATCH_ROWS_MAX).await?;
+            let mut theirs = Vec::new();
+            let mut passed = ours.take_from(&mut rest, Direction::Forward);
+            while !passed.is_empty() && theirs.len() <= ours.rows.len() {
+                let batch =
+                    other.scan(claim.index, &passed, Direction::Forward, BATCH_ROWS_MAX).await?;
+                batch.take_from(&mut passed, Direction::Forward);
+                theirs.extend(batch.rows);
+            }
+            let same = |(ours, theirs): (&Pair, &Pair)| {
+                ours.0 == theirs.0 && same_cells(&ours.1, &theirs.1, claim)
+            };
+            if ours.rows.len() != theirs.len() || !ours.rows.iter().zip(&theirs).all(same) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn same_cells(one: &[u8], other: &[u8], claim: &Claim) -> bool {
+    let used = |cell: &cells::Cell<'_>| ColumnSet::of(cell.0).overlaps(claim.access.reads());
+    cells::iter(one).filter(used).eq(cells::iter(other).filter(used))
+}
+
+impl Batch {
+    /// Cuts off and returns the part of `range` that this batch covers.
+    pub fn take_from(&self, range: &mut KeyRange, direction: Direction) -> KeyRange {
+        match &self.through {
+            Some(through) => range.take_through(through, direction),
+            None => std::mem::replace(range, KeyRange::EMPTY),
+        }
+    }
+}
+
+fn in_direction<T>(
+    items: impl DoubleEndedIterator<Item = T>,
+    direction: Direction,
+    count: usize,
+) -> Vec<T> {
+    match direction {
+        Direction::Forward => items.take(count).collect(),
+        Direction::Backward => items.rev().take(count).collect(),
+    }
+}
+
+fn disk_error(error: storage::Error) -> kv::Error {
+    kv::Error::Disk(error.to_string())
+}

@@ -1,0 +1,147 @@
+//! Sequences: counters that no rollback turns back.
+//!
+//! The leader durably reserves a block of values and hands them out from memory. Blocks start at
+//! one value and double while they go quickly, and what is left is returned when the partition goes
+//! quiet. So a sequence skips values only at a failover, and only as many as it was about to use.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState};
+use rookery_runtime::Moment;
+use tokio::sync::Mutex;
+
+use crate::Leader;
+
+pub(crate) const SEQUENCES: IndexId = IndexId(5);
+
+const BLOCK_VALUES_MAX: i128 = 1 << 14;
+/// A block that is used up sooner than this is followed by a larger one.
+const BLOCK_LIFE: Duration = Duration::from_secs(1);
+const BLOCKS_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Sequences(parking_lot::Mutex<BTreeMap<SequenceId, Arc<Mutex<Option<Block>>>>>);
+
+#[derive(Clone, Copy)]
+struct Block {
+    rule: SequenceRule,
+    last_value: i64,
+    /// How many values after `last_value` are reserved.
+    left: i128,
+    size: i128,
+    reserved_at: Moment,
+}
+
+impl Block {
+    fn state(self) -> SequenceState {
+        SequenceState { last_value: self.last_value, is_called: true }
+    }
+}
+
+pub(crate) fn key(id: SequenceId) -> [u8; 8] {
+    id.0.to_be_bytes()
+}
+
+fn value_after(state: Option<SequenceState>, rule: &SequenceRule) -> Option<i64> {
+    match state {
+        None => Some(rule.start),
+        Some(SequenceState { last_value, is_called: false }) => Some(last_value),
+        Some(SequenceState { last_value, is_called: true }) => {
+            let next = last_value.checked_add(rule.increment);
+            let wrapped =
+                rule.cycle.then_some(if rule.increment > 0 { rule.min } else { rule.max });
+            next.filter(|next| (rule.min..=rule.max).contains(next)).or(wrapped)
+        }
+    }
+}
+
+impl Sequences {
+    fn block(&self, id: SequenceId) -> Arc<Mutex<Option<Block>>> {
+        let mut blocks = self.0.lock();
+        if blocks.len() >= BLOCKS_MAX {
+            blocks.retain(|_, block| Arc::strong_count(block) > 1);
+        }
+        blocks.entry(id).or_default().clone()
+    }
+}
+
+impl Leader {
+    pub(crate) async fn sequence_next(
+        self: &Arc<Self>,
+        id: SequenceId,
+        rule: &SequenceRule,
+    ) -> kv::Result<Option<i64>> {
+        let block = self.sequences.block(id);
+        let mut block = block.lock().await;
+        if let Some(block) = block.as_mut().filter(|block| block.left > 0 && block.rule == *rule) {
+            (block.last_value, block.left) = (block.last_value + rule.increment, block.left - 1);
+            return Ok(Some(block.last_value));
+        }
+        // Taken out, so that if this is cancelled midway the next draw trusts only the row.
+        let (old, now) = (block.take(), self.env.now());
+        let mut transaction = self.begin(None)?;
+        let stored = transaction.lock_record(SEQUENCES, &key(id)).await?;
+        let Some(value) = value_after(old.map(Block::state).or(stored), rule) else {
+            return Ok(None);
+        };
+        let size = match old {
+            Some(old) if now - old.reserved_at < BLOCK_LIFE => (old.size * 2).min(BLOCK_VALUES_MAX),
+            Some(old) => (old.size / 2).max(1),
+            None => 1,
+        };
+        let (increment, limit) =
+            (i128::from(rule.increment), if rule.increment > 0 { rule.max } else { rule.min });
+        let left = ((i128::from(limit) - i128::from(value)) / increment).clamp(0, size - 1);
+        let last_value = (i128::from(value) + left * increment) as i64;
+        transaction.put_record(SEQUENCES, &key(id), &SequenceState { last_value, is_called: true });
+        transaction.commit(None).await.map_err(|_| kv::Error::LeaderLost)?;
+        *block = Some(Block { rule: *rule, last_value: value, left, size, reserved_at: now });
+        Ok(Some(value))
+    }
+
+    pub(crate) async fn sequence_state(
+        self: &Arc<Self>,
+        id: SequenceId,
+    ) -> kv::Result<Option<SequenceState>> {
+        let block = self.sequences.block(id);
+        let block = block.lock().await;
+        match *block {
+            Some(block) => Ok(Some(block.state())),
+            None => self.begin(None)?.lock_record(SEQUENCES, &key(id)).await,
+        }
+    }
+
+    pub(crate) async fn sequence_set(
+        self: &Arc<Self>,
+        id: SequenceId,
+        state: SequenceState,
+    ) -> kv::Result<()> {
+        let block = self.sequences.block(id);
+        let mut block = block.lock().await;
+        *block = None;
+        let mut transaction = self.begin(None)?;
+        transaction.lock_record::<SequenceState>(SEQUENCES, &key(id)).await?;
+        transaction.put_record(SEQUENCES, &key(id), &state);
+        transaction.commit(None).await.map_err(|_| kv::Error::LeaderLost)
+    }
+
+    /// Gives back the values that are reserved and unused.
+    pub(crate) async fn return_sequences(self: Arc<Self>) -> kv::Result<()> {
+        let ids: Vec<SequenceId> = self.sequences.0.lock().keys().copied().collect();
+        for id in ids {
+            let block = self.sequences.block(id);
+            let mut block = block.lock().await;
+            let Some(unused) = block.take().filter(|block| block.left > 0) else { continue };
+            let mut transaction = self.begin(None)?;
+            // It has no row if it was dropped.
+            if transaction.lock_record::<SequenceState>(SEQUENCES, &key(id)).await?.is_some() {
+                transaction.put_record(SEQUENCES, &key(id), &unused.state());
+                transaction.commit(None).await?;
+            }
+        }
+        self.sequences.0.lock().retain(|_, block| Arc::strong_count(block) > 1);
+        Ok(())
+    }
+}

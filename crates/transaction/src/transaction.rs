@@ -1,0 +1,616 @@
+//! One transaction at one leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rookery_kv::{
+    self as kv, Access, ColumnSet, Direction, IndexId, IndexSize, KeyRange, Pair, Savepoint, Scan,
+    SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction, TransactionId,
+    TransactionStatus, Wait, cells,
+};
+use rookery_layout::Account;
+use rookery_partition::{Command, Commit, RunId, State, View};
+use tokio::sync::oneshot;
+
+use crate::buffer::{Buffer, Pending};
+use crate::leader::{Hold, Kept, Shared};
+use crate::locks::{Claim, Owner};
+use crate::read::{BATCH_ROWS_MAX, Reader};
+use crate::{Leader, Receipt, sequence};
+
+/// A writer waits this long for a transaction that has only read, which then gives way.
+const WRITER_PATIENCE: Duration = Duration::from_millis(10);
+/// A transaction that has only read waits this long for a writer, and then reads around it. It is
+/// the longer of the two because one that goes on to write does better to have waited.
+const READER_PATIENCE: Duration = Duration::from_millis(100);
+/// A transaction that reads more than this after giving way can no longer go on to write.
+const UNLOCKED_READS_MAX: usize = 4096;
+/// Writes beyond this are staged in the store.
+const MEMORY_BYTES_MAX: usize = 8 << 20;
+const STAGE_ENTRY_BYTES: usize = 256 << 10;
+const CALLS_BETWEEN_YIELDS: usize = 256;
+
+/// Dropping it rolls it back.
+pub struct LocalTransaction {
+    pub(crate) leader: Arc<Leader>,
+    /// `None` once a commit has taken it over.
+    hold: Option<Hold>,
+    owner: Owner,
+    account: Option<Account>,
+    /// The state as of the last read.
+    state: Arc<State>,
+    /// The tenant's size, worked out at the first write that adds to it.
+    used_bytes: Option<u64>,
+    mode: Mode,
+    pub(crate) buffer: Buffer,
+    lock_timeout: Option<Duration>,
+    confirmed: bool,
+    calls: usize,
+}
+
+enum Mode {
+    /// It has only read so far, under locks, and will give way.
+    Reading,
+    Writing,
+    GaveWay(Kept),
+    /// It has promised not to write, and reads one view without locks.
+    ReadOnly(Option<Arc<View>>),
+}
+
+/// Ends a wait for a lock whose future is dropped.
+struct Waiting<'a>(&'a Leader, Owner);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if let Ok(mut shared) = self.0.lock()
+            && shared.waiting.remove(&self.1).is_some()
+        {
+            shared.locks.cancel_wait(self.1);
+            self.0.announce(&mut shared);
+        }
+    }
+}
+
+impl LocalTransaction {
+    pub(crate) fn new(
+        leader: Arc<Leader>,
+        owner: Owner,
+        state: Arc<State>,
+        account: Option<Account>,
+    ) -> LocalTransaction {
+        LocalTransaction {
+            leader,
+            hold: Some(Hold { owner, id: None }),
+            owner,
+            account,
+            state,
+            used_bytes: None,
+            mode: Mode::Reading,
+            buffer: Buffer::default(),
+            lock_timeout: None,
+            confirmed: false,
+            calls: 0,
+        }
+    }
+
+    /// Promises, before the first read, that the transaction will not write.
+    pub fn declare_read_only(&mut self) {
+        if matches!(self.mode, Mode::Reading) {
+            self.mode = Mode::ReadOnly(None);
+        }
+    }
+
+    pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.lock_timeout = limit;
+    }
+
+    /// Must succeed before anything that the transaction has read reaches a client (R1, R3).
+    ///
+    /// Once is enough. It shows that this leader had every commit acknowledged before the
+    /// transaction began, and whatever is read later comes from the same history.
+    pub async fn confirm(&mut self) -> kv::Result<()> {
+        if !self.confirmed {
+            self.leader.confirm().await?;
+            self.confirmed = true;
+        }
+        Ok(())
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.id_if_assigned().is_some() || self.buffer.layers.iter().any(|layer| !layer.is_empty())
+    }
+
+    /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
+    pub async fn commit(mut self, receipt: Option<Receipt>) -> kv::Result<()> {
+        let counted = u64::from(self.account.is_some());
+        if !self.has_writes() {
+            self.confirm().await?;
+            self.leader.lock().map(|mut shared| shared.uncounted += counted).ok();
+            return Ok(());
+        }
+        let mut lane = self.record_outcome(receipt).await?;
+        let transactions = counted + std::mem::take(&mut self.leader.lock()?.uncounted);
+        let all = self.buffer.flatten();
+        let command = Command::Commit(Commit {
+            runs: std::mem::take(&mut all.runs).iter().map(|run| run.id).collect(),
+            growth: std::mem::take(&mut all.growth),
+            discards: std::mem::take(&mut all.discards),
+            changes_schema: all.changes_schema,
+            transactions,
+            writes: all.writes().collect(),
+        });
+        let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
+        let applied = self.leader.propose(&command, holds)?;
+        drop(command);
+        drop(self);
+        applied.await.map_err(|_| kv::Error::OutcomeUnknown)
+    }
+
+    /// Takes `claim`, and returns the view to read it in.
+    pub(crate) async fn acquire(&mut self, mut claim: Claim) -> kv::Result<Arc<View>> {
+        self.calls += 1;
+        if self.calls.is_multiple_of(CALLS_BETWEEN_YIELDS) {
+            self.yield_now().await;
+        }
+        if claim.access == Access::UNLOCKED {
+            return self.peek();
+        }
+        if !claim.access.writes().is_empty() {
+            self.intend_to_write().await?;
+        }
+        let leader = self.leader.clone();
+        loop {
+            let (sender, verdict);
+            {
+                let mut shared = leader.lock()?;
+                if let Some(view) = self.kept_view(&mut shared) {
+                    if let Mode::GaveWay(Kept { reads, .. }) = &mut self.mode
+                        && reads.len() <= UNLOCKED_READS_MAX
+                    {
+                        reads.push(claim);
+                    }
+                    return Ok(view);
+                }
+                claim = match shared.locks.try_acquire(self.owner, claim) {
+                    Ok(()) => return Ok(self.current_view(&mut shared)),
+                    Err(claim) => claim,
+                };
+                (sender, verdict) = oneshot::channel();
+                shared.waiting.insert(self.owner, sender);
+                shared.locks.wait(self.owner, claim.clone());
+                leader.announce(&mut shared);
+            }
+            self.wait_for(verdict).await?;
+        }
+    }
+
+    async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {
+        let (leader, env) = (&self.leader, &self.leader.env);
+        let (_waiting, began) = (Waiting(leader, self.owner), env.now());
+        let writing = matches!(self.mode, Mode::Writing);
+        loop {
+            let patience = if writing { WRITER_PATIENCE } else { READER_PATIENCE };
+            if let Ok(verdict) = env.timeout(patience, &mut verdict).await {
+                return verdict.unwrap_or(Err(kv::Error::LeaderLost));
+            }
+            if writing && self.lock_timeout.is_some_and(|limit| env.now() - began >= limit) {
+                return Err(kv::Error::LockTimeout);
+            }
+            let mut shared = leader.lock()?;
+            if writing {
+                shared.locks.clear_readers_before(self.owner);
+            } else if shared.waiting.contains_key(&self.owner) {
+                shared.locks.give_way(self.owner);
+            }
+            leader.announce(&mut shared);
+        }
+    }
+
+    /// The one view that the transaction reads, if it no longer reads under locks.
+    fn kept_view(&mut self, shared: &mut Shared) -> Option<Arc<View>> {
+        if matches!(self.mode, Mode::Reading)
+            && let Some(kept) = shared.gave_way.remove(&self.owner)
+        {
+            self.mode = Mode::GaveWay(kept);
+        }
+        let view = match &mut self.mode {
+            Mode::Reading | Mode::Writing => return None,
+            Mode::GaveWay(kept) => &kept.view,
+            Mode::ReadOnly(view) => view.get_or_insert_with(|| self.leader.view(shared)),
+        };
+        self.state = view.state.clone();
+        Some(view.clone())
+    }
+
+    fn current_view(&mut self, shared: &mut Shared) -> Arc<View> {
+        if !Arc::ptr_eq(&self.state, &shared.state) {
+            self.state = shared.state.clone();
+        }
+        self.leader.view(shared)
+    }
+
+    /// The view that a read would use now. Without a lock, what it shows may change.
+    fn peek(&mut self) -> kv::Result<Arc<View>> {
+        let leader = self.leader.clone();
+        let mut shared = leader.lock()?;
+        Ok(self.kept_view(&mut shared).unwrap_or_else(|| self.current_view(&mut shared)))
+    }
+
+    fn reader<'a>(&'a self, view: &'a Arc<View>, sees: Sees) -> Reader<'a> {
+        Reader { env: &self.leader.env, view, layers: self.buffer.visible(sees) }
+    }
+
+    /// Locks again what was read before and since giving way, and checks that it has not changed.
+    async fn relock(&mut self, kept: &Kept) -> kv::Result<()> {
+        for claim in &kept.reads {
+            let view = Box::pin(self.acquire(claim.clone())).await?;
+            let (then, now) =
+                (self.reader(&kept.view, Sees::Everything), self.reader(&view, Sees::Everything));
+            if !then.agrees_with(&now, claim).await? {
+                return Err(kv::Error::StaleRead);
+            }
+        }
+        Ok(())
+    }
+
+    /// The next step of a scan that locks only as far as it reads.
+    async fn scan_locking_behind(
+        &mut self,
+        scan: &mut Scan,
+        rows_max: usize,
+    ) -> kv::Result<Vec<Pair>> {
+        let Scan { index, direction, access, sees, .. } = *scan;
+        let unlocked = self.peek()?;
+        let mut batch =
+            self.reader(&unlocked, sees).scan(index, &scan.range, direction, rows_max).await?;
+        let passed = batch.take_from(&mut scan.range.clone(), direction);
+        let view = self.acquire(Claim::range(index, passed.clone(), access)).await?;
+        if view.state.applied != unlocked.state.applied {
+            let through = batch.through.take();
+            batch = self.reader(&view, sees).scan(index, &passed, direction, rows_max).await?;
+            batch.through = batch.through.or(through);
+        }
+        batch.take_from(&mut scan.range, direction);
+        Ok(batch.rows)
+    }
+
+    async fn write(
+        &mut self,
+        claim: Claim,
+        key: &[u8],
+        write: Pending,
+        growth: IndexSize,
+    ) -> kv::Result<()> {
+        let index = claim.index;
+        if key.len() > kv::KEY_BYTES_MAX {
+            let (bytes, limit) = (key.len(), kv::KEY_BYTES_MAX);
+            return Err(kv::Error::TooLarge(format!(
+                "index row requires {bytes} bytes, maximum size is {limit}"
+            )));
+        }
+        self.acquire(claim).await?;
+        if index >= IndexId::FIRST_USER {
+            self.charge(growth.bytes)?;
+            self.buffer.statement().grow(index, growth);
+        }
+        self.buffer.statement().write(index, key.to_vec(), write);
+        if self.buffer.memory_bytes() > MEMORY_BYTES_MAX {
+            self.stage().await?;
+        }
+        Ok(())
+    }
+
+    fn charge(&mut self, bytes: i64) -> kv::Result<()> {
+        let net_bytes = self.buffer.net_bytes() + bytes;
+        if let Some(Account { quota, .. }) = self.account.filter(|_| bytes > 0 && net_bytes > 0) {
+            let used_bytes = *self.used_bytes.get_or_insert_with(|| self.state.used_bytes());
+            if used_bytes + net_bytes as u64 > quota.size_bytes {
+                return Err(kv::Error::Full { size_bytes: quota.size_bytes });
+            }
+        }
+        self.buffer.statement().net_bytes += bytes;
+        Ok(())
+    }
+
+    /// Moves layers from memory to the store, from the bottom up, until little is left.
+    async fn stage(&mut self) -> kv::Result<()> {
+        for level in 0..self.buffer.layers.len() {
+            if self.buffer.memory_bytes() < MEMORY_BYTES_MAX / 4 {
+                break;
+            }
+            let layer = &mut self.buffer.layers[level];
+            if layer.memory.is_empty() {
+                continue;
+            }
+            // If this is cancelled, the run holds writes that memory still holds too: no harm.
+            let run = layer.staging_run(RunId(self.leader.lock()?.next_count()));
+            let mut last = None;
+            let mut rest = layer.writes().peekable();
+            while rest.peek().is_some() {
+                let mut bytes = 0;
+                let mut fits = |write: &rookery_partition::Write<'_>| {
+                    let room = bytes < STAGE_ENTRY_BYTES;
+                    bytes += write.size_bytes();
+                    room
+                };
+                let writes = std::iter::from_fn(|| rest.next_if(&mut fits)).collect();
+                last = Some(self.leader.propose(&Command::Stage { run, writes }, [None, None])?);
+            }
+            drop(rest);
+            if let Some(applied) = last {
+                applied.await.map_err(|_| kv::Error::LeaderLost)?;
+            }
+            layer.staged();
+        }
+        Ok(())
+    }
+
+    fn unstage(&self, runs: Vec<RunId>) {
+        // If the leadership has ended, the next term drops them.
+        if !runs.is_empty() {
+            self.leader.propose(&Command::Unstage { runs }, [None, None]).ok();
+        }
+    }
+}
+
+impl Drop for LocalTransaction {
+    fn drop(&mut self) {
+        if let Some(hold) = self.hold {
+            let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
+            self.unstage(runs.map(|run| run.id).collect());
+            self.leader.end(hold);
+        }
+    }
+}
+
+fn check_row_size(bytes: usize) -> kv::Result<()> {
+    if bytes > kv::ROW_BYTES_MAX {
+        let limit = kv::ROW_BYTES_MAX;
+        return Err(kv::Error::TooLarge(format!(
+            "row is too big: size {bytes}, maximum size {limit}"
+        )));
+    }
+    Ok(())
+}
+
+/// Puts a transaction back as it was if locking its reads again fails or is cancelled, since after
+/// a rollback to a savepoint it may go on reading.
+struct Relocking<'a> {
+    transaction: &'a mut LocalTransaction,
+    kept: Option<Kept>,
+}
+
+impl Drop for Relocking<'_> {
+    fn drop(&mut self) {
+        let Some(kept) = self.kept.take() else { return };
+        let LocalTransaction { leader, owner, mode, .. } = self.transaction;
+        *mode = Mode::GaveWay(kept);
+        if let Ok(mut shared) = leader.lock() {
+            shared.locks.release(*owner);
+            leader.announce(&mut shared);
+        }
+    }
+}
+
+#[async_trait]
+impl Transaction for LocalTransaction {
+    fn begin_statement(&mut self) {
+        self.buffer.begin_statement();
+    }
+
+    async fn intend_to_write(&mut self) -> kv::Result<()> {
+        match self.mode {
+            Mode::Writing => return Ok(()),
+            Mode::ReadOnly(_) => return Err(kv::Error::ReadOnly),
+            Mode::Reading | Mode::GaveWay(_) => {}
+        }
+        {
+            let leader = self.leader.clone();
+            let mut shared = leader.lock()?;
+            self.kept_view(&mut shared);
+            shared.locks.mark_writer(self.owner);
+        }
+        let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {
+            return Ok(());
+        };
+        let mut relocking = Relocking { transaction: self, kept: Some(kept) };
+        let kept = relocking.kept.as_ref().filter(|kept| kept.reads.len() <= UNLOCKED_READS_MAX);
+        relocking.transaction.relock(kept.ok_or(kv::Error::StaleRead)?).await?;
+        relocking.kept = None;
+        Ok(())
+    }
+
+    async fn get(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        sees: Sees,
+    ) -> kv::Result<Option<Vec<u8>>> {
+        let view = self.acquire(Claim::key(index, key, access)).await?;
+        self.reader(&view, sees).get(index, key).await
+    }
+
+    async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
+        let Scan { index, direction, access, sees, limit, .. } = *scan;
+        while !scan.range.is_empty() {
+            let rows = match limit {
+                Some(limit) => {
+                    self.scan_locking_behind(scan, limit.clamp(1, BATCH_ROWS_MAX)).await?
+                }
+                None => {
+                    let view =
+                        self.acquire(Claim::range(index, scan.range.clone(), access)).await?;
+                    let reader = self.reader(&view, sees);
+                    let batch = reader.scan(index, &scan.range, direction, BATCH_ROWS_MAX).await?;
+                    batch.take_from(&mut scan.range, direction);
+                    batch.rows
+                }
+            };
+            if rows.len() == BATCH_ROWS_MAX {
+                self.yield_now().await;
+            }
+            if !rows.is_empty() {
+                return Ok(rows);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    async fn lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        wait: Wait,
+    ) -> kv::Result<bool> {
+        let claim = Claim::key(index, key, access);
+        if wait == Wait::Yes {
+            return self.acquire(claim).await.map(|_| true);
+        }
+        self.intend_to_write().await?;
+        let mut shared = self.leader.lock()?;
+        let Err(claim) = shared.locks.try_acquire(self.owner, claim) else { return Ok(true) };
+        // Transactions that have only read hold no lock that SKIP LOCKED should notice.
+        shared.locks.clear_readers(self.owner, &claim);
+        let granted = shared.locks.try_acquire(self.owner, claim).is_ok();
+        self.leader.announce(&mut shared);
+        Ok(granted)
+    }
+
+    async fn lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> kv::Result<()> {
+        if !range.is_empty() {
+            self.acquire(Claim::range(index, range.clone(), access)).await?;
+        }
+        Ok(())
+    }
+
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
+        check_row_size(row.len())?;
+        let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
+        self.write(Claim::key(index, key, Access::EXCLUSIVE), key, Pending::Put(row), growth).await
+    }
+
+    async fn update(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+        patch: Vec<u8>,
+    ) -> kv::Result<()> {
+        let columns: ColumnSet = cells::iter(&patch).map(|(column, _)| column).collect();
+        let new_bytes = cells::merge(old, &patch).len();
+        check_row_size(new_bytes)?;
+        let growth = IndexSize { rows: 0, bytes: new_bytes as i64 - old.len() as i64 };
+        let claim = Claim::key(index, key, Access::new(ColumnSet::NONE, columns));
+        if patch.is_empty() {
+            return Ok(());
+        }
+        self.write(claim, key, Pending::Patch(patch), growth).await
+    }
+
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> kv::Result<()> {
+        let growth = IndexSize { rows: -1, bytes: -((key.len() + old.len()) as i64) };
+        self.write(Claim::key(index, key, Access::EXCLUSIVE), key, Pending::Delete, growth).await
+    }
+
+    fn discard(&mut self, index: IndexId) {
+        let freed_bytes = self.size(index).bytes + self.buffer.growth_bytes(index);
+        let layer = self.buffer.statement();
+        layer.net_bytes -= freed_bytes;
+        layer.discards.push(index);
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        self.buffer.savepoint()
+    }
+
+    fn rollback_to(&mut self, savepoint: Savepoint) {
+        let runs = self.buffer.rollback_to(savepoint);
+        self.unstage(runs);
+    }
+
+    fn release(&mut self, savepoint: Savepoint) {
+        self.buffer.release(savepoint);
+    }
+
+    fn schema_version(&mut self) -> kv::Result<SchemaVersion> {
+        Ok(self.peek()?.state.schema)
+    }
+
+    async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
+        let view = self.peek()?;
+        let reader = Reader { env: &self.leader.env, view: &view, layers: &[] };
+        let (mut rest, mut rows) = (KeyRange::ALL, Vec::new());
+        while !rest.is_empty() {
+            let batch =
+                reader.scan(IndexId::CATALOG, &rest, Direction::Forward, BATCH_ROWS_MAX).await?;
+            batch.take_from(&mut rest, Direction::Forward);
+            rows.extend(batch.rows);
+        }
+        Ok((view.state.schema, rows))
+    }
+
+    fn size(&self, index: IndexId) -> IndexSize {
+        self.state.sizes.get(&index).copied().unwrap_or_default()
+    }
+
+    fn unique_id(&mut self) -> kv::Result<u64> {
+        self.leader.unique_id(&mut *self.leader.lock()?)
+    }
+
+    async fn sequence_next(
+        &mut self,
+        id: SequenceId,
+        rule: &SequenceRule,
+    ) -> kv::Result<Option<i64>> {
+        self.leader.sequence_next(id, rule).await
+    }
+
+    async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
+        self.leader.sequence_state(id).await
+    }
+
+    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
+        self.leader.sequence_set(id, state).await
+    }
+
+    async fn sequence_discard(&mut self, id: SequenceId) -> kv::Result<()> {
+        // No lock, or after a rollback to a savepoint our own draws would wait for us.
+        self.buffer.statement().write(
+            sequence::SEQUENCES,
+            sequence::key(id).to_vec(),
+            Pending::Delete,
+        );
+        Ok(())
+    }
+
+    async fn id(&mut self) -> kv::Result<TransactionId> {
+        if let Some(id) = self.id_if_assigned() {
+            return Ok(id);
+        }
+        let mut shared = self.leader.lock()?;
+        let id = TransactionId(self.leader.unique_id(&mut shared)?);
+        shared.running.insert(id);
+        self.hold = Some(Hold { owner: self.owner, id: Some(id) });
+        Ok(id)
+    }
+
+    fn id_if_assigned(&self) -> Option<TransactionId> {
+        self.hold?.id
+    }
+
+    async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
+        self.leader.status_of(id).await
+    }
+
+    async fn yield_now(&mut self) {
+        self.leader.env.yield_now().await;
+    }
+}

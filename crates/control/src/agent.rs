@@ -1,0 +1,205 @@
+//! What the control plane asks of one particular node. None of it needs the directory to be up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rookery_cluster::Cluster;
+use rookery_runtime::{Caller, NodeId, NodeInfo, Service, ServiceId, format};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::reply;
+use crate::founding::Founder;
+use crate::mirror::Mirror;
+use crate::placement::Health;
+use crate::shelf::{Drawer, Shelf};
+use crate::{Error, Result};
+
+/// Each is answered with an encoded [`Result`] of the type that its comment names.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// [`Report`]
+    Report,
+    /// `Vec<NodeInfo>`: every node that this one has heard of or waits for.
+    Acquaintances,
+    /// `()`, once this node will never again wait for those.
+    Forget(Vec<NodeId>),
+    /// `()`, once this node has caught up with the directory and destroyed what that disowns.
+    Sweep,
+    /// `()`, once this node has founded the directory.
+    Found,
+    /// `Knowledge`
+    Canvass,
+    /// `()`, once this node will agree to no directory but one that is founded on those.
+    Pledge(Vec<NodeId>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// What keeps the node from being up.
+    pub waiting_for: Option<String>,
+    pub replicas: usize,
+    pub leaders: usize,
+}
+
+pub struct Agent {
+    pub cluster: Arc<Cluster>,
+    pub mirror: Arc<Mirror>,
+    pub shelf: Shelf,
+    pub founder: Founder,
+    forgotten: Mutex<BTreeSet<NodeId>>,
+    /// Held while `forgotten` is changed and written, so that the disk gets the changes in order.
+    forgetting: tokio::sync::Mutex<()>,
+}
+
+#[async_trait]
+impl Service for Agent {
+    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
+        match format::decode(&request) {
+            Err(error) => reply::<()>(Err(error.into())),
+            Ok(Request::Report) => reply(Ok(self.report().await)),
+            Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
+            Ok(Request::Forget(nodes)) => reply(self.forget(&nodes).await),
+            Ok(Request::Sweep) => reply(self.sweep().await),
+            Ok(Request::Found) => reply(self.found().await),
+            Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
+            Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
+        }
+    }
+}
+
+impl Agent {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        mirror: Arc<Mirror>,
+        shelf: Shelf,
+        absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
+    ) -> rookery_storage::Result<Arc<Agent>> {
+        let forgotten: BTreeSet<NodeId> = shelf.load(Drawer::Forgotten)?.pop().unwrap_or_default();
+        forgotten.iter().for_each(|&node| cluster.forget(node));
+        let founder = Founder::new(&shelf, absent_seeds)?;
+        let (forgotten, forgetting) = (Mutex::new(forgotten), Default::default());
+        Ok(Arc::new(Agent { cluster, mirror, shelf, founder, forgotten, forgetting }))
+    }
+
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        node: &NodeInfo,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<T> {
+        let request = format::encode(request).into();
+        let call = self.cluster.network().call(node.id, ServiceId::Agent, request);
+        match self.cluster.env().timeout(patience, call).await {
+            Ok(Ok(reply)) => format::decode(&reply)?,
+            _ => Err(Error::Unavailable(format!("node {} does not answer; try again", node.name))),
+        }
+    }
+
+    /// Asks every linked node at once, this one too.
+    pub async fn ask_all<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        patience: Duration,
+    ) -> Vec<(NodeInfo, Result<T>)> {
+        let asks = self.cluster.network().linked().into_iter().map(|node| async {
+            let answer = self.ask(&node, request, patience).await;
+            (node, answer)
+        });
+        join_all(asks).await
+    }
+
+    pub fn me(&self) -> NodeInfo {
+        let network = self.cluster.network();
+        let me = network.linked().into_iter().find(|node| node.id == network.me());
+        me.expect("a node is linked to itself")
+    }
+
+    pub fn linked(&self) -> BTreeSet<NodeId> {
+        self.cluster.network().linked().iter().map(|node| node.id).collect()
+    }
+
+    /// How each node is doing at this moment, given those that have been silent for long.
+    pub fn health(&self, lost: BTreeSet<NodeId>) -> impl Fn(NodeId) -> Health + use<> {
+        let (linked, forgotten) = (self.linked(), self.forgotten.lock().clone());
+        move |node| match () {
+            () if linked.contains(&node) => Health::Alive,
+            () if forgotten.contains(&node) => Health::Forgotten,
+            () if lost.contains(&node) => Health::Lost,
+            () => Health::Silent,
+        }
+    }
+
+    pub fn roster(&self) -> Vec<NodeInfo> {
+        self.mirror.read().members.values().map(|member| member.info.clone()).collect()
+    }
+
+    /// A node may be awaited after it has left the roster, and then goes by its id.
+    async fn acquaintances(&self) -> Vec<NodeInfo> {
+        let awaited = self.cluster.status().await.awaited.into_iter();
+        let awaited = awaited.map(|id| NodeInfo { id, name: self.name_of(id), zone: None });
+        awaited.chain(self.roster()).collect()
+    }
+
+    /// A node's name, or its id if this node has not heard of it.
+    pub fn name_of(&self, id: NodeId) -> String {
+        let known = self.mirror.read().members.get(&id).map(|member| member.info.clone());
+        let linked = || self.cluster.network().linked().into_iter().find(|node| node.id == id);
+        known.or_else(linked).map_or_else(|| id.to_string(), |node| node.name)
+    }
+
+    pub async fn report(&self) -> Report {
+        let status = self.cluster.status().await;
+        let waiting_for = match &status.awaited[..] {
+            _ if status.caught_up => self.unmet_duty().await,
+            [] => Some("its replicas to catch up".into()),
+            awaited => {
+                let names: Vec<String> = awaited.iter().map(|&node| self.name_of(node)).collect();
+                Some(format!("word from node {}", names.join(", ")))
+            }
+        };
+        Report { waiting_for, replicas: status.replicas, leaders: status.leaders }
+    }
+
+    /// What the directory counts on this node for, and its replicas cannot know of.
+    async fn unmet_duty(&self) -> Option<String> {
+        let (me, roster) = (self.me(), self.roster());
+        if !self.mirror.has_caught_up() || !roster.contains(&me) {
+            return Some("the directory".into());
+        }
+        if roster.iter().any(|node| node.name == me.name && node.id != me.id) {
+            return Some("the replicas of its former disk to be rebuilt".into());
+        }
+        let missing = self.audit().await.missing;
+        (missing > 0).then(|| format!("{missing} replicas that were made while it was away"))
+    }
+
+    async fn forget(&self, nodes: &[NodeId]) -> Result<()> {
+        self.change_forgotten(|forgotten| forgotten.extend(nodes)).await?;
+        nodes.iter().for_each(|&node| self.cluster.forget(node));
+        Ok(())
+    }
+
+    /// A node that is back after all must be waited for again, or its promises could be missed.
+    pub async fn remember_returners(&self) -> Result<()> {
+        let linked = self.linked();
+        if self.forgotten.lock().is_disjoint(&linked) {
+            return Ok(());
+        }
+        self.change_forgotten(|forgotten| forgotten.retain(|node| !linked.contains(node))).await
+    }
+
+    async fn change_forgotten(&self, change: impl FnOnce(&mut BTreeSet<NodeId>)) -> Result<()> {
+        let _alone = self.forgetting.lock().await;
+        let mut forgotten = self.forgotten.lock().clone();
+        change(&mut forgotten);
+        self.shelf.keep(Drawer::Forgotten, &forgotten).await?;
+        *self.forgotten.lock() = forgotten;
+        Ok(())
+    }
+}

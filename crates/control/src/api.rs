@@ -1,0 +1,128 @@
+//! What customers and operators send and get back. The field names are those of the JSON.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The header that makes a repeated `POST /v1/databases` return the database that it first made.
+pub const REQUEST_KEY_HEADER: &str = "idempotency-key";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateDatabase {
+    pub name: String,
+    pub size_bytes: u64,
+    pub tps: u32,
+}
+
+/// What is left out stays as it is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ResizeDatabase {
+    pub size_bytes: Option<u64>,
+    pub tps: Option<u32>,
+}
+
+/// Asks for a partition to be led from a node, which gets a replica first if it has none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MovePartition {
+    pub partition: u64,
+    pub to: NodeName,
+}
+
+/// What the directory knows of a database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Database {
+    pub name: String,
+    pub size_bytes: u64,
+    pub tps: u32,
+    pub moves_running: u64,
+    pub moves_done: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreatedDatabase {
+    /// The only time that the password is told.
+    pub url: String,
+    #[serde(flatten)]
+    pub database: Database,
+}
+
+/// A database and what its partitions say. What an unreachable one would have said is `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseDetail {
+    #[serde(flatten)]
+    pub database: Database,
+    pub used_bytes: Option<u64>,
+    pub partitions: Vec<PartitionDetail>,
+    pub committed: Option<u64>,
+    pub committed_cross_partition: u64,
+    pub committed_cross_node: u64,
+    pub lookups_fanned_out: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionDetail {
+    pub id: u64,
+    pub leader: Option<NodeName>,
+    pub replicas: Vec<NodeName>,
+    pub bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FleetStatus {
+    pub nodes: Vec<NodeStatus>,
+    /// The nodes that hold a replica. The others can be switched off.
+    pub nodes_in_use: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeName,
+    /// It runs and has caught up, so the next node may safely go.
+    pub up: bool,
+    pub zone: Option<String>,
+    pub replicas: usize,
+    pub leaders: usize,
+    pub draining: bool,
+    /// Why it is not up.
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forgotten {
+    pub node: NodeName,
+    pub told: Vec<NodeName>,
+    /// These go on waiting for the node until they too are told.
+    pub not_told: Vec<NodeName>,
+    pub risk: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    pub error: String,
+}
+
+/// What operators call a machine. The nodes of a local cluster are numbers, in JSON too.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum NodeName {
+    Index(u32),
+    Host(String),
+}
+
+impl From<&str> for NodeName {
+    fn from(name: &str) -> NodeName {
+        match name.parse::<u32>() {
+            Ok(index) if index.to_string() == name => NodeName::Index(index),
+            _ => NodeName::Host(name.to_owned()),
+        }
+    }
+}
+
+impl fmt::Display for NodeName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            NodeName::Index(index) => index.fmt(f),
+            NodeName::Host(host) => host.fmt(f),
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The calls of customers, on any node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_layout::Quota;
+use rookery_runtime::NodeId;
+
+use crate::api::{
+    CreateDatabase, CreatedDatabase, Database, DatabaseDetail, MovePartition, NodeName,
+    PartitionDetail, ResizeDatabase,
+};
+use crate::directory::{self, Inspection, Request};
+use crate::record::TenantRecord;
+use crate::{Control, Error, Result, agent};
+
+/// PostgreSQL's own limit, past which clients cut a name short.
+const NAME_BYTES_MAX: usize = 63;
+const SIZE_BYTES_MAX: u64 = 100_000_000_000_000;
+const TPS_MAX: u32 = 1_000_000;
+
+/// How long a change waits for the directory: several elections.
+pub(crate) const CHANGE_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a report waits for what it can do without: one election.
+const REPORT_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Control {
+    /// Repeating a call with the same `request_key` returns the database that it made.
+    pub async fn create_database(
+        &self,
+        order: CreateDatabase,
+        request_key: Option<&[u8]>,
+    ) -> Result<CreatedDatabase> {
+        let CreateDatabase { name, size_bytes, tps } = order;
+        check_name(&name)?;
+        check_quota(Some(size_bytes), Some(tps))?;
+        let env = self.cluster.env();
+        let mut random_key = [0; 32];
+        env.fill_random(&mut random_key);
+        let password = self.keys.password(&name, request_key.unwrap_or(&random_key));
+        let (text, verifier) =
+            env.offload(move || (password.text.clone(), password.verifier())).await;
+        let request = Request::Create { name, quota: Quota { size_bytes, tps }, verifier };
+        let record: TenantRecord = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
+        let url =
+            format!("postgres://{}:{text}@{}/{}", record.user(), self.public_address, record.name);
+        Ok(CreatedDatabase { url, database: summary(&record) })
+    }
+
+    pub async fn list_databases(&self) -> Result<Vec<Database>> {
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        Ok(self.mirror.tenants().iter().map(|record| summary(record)).collect())
+    }
+
+    /// Answers what it can while the directory or the partition is away.
+    pub async fn show_database(&self, name: &str) -> Result<DatabaseDetail> {
+        let record = match (self.mirror.catch_up(REPORT_PATIENCE).await, self.mirror.tenant(name)) {
+            (_, Some(record)) => record,
+            (Ok(()), None) => return Err(Error::no_database(name)),
+            (Err(error), None) => return Err(error),
+        };
+        let seen = self.inspect(&record).await.ok();
+        let name_of = |&node: &NodeId| NodeName::from(self.agent.name_of(node).as_str());
+        let voters = seen.as_ref().map_or(&record.replicas, |seen| &seen.voters);
+        let mut replicas: Vec<NodeName> = voters.iter().map(name_of).collect();
+        replicas.sort();
+        replicas.dedup();
+        let used_bytes = seen.as_ref().map(|seen| seen.used_bytes);
+        let leader = seen.as_ref().map(|seen| name_of(&seen.leader));
+        let home =
+            PartitionDetail { id: record.layout.home.0, leader, replicas, bytes: used_bytes };
+        Ok(DatabaseDetail {
+            database: summary(&record),
+            used_bytes,
+            partitions: vec![home],
+            committed: seen.map(|seen| seen.committed),
+            // A tenant is one partition, so nothing crosses or fans out.
+            committed_cross_partition: 0,
+            committed_cross_node: 0,
+            lookups_fanned_out: 0,
+        })
+    }
+
+    /// When it returns, sessions on every node that answers have the new quota.
+    pub async fn resize_database(&self, name: &str, resize: ResizeDatabase) -> Result<Database> {
+        if resize.size_bytes.is_none() && resize.tps.is_none() {
+            return Err(Error::Invalid("give a new size, a new rate, or both".into()));
+        }
+        check_quota(resize.size_bytes, resize.tps)?;
+        check_name(name).map_err(|_| Error::no_database(name))?;
+        let request = Request::Resize { name: name.to_owned(), resize };
+        let record = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
+        self.spread_news().await;
+        Ok(summary(&record))
+    }
+
+    /// Nodes that do not answer destroy their replicas when they are back.
+    pub async fn drop_database(&self, name: &str) -> Result<Database> {
+        let record = self.current(name).await?;
+        let request = Request::Drop { name: name.to_owned(), id: record.id };
+        directory::ask::<()>(&self.cluster, &request, CHANGE_PATIENCE).await?;
+        self.spread_news().await;
+        Ok(summary(&record))
+    }
+
+    /// Returns once the move is recorded. From then on it survives any crash.
+    pub async fn move_partition(&self, name: &str, order: MovePartition) -> Result<Database> {
+        let record = self.current(name).await?;
+        let partition = record.layout.home;
+        if order.partition != partition.0 {
+            return Err(Error::NotFound(format!(
+                "database {name:?} has no partition {}; its partition is {}",
+                order.partition, partition.0
+            )));
+        }
+        let leader = self.inspect(&record).await?.leader;
+        let request =
+            Request::Move { name: name.to_owned(), partition, leader, to: order.to.to_string() };
+        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+    }
+
+    async fn current(&self, name: &str) -> Result<Arc<TenantRecord>> {
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        self.mirror.tenant(name).ok_or_else(|| Error::no_database(name))
+    }
+
+    async fn inspect(&self, record: &TenantRecord) -> Result<Inspection> {
+        let hints: Vec<NodeId> = record.holders().collect();
+        directory::inspect(&self.cluster, record.layout.home, &hints, REPORT_PATIENCE).await
+    }
+
+    /// Only hurries what the feed would do anyway, so failures do not matter.
+    async fn spread_news(&self) {
+        self.agent.ask_all::<()>(&agent::Request::Sweep, REPORT_PATIENCE).await;
+    }
+}
+
+fn summary(record: &TenantRecord) -> Database {
+    Database {
+        name: record.name.to_string(),
+        size_bytes: record.quota.size_bytes,
+        tps: record.quota.tps,
+        moves_running: record.moving.is_some().into(),
+        moves_done: record.moves_done,
+    }
+}
+
+/// A name must need no escaping in a URL or on a command line.
+fn check_name(name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+    if is_plain && (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.starts_with('-') {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "a database's name is 1 to {NAME_BYTES_MAX} letters, digits, '_' or '-', not starting with '-'"
+    )))
+}
+
+fn check_quota(size_bytes: Option<u64>, tps: Option<u32>) -> Result<()> {
+    if size_bytes.is_some_and(|size| !(1..=SIZE_BYTES_MAX).contains(&size)) {
+        let terabytes = SIZE_BYTES_MAX / 1_000_000_000_000;
+        return Err(Error::Invalid(format!(
+            "the size must be above zero and at most {terabytes}TB"
+        )));
+    }
+    if tps.is_some_and(|tps| !(1..=TPS_MAX).contains(&tps)) {
+        return Err(Error::Invalid(format!("the rate must be from 1 to {TPS_MAX} tps")));
+    }
+    Ok(())
+}

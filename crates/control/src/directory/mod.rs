@@ -1,0 +1,210 @@
+//! The service at the directory's leader, and the way to call it.
+//!
+//! Every request is idempotent, so a caller that loses the leader simply asks the next one. Each
+//! change is one transaction, so a crash at any step leaves all of it or nothing.
+
+mod feed;
+mod provision;
+mod roster;
+mod rows;
+mod steward;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rookery_cluster::{Cluster, LeaderService};
+use rookery_layout::{PartitionId, Quota, TenantId};
+use rookery_runtime::{Caller, NodeId, NodeInfo, ServiceId, format};
+use rookery_transaction::Leader;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use feed::{NEWS_WAIT, Page};
+
+use crate::agent::Agent;
+use crate::api::ResizeDatabase;
+use crate::credentials::Verifier;
+use crate::placement::Fleet;
+use crate::record::{Member, Version};
+use crate::{Error, Result};
+use feed::Feed;
+use steward::Steward;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Each is answered with an encoded [`Result`] of the type that its comment names.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// [`Page`]
+    Changes { after: Version },
+    /// `bool`: whether there may be changes. Waits up to [`NEWS_WAIT`] for some.
+    AwaitNews { after: Version },
+    /// `TenantRecord`. A tenant that has this very verifier was made by this very request.
+    Create { name: String, quota: Quota, verifier: Verifier },
+    /// `TenantRecord`
+    Resize { name: String, resize: ResizeDatabase },
+    /// `()`. It names the id, so that a repeat cannot drop a successor of the same name.
+    Drop { name: String, id: TenantId },
+    /// `TenantRecord`, once the move is recorded.
+    Move { name: String, partition: PartitionId, leader: NodeId, to: String },
+    /// `Vec<PartitionId>`: those of these that belong to no tenant, and never will.
+    Orphans(Vec<PartitionId>),
+    /// `()`
+    Register(NodeInfo),
+    /// `()`
+    Drain { node: String, draining: bool },
+    /// [`Inspection`]. The one request that is for the leader of any partition.
+    Inspect,
+}
+
+/// What a partition's leader says of it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Inspection {
+    pub leader: NodeId,
+    pub voters: Vec<NodeId>,
+    pub used_bytes: u64,
+    pub committed: u64,
+}
+
+/// Asks the directory's leader, whoever that is or becomes within `patience`.
+pub async fn ask<T: DeserializeOwned>(
+    cluster: &Cluster,
+    request: &Request,
+    patience: Duration,
+) -> Result<T> {
+    ask_leader(cluster, PartitionId::DIRECTORY, &[], request, patience).await
+}
+
+pub async fn inspect(
+    cluster: &Cluster,
+    partition: PartitionId,
+    hints: &[NodeId],
+    patience: Duration,
+) -> Result<Inspection> {
+    let inspection = ask_leader(cluster, partition, hints, &Request::Inspect, patience).await;
+    inspection.map_err(|_| {
+        Error::Unavailable(format!(
+            "partition {} has no leader at the moment; see `rookery fleet status`",
+            partition.0
+        ))
+    })
+}
+
+async fn ask_leader<T: DeserializeOwned>(
+    cluster: &Cluster,
+    partition: PartitionId,
+    hints: &[NodeId],
+    request: &Request,
+    patience: Duration,
+) -> Result<T> {
+    let request = Bytes::from(format::encode(request));
+    let mut last_error = Error::no_directory();
+    let attempts = async {
+        loop {
+            let call =
+                cluster.call(partition, hints, ServiceId::Directory, request.clone(), patience);
+            if let Ok((_, reply)) = call.await {
+                match format::decode(&reply)? {
+                    Err(error @ Error::Unavailable(_)) => last_error = error,
+                    answer => return answer,
+                }
+            }
+            cluster.env().sleep(RETRY_PAUSE).await;
+        }
+    };
+    let answer = cluster.env().timeout(patience, attempts).await;
+    answer.unwrap_or(Err(last_error))
+}
+
+/// What one node keeps in memory for the times when it leads the directory.
+pub struct Directory {
+    agent: Arc<Agent>,
+    feed: Feed,
+    steward: Steward,
+    /// Replicas that were just placed on each node, and that the mirror may not count yet.
+    reserved: Mutex<BTreeMap<NodeId, usize>>,
+}
+
+/// The directory during one term of leadership.
+#[derive(Clone)]
+struct Office {
+    directory: Arc<Directory>,
+    leader: Arc<Leader>,
+}
+
+struct Service(Arc<Directory>);
+
+impl Directory {
+    pub fn service(agent: Arc<Agent>) -> Arc<dyn LeaderService> {
+        let (feed, steward, reserved) = Default::default();
+        Arc::new(Service(Arc::new(Directory { agent, feed, steward, reserved })))
+    }
+}
+
+#[async_trait]
+impl LeaderService for Service {
+    async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
+        let office = Office { directory: self.0.clone(), leader };
+        let is_directory = office.leader.partition() == PartitionId::DIRECTORY;
+        if is_directory {
+            // Every node waits here for news, so a new leader is soon asked something.
+            office.ensure_steward();
+        }
+        match format::decode(&request) {
+            Err(error) => reply::<()>(Err(error.into())),
+            Ok(Request::Inspect) => reply(office.inspect().await),
+            Ok(Request::Changes { after }) => reply(office.changes(after).await),
+            Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),
+            Ok(Request::Create { name, quota, verifier }) => {
+                reply(office.create(&name, quota, verifier).await)
+            }
+            Ok(Request::Resize { name, resize }) => reply(office.resize(&name, resize).await),
+            Ok(Request::Drop { name, id }) => reply(office.drop_tenant(&name, id).await),
+            Ok(Request::Move { name, partition, leader, to }) => {
+                reply(office.order_move(&name, partition, leader, &to).await)
+            }
+            Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
+            Ok(Request::Register(info)) => reply(office.register(info).await),
+            Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),
+        }
+    }
+}
+
+pub fn reply<T: Serialize>(answer: Result<T>) -> Bytes {
+    format::encode(&answer).into()
+}
+
+impl Office {
+    fn agent(&self) -> &Agent {
+        &self.directory.agent
+    }
+
+    fn cluster(&self) -> &Arc<Cluster> {
+        &self.directory.agent.cluster
+    }
+
+    async fn inspect(&self) -> Result<Inspection> {
+        let usage = self.leader.usage().await?;
+        Ok(Inspection {
+            leader: self.cluster().network().me(),
+            voters: self.leader.voters(),
+            used_bytes: usage.used_bytes,
+            committed: usage.committed,
+        })
+    }
+
+    /// The picture that placement works from. Only `members` need be exact.
+    fn fleet(&self, members: Vec<Member>) -> Fleet {
+        let mut load = self.agent().mirror.read().load.clone();
+        for (&node, reserved) in self.directory.reserved.lock().iter() {
+            *load.entry(node).or_default() += reserved;
+        }
+        self.leader.voters().into_iter().for_each(|node| *load.entry(node).or_default() += 1);
+        let health = self.agent().health(self.directory.steward.lost());
+        Fleet::new(members, health, |node| load.get(&node).copied().unwrap_or_default())
+    }
+}

@@ -1,0 +1,160 @@
+//! Creating, resizing, moving and dropping tenants.
+//!
+//! P1. A partition is created inside the transaction that records its tenant, which holds the
+//!     lock on its id meanwhile. So a tenant that is recorded has a working partition.
+//! P2. A node destroys a replica only once it has taken that lock and found no row. The id is never
+//!     drawn again, so by then the tenant was dropped, or its creation failed for good.
+//!
+//! Nothing is written ahead of a creation or after a drop, and no crash leaves work to finish.
+
+use std::time::Duration;
+
+use rookery_layout::{Layout, PartitionId, Quota, TenantId};
+use rookery_runtime::NodeId;
+
+use super::Office;
+use super::rows::{Rows, SHARED};
+use crate::api::ResizeDatabase;
+use crate::credentials::Verifier;
+use crate::record::{Change, Subject, TenantRecord};
+use crate::{Error, Result};
+
+const CREATE_PATIENCE: Duration = Duration::from_secs(4);
+
+impl Office {
+    pub(super) async fn create(
+        &self,
+        name: &str,
+        quota: Quota,
+        verifier: Verifier,
+    ) -> Result<TenantRecord> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        if let Some(existing) = rows.tenant(name).await? {
+            let duplicate =
+                || Error::Refused(format!("database {name:?} already exists; choose another name"));
+            let is_ours = existing.verifier == verifier;
+            return rows.conclude(is_ours.then_some(existing).ok_or_else(duplicate)).await;
+        }
+        let members = rows.members(SHARED).await?;
+        let home = rows.add_partition().await?;
+        let replicas = self.fleet(members).place()?;
+        let reservation = Reservation::new(self.clone(), replicas.clone());
+        if self.cluster().create(home, &replicas, CREATE_PATIENCE).await.is_err() {
+            return Err(Error::Unavailable(
+                "the nodes chosen for the database did not answer; see `rookery fleet status`"
+                    .into(),
+            ));
+        }
+        let record = TenantRecord {
+            name: name.into(),
+            id: TenantId(home.0),
+            quota,
+            layout: Layout::whole(home),
+            verifier,
+            replicas,
+            moving: None,
+            moves_done: 0,
+        };
+        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        self.cluster().env().spawn(reservation.hand_to_mirror());
+        Ok(record)
+    }
+
+    pub(super) async fn resize(&self, name: &str, resize: ResizeDatabase) -> Result<TenantRecord> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(mut record) = rows.tenant(name).await? else {
+            return rows.conclude(Err(Error::no_database(name))).await;
+        };
+        record.quota = Quota {
+            size_bytes: resize.size_bytes.unwrap_or(record.quota.size_bytes),
+            tps: resize.tps.unwrap_or(record.quota.tps),
+        };
+        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        Ok(record)
+    }
+
+    pub(super) async fn drop_tenant(&self, name: &str, id: TenantId) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
+            return rows.conclude(Ok(())).await;
+        };
+        rows.remove_partition(record.layout.home).await?;
+        let at = self.cluster().env().wall_clock();
+        let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
+        rows.publish(&self.directory.feed, removal).await
+    }
+
+    /// Records a move for the steward to carry out.
+    pub(super) async fn order_move(
+        &self,
+        name: &str,
+        partition: PartitionId,
+        leader: NodeId,
+        to: &str,
+    ) -> Result<TenantRecord> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(mut record) = rows.tenant(name).await?.filter(|it| it.layout.home == partition)
+        else {
+            return rows.conclude(Err(Error::no_database(name))).await;
+        };
+        let fleet = self.fleet(rows.members(SHARED).await?);
+        let wanted = fleet.named(to).and_then(|to| fleet.move_to(&record.replicas, leader, to));
+        match (wanted, &record.moving) {
+            (Err(refusal), _) => rows.conclude(Err(refusal)).await,
+            (Ok(wanted), Some(running)) if running.lead == wanted.lead => {
+                rows.conclude(Ok(record)).await
+            }
+            (Ok(_), Some(_)) => {
+                let reason = format!("partition {} is already moving; wait for that", partition.0);
+                rows.conclude(Err(Error::Refused(reason))).await
+            }
+            (Ok(wanted), None) => {
+                record.moving = Some(Box::new(wanted));
+                rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+                self.nudge_steward();
+                Ok(record)
+            }
+        }
+    }
+
+    pub(super) async fn orphans(&self, partitions: Vec<PartitionId>) -> Result<Vec<PartitionId>> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let mut orphans = Vec::new();
+        for partition in partitions {
+            if partition != PartitionId::DIRECTORY && !rows.has_partition(partition).await? {
+                orphans.push(partition);
+            }
+        }
+        rows.conclude(Ok(orphans)).await
+    }
+}
+
+/// Counts new replicas as load until the mirror does, so that a burst of tenants spreads out.
+struct Reservation {
+    office: Office,
+    nodes: Vec<NodeId>,
+}
+
+impl Reservation {
+    fn new(office: Office, nodes: Vec<NodeId>) -> Reservation {
+        for &node in &nodes {
+            *office.directory.reserved.lock().entry(node).or_default() += 1;
+        }
+        Reservation { office, nodes }
+    }
+
+    async fn hand_to_mirror(self) {
+        // If it fails, the load is too low until the mirror next catches up, which does no harm.
+        _ = self.office.agent().mirror.catch_up(CREATE_PATIENCE).await;
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut reserved = self.office.directory.reserved.lock();
+        for &node in &self.nodes {
+            reserved.entry(node).and_modify(|count| *count -= 1);
+        }
+        reserved.retain(|_, count| *count > 0);
+    }
+}

@@ -1,0 +1,81 @@
+//! Nodes arriving, being drained, and leaving.
+//!
+//! Each of these owns the roster's lock, and so waits for whoever is placing a replica. A mirror
+//! that catches up under that lock knows of every replica that a node has been given.
+
+use std::time::Duration;
+
+use rookery_runtime::{NodeId, NodeInfo};
+
+use super::Office;
+use super::rows::{EXCLUSIVE, Rows};
+use crate::record::{Change, Member, Subject};
+use crate::{Error, Result};
+
+const MIRROR_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Office {
+    pub(super) async fn register(&self, info: NodeInfo) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let members = rows.members(EXCLUSIVE).await?;
+        if members.iter().any(|member| member.info == info) {
+            return rows.conclude(Ok(())).await;
+        }
+        // It is the machine that an operator drains, whatever disk it has.
+        let draining =
+            members.iter().any(|member| member.info.name == info.name && member.draining);
+        tracing::info!(node = %info.id, name = info.name, "registering a node");
+        let member = Member { info, arrival: rows.draw()?, draining };
+        rows.publish(&self.directory.feed, Change::Member(member)).await?;
+        self.nudge_steward();
+        Ok(())
+    }
+
+    pub(super) async fn drain(&self, name: &str, draining: bool) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let members = rows.members(EXCLUSIVE).await?;
+        self.agent().mirror.catch_up(MIRROR_PATIENCE).await?;
+        match self.drained(members, name, draining) {
+            Ok(member) => rows.publish(&self.directory.feed, Change::Member(member)).await?,
+            Err(refusal) => return rows.conclude(Err(refusal)).await,
+        }
+        self.nudge_steward();
+        Ok(())
+    }
+
+    /// The member as it will be, unless one of its replicas would have nowhere to go.
+    fn drained(&self, mut members: Vec<Member>, name: &str, draining: bool) -> Result<Member> {
+        let id = self.fleet(members.clone()).named(name)?.id();
+        members.iter_mut().filter(|it| it.info.id == id).for_each(|it| it.draining = draining);
+        let fleet = self.fleet(members);
+        let is_stuck = |voters: &[NodeId]| draining && fleet.mend(voters).contains(&id);
+        let stuck_tenant = self.agent().mirror.tenants().into_iter().find(|record| {
+            is_stuck(record.moving.as_ref().map_or(&record.replicas, |moving| &moving.voters))
+        });
+        let stuck = match stuck_tenant {
+            Some(record) => format!("database {:?}", record.name),
+            None if is_stuck(&self.leader.voters()) => "the directory".to_owned(),
+            None => return Ok(fleet.named(name)?.member.clone()),
+        };
+        Err(Error::Refused(format!(
+            "too few nodes or zones are up to take node {name}'s replica of {stuck}; add a node \
+             first"
+        )))
+    }
+
+    /// Strikes a node that is gone off the roster, once no partition counts on it.
+    pub(super) async fn strike_off(&self, id: NodeId) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let members = rows.members(EXCLUSIVE).await?;
+        self.agent().mirror.catch_up(MIRROR_PATIENCE).await?;
+        let fleet = self.fleet(members);
+        let is_free = fleet.nodes().any(|node| node.id() == id && node.is_gone() && node.load == 0);
+        if !is_free {
+            return Ok(());
+        }
+        tracing::info!(node = %id, "every replica of a node that is gone has been rebuilt");
+        let at = self.cluster().env().wall_clock();
+        rows.publish(&self.directory.feed, Change::Removed { subject: Subject::Member(id), at })
+            .await
+    }
+}

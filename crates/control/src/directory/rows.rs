@@ -1,0 +1,205 @@
+//! The directory's rows, as one transaction sees them.
+//!
+//! Each tenant and member has one row in `FEED`, at the version of its last change, and one in
+//! `SUBJECTS` that points there and stands for it in the lock table. A removal leaves only a row
+//! in `FEED`, until that is trimmed. No row is written by every change, so changes to different
+//! subjects share their flushes.
+
+use std::sync::Arc;
+
+use rookery_kv::{
+    Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, SequenceId, SequenceRule,
+    Transaction, cells,
+};
+use rookery_layout::PartitionId;
+use rookery_runtime::format;
+use rookery_transaction::{Leader, LocalTransaction};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::feed::Feed;
+use crate::record::{Change, Member, Subject, TenantRecord, Version};
+use crate::{Error, Result};
+
+/// From a subject's key to its version.
+const SUBJECTS: IndexId = IndexId::FIRST_USER;
+/// From a version to itself and its change.
+const FEED: IndexId = IndexId(SUBJECTS.0 + 1);
+/// The partitions that belong to a tenant.
+const PARTITIONS: IndexId = IndexId(SUBJECTS.0 + 2);
+/// One row: the version of the newest removal that was trimmed from the feed.
+const FLOOR: IndexId = IndexId(SUBJECTS.0 + 3);
+
+const PARTITION_IDS: SequenceId = SequenceId(1);
+const FROM_ONE: SequenceRule =
+    SequenceRule { start: 1, increment: 1, min: 1, max: i64::MAX, cycle: false };
+
+pub const SHARED: Access = Access::read(ColumnSet::ALL);
+pub const EXCLUSIVE: Access = Access::EXCLUSIVE;
+
+pub struct Rows(LocalTransaction);
+
+impl Rows {
+    /// Reads one committed state, and waits for no writer.
+    pub fn snapshot(leader: &Arc<Leader>) -> Result<Rows> {
+        let mut transaction = leader.begin(None)?;
+        transaction.declare_read_only();
+        Ok(Rows(transaction))
+    }
+
+    /// Reads under locks that it keeps, and so waits for writers.
+    pub async fn locking(leader: &Arc<Leader>) -> Result<Rows> {
+        let mut transaction = leader.begin(None)?;
+        transaction.begin_statement();
+        transaction.intend_to_write().await?;
+        Ok(Rows(transaction))
+    }
+
+    /// Ends a transaction that changes nothing, and vouches for what it concluded (R1).
+    pub async fn conclude<T>(mut self, answer: Result<T>) -> Result<T> {
+        self.0.confirm().await?;
+        answer
+    }
+
+    /// Commits, with `change` as the newest entry of the feed.
+    pub async fn publish(mut self, feed: &Feed, change: Change) -> Result<()> {
+        let key = change.subject().key();
+        if let Some(former) = self.take::<Version>(SUBJECTS, &key).await? {
+            self.take::<Version>(FEED, &former.key()).await?;
+        }
+        // Readers of the feed wait for this stamp, so every contended lock is taken before it.
+        let stamp = feed.stamp(&mut self)?;
+        if !matches!(change, Change::Removed { .. }) {
+            self.put(SUBJECTS, &key, &stamp.version).await?;
+        }
+        self.put(FEED, &stamp.version.key(), &(stamp.version, change)).await?;
+        Ok(self.0.commit(None).await?)
+    }
+
+    /// Commits, with the removals at these versions gone from the feed.
+    pub async fn trim(mut self, removals: &[Version]) -> Result<()> {
+        let mut floor = self.take(FLOOR, &[]).await?.unwrap_or_default();
+        for &version in removals {
+            self.take::<Version>(FEED, &version.key()).await?;
+            floor = version.max(floor);
+        }
+        self.put(FLOOR, &[], &floor).await?;
+        Ok(self.0.commit(None).await?)
+    }
+
+    pub async fn floor(&mut self) -> Result<Version> {
+        Ok(self.get(FLOOR, &[], SHARED).await?.unwrap_or_default())
+    }
+
+    /// The first changes after `after` and before `before`. None means that there are none.
+    pub async fn changes(
+        &mut self,
+        after: Version,
+        before: Option<Version>,
+        limit: usize,
+    ) -> Result<Vec<(Version, Change)>> {
+        let end = before.map(|before| before.max(after).key().to_vec());
+        let range = KeyRange { start: KeyRange::successor(&after.key()), end };
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.scan(FEED, range, SHARED, Some(limit)).await
+    }
+
+    pub async fn tenant(&mut self, name: &str) -> Result<Option<TenantRecord>> {
+        let key = Subject::Tenant(name.into()).key();
+        let Some(version) = self.get(SUBJECTS, &key, EXCLUSIVE).await? else { return Ok(None) };
+        match self.change_at(version, EXCLUSIVE).await? {
+            Change::Tenant(record) => Ok(Some(record)),
+            other => unreachable!("the tenant {name:?} points at {other:?}"),
+        }
+    }
+
+    /// The roster. Whoever gives a node a replica shares it, and whoever changes it owns it.
+    pub async fn members(&mut self, access: Access) -> Result<Vec<Member>> {
+        let range = KeyRange::prefixed(Subject::MEMBER_PREFIX);
+        let mut members = Vec::new();
+        for version in self.scan(SUBJECTS, range, access, None).await? {
+            match self.change_at(version, access).await? {
+                Change::Member(member) => members.push(member),
+                other => unreachable!("a member points at {other:?}"),
+            }
+        }
+        Ok(members)
+    }
+
+    /// Draws an id that is never used again, and owns it until this transaction ends.
+    pub async fn add_partition(&mut self) -> Result<PartitionId> {
+        let id = self.0.sequence_next(PARTITION_IDS, &FROM_ONE).await?;
+        let id = id.ok_or_else(|| Error::Refused("partition ids have run out".into()))?;
+        let partition = PartitionId(id.unsigned_abs());
+        self.put(PARTITIONS, &partition.0.to_be_bytes(), &()).await?;
+        Ok(partition)
+    }
+
+    pub async fn remove_partition(&mut self, partition: PartitionId) -> Result<()> {
+        self.take::<()>(PARTITIONS, &partition.0.to_be_bytes()).await.map(drop)
+    }
+
+    pub async fn has_partition(&mut self, partition: PartitionId) -> Result<bool> {
+        Ok(self.get::<()>(PARTITIONS, &partition.0.to_be_bytes(), SHARED).await?.is_some())
+    }
+
+    /// A number larger than any that was drawn before, under any leader.
+    pub fn draw(&mut self) -> Result<u64> {
+        Ok(self.0.unique_id()?)
+    }
+
+    async fn change_at(&mut self, version: Version, access: Access) -> Result<Change> {
+        let entry: Option<(Version, Change)> = self.get(FEED, &version.key(), access).await?;
+        Ok(entry.expect("every subject has its row in the feed").1)
+    }
+
+    async fn get<T: DeserializeOwned>(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+    ) -> Result<Option<T>> {
+        let row = self.0.get(index, key, access, Sees::Everything).await?;
+        row.as_deref().map(decode).transpose()
+    }
+
+    async fn take<T: DeserializeOwned>(&mut self, index: IndexId, key: &[u8]) -> Result<Option<T>> {
+        let row = self.0.get(index, key, EXCLUSIVE, Sees::Everything).await?;
+        let Some(row) = row else { return Ok(None) };
+        self.0.delete(index, key, &row).await?;
+        decode(&row).map(Some)
+    }
+
+    async fn put(&mut self, index: IndexId, key: &[u8], value: &impl Serialize) -> Result<()> {
+        Ok(self.0.insert(index, key, cells::single(&format::encode(value))).await?)
+    }
+
+    async fn scan<T: DeserializeOwned>(
+        &mut self,
+        index: IndexId,
+        range: KeyRange,
+        access: Access,
+        limit: Option<usize>,
+    ) -> Result<Vec<T>> {
+        let (direction, sees) = (Direction::Forward, Sees::Everything);
+        let mut scan = Scan { index, range, direction, access, sees, limit };
+        let mut values = Vec::new();
+        while scan.limit != Some(0) {
+            let rows = self.0.scan(&mut scan).await?;
+            if rows.is_empty() {
+                break;
+            }
+            for (_, row) in rows {
+                values.push(decode(&row)?);
+            }
+            scan.limit = limit.map(|limit| limit - values.len());
+        }
+        Ok(values)
+    }
+}
+
+fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<T> {
+    Ok(format::decode(cells::first(row))?)
+}

@@ -1,0 +1,265 @@
+//! The task at the directory's leader that moves replicas to where they should be.
+//!
+//! Repair, draining and an operator's move are one thing here: record where a partition is going,
+//! reshape it, and record that it is there. Each step can be repeated, and the steward keeps
+//! nothing that matters, so its successor just looks at the records and carries on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rookery_layout::PartitionId;
+use rookery_runtime::{Moment, NodeId};
+use rookery_transaction::Leader;
+use tokio::sync::{Notify, Semaphore};
+
+use super::Office;
+use super::rows::{Rows, SHARED};
+use crate::placement::Fleet;
+use crate::record::{Change, Move, TenantRecord};
+use crate::{Error, Result};
+
+/// How long a node is silent before its replicas are rebuilt elsewhere. A restart takes less.
+const LOST_AFTER: Duration = Duration::from_secs(60);
+/// Enough that small partitions share their flushes. Each copy is paced by the node that sends it.
+const MOVES_RUNNING_MAX: usize = 64;
+const ROUND_PAUSE: Duration = Duration::from_millis(500);
+/// After this a move that has not finished is looked at afresh, and goes on if it still fits.
+const RESHAPE_PATIENCE: Duration = Duration::from_secs(10);
+/// After a longer break, silence is counted afresh: this node may have been the one that was away.
+const WATCH_GAP_MAX: Duration = Duration::from_secs(5);
+const TRIM_PAUSE: Duration = Duration::from_secs(600);
+
+pub struct Steward {
+    term: Mutex<Weak<Leader>>,
+    nudges: Notify,
+    slots: Arc<Semaphore>,
+    running: Mutex<BTreeSet<PartitionId>>,
+    watch: Mutex<Watch>,
+}
+
+impl Default for Steward {
+    fn default() -> Steward {
+        let (term, nudges, running, watch) = Default::default();
+        Steward { term, nudges, slots: Arc::new(Semaphore::new(MOVES_RUNNING_MAX)), running, watch }
+    }
+}
+
+impl Steward {
+    pub fn lost(&self) -> BTreeSet<NodeId> {
+        self.watch.lock().lost()
+    }
+}
+
+/// The steward's sense of time. It outlives a term, since an idle directory begins many.
+#[derive(Default)]
+struct Watch {
+    looked_at: Moment,
+    trimmed_at: Moment,
+    silent_since: BTreeMap<NodeId, Moment>,
+}
+
+impl Watch {
+    /// Notes who is silent, and returns whether it is time to trim the feed.
+    fn look(&mut self, now: Moment, silent: Vec<NodeId>) -> bool {
+        if now - self.looked_at > WATCH_GAP_MAX {
+            self.silent_since.clear();
+        }
+        let since = |node| (node, *self.silent_since.get(&node).unwrap_or(&now));
+        (self.silent_since, self.looked_at) = (silent.into_iter().map(since).collect(), now);
+        let is_trim_due = now - self.trimmed_at >= TRIM_PAUSE;
+        if is_trim_due {
+            self.trimmed_at = now;
+        }
+        is_trim_due
+    }
+
+    fn lost(&self) -> BTreeSet<NodeId> {
+        let is_lost = |since| self.looked_at - since >= LOST_AFTER;
+        self.silent_since.iter().filter(|&(_, &since)| is_lost(since)).map(|(&it, _)| it).collect()
+    }
+}
+
+impl Office {
+    pub(super) fn ensure_steward(&self) {
+        let this_term = Arc::downgrade(&self.leader);
+        let last_term = std::mem::replace(&mut *self.steward().term.lock(), this_term.clone());
+        if !last_term.ptr_eq(&this_term) {
+            let office = self.clone();
+            self.spawn_for_term(async move {
+                tokio::join!(biased; office.keep_watch(), office.make_rounds());
+            });
+        }
+    }
+
+    /// Has the steward look at a change now rather than at its next round.
+    pub(super) fn nudge_steward(&self) {
+        self.steward().nudges.notify_one();
+    }
+
+    fn steward(&self) -> &Steward {
+        &self.directory.steward
+    }
+
+    /// Ends `task` with the term, so that it cannot pull against the next leader's steward.
+    fn spawn_for_term(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let leader = self.leader.clone();
+        self.cluster().env().spawn(async move {
+            tokio::select! {
+                biased;
+                () = leader.deposed() => {}
+                () = task => {}
+            }
+        });
+    }
+
+    async fn keep_watch(&self) {
+        let env = self.cluster().env();
+        loop {
+            let linked = self.agent().linked();
+            let mut silent: Vec<_> = self.agent().mirror.read().members.keys().copied().collect();
+            silent.retain(|node| !linked.contains(node));
+            let is_trim_due = self.steward().watch.lock().look(env.now(), silent);
+            if is_trim_due && let Err(error) = self.trim_feed().await {
+                tracing::debug!("could not trim the feed: {error}");
+            }
+            env.sleep(ROUND_PAUSE).await;
+        }
+    }
+
+    async fn make_rounds(&self) {
+        let mirror = &self.agent().mirror;
+        // The circumstances in which there was last nothing to do. While they last, a round is free.
+        let mut settled = None;
+        loop {
+            let nudge = self.steward().nudges.notified();
+            if self.cluster().env().timeout(ROUND_PAUSE, nudge).await.is_ok() {
+                // Should this fail, a later round sees the change.
+                _ = mirror.catch_up(ROUND_PAUSE).await;
+            }
+            let generation = mirror.generation();
+            let members = mirror.read().members.values().cloned().collect();
+            let circumstances = (generation, self.leader.voters(), self.fleet(members));
+            if settled.as_ref() != Some(&circumstances) {
+                let found_work = self.round(&circumstances.2).await;
+                settled = (!found_work).then_some(circumstances);
+            }
+        }
+    }
+
+    async fn round(&self, fleet: &Fleet) -> bool {
+        let voters = self.leader.voters();
+        let mended = fleet.mend(&voters);
+        let mut found_work = mended != voters;
+        if found_work {
+            self.launch(PartitionId::DIRECTORY, self.clone().move_directory(mended)).await;
+        }
+        let mut tenants = self.agent().mirror.tenants();
+        tenants.retain(|record| fleet.next_move(record).is_some());
+        tenants.sort_by_key(|record| record.moving.is_none());
+        for record in tenants {
+            found_work = true;
+            self.launch(record.layout.home, self.clone().move_tenant(record.name.clone())).await;
+        }
+        for node in fleet.nodes().filter(|node| node.is_gone() && node.load == 0) {
+            found_work = true;
+            if let Err(error) = self.strike_off(node.id()).await {
+                tracing::debug!(node = %node.id(), "could not strike a node off: {error}");
+            }
+        }
+        found_work
+    }
+
+    /// Starts a partition's move as soon as there is room, unless it is already running.
+    async fn launch(
+        &self,
+        partition: PartitionId,
+        task: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        let Some(running) = Running::claim(self.clone(), partition) else { return };
+        let slot = self.steward().slots.clone().acquire_owned().await;
+        self.spawn_for_term(async move {
+            match task.await {
+                Ok(()) => running.office.nudge_steward(),
+                Err(error) => tracing::info!(%partition, "a move will be tried again: {error}"),
+            }
+            drop(slot);
+        });
+    }
+
+    /// The directory needs no record of its own moves: its leader knows its voters.
+    async fn move_directory(self, voters: Vec<NodeId>) -> Result<()> {
+        self.reshape(PartitionId::DIRECTORY, &[], &Move { voters, lead: None }).await
+    }
+
+    async fn move_tenant(self, name: Arc<str>) -> Result<()> {
+        let Some((record, wanted)) = self.record_intent(&name).await? else { return Ok(()) };
+        self.reshape(record.layout.home, &record.holders().collect::<Vec<_>>(), &wanted).await?;
+        let mut rows = Rows::locking(&self.leader).await?;
+        let unchanged = |now: &TenantRecord| now.id == record.id && now.moving == record.moving;
+        let Some(mut record) = rows.tenant(&name).await?.filter(unchanged) else { return Ok(()) };
+        (record.replicas, record.moving) = (wanted.voters, None);
+        record.moves_done += 1;
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    /// Decides from the directory itself, since the mirror that raised the alarm may be behind.
+    async fn record_intent(&self, name: &str) -> Result<Option<(TenantRecord, Move)>> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(mut record) = rows.tenant(name).await? else { return Ok(None) };
+        let fleet = self.fleet(rows.members(SHARED).await?);
+        let Some(wanted) = fleet.next_move(&record) else { return Ok(None) };
+        if record.moving.as_deref() == Some(&wanted) {
+            return rows.conclude(Ok(Some((record, wanted)))).await;
+        }
+        record.moving = Some(Box::new(wanted.clone()));
+        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        Ok(Some((record, wanted)))
+    }
+
+    async fn reshape(&self, partition: PartitionId, hints: &[NodeId], to: &Move) -> Result<()> {
+        let reshaped =
+            self.cluster().reshape(partition, hints, &to.voters, to.lead, RESHAPE_PATIENCE);
+        reshaped.await.map_err(|error| Error::Unavailable(error.to_string()))
+    }
+}
+
+/// Marks a partition as being moved, until it is dropped.
+struct Running {
+    office: Office,
+    partition: PartitionId,
+}
+
+impl Running {
+    fn claim(office: Office, partition: PartitionId) -> Option<Running> {
+        let is_new = office.steward().running.lock().insert(partition);
+        is_new.then(|| Running { office, partition })
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.office.steward().running.lock().remove(&self.partition);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_lost_after_a_silence_that_was_watched_throughout() {
+        let (mut watch, node) = (Watch::default(), NodeId(7));
+        let mut lost_after = |seconds: std::ops::Range<u64>, silent: &[NodeId]| {
+            seconds.for_each(|it| _ = watch.look(Moment(Duration::from_secs(it)), silent.to_vec()));
+            watch.lost().contains(&node)
+        };
+        assert!(!lost_after(0..60, &[node]));
+        assert!(lost_after(60..61, &[node]));
+        assert!(!lost_after(61..62, &[]));
+        assert!(!lost_after(62..100, &[node]));
+        assert!(!lost_after(200..260, &[node]), "nobody watched from 100 to 200");
+        assert!(lost_after(260..261, &[node]));
+    }
+}

@@ -1,0 +1,58 @@
+//! Why a call failed, in one line that says what to do next.
+
+use rookery_runtime::format::FormatError;
+use serde::{Deserialize, Serialize};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// All but `Unavailable` mean that nothing changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The request is wrong in itself.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    /// The request cannot work as things stand.
+    #[error("{0}")]
+    Refused(String),
+    /// The request may or may not have been carried out, and is safe to repeat.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Error {
+    pub(crate) fn no_database(name: &str) -> Error {
+        Error::NotFound(format!("there is no database {name:?}; `rookery db list` names them"))
+    }
+
+    pub(crate) fn no_node(name: &str) -> Error {
+        Error::NotFound(format!("there is no node {name:?}; `rookery fleet status` names them"))
+    }
+
+    pub(crate) fn no_directory() -> Error {
+        Error::Unavailable(
+            "the directory does not answer: see `rookery fleet status`, or run `rookery init` if \
+             this cluster is new"
+                .into(),
+        )
+    }
+}
+
+impl From<rookery_kv::Error> for Error {
+    fn from(error: rookery_kv::Error) -> Error {
+        Error::Unavailable(format!("{error}; try again"))
+    }
+}
+
+impl From<rookery_storage::Error> for Error {
+    fn from(error: rookery_storage::Error) -> Error {
+        Error::Unavailable(error.to_string())
+    }
+}
+
+impl From<FormatError> for Error {
+    fn from(error: FormatError) -> Error {
+        Error::Unavailable(error.to_string())
+    }
+}

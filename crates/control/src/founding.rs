@@ -1,0 +1,155 @@
+//! `rookery init`: founding the directory, once.
+//!
+//! There is no directory yet to agree in, so the nodes agree by unanimity.
+//!
+//! F1. Every node in the founder's `--join` list takes part. So a node with an empty disk founds
+//!     nothing while those that might remember the cluster are away.
+//! F2. If any node holds or has heard from a directory, there is one.
+//! F3. Before the directory is created, every node durably pledges itself to its voters, and never
+//!     to others. A founding that was cut short is finished on the same voters.
+//! F4. The linked node with the lowest id does the founding, one attempt at a time, so of two
+//!     racing calls the second is told that it came second.
+
+use std::time::Duration;
+
+use rookery_layout::PartitionId;
+use rookery_runtime::{NodeId, NodeInfo};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+
+use crate::agent::{Agent, Request};
+use crate::placement::{Fleet, Health};
+use crate::record::Member;
+use crate::shelf::{Drawer, Shelf};
+use crate::{Control, Error, Result, directory};
+
+/// For nodes that were started a moment before `init` was run.
+const SEED_PATIENCE: Duration = Duration::from_secs(10);
+const SEED_PAUSE: Duration = Duration::from_millis(20);
+const STEP_PATIENCE: Duration = Duration::from_secs(10);
+const FOUNDING_PATIENCE: Duration = Duration::from_secs(40);
+
+pub struct Founder {
+    absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
+    pledge: Mutex<Option<Vec<NodeId>>>,
+    founding: Mutex<()>,
+}
+
+/// What a node knows of a directory.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Knowledge {
+    Nothing,
+    Pledged(Vec<NodeId>),
+    Founded,
+}
+
+impl Founder {
+    pub fn new(
+        shelf: &Shelf,
+        absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
+    ) -> rookery_storage::Result<Founder> {
+        let pledge = Mutex::new(shelf.load(Drawer::Pledge)?.pop());
+        Ok(Founder { absent_seeds, pledge, founding: Mutex::new(()) })
+    }
+}
+
+impl Control {
+    /// Founds the directory on up to three nodes, and registers every node that is linked.
+    pub async fn init(&self) -> Result<()> {
+        let nodes = self.agent.assemble().await?;
+        self.agent.ask(&nodes[0], &Request::Found, FOUNDING_PATIENCE).await
+    }
+}
+
+impl Agent {
+    pub async fn knowledge(&self) -> Knowledge {
+        let hosts_it = self.cluster.hosted().await.contains(&PartitionId::DIRECTORY);
+        if hosts_it || !self.roster().is_empty() {
+            return Knowledge::Founded;
+        }
+        self.founder.pledge.lock().await.clone().map_or(Knowledge::Nothing, Knowledge::Pledged)
+    }
+
+    pub async fn pledge(&self, voters: Vec<NodeId>) -> Result<()> {
+        let mut pledge = self.founder.pledge.lock().await;
+        if pledge.as_ref().is_some_and(|pledged| *pledged != voters) {
+            return Err(already_founded());
+        }
+        self.shelf.keep(Drawer::Pledge, &voters).await?;
+        *pledge = Some(voters);
+        Ok(())
+    }
+
+    pub async fn found(&self) -> Result<()> {
+        let _alone = self.founder.founding.lock().await;
+        let nodes = self.assemble().await?;
+        let voters = match self.canvass(&nodes).await? {
+            Some(pledged) => pledged,
+            None => first_voters(&nodes)?,
+        };
+        if !voters.iter().all(|&voter| nodes.iter().any(|node| node.id == voter)) {
+            return Err(Error::Refused(
+                "an earlier `rookery init` chose a node that is away; start it and try again"
+                    .into(),
+            ));
+        }
+        for node in &nodes {
+            self.ask::<()>(node, &Request::Pledge(voters.clone()), STEP_PATIENCE).await?;
+        }
+        let created = self.cluster.create(PartitionId::DIRECTORY, &voters, STEP_PATIENCE).await;
+        created.map_err(|_| {
+            Error::Unavailable("the directory elected no leader; see `rookery fleet status`".into())
+        })?;
+        // They would register themselves, but a tenant made before that would lack replicas.
+        for node in nodes {
+            let request = directory::Request::Register(node);
+            directory::ask::<()>(&self.cluster, &request, STEP_PATIENCE).await?;
+        }
+        Ok(())
+    }
+
+    /// The linked nodes, once they include every seed (F1).
+    async fn assemble(&self) -> Result<Vec<NodeInfo>> {
+        let env = self.cluster.env();
+        let deadline = env.now() + SEED_PATIENCE;
+        loop {
+            if self.knowledge().await == Knowledge::Founded {
+                return Err(already_founded());
+            }
+            let absent = (self.founder.absent_seeds)();
+            if absent.is_empty() {
+                return Ok(self.cluster.network().linked());
+            } else if env.now() > deadline {
+                return Err(Error::Refused(format!(
+                    "cannot reach {}; every node named by --join must run, with the same secret, \
+                     before `rookery init`",
+                    absent.join(", ")
+                )));
+            }
+            env.sleep(SEED_PAUSE).await;
+        }
+    }
+
+    /// The voters that an unfinished founding chose, if there was one (F2, F3).
+    async fn canvass(&self, nodes: &[NodeInfo]) -> Result<Option<Vec<NodeId>>> {
+        let mut pledged = None;
+        for node in nodes {
+            match self.ask(node, &Request::Canvass, STEP_PATIENCE).await? {
+                Knowledge::Nothing => {}
+                Knowledge::Pledged(voters) => pledged = pledged.or(Some(voters)),
+                Knowledge::Founded => return Err(already_founded()),
+            }
+        }
+        Ok(pledged)
+    }
+}
+
+fn first_voters(nodes: &[NodeInfo]) -> Result<Vec<NodeId>> {
+    let members =
+        nodes.iter().map(|info| Member { info: info.clone(), arrival: 0, draining: false });
+    Fleet::new(members.collect(), |_| Health::Alive, |_| 0).place()
+}
+
+fn already_founded() -> Error {
+    Error::Refused("this cluster is already initialized; `rookery token` prints its token".into())
+}

@@ -1,0 +1,88 @@
+//! The control plane: which tenants and nodes exist, and which nodes keep whose replicas.
+//!
+//! The truth is the `directory`: rows in one partition, replicated like any tenant's and changed
+//! by ordinary transactions at its leader, so no single process matters. Every node follows the
+//! directory's feed of changes into a `mirror`, which is all that a gateway needs, so tenants go
+//! on while the directory is down (R12). An `agent` on every node does what only that node can.
+//!
+//! [`Control`] offers the calls of customers and operators on any node, and [`http`] is a thin
+//! layer over it. Everything else uses only `Env`, `Network` and `Cluster` (R7).
+//!
+//! Left out: load is counted in replicas, not measured, and a tenant is one partition.
+
+mod agent;
+pub mod api;
+mod credentials;
+mod databases;
+mod directory;
+mod error;
+mod founding;
+pub mod http;
+mod mirror;
+mod nodes;
+mod placement;
+mod record;
+mod shelf;
+mod tenants;
+mod upkeep;
+
+use std::sync::Arc;
+
+use rookery_cluster::Cluster;
+use rookery_runtime::ServiceId;
+use rookery_storage::Store;
+
+pub use credentials::operator_token;
+pub use error::{Error, Result};
+pub use tenants::{Tenant, Tenants};
+
+use crate::agent::Agent;
+use crate::credentials::Keys;
+use crate::directory::Directory;
+use crate::mirror::Mirror;
+use crate::shelf::Shelf;
+
+pub struct Settings {
+    /// The same on every node. Passwords and the operator's token are derived from it.
+    pub secret: Vec<u8>,
+    /// The `host:port` in the URLs that customers are given.
+    pub public_address: String,
+    /// The nodes that this one was told to join, and has no link to at the moment.
+    pub absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
+}
+
+/// One node's part of the control plane, and its door to the rest.
+pub struct Control {
+    cluster: Arc<Cluster>,
+    mirror: Arc<Mirror>,
+    agent: Arc<Agent>,
+    keys: Keys,
+    public_address: String,
+}
+
+impl Control {
+    /// Blocks while it loads the mirror from `store`, in which it owns the keys from `0xFF` on.
+    pub fn start(
+        cluster: Arc<Cluster>,
+        store: Arc<dyn Store>,
+        settings: Settings,
+    ) -> rookery_storage::Result<Arc<Control>> {
+        let shelf = Shelf::new(cluster.env().clone(), store);
+        let mirror = Mirror::start(cluster.clone(), shelf.clone())?;
+        let agent = Agent::new(cluster.clone(), mirror.clone(), shelf, settings.absent_seeds)?;
+        cluster.network().serve(ServiceId::Agent, agent.clone());
+        cluster.serve(ServiceId::Directory, Directory::service(agent.clone()));
+        cluster.env().spawn(upkeep::run(agent.clone()));
+        Ok(Arc::new(Control {
+            cluster,
+            mirror,
+            agent,
+            keys: Keys::new(&settings.secret),
+            public_address: settings.public_address,
+        }))
+    }
+
+    pub fn tenants(&self) -> Arc<Tenants> {
+        Arc::new(Tenants::new(self.mirror.clone()))
+    }
+}

@@ -1,0 +1,248 @@
+//! One node's copy of the directory, which follows the feed and survives restarts.
+//!
+//! One task waits at the directory for news, so an idle fleet exchanges a message every few
+//! seconds. Another fetches changes, and it alone writes here. Whoever needs the present truth
+//! asks that task to catch up and then reads the mirror; concurrent askers share one round.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{RwLock, RwLockReadGuard};
+use rookery_cluster::Cluster;
+use rookery_runtime::NodeId;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use crate::directory::{self, NEWS_WAIT, Page, Request};
+use crate::record::{Change, Member, Subject, TenantRecord, Version};
+use crate::shelf::{Drawer, Shelf, Writes};
+use crate::{Error, Result};
+
+/// Callers that can wait for one round. Further ones wait to get in.
+const WAITERS_MAX: usize = 1024;
+const FETCH_PATIENCE: Duration = Duration::from_secs(2);
+/// The pause between rounds that nobody waits for, so that a burst of changes comes as one page.
+const FOLLOW_PAUSE: Duration = Duration::from_millis(50);
+/// How long a change to a tenant may stay unflushed. Flushing the store is not cheap.
+const FLUSH_DELAY: Duration = Duration::from_secs(5);
+
+pub struct Mirror {
+    cluster: Arc<Cluster>,
+    shelf: Shelf,
+    state: RwLock<State>,
+    generation: AtomicU64,
+    has_caught_up: AtomicBool,
+    waiters: mpsc::Sender<oneshot::Sender<Result<()>>>,
+    unflushed: Notify,
+}
+
+/// The directory as of `cursor`.
+#[derive(Default)]
+pub struct State {
+    pub tenants: BTreeMap<Arc<str>, Arc<TenantRecord>>,
+    pub members: BTreeMap<NodeId, Member>,
+    /// How many tenants may have a replica on each node. No entry is zero.
+    pub load: BTreeMap<NodeId, usize>,
+    cursor: Version,
+}
+
+impl State {
+    fn apply(&mut self, change: Change) {
+        let former = match change {
+            Change::Tenant(record) => {
+                record.holders().for_each(|node| *self.load.entry(node).or_default() += 1);
+                // Removed first, so that the key shares its text with the new record.
+                let former = self.tenants.remove(&record.name);
+                self.tenants.insert(record.name.clone(), Arc::new(record));
+                former
+            }
+            Change::Removed { subject: Subject::Tenant(name), .. } => self.tenants.remove(&name),
+            Change::Member(member) => return drop(self.members.insert(member.info.id, member)),
+            Change::Removed { subject: Subject::Member(id), .. } => {
+                return drop(self.members.remove(&id));
+            }
+        };
+        for node in former.iter().flat_map(|record| record.holders()) {
+            let load = self.load.get_mut(&node).expect("every holder was counted");
+            *load -= 1;
+            if *load == 0 {
+                self.load.remove(&node);
+            }
+        }
+    }
+}
+
+impl Mirror {
+    pub fn start(cluster: Arc<Cluster>, shelf: Shelf) -> rookery_storage::Result<Arc<Mirror>> {
+        let cursor = shelf.load(Drawer::Cursor)?.pop().unwrap_or_default();
+        let mut state = State { cursor, ..State::default() };
+        shelf.load(Drawer::Mirror)?.into_iter().for_each(|change| state.apply(change));
+        let (waiters, queue) = mpsc::channel(WAITERS_MAX);
+        let env = cluster.env().clone();
+        let mirror = Arc::new(Mirror {
+            cluster,
+            shelf,
+            state: RwLock::new(state),
+            generation: AtomicU64::new(0),
+            has_caught_up: AtomicBool::new(false),
+            waiters,
+            unflushed: Notify::new(),
+        });
+        env.spawn(mirror.clone().serve_waiters(queue));
+        env.spawn(mirror.clone().follow());
+        env.spawn(mirror.clone().flush_lazily());
+        Ok(mirror)
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, State> {
+        self.state.read()
+    }
+
+    pub fn tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {
+        self.read().tenants.get(name).cloned()
+    }
+
+    /// Every tenant in order of name, to be gone through without holding up the gateways.
+    pub fn tenants(&self) -> Vec<Arc<TenantRecord>> {
+        self.read().tenants.values().cloned().collect()
+    }
+
+    /// Grows whenever anything in the mirror has changed.
+    pub fn generation(&self) -> u64 {
+        self.generation.load(Ordering::Acquire)
+    }
+
+    /// Whether this process has ever heard from the directory.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Ordering::Acquire)
+    }
+
+    /// Returns once the mirror holds every change that was committed before the call.
+    pub async fn catch_up(&self, patience: Duration) -> Result<()> {
+        let env = self.cluster.env();
+        let rounds = async {
+            while self.next_round().await.is_err() {
+                env.sleep(FOLLOW_PAUSE).await;
+            }
+        };
+        env.timeout(patience, rounds).await.map_err(|_| Error::no_directory())
+    }
+
+    async fn next_round(&self) -> Result<()> {
+        let (waiter, outcome) = oneshot::channel();
+        self.waiters.send(waiter).await.map_err(|_| Error::no_directory())?;
+        outcome.await.map_err(|_| Error::no_directory())?
+    }
+
+    async fn follow(self: Arc<Self>) {
+        let mut news = true;
+        loop {
+            if news {
+                news = self.next_round().await.is_err();
+            } else {
+                let request = Request::AwaitNews { after: self.read().cursor };
+                news = directory::ask(&self.cluster, &request, NEWS_WAIT * 2).await.unwrap_or(true);
+            }
+            self.cluster.env().sleep(FOLLOW_PAUSE).await;
+        }
+    }
+
+    async fn serve_waiters(
+        self: Arc<Self>,
+        mut queue: mpsc::Receiver<oneshot::Sender<Result<()>>>,
+    ) {
+        let mut waiters = Vec::new();
+        while queue.recv_many(&mut waiters, WAITERS_MAX).await > 0 {
+            let outcome = self.fetch().await;
+            self.has_caught_up.fetch_or(outcome.is_ok(), Ordering::Release);
+            waiters.drain(..).for_each(|waiter| drop(waiter.send(outcome.clone())));
+        }
+    }
+
+    async fn fetch(&self) -> Result<()> {
+        loop {
+            let cursor = self.read().cursor;
+            let page = self.page(cursor).await?;
+            if cursor < page.floor {
+                return self.reload().await;
+            }
+            self.take(page.changes, page.through, Base::Kept).await?;
+            if page.is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Starts afresh, for a node that was away so long that the feed has forgotten some removals.
+    async fn reload(&self) -> Result<()> {
+        let mut all = self.page(Version::default()).await?;
+        while !all.is_last {
+            let mut page = self.page(all.through).await?;
+            if page.floor != all.floor {
+                return Err(Error::Unavailable("the feed was trimmed while it was read".into()));
+            }
+            all.changes.append(&mut page.changes);
+            (all.through, all.is_last) = (page.through, page.is_last);
+        }
+        self.take(all.changes, all.through, Base::Discarded).await
+    }
+
+    async fn page(&self, after: Version) -> Result<Page> {
+        directory::ask(&self.cluster, &Request::Changes { after }, FETCH_PATIENCE).await
+    }
+
+    async fn take(&self, changes: Vec<Change>, cursor: Version, base: Base) -> Result<()> {
+        if changes.is_empty() && base == Base::Kept {
+            self.state.write().cursor = cursor;
+            return Ok(());
+        }
+        self.shelf.write(writes_for(&changes, cursor, base)).await?;
+        // `fleet forget` must be able to name a node after any crash, and nodes seldom change.
+        if changes.iter().any(|change| matches!(change.subject(), Subject::Member(_))) {
+            self.shelf.flush().await?;
+        } else {
+            self.unflushed.notify_one();
+        }
+        let mut state = self.state.write();
+        if base == Base::Discarded {
+            *state = State::default();
+        }
+        changes.into_iter().for_each(|change| state.apply(change));
+        state.cursor = cursor;
+        self.generation.fetch_add(1, Ordering::Release);
+        Ok(())
+    }
+
+    async fn flush_lazily(self: Arc<Self>) {
+        loop {
+            self.unflushed.notified().await;
+            self.cluster.env().sleep(FLUSH_DELAY).await;
+            if let Err(error) = self.shelf.flush().await {
+                tracing::warn!("could not flush the mirror of the directory: {error}");
+            }
+        }
+    }
+}
+
+/// What becomes of the mirror's present contents when changes are applied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Base {
+    Kept,
+    Discarded,
+}
+
+fn writes_for(changes: &[Change], cursor: Version, base: Base) -> Writes {
+    let mut writes = Writes::default();
+    if base == Base::Discarded {
+        writes.empty(Drawer::Mirror);
+    }
+    for change in changes {
+        match change {
+            Change::Removed { subject, .. } => writes.delete(Drawer::Mirror, &subject.key()),
+            _ => writes.put(Drawer::Mirror, &change.subject().key(), change),
+        }
+    }
+    writes.put(Drawer::Cursor, &[], &cursor);
+    writes
+}

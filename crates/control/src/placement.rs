@@ -1,0 +1,317 @@
+//! Which nodes should hold a partition's replicas. Pure functions of a picture of the fleet.
+//!
+//! Zones come first, then being alive, then load. A zone that is down still gets its replica of a
+//! new tenant, and catches up later: two replicas in one zone would stay a risk for good.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rookery_runtime::NodeId;
+
+use crate::record::{Member, Move, TenantRecord};
+use crate::{Error, Result};
+
+const REPLICAS: usize = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Fleet {
+    nodes: BTreeMap<NodeId, Node>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Node {
+    pub member: Member,
+    pub health: Health,
+    /// Another disk now goes by this one's name.
+    pub superseded: bool,
+    pub load: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Alive,
+    /// Not heard from, and expected back.
+    Silent,
+    /// Silent for so long that its replicas are better rebuilt.
+    Lost,
+    /// An operator has said that it will never be back.
+    Forgotten,
+}
+
+impl Node {
+    pub fn id(&self) -> NodeId {
+        self.member.info.id
+    }
+
+    pub fn name(&self) -> &str {
+        &self.member.info.name
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.health == Health::Alive
+    }
+
+    /// Whether it stays in the roster only for the replicas that it has yet to be relieved of.
+    pub fn is_gone(&self) -> bool {
+        self.superseded || self.health == Health::Forgotten
+    }
+
+    fn is_open(&self) -> bool {
+        !self.is_gone() && !self.member.draining
+    }
+}
+
+impl Fleet {
+    pub fn new(
+        members: Vec<Member>,
+        health: impl Fn(NodeId) -> Health,
+        load: impl Fn(NodeId) -> usize,
+    ) -> Fleet {
+        let claim = |member: &Member| (health(member.info.id) == Health::Alive, member.arrival);
+        let mut best_claims = BTreeMap::new();
+        for member in &members {
+            let best = best_claims.entry(member.info.name.clone()).or_insert(claim(member));
+            *best = claim(member).max(*best);
+        }
+        let nodes = members.into_iter().map(|member| {
+            let (id, superseded) =
+                (member.info.id, claim(&member) < best_claims[&member.info.name]);
+            (id, Node { member, health: health(id), superseded, load: load(id) })
+        });
+        Fleet { nodes: nodes.collect() }
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    pub fn named(&self, name: &str) -> Result<&Node> {
+        let node = self.nodes().find(|node| node.name() == name && !node.superseded);
+        node.ok_or_else(|| Error::no_node(name))
+    }
+
+    /// The voters of a new partition, those that are alive first.
+    pub fn place(&self) -> Result<Vec<NodeId>> {
+        let mut voters = Vec::new();
+        while voters.len() < REPLICAS
+            && let Some(node) = self.best(&voters, |_| true)
+        {
+            voters.push(node);
+        }
+        if !self.has_quorum(&voters) {
+            return Err(Error::Unavailable(
+                "too few nodes or zones are up for a new database; see `rookery fleet status`"
+                    .into(),
+            ));
+        }
+        voters.sort_by_key(|&node| !self.is_alive(node));
+        Ok(voters)
+    }
+
+    /// `voters`, with those that are leaving replaced where that is possible, and topped up.
+    pub fn mend(&self, voters: &[NodeId]) -> Vec<NodeId> {
+        let mut mended = voters.to_vec();
+        for &leaver in voters.iter().filter(|&&node| self.is_leaving(node)) {
+            let mut rest = without(&mended, leaver);
+            if rest.len() < REPLICAS {
+                let Some(heir) = self.heir(leaver, &rest) else { continue };
+                rest.push(heir);
+            }
+            mended = rest;
+        }
+        while mended.len() < REPLICAS
+            && let Some(node) = self.best(&mended, Node::is_alive)
+        {
+            mended.push(node);
+        }
+        // A change that was cut short can leave one voter too many.
+        while mended.len() > REPLICAS {
+            let surplus = self.most_expendable(&mended, None, None);
+            mended.retain(|&node| Some(node) != surplus);
+        }
+        mended
+    }
+
+    /// The move that a tenant needs, if it has a chance of succeeding now.
+    pub fn next_move(&self, record: &TenantRecord) -> Option<Move> {
+        let planned = record.moving.as_deref();
+        let voters = self.mend(planned.map_or(&record.replicas, |planned| &planned.voters));
+        if planned.is_none() && voters == record.replicas {
+            return None;
+        }
+        let lead = planned.and_then(|planned| planned.lead);
+        let lead = lead.filter(|lead| voters.contains(lead) && self.is_alive(*lead));
+        let mut newcomers = voters.iter().filter(|node| !record.replicas.contains(node));
+        let can_start = newcomers.all(|&node| self.is_alive(node))
+            && (self.has_quorum(&record.replicas) || planned.is_some() && self.has_quorum(&voters));
+        can_start.then_some(Move { voters, lead })
+    }
+
+    /// The move that has `to` lead a partition whose leader is now `leader`.
+    pub fn move_to(&self, voters: &[NodeId], leader: NodeId, to: &Node) -> Result<Move> {
+        let refusal = |reason| Err(Error::Refused(format!("node {} {reason}", to.name())));
+        if !to.is_alive() {
+            return refusal("is down; start it, or choose another");
+        } else if !to.is_open() {
+            return refusal("is being drained; choose another");
+        }
+        let mut voters = voters.to_vec();
+        if !voters.contains(&to.id()) {
+            voters.push(to.id());
+        }
+        if voters.len() > REPLICAS {
+            let evicted = self.most_expendable(&voters, Some(to), Some(leader));
+            voters.retain(|&node| Some(node) != evicted);
+        }
+        Ok(Move { voters, lead: Some(to.id()) })
+    }
+
+    pub fn has_quorum(&self, voters: &[NodeId]) -> bool {
+        voters.iter().filter(|&&node| self.is_alive(node)).count() * 2 > voters.len()
+    }
+
+    fn is_alive(&self, id: NodeId) -> bool {
+        self.nodes.get(&id).is_some_and(Node::is_alive)
+    }
+
+    /// A node that is not in the roster is left alone: it may be about to register.
+    fn is_leaving(&self, id: NodeId) -> bool {
+        self.nodes.get(&id).is_some_and(|node| !node.is_open() || node.health == Health::Lost)
+    }
+
+    /// Who takes over from `leaver`: its own machine's new disk, or a node in no worse a zone.
+    fn heir(&self, leaver: NodeId, rest: &[NodeId]) -> Option<NodeId> {
+        let leaver = &self.nodes[&leaver];
+        let crowding_max = self.crowding(leaver, rest);
+        self.best(rest, |node| node.is_alive() && node.name() == leaver.name()).or_else(|| {
+            self.best(rest, |node| node.is_alive() && self.crowding(node, rest) <= crowding_max)
+        })
+    }
+
+    /// The best node to put beside `voters`, of those that `qualifies`.
+    fn best(&self, voters: &[NodeId], qualifies: impl Fn(&Node) -> bool) -> Option<NodeId> {
+        let machines: BTreeSet<&str> = self.known(voters).map(Node::name).collect();
+        self.nodes()
+            .filter(|node| node.is_open() && !machines.contains(node.name()) && qualifies(node))
+            .min_by_key(|node| (self.crowding(node, voters), !node.is_alive(), node.load))
+            .map(Node::id)
+    }
+
+    /// The voter, other than `kept`, whose going costs least. All else being equal, `preferred`.
+    fn most_expendable(
+        &self,
+        voters: &[NodeId],
+        kept: Option<&Node>,
+        preferred: Option<NodeId>,
+    ) -> Option<NodeId> {
+        let others = voters.iter().copied().filter(|&id| kept.is_none_or(|kept| kept.id() != id));
+        others.max_by_key(|&id| {
+            let node = self.nodes.get(&id);
+            let same_machine = node.map(Node::name) == kept.map(Node::name);
+            let crowding = node.map_or(0, |node| self.crowding(node, &without(voters, id)));
+            (same_machine, crowding, !self.is_alive(id), self.is_leaving(id), Some(id) == preferred)
+        })
+    }
+
+    /// How many of `voters` would fail together with `node`. Nodes without a zone fail alone.
+    fn crowding(&self, node: &Node, voters: &[NodeId]) -> usize {
+        let zone = &node.member.info.zone;
+        self.known(voters).filter(|other| zone.is_some() && other.member.info.zone == *zone).count()
+    }
+
+    fn known<'a>(&'a self, ids: &'a [NodeId]) -> impl Iterator<Item = &'a Node> {
+        ids.iter().filter_map(|id| self.nodes.get(id))
+    }
+}
+
+fn without(voters: &[NodeId], leaver: NodeId) -> Vec<NodeId> {
+    voters.iter().copied().filter(|&node| node != leaver).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_runtime::NodeInfo;
+
+    use super::*;
+
+    /// One node a line: its name, its zone, its load, and what ails it. Ids count from 1.
+    fn fleet(lines: &[&str]) -> Fleet {
+        let words = |id: NodeId| lines[id.0 as usize - 1].split(' ').collect::<Vec<_>>();
+        let members = (1..=lines.len() as u64).map(NodeId).map(|id| {
+            let words = words(id);
+            let zone = (words[1] != "-").then(|| words[1].to_owned());
+            let info = NodeInfo { id, name: words[0].to_owned(), zone };
+            Member { info, arrival: id.0, draining: words.contains(&"draining") }
+        });
+        let health = |id| match words(id).get(3).copied() {
+            Some("silent") => Health::Silent,
+            Some("lost") => Health::Lost,
+            Some("forgotten") => Health::Forgotten,
+            _ => Health::Alive,
+        };
+        Fleet::new(members.collect(), health, |id| words(id)[2].parse().unwrap())
+    }
+
+    fn sorted(voters: Vec<NodeId>) -> Vec<u64> {
+        voters.into_iter().map(|id| id.0).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    fn placed(lines: &[&str]) -> Vec<u64> {
+        sorted(fleet(lines).place().unwrap())
+    }
+
+    fn mended(lines: &[&str], voters: &[u64]) -> Vec<u64> {
+        sorted(fleet(lines).mend(&voters.iter().copied().map(NodeId).collect::<Vec<_>>()))
+    }
+
+    #[test]
+    fn a_new_partition_goes_to_the_least_loaded_live_nodes_of_distinct_zones() {
+        assert_eq!(placed(&["a - 5", "b - 1", "c - 0 silent", "d - 2", "e - 3"]), [2, 4, 5]);
+        assert_eq!(placed(&["a x 0", "b x 1", "c y 9", "d z 9", "e z 8"]), [1, 3, 5]);
+        assert_eq!(placed(&["a x 0", "b x 1", "c y 9", "d y 9"]), [1, 2, 3]);
+        assert_eq!(placed(&["a - 0 draining", "b - 1", "c - 1"]), [2, 3]);
+    }
+
+    #[test]
+    fn a_node_or_zone_that_is_down_still_gets_its_replica_but_a_majority_does_not() {
+        assert_eq!(placed(&["a - 0 silent", "b - 0", "c - 0"]), [1, 2, 3]);
+        assert_eq!(placed(&["a x 0 lost", "b y 0", "c z 0", "d z 0"]), [1, 2, 3]);
+        assert!(fleet(&["a - 0 silent", "b - 0 silent", "c - 0"]).place().is_err());
+    }
+
+    #[test]
+    fn a_new_disk_takes_over_from_its_machines_old_one() {
+        let nodes = ["a - 7 silent", "b - 7", "c - 7", "d - 0", "a - 3"];
+        assert_eq!(mended(&nodes, &[1, 2, 3]), [2, 3, 5]);
+        let old_disk_is_back = ["a - 7", "b - 7", "c - 7", "a - 3 silent"];
+        assert_eq!(mended(&old_disk_is_back, &[2, 3, 4]), [1, 2, 3]);
+    }
+
+    #[test]
+    fn only_a_node_that_stays_dead_is_replaced_and_only_within_a_free_zone() {
+        assert_eq!(mended(&["a x 1 silent", "b y 1", "c z 1", "d x 0"], &[1, 2, 3]), [1, 2, 3]);
+        assert_eq!(mended(&["a x 1 lost", "b y 1", "c z 1", "d x 0"], &[1, 2, 3]), [2, 3, 4]);
+        assert_eq!(mended(&["a x 1 lost", "b y 1", "c z 1", "d y 0"], &[1, 2, 3]), [1, 2, 3]);
+        assert_eq!(mended(&["a - 1 forgotten", "b - 1", "c - 1", "d - 0"], &[1, 2, 3]), [2, 3, 4]);
+    }
+
+    #[test]
+    fn too_few_or_too_many_voters_become_three() {
+        assert_eq!(mended(&["a - 1", "b - 0", "c - 0", "d - 5"], &[1]), [1, 2, 3]);
+        assert_eq!(mended(&["a - 1", "b - 1 silent", "c - 1", "d - 1"], &[1, 2, 3, 4]), [1, 3, 4]);
+    }
+
+    #[test]
+    fn a_move_evicts_the_leader_unless_zones_or_a_dead_node_say_otherwise() {
+        let moved = |lines: &[&str], to| {
+            let fleet = fleet(lines);
+            let voters = [1, 2, 3].map(NodeId);
+            Ok(sorted(fleet.move_to(&voters, NodeId(1), fleet.named(to)?)?.voters))
+        };
+        assert_eq!(moved(&["a - 1", "b - 1", "c - 1", "d - 0"], "d"), Ok(vec![2, 3, 4]));
+        assert_eq!(moved(&["a - 1", "b - 1", "c - 1", "d - 0"], "b"), Ok(vec![1, 2, 3]));
+        assert_eq!(moved(&["a x 1", "b y 1", "c z 1", "d y 0"], "d"), Ok(vec![1, 3, 4]));
+        assert_eq!(moved(&["a - 1", "b - 1", "c - 1 silent", "d - 0"], "d"), Ok(vec![1, 2, 4]));
+        let refusal = moved(&["a - 1", "b - 1", "c - 1", "d - 0 silent"], "d");
+        assert!(matches!(refusal, Err(Error::Refused(_))));
+    }
+}

@@ -1,0 +1,105 @@
+//! What the directory knows, as it is stored, sent down the feed and kept in mirrors.
+
+use std::sync::Arc;
+
+use rookery_layout::{Layout, Quota, TenantId};
+use rookery_runtime::{NodeId, NodeInfo, UnixMicros};
+use serde::{Deserialize, Serialize};
+
+use crate::credentials::Verifier;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantRecord {
+    pub name: Arc<str>,
+    pub id: TenantId,
+    pub quota: Quota,
+    pub layout: Layout,
+    pub verifier: Verifier,
+    /// The voters of the home partition, as of its last finished move.
+    pub replicas: Vec<NodeId>,
+    /// Written before the move starts, so that whoever leads the directory next can finish it.
+    pub moving: Option<Box<Move>>,
+    pub moves_done: u64,
+}
+
+impl TenantRecord {
+    /// A new one for every tenant, so a name that was dropped and created again is told apart
+    /// from its former self before any password is checked.
+    pub fn user(&self) -> String {
+        self.id.to_string()
+    }
+
+    /// The nodes that may hold a replica.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        let voters = self.moving.iter().flat_map(|moving| &moving.voters);
+        self.replicas.iter().chain(voters.filter(|node| !self.replicas.contains(node))).copied()
+    }
+
+    /// Whether `node` is meant to hold a replica both now and after any move.
+    pub fn relies_on(&self, node: NodeId) -> bool {
+        self.replicas.contains(&node)
+            && self.moving.as_ref().is_none_or(|moving| moving.voters.contains(&node))
+    }
+}
+
+/// Where a partition is going.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub voters: Vec<NodeId>,
+    pub lead: Option<NodeId>,
+}
+
+/// One disk of the fleet. A machine whose disk was replaced is two members until repair is done.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub info: NodeInfo,
+    /// Larger for a member that registered later.
+    pub arrival: u64,
+    pub draining: bool,
+}
+
+/// A place in the feed. Later changes have larger versions, and zero is before them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u64);
+
+impl Version {
+    pub fn key(self) -> [u8; 8] {
+        self.0.to_be_bytes()
+    }
+}
+
+/// What a change is about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    Tenant(Arc<str>),
+    Member(NodeId),
+}
+
+impl Subject {
+    pub const MEMBER_PREFIX: &[u8] = b"m";
+
+    pub fn key(&self) -> Vec<u8> {
+        match self {
+            Subject::Tenant(name) => [b"t", name.as_bytes()].concat(),
+            Subject::Member(id) => [Subject::MEMBER_PREFIX, &id.0.to_be_bytes()].concat(),
+        }
+    }
+}
+
+/// The whole new state of one subject, so applying a change twice does no harm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Tenant(TenantRecord),
+    Member(Member),
+    Removed { subject: Subject, at: UnixMicros },
+}
+
+impl Change {
+    pub fn subject(&self) -> Subject {
+        match self {
+            Change::Tenant(record) => Subject::Tenant(record.name.clone()),
+            Change::Member(member) => Subject::Member(member.info.id),
+            Change::Removed { subject, .. } => subject.clone(),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Finding a tenant by name, for gateways. It works while the directory is down (R12).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_layout::{Account, Layout};
+use rookery_runtime::NodeId;
+
+use crate::Result;
+use crate::mirror::Mirror;
+
+/// Long enough for the directory to elect a new leader.
+const DIRECTORY_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tenant {
+    pub name: String,
+    pub account: Account,
+    pub layout: Layout,
+    /// Where to look for the home partition. Only a hint.
+    pub replicas: Vec<NodeId>,
+    pub user: String,
+    /// As PostgreSQL writes it: `SCRAM-SHA-256$iterations:salt$stored_key:server_key`.
+    pub verifier: String,
+}
+
+pub struct Tenants {
+    mirror: Arc<Mirror>,
+}
+
+impl Tenants {
+    pub(crate) fn new(mirror: Arc<Mirror>) -> Tenants {
+        Tenants { mirror }
+    }
+
+    /// The tenant called `name`, if `user` is its user. Only a miss asks the directory.
+    pub async fn lookup(&self, name: &str, user: &str) -> Result<Option<Tenant>> {
+        let is_theirs = |tenant: &Tenant| tenant.user == user;
+        match self.get(name).filter(is_theirs) {
+            Some(tenant) => Ok(Some(tenant)),
+            None => Ok(self.refresh(name).await?.filter(is_theirs)),
+        }
+    }
+
+    /// The tenant as the directory has it now, for when what was known proved stale.
+    pub async fn refresh(&self, name: &str) -> Result<Option<Tenant>> {
+        self.mirror.catch_up(DIRECTORY_PATIENCE).await?;
+        Ok(self.get(name))
+    }
+
+    /// The tenant as this node last heard of it.
+    pub fn get(&self, name: &str) -> Option<Tenant> {
+        let record = self.mirror.tenant(name)?;
+        Some(Tenant {
+            name: name.to_owned(),
+            account: Account {
+                tenant: record.id,
+                quota: record.quota,
+                layout: record.layout.version,
+            },
+            layout: record.layout.clone(),
+            replicas: record.holders().collect(),
+            user: record.user(),
+            verifier: record.verifier.to_string(),
+        })
+    }
+
+    /// Costs one atomic load, and changes whenever [`Tenants::get`] may answer differently.
+    pub fn generation(&self) -> u64 {
+        self.mirror.generation()
+    }
+}

@@ -1,0 +1,75 @@
+//! Keeps one node in step with the directory: on the roster, and rid of replicas of no tenant.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_layout::PartitionId;
+
+use crate::Result;
+use crate::agent::Agent;
+use crate::directory::{self, Request};
+
+const ROUND_PAUSE: Duration = Duration::from_millis(500);
+/// A creation that failed changes nothing in the directory, so only this finds what it left.
+const AUDIT_PAUSE_MAX: Duration = Duration::from_secs(30);
+const PATIENCE: Duration = Duration::from_secs(2);
+const STRANGERS_PER_REQUEST_MAX: usize = 256;
+
+/// How a node's replicas differ from what its mirror says.
+pub struct Audit {
+    /// Held, and of no tenant that the mirror knows. They may be dropped, or brand new.
+    strangers: Vec<PartitionId>,
+    /// How many it should hold and does not. Replication brings those by itself.
+    pub missing: usize,
+}
+
+pub async fn run(agent: Arc<Agent>) {
+    let env = agent.cluster.env();
+    let mut last_clean = None;
+    loop {
+        env.sleep(ROUND_PAUSE).await;
+        if let Err(error) = agent.remember_returners().await {
+            tracing::warn!("could not record that a forgotten node is back: {error}");
+        }
+        let (generation, now) = (agent.mirror.generation(), env.now());
+        let is_recent = |(then, at)| then == generation && now - at < AUDIT_PAUSE_MAX;
+        if agent.mirror.has_caught_up() && !last_clean.is_some_and(is_recent) {
+            last_clean = agent.tidy().await.ok().map(|()| (generation, now));
+        }
+    }
+}
+
+impl Agent {
+    pub async fn audit(&self) -> Audit {
+        // The mirror is read first: a tenant in it had its partition before the list was made.
+        let (me, mut tenants) = (self.cluster.network().me(), self.mirror.tenants());
+        let mut hosted: BTreeSet<PartitionId> = self.cluster.hosted().await.into_iter().collect();
+        hosted.remove(&PartitionId::DIRECTORY);
+        tenants.retain(|record| !hosted.remove(&record.layout.home) && record.relies_on(me));
+        Audit { strangers: hosted.into_iter().collect(), missing: tenants.len() }
+    }
+
+    pub async fn sweep(&self) -> Result<()> {
+        self.mirror.catch_up(PATIENCE).await?;
+        self.destroy_orphans(&self.audit().await.strangers).await
+    }
+
+    async fn tidy(&self) -> Result<()> {
+        let me = self.me();
+        if !self.roster().contains(&me) {
+            directory::ask::<()>(&self.cluster, &Request::Register(me), PATIENCE).await?;
+        }
+        self.destroy_orphans(&self.audit().await.strangers).await
+    }
+
+    async fn destroy_orphans(&self, strangers: &[PartitionId]) -> Result<()> {
+        for strangers in strangers.chunks(STRANGERS_PER_REQUEST_MAX) {
+            let request = Request::Orphans(strangers.to_vec());
+            let orphans: Vec<PartitionId> =
+                directory::ask(&self.cluster, &request, PATIENCE).await?;
+            orphans.into_iter().for_each(|partition| self.cluster.destroy(partition));
+        }
+        Ok(())
+    }
+}

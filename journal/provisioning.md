@@ -1,0 +1,23 @@
+# Creating a tenant is one transaction
+
+**Problem.** A tenant is a row in the directory and a Raft group elsewhere. A crash between the two
+must leave neither an orphan group nor a tenant without one, and creating must take few flushes.
+
+**Options,** weighed on paper.
+- *Record "creating", make the group, record "ready".* Two directory flushes, a state that every
+  reader must know of, and a task that finishes or undoes what crashes leave.
+- *Make the group inside the open transaction* (chosen). It holds the lock on the new partition's id
+  meanwhile. A node that holds a replica which its mirror does not know asks the directory, which takes
+  the same lock: no row then means no row ever, and the replica is destroyed. Dropping needs nothing
+  more, since a dropped tenant's replica is just such an orphan, also on a node that was down.
+
+**Repeats.** The password is derived from the request's key, so a tenant whose verifier equals the
+request's was made by that request. The same rule covers a lost leader and a lost HTTP reply, and
+the directory keeps no table of requests.
+
+**The operator's token** is derived from the cluster's secret, and each node keeps its hash. A random
+token kept in the directory could be rotated on its own, but could not be checked by a node with an
+empty disk while the directory is down, which is exactly when `fleet forget` is needed.
+
+**Founding** needs every node of `--join`, not a majority: two machines with new disks are a majority
+of three, and would found a second directory beside the one that the third remembers.

@@ -130,6 +130,7 @@ impl Host {
                 Some(record) => (record.term, record.last()),
                 None => Default::default(),
             };
+            tracing::debug!(%partition, term, ?last, ?recollection, "a replica has recalled");
             let members = &recollection.members;
             recollection.logs.retain(|&(holder, log)| {
                 log > last

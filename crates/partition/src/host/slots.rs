@@ -190,6 +190,7 @@ impl Host {
     /// Puts the slot's tombstone in place of its log, and clears its rows.
     pub(super) fn erase(&mut self, partition: PartitionId) {
         let tombstone = self.slots[&partition].record().clone();
+        tracing::debug!(%partition, standing = ?tombstone.standing, "a replica is erased");
         self.out.log.push(partition, tombstone.rewrite(partition));
         self.out.run(Work::Erase(partition));
         self.untruncated.remove(&partition);
@@ -225,6 +226,7 @@ impl Host {
                 && !self.awake.contains(partition)
                 && !self.untruncated.contains(partition)
             {
+                tracing::debug!(%partition, "a replica leaves memory");
                 replica.end_leadership(&mut self.out);
                 *slot = Slot::Dormant(Box::new(replica.record().clone()));
             }

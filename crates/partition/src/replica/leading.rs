@@ -106,6 +106,7 @@ impl Replica {
         {
             out.effects.push(Effect::Deposed { partition: self.partition });
         }
+        tracing::debug!(partition = %self.partition, ?heir, "a leader hands over");
         heir.inspect(|heir| self.raft.transfer_leader(heir.0));
     }
 
@@ -124,6 +125,7 @@ impl Replica {
 
     pub fn step_down(&mut self, out: &mut Outside) {
         if self.is_leader() {
+            tracing::debug!(partition = %self.partition, "a leader steps down");
             self.forget_leader();
             self.end_leadership(out);
         }
@@ -146,6 +148,7 @@ impl Replica {
         if leadership.phase == Phase::Opening && self.state.applied.term == term {
             leadership.phase = Phase::Serving;
             let (partition, state) = (self.partition, self.state.clone());
+            tracing::debug!(%partition, term, "a leader serves");
             out.effects.push(Effect::Leading { partition, term, state });
         }
         if leadership.phase != Phase::Serving {

@@ -155,6 +155,11 @@ impl Replica {
     }
 
     fn receive_raft(&mut self, message: eraftpb::Message, out: &mut Outside) {
+        let eraftpb::Message { msg_type: kind, term, log_term, index, commit, reject, .. } =
+            message;
+        let (partition, from, entries) =
+            (self.partition, NodeId(message.from), message.entries.len());
+        tracing::trace!(%partition, %from, ?kind, term, log_term, index, commit, reject, entries, "heard");
         if self.is_switching() || !self.admits(&message, out) {
             return;
         }
@@ -198,7 +203,6 @@ impl Replica {
         let log_write = log_write.or(self.unwritten.back().map(|it| it.log_write)).unwrap_or(0);
         self.unwritten.push_back(Unwritten { ready: ready.number(), log_write, messages });
         self.raft.advance_append_async(ready);
-        self.raft.advance_apply();
         self.log_written(out);
     }
 
@@ -234,6 +238,7 @@ impl Replica {
         record.digested = entry.index;
         let Some(change) = record.members.follow(entry) else { return };
         let (partition, members) = (self.partition, record.members.clone());
+        tracing::debug!(%partition, ?members, "the members change");
         self.raft.apply_conf_change(&change).expect("a leader checked the change");
         let node = NodeId(change.node_id);
         if !members.contains(node) {
@@ -261,6 +266,11 @@ impl Replica {
                     self.send_raft(message, out);
                 }
             }
+        }
+        // A snapshot is digested before the log has it, and Raft must not hear of that until it has.
+        let digested = self.raft.store().record.digested;
+        if digested <= self.raft.raft.raft_log.persisted {
+            self.raft.advance_apply_to(digested);
         }
     }
 
@@ -338,6 +348,7 @@ impl Replica {
         let needed = needed.filter(|&index| end - index <= retained_entries_max);
         let index = needed.fold(self.flushing, u64::min);
         if index > start {
+            tracing::debug!(partition = %self.partition, index, "the log is truncated");
             self.log_bytes -= self.log_bytes / (end - start) * (index - start);
             let tail = self.raft.mut_store();
             tail.record.truncate_through(index);

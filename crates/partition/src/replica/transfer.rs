@@ -181,6 +181,7 @@ impl Replica {
     /// Lets Raft see the snapshot, if the flush that has just finished covered it (D4).
     pub(super) fn finish_switch(&mut self) {
         if let Some(incoming) = self.incoming.take_if(|it| it.index() == self.flushing) {
+            tracing::debug!(partition = %self.partition, index = self.flushing, "a snapshot is installed");
             self.raft.step(incoming.offer).expect("the offer is from the leader");
             assert!(self.raft.snap().is_some(), "nothing changes while a replica is switching");
         }

@@ -301,8 +301,8 @@ impl Replica {
         let unneeded = self.followers().filter(|&(node, _)| out.is_alive(node));
         let unneeded = unneeded.map(|(_, it)| it.matched).fold(self.state.applied.index, u64::min);
         self.raft.mut_store().shed(unneeded, CACHE_BYTES_MAX);
+        self.offer(&view, out);
         if self.is_serving() {
-            self.offer(&view, out);
             out.effects.push(Effect::Applied { view, commands });
         }
     }

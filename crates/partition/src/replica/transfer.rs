@@ -53,11 +53,11 @@ impl Incoming {
 }
 
 impl Replica {
-    /// Notes that Raft lacks a snapshot to offer, and returns whether a view can be taken for it.
+    /// Notes that Raft lacks a snapshot to offer, and returns whether a view should be taken for it.
+    /// A leader that does not serve yet offers one too: it may have no majority without its taker.
     pub(super) fn want_offer(&mut self) -> bool {
-        let serving = self.is_serving();
         self.leadership.iter_mut().for_each(|leadership| leadership.offer.wanted = true);
-        serving
+        self.leadership.is_some()
     }
 
     pub(super) fn offer(&mut self, view: &View, out: &Outside) {

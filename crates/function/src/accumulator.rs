@@ -2,7 +2,7 @@
 
 use rookery_value::{Result, Settings, Value};
 
-/// DISTINCT, FILTER and ORDER BY are the executor's. NULLs are the accumulator's: give it every row.
+/// DISTINCT, FILTER and ORDER BY are the executor's. NULLs are handled here: give it every row.
 pub trait Accumulator: Send + Sync {
     /// Takes the arguments of one row, which for `count(*)` are none.
     fn add(&mut self, arguments: &[Value], settings: &Settings) -> Result<()>;

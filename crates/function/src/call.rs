@@ -3,11 +3,11 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use rookery_value::{Error, Result, SqlState, Type, Value};
+use rookery_value::{Error, Result, SqlState, Text, Type, Value};
 
 use crate::overload::{Choice, Notation, choose_written};
 use crate::registry::{Body, Function, overloads};
-use crate::{Accumulator, Comparison, Context, Kind, Volatility};
+use crate::{Accumulator, Comparison, Context, Kind, Volatility, absent};
 
 /// The rows of a set-returning function. A row of several [`Call::columns`] is a record.
 pub type Rows = Box<dyn Iterator<Item = Result<Value>> + Send + Sync>;
@@ -20,6 +20,8 @@ pub struct Call {
     pub result: Type,
     /// The parameter that each argument is for, unless they are all given and in order.
     positions: Option<Box<[usize]>>,
+    /// Arguments that are rows of a table, and the names of its columns.
+    field_names: Vec<(usize, Vec<Text>)>,
 }
 
 /// `operands` holds one type for a prefix operator. Literals and untyped parameters are unknown.
@@ -42,6 +44,9 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Call> {
 
 /// For `f(a, x => b)`: `names` are those of the last arguments, which stay in the order written.
 pub fn resolve_named(name: &str, arguments: &[Type], names: &[&str]) -> Result<Call> {
+    if overloads(name).is_empty() && absent::includes(name) {
+        return Err(Error::unsupported(format!("function {name}()")));
+    }
     choose_written(name, Notation::Function(names), overloads(name), arguments).map(Call::from)
 }
 
@@ -74,6 +79,15 @@ impl Call {
     /// The columns that it names when it stands in FROM. If none, there is one, named as it is.
     pub fn columns(&self) -> &'static [(&'static str, Type)] {
         &self.function.signature.columns
+    }
+
+    /// A record does not know its fields' names, so the binder tells them: JSON uses them as keys.
+    pub fn name_fields(&mut self, argument: usize, names: Vec<Text>) {
+        self.field_names.push((argument, names));
+    }
+
+    pub(crate) fn field_names(&self, argument: usize) -> &[Text] {
+        self.field_names.iter().find(|named| named.0 == argument).map_or(&[], |named| &named.1)
     }
 
     /// Computes a scalar function, of values that have the types in [`Call::arguments`].
@@ -130,7 +144,8 @@ impl From<Choice<'static, Function>> for Call {
         let signature = &function.signature;
         let in_order =
             signature.variadic || positions.iter().copied().eq(0..signature.parameters.len());
-        Call { function, arguments, result, positions: (!in_order).then(|| positions.into()) }
+        let positions = (!in_order).then(|| positions.into());
+        Call { function, arguments, result, positions, field_names: Vec::new() }
     }
 }
 
@@ -139,6 +154,7 @@ impl PartialEq for Call {
         std::ptr::eq(self.function, other.function)
             && self.arguments == other.arguments
             && self.positions == other.positions
+            && self.field_names == other.field_names
     }
 }
 

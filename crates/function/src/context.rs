@@ -23,6 +23,6 @@ pub trait Context {
     /// What SHOW would say, or `None` if there is no such setting. The name is in lower case.
     fn setting(&self, name: &str) -> Option<String>;
 
-    /// SET or SET LOCAL; `None` is RESET. The name is in lower case. Returns the new value as shown.
+    /// SET [LOCAL]; `None` is RESET. The name is in lower case. Returns what SHOW now says.
     fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<String>;
 }

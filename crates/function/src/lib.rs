@@ -8,9 +8,10 @@
 //! r.function("starts_with(text, text) -> bool", pure!(|s: &str, head: &str| s.starts_with(head)));
 //! ```
 //!
-//! Nothing here reads a clock, a catalog or a transaction: all that is not an argument comes through
+//! Nothing here reads a clock, a catalog or a transaction: all but the arguments comes through
 //! [`Context`]. Forms that do not evaluate every argument (CASE, COALESCE, AND) are the executor's.
 
+mod absent;
 mod accumulator;
 mod argument;
 mod call;
@@ -26,5 +27,5 @@ pub use call::{Call, Rows, resolve_function, resolve_named, resolve_operator};
 pub use context::Context;
 pub use library::quote_identifier;
 pub use overload::{Choice, choose};
-pub use registry::{Comparison, Kind, Volatility, is_aggregate, is_set_returning};
+pub use registry::{Comparison, Kind, Volatility, is_aggregate, is_set_returning, signatures};
 pub use signature::Signature;

@@ -1,4 +1,4 @@
-//! The choice among overloads, by the steps in the "Type Conversion" chapter of PostgreSQL's manual.
+//! The choice among overloads, by the steps under "Type Conversion" in PostgreSQL's manual.
 
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Category, Error, Result, SqlState, Type};

@@ -148,3 +148,10 @@ pub fn is_aggregate(name: &str) -> bool {
 pub fn is_set_returning(name: &str) -> bool {
     matches!(overloads(name), [Function { body: Body::Set(_), .. }, ..])
 }
+
+/// Every entry, in the order of their names.
+pub fn signatures() -> impl Iterator<Item = &'static Signature> {
+    let mut names: Vec<_> = REGISTRY.0.keys().collect();
+    names.sort();
+    names.into_iter().flat_map(|name| overloads(name)).map(AsRef::as_ref)
+}

@@ -61,6 +61,14 @@ impl Signature {
         Signature { name, parameters, variadic, result, columns }
     }
 
+    /// The type of each parameter, or `None` for a polymorphic one.
+    pub fn parameter_types(&self) -> impl Iterator<Item = Option<Type>> {
+        self.parameters.iter().map(|parameter| match parameter.pattern {
+            Pattern::Exactly(ty) => Some(ty),
+            _ => None,
+        })
+    }
+
     /// For each of `count` arguments, the parameter that it is given for, if they can be matched
     /// up. `names` are those of the last arguments.
     pub(crate) fn positions(&self, count: usize, names: &[&str]) -> Option<Vec<usize>> {

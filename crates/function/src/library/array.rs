@@ -105,7 +105,9 @@ fn register_building(r: &mut Registry) {
     r.function(
         "array_fill(anyelement, int4[]) -> anyarray",
         with!(call, _, |item: &Value, lengths: Option<&Array>| {
-            build(call.arguments[0], None, std::iter::repeat_n(item, fill_length(lengths)?))?
+            let length = fill_length(lengths)?;
+            limit::check_bytes(length.saturating_mul(item.memory_bytes()))?;
+            Value::array(call.arguments[0], vec![item.clone(); length])
         }),
     )
     .takes_nulls();

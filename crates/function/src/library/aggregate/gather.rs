@@ -3,7 +3,7 @@
 use rookery_value::{Array, Result, Settings, Type, Value};
 
 use crate::argument::take;
-use crate::library::json::{document, key_text, to_text};
+use crate::library::json::{argument_text, document, pair_text};
 use crate::registry::Registry;
 use crate::{Accumulator, Call, limit};
 
@@ -74,13 +74,11 @@ impl Accumulator for Gather {
 }
 
 fn item(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
-    Ok(to_text(take(row.first())?, call.arguments[0], settings)?.into())
+    argument_text(call, row, 0, settings).map(Value::from)
 }
 
 fn pair(call: &Call, row: &[Value], settings: &Settings) -> Result<Value> {
-    let key = key_text(take(row.first())?, call.arguments[0], settings)?;
-    let value = to_text(take(row.get(1))?, call.arguments[1], settings)?;
-    Ok(format!("{key} : {value}").into())
+    pair_text(call, row, 0, settings).map(Value::from)
 }
 
 fn array(call: &Call, items: &[Value]) -> Result<Value> {

@@ -5,6 +5,7 @@ use rookery_value::{Array, Json, Result, Type, Value};
 use super::node::Node;
 use crate::argument::{pure, take, with};
 use crate::library::{invalid_parameter, rows};
+use crate::limit::Effort;
 use crate::registry::Registry;
 use crate::{Call, Context, Rows, limit};
 
@@ -42,8 +43,8 @@ pub fn register(r: &mut Registry) {
             pure!(|node: Node| items(node, "get array length of")?.count() as i64),
         );
     }
-    r.function("@>(jsonb, jsonb) -> bool", pure!(|a: &Json, b: &Json| document_contains(a, b)));
-    r.function("<@(jsonb, jsonb) -> bool", pure!(|a: &Json, b: &Json| document_contains(b, a)));
+    r.function("@>(jsonb, jsonb) -> bool", pure!(|a: &Json, b: &Json| document_contains(a, b)?));
+    r.function("<@(jsonb, jsonb) -> bool", pure!(|a: &Json, b: &Json| document_contains(b, a)?));
     // The functions are for drivers that take a question mark for a parameter.
     for name in ["?", "jsonb_exists"] {
         r.function(
@@ -106,22 +107,27 @@ fn has(json: &Json, key: &str) -> bool {
 }
 
 /// Only at the top does an array contain a bare scalar.
-fn document_contains(whole: &Json, part: &Json) -> bool {
+fn document_contains(whole: &Json, part: &Json) -> Result<bool> {
     match (whole, part) {
-        (_, Json::Array(_) | Json::Object(_)) => contains(whole, part),
-        (Json::Array(items), _) => items.contains(part),
-        _ => whole == part,
+        (_, Json::Array(_) | Json::Object(_)) => contains(whole, part, &mut Effort::default()),
+        (Json::Array(items), _) => Ok(items.contains(part)),
+        _ => Ok(whole == part),
     }
 }
 
-fn contains(whole: &Json, part: &Json) -> bool {
+fn contains(whole: &Json, part: &Json, effort: &mut Effort) -> Result<bool> {
+    effort.spend(1)?;
     match (whole, part) {
-        (Json::Object(_), Json::Object(pairs)) => pairs
-            .iter()
-            .all(|(key, wanted)| whole.get(key).is_some_and(|value| contains(value, wanted))),
+        (Json::Object(_), Json::Object(pairs)) => all(pairs, |(key, wanted)| {
+            whole.get(key).map_or(Ok(false), |value| contains(value, wanted, effort))
+        }),
         (Json::Array(items), Json::Array(wanted)) => {
-            wanted.iter().all(|wanted| items.iter().any(|item| contains(item, wanted)))
+            all(wanted, |wanted| Ok(!all(items, |item| Ok(!contains(item, wanted, effort)?))?))
         }
-        _ => whole == part,
+        _ => Ok(whole == part),
     }
+}
+
+fn all<T>(items: &[T], test: impl FnMut(&T) -> Result<bool>) -> Result<bool> {
+    items.iter().map(test).find(|passed| !matches!(passed, Ok(true))).unwrap_or(Ok(true))
 }

@@ -1,6 +1,6 @@
 //! Making documents out of SQL values. Each is written as json, and parsed if jsonb is wanted.
 
-use rookery_value::{Array, Error, Json, Result, Settings, SqlState, Type, Value, text};
+use rookery_value::{Array, Error, Json, Result, Settings, SqlState, Text, Type, Value, text};
 
 use super::node::Node;
 use crate::argument::{pure, take};
@@ -48,7 +48,8 @@ fn quote(text: &str) -> String {
     Json::String(text.into()).to_string()
 }
 
-pub fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
+/// A record's fields are called f1, f2 and so on, unless they have `names`.
+fn to_text(value: &Value, ty: Type, names: &[Text], settings: &Settings) -> Result<String> {
     let shown = || text::to_string(value, ty, settings);
     Ok(match value {
         Value::Null => "null".to_owned(),
@@ -58,14 +59,17 @@ pub fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
         Value::Numeric(numeric) if numeric.is_finite() => shown(),
         Value::Timestamp(instant) if instant.is_finite() => quote(&iso_8601(&shown(), ty)),
         Value::Array(array) => {
-            let items = array.items.iter().map(|item| to_text(item, array.element, settings));
+            let items =
+                array.items.iter().map(|item| to_text(item, array.element, names, settings));
             format!("[{}]", limit::join(items, ",")?)
         }
         Value::Record(fields) => {
-            let pair = |((ty, field), number): (&(Type, Value), u32)| {
-                Ok(format!("\"f{number}\":{}", to_text(field, *ty, settings)?))
+            let pair = |(index, (ty, field)): (usize, &(Type, Value))| {
+                let name =
+                    names.get(index).map_or_else(|| format!("f{}", index + 1), Text::to_string);
+                Ok(format!("{}:{}", quote(&name), to_text(field, *ty, &[], settings)?))
             };
-            format!("{{{}}}", limit::join(fields.iter().zip(1..).map(pair), ",")?)
+            format!("{{{}}}", limit::join(fields.iter().enumerate().map(pair), ",")?)
         }
         _ if matches!(ty, Type::Json | Type::Jsonb) => shown(),
         _ => quote(&shown()),
@@ -79,63 +83,72 @@ fn iso_8601(shown: &str, ty: Type) -> String {
     format!("{}{}{era}", stamp.replace(' ', "T"), if whole_hours { ":00" } else { "" })
 }
 
-pub fn key_text(key: &Value, ty: Type, settings: &Settings) -> Result<String> {
+fn key_text(key: &Value, ty: Type, settings: &Settings) -> Result<String> {
     if key.is_null() {
-        return Err(Error::new(
-            SqlState::NULL_VALUE_NOT_ALLOWED,
-            "null value not allowed for object key",
-        ));
+        return Err(invalid_parameter("null value not allowed for object key"));
     }
     if ty.is_array() || matches!(ty, Type::Json | Type::Jsonb | Type::Record) {
         return Err(invalid_parameter("key value must be scalar, not array, composite, or json"));
     }
-    let text = to_text(key, ty, settings)?;
+    let text = to_text(key, ty, &[], settings)?;
     Ok(if text.starts_with('"') { text } else { quote(&text) })
 }
 
+/// Argument number `index`, as JSON.
+pub fn argument_text(
+    call: &Call,
+    values: &[Value],
+    index: usize,
+    settings: &Settings,
+) -> Result<String> {
+    to_text(take(values.get(index))?, call.arguments[index], call.field_names(index), settings)
+}
+
+/// Argument number `index` as a key, and the next as its value.
+pub fn pair_text(
+    call: &Call,
+    values: &[Value],
+    index: usize,
+    settings: &Settings,
+) -> Result<String> {
+    let key = key_text(take(values.get(index))?, call.arguments[index], settings)?;
+    Ok(format!("{key} : {}", argument_text(call, values, index + 1, settings)?))
+}
+
 fn convert(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
-    document(to_text(take(values.first())?, call.arguments[0], context.settings())?, call.result)
+    document(argument_text(call, values, 0, context.settings())?, call.result)
 }
 
 fn array(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
-    let typed = values.iter().zip(&call.arguments);
-    let items = typed.map(|(value, &ty)| to_text(value, ty, context.settings()));
+    let items = (0..values.len()).map(|at| argument_text(call, values, at, context.settings()));
     document(format!("[{}]", limit::join(items, ", ")?), call.result)
 }
 
 fn object(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
-    let (pairs, []) = values.as_chunks() else {
+    if values.len() % 2 == 1 {
         return Err(invalid_parameter("argument list must have even number of elements"));
-    };
-    let pairs = pairs.iter().map(<[Value; 2]>::each_ref);
-    write_object(pairs.zip(call.arguments.as_chunks().0), call.result, context.settings())
+    }
+    let keys = (0..values.len()).step_by(2);
+    let pairs = keys.map(|at| pair_text(call, values, at, context.settings()));
+    document(format!("{{{}}}", limit::join(pairs, ", ")?), call.result)
 }
 
 fn object_of_arrays(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
     let first = &take::<&Array>(values.first())?.items;
     let pairs: Vec<_> = match (take::<Option<&Array>>(values.get(1))?, first.as_chunks()) {
-        (None, (pairs, [])) => pairs.iter().map(<[Value; 2]>::each_ref).collect(),
+        (None, (pairs, [])) => pairs.iter().map(|[key, value]| (key, value)).collect(),
         (Some(second), _) if second.items.len() == first.len() => {
-            first.iter().zip(&second.items).map(Into::into).collect()
+            first.iter().zip(&second.items).collect()
         }
         _ => {
             return Err(Error::new(SqlState::ARRAY_SUBSCRIPT_ERROR, "mismatched array dimensions"));
         }
     };
-    let typed = pairs.into_iter().map(|pair| (pair, &[Type::Text; 2]));
-    write_object(typed, call.result, context.settings())
-}
-
-fn write_object<'a>(
-    pairs: impl Iterator<Item = ([&'a Value; 2], &'a [Type; 2])>,
-    result: Type,
-    settings: &Settings,
-) -> Result<Value> {
-    let pairs = pairs.map(|([key, value], &[key_type, value_type])| {
-        let key = key_text(key, key_type, settings)?;
-        Ok(format!("{key} : {}", to_text(value, value_type, settings)?))
+    let pairs = pairs.into_iter().map(|(key, value)| {
+        let key = key_text(key, Type::Text, context.settings())?;
+        Ok(format!("{key} : {}", value.as_str().map_or("null".to_owned(), quote)))
     });
-    document(format!("{{{}}}", limit::join(pairs, ", ")?), result)
+    document(format!("{{{}}}", limit::join(pairs, ", ")?), call.result)
 }
 
 fn strip_nulls(node: Node) -> Result<String> {

@@ -7,7 +7,7 @@ mod node;
 
 use crate::registry::Registry;
 
-pub use build::{document, key_text, to_text};
+pub use build::{argument_text, document, pair_text};
 
 pub fn register(r: &mut Registry) {
     access::register(r);

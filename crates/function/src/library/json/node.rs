@@ -5,6 +5,8 @@ use rookery_value::{Json, Result, Text, Value};
 use super::{index, subscript};
 use crate::argument::Argument;
 
+type Members<'a, T> = Box<dyn Iterator<Item = T> + 'a>;
+
 #[derive(Clone, Copy)]
 pub enum Node<'a> {
     /// Well formed, and without blanks around it.
@@ -37,7 +39,7 @@ impl<'a> Node<'a> {
     }
 
     /// `None` unless it is an array.
-    pub fn items(self) -> Option<Box<dyn Iterator<Item = Node<'a>> + 'a>> {
+    pub fn items(self) -> Option<Members<'a, Node<'a>>> {
         match self {
             Node::Tree(Json::Array(items)) => Some(Box::new(items.iter().map(Node::Tree))),
             Node::Text(text) => Some(Box::new(parts(text.strip_prefix('[')?).map(Node::Text))),
@@ -46,7 +48,7 @@ impl<'a> Node<'a> {
     }
 
     /// `None` unless it is an object.
-    pub fn pairs(self) -> Option<Box<dyn Iterator<Item = Result<(Text, Node<'a>)>> + 'a>> {
+    pub fn pairs(self) -> Option<Members<'a, Result<(Text, Node<'a>)>>> {
         match self {
             Node::Tree(Json::Object(pairs)) => Some(Box::new(
                 pairs.iter().map(|(key, value)| Ok((key.clone(), Node::Tree(value)))),

@@ -165,7 +165,7 @@ fn digits(number: &Numeric, before: &[bool], after: &[bool], compact: bool) -> V
     let shown = fraction.trim_end_matches('0').len();
     let shown = after.iter().rposition(|&zero| zero).map_or(shown, |place| shown.max(place + 1));
     let shown = if compact { shown } else { after.len() };
-    let whole = if whole == "0" && (shown > 0 || before.is_empty()) { "" } else { whole };
+    let whole = if whole == "0" && shown > 0 && !before.is_empty() { "" } else { whole };
     let Some(spare) = before.len().checked_sub(whole.len()) else {
         return vec![Some('#'); before.len() + after.len()];
     };

@@ -96,7 +96,9 @@ pub fn power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
         let ln = magnitude.ln(digits + GUARD_DIGITS + y.weight().clamp(0, RESULT_SCALE_MAX));
         Decimal { units: ln.units * &y.units, scale: ln.scale + y.scale }
     };
-    let weight = (product(0).to_f64() * LOG10_E).clamp(0.0, EXPONENT_MAX) as i64;
+    // A power that is about to overflow needs no more digits than a small one.
+    let estimate = product(0).to_f64();
+    let weight = if estimate < EXPONENT_MAX { (estimate.max(0.0) * LOG10_E) as i64 } else { 0 };
     let result = product(weight + result_scale(0, least_scale)).exp(least_scale)?;
     Ok(if base.is_negative() && y.at(0).bit(0) { result.neg() } else { result })
 }

@@ -4,7 +4,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::to_lower;
 use crate::argument::pure;
-use crate::limit::check_bytes;
+use crate::limit::{Effort, check_bytes};
 use crate::registry::{Registry, ScalarBody};
 
 pub fn register(r: &mut Registry) {
@@ -48,7 +48,7 @@ fn like(text: &str, pattern: &str) -> Result<bool> {
 /// work is at most the product of the lengths. `width` gives a character's size by its first byte.
 fn matches(text: &[u8], pattern: &[u8], width: impl Fn(u8) -> usize) -> Result<bool> {
     let (mut at, mut rest) = (0, pattern);
-    let mut retry = None;
+    let (mut retry, mut effort) = (None, Effort::default());
     while let Some(&byte) = text.get(at) {
         (at, rest) = match rest {
             [b'%'] => return Ok(true),
@@ -61,7 +61,10 @@ fn matches(text: &[u8], pattern: &[u8], width: impl Fn(u8) -> usize) -> Result<b
             [b'\\', wanted, after @ ..] if *wanted == byte => (at + 1, after),
             [wanted, after @ ..] if *wanted == byte && byte != b'\\' => (at + 1, after),
             _ => match retry {
-                Some((from, after)) => *retry.insert((from + width(text[from]), after)),
+                Some((from, after)) => {
+                    effort.spend(at - from)?;
+                    *retry.insert((from + width(text[from]), after))
+                }
                 None => return Ok(false),
             },
         };

@@ -20,8 +20,8 @@ const SOURCE_BYTES_MAX: usize = 32 << 10;
 const AUTOMATON_BYTES_MAX: usize = 8 << 20;
 const SEARCH_STATE_BYTES_MAX: usize = 128 << 10;
 const NESTING_MAX: u32 = 40;
-/// A search keeps every group's bounds for every state.
-const GROUPS_MAX: usize = 64;
+/// A search keeps every group's bounds for every state, so their product is bounded too.
+const AUTOMATON_BYTES_TIMES_GROUPS_MAX: usize = 32 << 20;
 /// For each thread.
 const CACHED_PATTERNS_MAX: usize = 32;
 const CACHED_BYTES_MAX: usize = 8 << 20;
@@ -149,7 +149,7 @@ impl Pattern {
             })
         };
         let first = build(MatchKind::LeftmostFirst)?;
-        if first.captures_len() > GROUPS_MAX {
+        if first.memory_usage() * first.captures_len() > AUTOMATON_BYTES_TIMES_GROUPS_MAX {
             return Err(too_complex());
         }
         let longest = (translator.shortest != Some(true)).then(|| build(MatchKind::All));

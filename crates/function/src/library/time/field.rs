@@ -108,13 +108,18 @@ impl Unit<'_> {
             "timezone" => Offset,
             "timezone_hour" => OffsetHour,
             "timezone_minute" => OffsetMinute,
-            _ => {
-                return Err(invalid_parameter(format!(
-                    "unit \"{name}\" not recognized for type {ty}"
-                )));
-            }
+            _ => return Err(Unit::unrecognized(name, ty)),
         };
         Ok(Unit { field, name, ty })
+    }
+
+    /// The fields that can be extracted, but that nothing could be rounded to.
+    fn is_derived(self) -> bool {
+        matches!(self.field, Weekday | IsoWeekday | DayOfYear | IsoYear | Julian | Epoch)
+    }
+
+    fn unrecognized(name: &str, ty: Type) -> Error {
+        invalid_parameter(format!("unit \"{name}\" not recognized for type {ty}"))
     }
 
     fn unsupported(self) -> Error {
@@ -259,6 +264,7 @@ fn truncate(unit: Unit, instant: Timestamp, zone: &TimeZone) -> Result<Timestamp
         Decade => Date::from_civil(year - year.rem_euclid(10), 1, 1),
         Century => Date::from_civil(year - (year - 1).rem_euclid(100), 1, 1),
         Millennium => Date::from_civil(year - (year - 1).rem_euclid(1000), 1, 1),
+        _ if unit.is_derived() => return Err(Unit::unrecognized(unit.name, unit.ty)),
         _ => return Err(unit.unsupported()),
     };
     zone.to_utc(Timestamp::new(first.ok_or_else(|| out_of_range("timestamp"))?, Time(0))?)
@@ -276,6 +282,7 @@ fn truncate_interval(unit: Unit, interval: Interval) -> Result<Interval> {
         Decade => 120,
         Century => 1200,
         Millennium => 12_000,
+        _ if unit.is_derived() => return Err(Unit::unrecognized(unit.name, unit.ty)),
         _ => return Err(unit.unsupported()),
     };
     Ok(Interval { months: interval.months / months * months, ..Interval::default() })

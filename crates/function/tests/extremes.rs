@@ -1,0 +1,126 @@
+//! No argument may cause a panic, or a value that its own type would refuse.
+
+mod session;
+
+use std::iter::{once, repeat};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rookery_function::{Call, Kind, is_aggregate, resolve_function, signatures};
+use rookery_value::{Result, Settings, SqlState, Type, Value, binary, text};
+use session::Session;
+
+const CALLS_PER_FUNCTION: usize = 1500;
+
+/// Each type takes those that it can read.
+#[rustfmt::skip]
+const SAMPLES: &[&str] = &[
+    "0", "1", "-1", "2", "64", "-32768", "32767", "-2147483648", "2147483647",
+    "-9223372036854775808", "9223372036854775807", "0.5", "1e-300", "1e308", "NaN", "infinity",
+    "-infinity", "true", "4714-11-24 BC", "294276-12-31 23:59:59.999999", "5874897-12-31",
+    "2021-03-14 02:30", "24:00", "178956970 years 7 months 2147483647 days 2562047788 hours",
+    "-178956970 years -8 months -2147483648 days -2562047788 hours", "1 month -30 days",
+    "00000000-0000-0000-0000-000000000000", "{}", "[]", r#"{"a": [1, {"é": null}]}"#, r#""\\""#,
+    "{a,0,-1}", "{null}", "{-2147483648}", "[2147483645:2147483646]={1,2}",
+];
+
+/// Texts that mean something to one function or another.
+#[rustfmt::skip]
+const WORDS: &[&str] = &[
+    "", "é", "aéa", "\\", "%", "_%é", "%1$*2$s", "(é)|", "[é-", "\\x", "g", "hex", "base64",
+    "week", "epoch", "julian", "millennium", "hour", "Europe/Oslo", "+é", "FM0G9D99thPR", "S,.",
+    "IYYY IW ID", "YYYY DDD", "HH MI SS MS", "J", "TZH TZM", "YYMM", "Y,YYYth CC RM IDDD OF",
+    "2147483647 2147483647 2147483647 2147483647", "-2147483648 -2147483648 -2147483648", "escape",
+];
+
+#[test]
+fn every_function_survives_extreme_arguments() {
+    let stand_ins = [Type::Int4, Type::Text, Type::Json, Type::Int4.array().unwrap()];
+    let mut faults = Vec::new();
+    for signature in signatures() {
+        let mut tried = Vec::new();
+        for choice in 0..stand_ins.len().pow(2) {
+            let mut open = once(choice % 4).chain(repeat(choice / 4)).map(|at| stand_ins[at]);
+            let types: Vec<_> =
+                signature.parameter_types().flat_map(|t| t.or(open.next())).collect();
+            if let Ok(call) = resolve_function(signature.name, &types)
+                && !tried.contains(&call)
+            {
+                assert_eq!(call.kind() == Kind::Aggregate, is_aggregate(call.name()));
+                faults.extend(first_fault(&call));
+                tried.push(call);
+            }
+        }
+        assert!(!tried.is_empty(), "{signature:?} cannot be called");
+    }
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+#[test]
+fn a_search_that_would_run_for_minutes_is_refused() {
+    let like = resolve_function("~~", &[Type::Text; 2]).unwrap();
+    let arguments = ["a".repeat(1 << 20), format!("%{}b", "a".repeat(1 << 18))].map(Value::from);
+    let error = like.evaluate(&arguments, &mut Session::default()).unwrap_err();
+    assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+}
+
+#[test]
+fn what_postgresql_has_and_we_lack_is_unsupported() {
+    let absent = resolve_function("jsonb_path_query", &[]).unwrap_err();
+    assert_eq!(absent.state, SqlState::FEATURE_NOT_SUPPORTED);
+    let matches = resolve_function("~", &[Type::Text; 2]).unwrap();
+    for pattern in [r"(a)\1", "a(?=b)"] {
+        let error = matches.evaluate(&["a".into(), pattern.into()], &mut Session::default());
+        assert_eq!(error.unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
+    }
+}
+
+fn samples(ty: Type) -> Vec<Value> {
+    let read = |sample: &&str| text::parse(sample, ty, &Settings::default()).ok();
+    let texts = if ty.is_string() || ty == Type::Bytea { WORDS } else { SAMPLES };
+    texts.iter().filter_map(read).chain([Value::Null]).collect()
+}
+
+fn first_fault(call: &Call) -> Option<String> {
+    let samples: Vec<_> = call.arguments.iter().map(|&ty| samples(ty)).collect();
+    let combinations: usize = samples.iter().map(Vec::len).product();
+    let mut session = Session::default();
+    (0..combinations.min(CALLS_PER_FUNCTION)).find_map(|round| {
+        // A prime stride spreads the rounds over the combinations, and repeats none.
+        let mut rest = round * 1_000_003 % combinations;
+        let mut pick = |choices: &Vec<Value>| {
+            let index = rest % choices.len();
+            rest /= choices.len();
+            choices[index].clone()
+        };
+        let values: Vec<_> = samples.iter().map(&mut pick).collect();
+        let fault = match catch_unwind(AssertUnwindSafe(|| run(call, &values, &mut session))) {
+            Err(_) => "a panic".to_owned(),
+            Ok(Err(error)) => {
+                (error.state == SqlState::INTERNAL_ERROR).then(|| error.to_string())?
+            }
+            Ok(Ok(results)) => format!("{:?}", results.iter().find(|r| !fits(r, call.result))?),
+        };
+        Some(format!("{call:?} of {values:?} gave {fault}"))
+    })
+}
+
+fn run(call: &Call, values: &[Value], session: &mut Session) -> Result<Vec<Value>> {
+    match call.kind() {
+        Kind::Scalar => Ok(vec![call.evaluate(values, session)?]),
+        Kind::Set => call.rows(values, session)?.take(3).collect(),
+        Kind::Aggregate => {
+            let mut accumulator = call.accumulator()?;
+            accumulator.add(values, &session.settings)?;
+            accumulator.merge(&accumulator.partial())?;
+            Ok(vec![accumulator.finish()?])
+        }
+    }
+}
+
+fn fits(value: &Value, ty: Type) -> bool {
+    let mut bytes = Vec::new();
+    value.is_null() || ty == Type::Record || {
+        binary::write(value, ty, &mut bytes);
+        binary::parse(&bytes, ty).is_ok_and(|read| read == *value)
+    }
+}

@@ -1,0 +1,94 @@
+//! What a tenant's transactions share: the decoded catalog, and the plans made from it.
+//!
+//! Nothing here is ever invalidated. A change of the schema makes a new [`Generation`], and the
+//! old one goes when the last transaction that uses it ends.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rookery_kv::SchemaVersion;
+use rookery_value::{Result, Type};
+use rustc_hash::FxHashMap;
+
+use crate::Prepared;
+use crate::catalog::{Catalog, Oid};
+use crate::write::TableWriter;
+
+const PLANS_MAX: usize = 1024;
+/// A plan's size goes with the length of its text.
+const PLAN_TEXT_BYTES_MAX: usize = 512 << 10;
+
+#[derive(Default)]
+pub struct Cache {
+    newest: RwLock<Option<Arc<Generation>>>,
+}
+
+/// One state of the catalog, and all that was derived from it.
+pub(crate) struct Generation {
+    pub version: SchemaVersion,
+    pub catalog: Arc<Catalog>,
+    plans: RwLock<Plans>,
+    writers: RwLock<FxHashMap<Oid, Arc<TableWriter>>>,
+}
+
+#[derive(Default)]
+struct Plans {
+    by_text: FxHashMap<Arc<str>, Vec<Arc<Prepared>>>,
+    count: usize,
+    text_bytes: usize,
+}
+
+impl Cache {
+    pub(crate) fn get(&self, version: SchemaVersion) -> Option<Arc<Generation>> {
+        self.newest.read().as_ref().filter(|newest| newest.version == version).cloned()
+    }
+
+    /// Keeps `generation` unless it is of an old snapshot.
+    pub(crate) fn offer(&self, generation: &Arc<Generation>) {
+        let mut newest = self.newest.write();
+        if newest.as_ref().is_none_or(|newest| newest.version < generation.version) {
+            *newest = Some(generation.clone());
+        }
+    }
+}
+
+impl Generation {
+    pub fn new(version: SchemaVersion, catalog: Catalog) -> Arc<Generation> {
+        let (plans, writers) = Default::default();
+        Arc::new(Generation { version, catalog: Arc::new(catalog), plans, writers })
+    }
+
+    pub fn plan(
+        &self,
+        text: &str,
+        declared: &[Option<Type>],
+        search_path: &[String],
+    ) -> Option<Arc<Prepared>> {
+        let plans = self.plans.read();
+        plans.by_text.get(text)?.iter().find(|plan| plan.answers(declared, search_path)).cloned()
+    }
+
+    /// A full cache starts afresh: plans are cheap to remake, and a hit then has nothing to record.
+    pub fn keep(&self, plan: &Arc<Prepared>) {
+        let text = plan.text();
+        if text.len() > PLAN_TEXT_BYTES_MAX / 4 {
+            return;
+        }
+        let mut plans = self.plans.write();
+        if plans.count == PLANS_MAX || plans.text_bytes + text.len() > PLAN_TEXT_BYTES_MAX {
+            *plans = Plans::default();
+        }
+        plans.count += 1;
+        plans.text_bytes += text.len();
+        plans.by_text.entry(text.clone()).or_default().insert(0, plan.clone());
+    }
+
+    pub fn writer(&self, table: Oid) -> Result<Arc<TableWriter>> {
+        if let Some(writer) = self.writers.read().get(&table) {
+            return Ok(writer.clone());
+        }
+        let writer = Arc::new(TableWriter::new(&self.catalog, self.catalog.table(table))?);
+        self.writers.write().insert(table, writer.clone());
+        Ok(writer)
+    }
+}

@@ -1,0 +1,256 @@
+//! A tenant's schema: what exists, what it is called, and how rows are laid out.
+//!
+//! Each schema, table, sequence and view is one [`Entry`], kept as one row of
+//! [`IndexId::CATALOG`] under its oid, so a statement locks exactly what it uses. One more row,
+//! the *head*, holds the next free id. Every change of the schema write-locks the head, which
+//! puts them in one order and lets a transaction work on a private copy that cannot go stale.
+//!
+//! A [`Catalog`] is all of that decoded. It is plain data: locking is in `crate::context`.
+
+mod relation;
+pub mod row;
+mod table;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rookery_kv::{IndexId, Pair, cells};
+use rookery_runtime::format;
+use rookery_value::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+pub use relation::{Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
+pub use table::{
+    Action, Check, Column, ColumnDefault, ForeignKey, Formula, Index, IndexPart, KeyConstraint,
+    PartSource, Table, Timing,
+};
+
+/// Names an object for as long as it lives, through renames and rewrites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Oid(pub u32);
+
+impl Oid {
+    /// The key of the head.
+    pub const HEAD: Oid = Oid(0);
+    pub const PUBLIC: Oid = Oid(2200);
+    /// As in PostgreSQL, whose clients take anything below it for a built-in.
+    pub const FIRST_USER: Oid = Oid(16384);
+
+    pub fn key(self) -> [u8; 4] {
+        self.0.to_be_bytes()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Catalog {
+    entries: BTreeMap<Oid, Entry>,
+    schemas: BTreeMap<String, Oid>,
+    /// For each schema, the entry that holds each relation.
+    names: BTreeMap<Oid, BTreeMap<String, Oid>>,
+    /// Oids and index ids are drawn from this one counter.
+    next_id: u32,
+}
+
+impl Catalog {
+    /// Decodes the catalog's rows. A tenant that has none yet has an empty schema `public`.
+    pub fn decode(rows: &[Pair]) -> Result<Catalog> {
+        let damaged = |error| Error::new(SqlState::DATA_CORRUPTED, format!("the catalog: {error}"));
+        let mut catalog = Catalog::empty();
+        if rows.is_empty() {
+            let comment = Some("standard public schema".into());
+            let public = Schema { oid: Oid::PUBLIC, name: "public".into(), comment };
+            catalog.put(Entry::Schema(Arc::new(public)));
+        }
+        for (key, row) in rows {
+            if *key == Oid::HEAD.key() {
+                catalog.next_id = format::decode(cells::first(row)).map_err(damaged)?;
+            } else {
+                catalog.put(format::decode(cells::first(row)).map_err(damaged)?);
+            }
+        }
+        Ok(catalog)
+    }
+
+    /// The row to keep under `oid`, if any.
+    pub fn encode(&self, oid: Oid) -> Option<Vec<u8>> {
+        let bytes = match oid {
+            Oid::HEAD => format::encode(&self.next_id),
+            _ => format::encode(self.entries.get(&oid)?),
+        };
+        Some(cells::single(&bytes))
+    }
+
+    fn empty() -> Catalog {
+        let (entries, schemas, names) = Default::default();
+        Catalog { entries, schemas, names, next_id: Oid::FIRST_USER.0 }
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    pub fn entry(&self, oid: Oid) -> Option<&Entry> {
+        self.entries.get(&oid)
+    }
+
+    pub fn relations(&self) -> impl Iterator<Item = Relation<'_>> {
+        self.entries().flat_map(Entry::relations)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.entries().filter_map(|entry| match entry {
+            Entry::Table(table) => Some(table),
+            _ => None,
+        })
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
+        self.entries().filter_map(|entry| match entry {
+            Entry::View(view) => Some(view),
+            _ => None,
+        })
+    }
+
+    pub fn sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
+        self.entries().filter_map(|entry| match entry {
+            Entry::Sequence(sequence) => Some(sequence),
+            _ => None,
+        })
+    }
+
+    /// For an oid that the catalog itself gave. Look up a client's with [`Catalog::relation`].
+    pub fn table(&self, oid: Oid) -> &Arc<Table> {
+        match self.entries.get(&oid) {
+            Some(Entry::Table(table)) => table,
+            _ => unreachable!("the catalog refers to live tables alone"),
+        }
+    }
+
+    /// For an oid that the catalog itself gave.
+    pub fn sequence(&self, oid: Oid) -> &Arc<Sequence> {
+        match self.entries.get(&oid) {
+            Some(Entry::Sequence(sequence)) => sequence,
+            _ => unreachable!("the catalog refers to live sequences alone"),
+        }
+    }
+
+    /// For an oid that the catalog itself gave.
+    pub fn schema(&self, oid: Oid) -> &Arc<Schema> {
+        match self.entries.get(&oid) {
+            Some(Entry::Schema(schema)) => schema,
+            _ => unreachable!("the catalog refers to live schemas alone"),
+        }
+    }
+
+    pub fn schema_named(&self, name: &str) -> Option<Oid> {
+        self.schemas.get(name).copied()
+    }
+
+    pub fn require_schema(&self, name: &str) -> Result<Oid> {
+        self.schema_named(name).ok_or_else(|| {
+            Error::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
+        })
+    }
+
+    pub fn relation(&self, oid: Oid) -> Option<Relation<'_>> {
+        match self.entries.get(&oid) {
+            Some(entry) => entry.relations().next(),
+            None => self.relations().find(|relation| relation.oid() == oid),
+        }
+    }
+
+    pub fn relation_in(&self, schema: Oid, name: &str) -> Option<Relation<'_>> {
+        let entry = self.entries.get(self.names.get(&schema)?.get(name)?)?;
+        entry.relations().find(|relation| relation.name() == name)
+    }
+
+    /// Looks a name up in `schema`, or along the search path if `schema` is empty.
+    pub fn find(&self, search_path: &[String], schema: &str, name: &str) -> Option<Relation<'_>> {
+        let find_in = |schema: &str| self.relation_in(self.schema_named(schema)?, name);
+        match schema {
+            "" => search_path.iter().find_map(|schema| find_in(schema)),
+            _ => find_in(schema),
+        }
+    }
+
+    /// [`Catalog::find`], or the error for a relation that is not there.
+    pub fn resolve(&self, search_path: &[String], schema: &str, name: &str) -> Result<Relation<'_>> {
+        self.find(search_path, schema, name).ok_or_else(|| {
+            let dot = if schema.is_empty() { "" } else { "." };
+            let message = format!("relation \"{schema}{dot}{name}\" does not exist");
+            Error::new(SqlState::UNDEFINED_TABLE, message)
+        })
+    }
+
+    /// The foreign keys that point at `parent`, each with its table.
+    pub fn references_to(&self, parent: Oid) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
+        let all = self.tables().flat_map(|t| t.foreign_keys.iter().map(move |key| (t, key)));
+        all.filter(move |(_, key)| key.parent == parent)
+    }
+
+    /// The catalog to bind a view's query against: its sources alone, under the names and with
+    /// the columns that they had when it was made. So renames and new columns cannot change it.
+    pub fn as_seen_by(&self, view: &View) -> Catalog {
+        let mut seen = Catalog::empty();
+        for source in &view.sources {
+            let schema = seen.schema_named(&source.schema).unwrap_or_else(|| {
+                let oid = Oid(seen.schemas.len() as u32 + 1);
+                let schema = Schema { oid, name: source.schema.clone(), comment: None };
+                seen.put(Entry::Schema(Arc::new(schema)));
+                oid
+            });
+            if let Some(entry) = self.entries.get(&source.oid) {
+                seen.put(source.recall(entry, schema));
+            }
+        }
+        // The views among the sources have sources of their own, which need no names here.
+        let mut wanted: Vec<Oid> = view.sources.iter().map(|source| source.oid).collect();
+        while let Some(oid) = wanted.pop() {
+            let Some(Entry::View(inner)) = self.entries.get(&oid) else { continue };
+            for source in &inner.sources {
+                if let Some(entry) = self.entries.get(&source.oid)
+                    && !seen.entries.contains_key(&source.oid)
+                {
+                    seen.entries.insert(source.oid, entry.clone());
+                    wanted.push(source.oid);
+                }
+            }
+        }
+        seen
+    }
+
+    pub(crate) fn new_oid(&mut self) -> Result<Oid> {
+        let id = self.next_id;
+        self.next_id = id.checked_add(1).ok_or_else(|| {
+            Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "this database has run out of object ids")
+        })?;
+        Ok(Oid(id))
+    }
+
+    pub(crate) fn new_index_id(&mut self) -> Result<IndexId> {
+        Ok(IndexId(self.new_oid()?.0))
+    }
+
+    /// Adds or replaces an entry. The caller has made sure that its names are free.
+    pub(crate) fn put(&mut self, entry: Entry) {
+        let oid = entry.oid();
+        self.remove(oid);
+        if let Entry::Schema(schema) = &entry {
+            self.schemas.insert(schema.name.clone(), oid);
+        }
+        for relation in entry.relations() {
+            self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
+        }
+        self.entries.insert(oid, entry);
+    }
+
+    pub(crate) fn remove(&mut self, oid: Oid) {
+        let Some(entry) = self.entries.remove(&oid) else { return };
+        if let Entry::Schema(schema) = &entry {
+            self.schemas.remove(&schema.name);
+        }
+        for relation in entry.relations() {
+            self.names.entry(relation.schema()).or_default().remove(relation.name());
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The catalog's entries other than tables, and what a name can stand for.
+
+use std::sync::Arc;
+
+use rookery_kv::{ColumnId, SequenceId, SequenceRule};
+use rookery_value::{Error, SqlState, Type, Typmod};
+use serde::{Deserialize, Serialize};
+
+use super::{Index, Oid, Table};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub ty: Type,
+    pub counter: SequenceId,
+    pub rule: SequenceRule,
+    pub cache: i64,
+    /// The table and column that it is dropped with.
+    pub owner: Option<(Oid, ColumnId)>,
+    pub comment: Option<String>,
+}
+
+/// To use a view, bind `sql` against [`super::Catalog::as_seen_by`] it, with its `search_path`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub sql: String,
+    pub search_path: Vec<String>,
+    pub columns: Vec<ViewColumn>,
+    pub sources: Vec<ViewSource>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewColumn {
+    pub name: String,
+    pub ty: Type,
+    pub typmod: Typmod,
+    pub comment: Option<String>,
+}
+
+/// A relation that a view's query names, and what it was called when the view was made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewSource {
+    pub oid: Oid,
+    pub schema: String,
+    pub name: String,
+    /// Its columns then. Those of a view are numbered from one.
+    pub columns: Vec<(ColumnId, String)>,
+    /// Those of them that the query may use, which cannot be dropped or retyped under it.
+    pub used: Vec<ColumnId>,
+}
+
+/// One row of the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Entry {
+    Schema(Arc<Schema>),
+    Table(Arc<Table>),
+    Sequence(Arc<Sequence>),
+    View(Arc<View>),
+}
+
+/// Whatever has a name within a schema.
+#[derive(Clone, Copy, Debug)]
+pub enum Relation<'a> {
+    Table(&'a Arc<Table>),
+    Index(&'a Arc<Table>, &'a Index),
+    Sequence(&'a Arc<Sequence>),
+    View(&'a Arc<View>),
+}
+
+impl ViewSource {
+    /// `entry` as it was when the view was made. Newer columns stay, since indexes may refer to
+    /// them, but lose their names: see [`super::Column::is_hidden`].
+    pub(super) fn recall(&self, entry: &Entry, schema: Oid) -> Entry {
+        let name = self.name.clone();
+        let name_then = |id: ColumnId| {
+            let found = self.columns.iter().find(|column| column.0 == id);
+            found.map(|column| column.1.clone()).unwrap_or_default()
+        };
+        match entry {
+            Entry::Table(table) => {
+                let mut table = Table { schema, name, ..Table::clone(table) };
+                table.columns.iter_mut().for_each(|column| column.name = name_then(column.id));
+                // Formulas speak of the present names, and a read can do without them.
+                table.indexes.retain(|index| {
+                    index.predicate.is_none() && index.plain_columns().is_some()
+                });
+                table.indexes.iter_mut().for_each(|index| index.name.clear());
+                Entry::Table(Arc::new(table))
+            }
+            Entry::View(view) => {
+                let mut view = View { schema, name, ..View::clone(view) };
+                view.columns.truncate(self.columns.len());
+                for (column, then) in view.columns.iter_mut().zip(&self.columns) {
+                    column.name.clone_from(&then.1);
+                }
+                Entry::View(Arc::new(view))
+            }
+            Entry::Sequence(sequence) => {
+                Entry::Sequence(Arc::new(Sequence { schema, name, ..Sequence::clone(sequence) }))
+            }
+            Entry::Schema(_) => entry.clone(),
+        }
+    }
+}
+
+impl Entry {
+    pub fn oid(&self) -> Oid {
+        match self {
+            Entry::Schema(schema) => schema.oid,
+            Entry::Table(table) => table.oid,
+            Entry::Sequence(sequence) => sequence.oid,
+            Entry::View(view) => view.oid,
+        }
+    }
+
+    /// The relation that it is, if any, and then its indexes.
+    pub fn relations(&self) -> impl Iterator<Item = Relation<'_>> {
+        let (own, table) = match self {
+            Entry::Schema(_) => (None, None),
+            Entry::Table(table) => (Some(Relation::Table(table)), Some(table)),
+            Entry::Sequence(sequence) => (Some(Relation::Sequence(sequence)), None),
+            Entry::View(view) => (Some(Relation::View(view)), None),
+        };
+        let indexes = table
+            .into_iter()
+            .flat_map(|table| table.indexes.iter().map(move |index| Relation::Index(table, index)));
+        own.into_iter().chain(indexes)
+    }
+}
+
+impl<'a> Relation<'a> {
+    pub fn oid(self) -> Oid {
+        match self {
+            Relation::Index(_, index) => index.oid,
+            _ => self.entry(),
+        }
+    }
+
+    /// The entry that holds it, which is the one to lock.
+    pub fn entry(self) -> Oid {
+        match self {
+            Relation::Table(table) | Relation::Index(table, _) => table.oid,
+            Relation::Sequence(sequence) => sequence.oid,
+            Relation::View(view) => view.oid,
+        }
+    }
+
+    pub fn schema(self) -> Oid {
+        match self {
+            Relation::Table(table) | Relation::Index(table, _) => table.schema,
+            Relation::Sequence(sequence) => sequence.schema,
+            Relation::View(view) => view.schema,
+        }
+    }
+
+    pub fn name(self) -> &'a str {
+        match self {
+            Relation::Table(table) => &table.name,
+            Relation::Index(_, index) => &index.name,
+            Relation::Sequence(sequence) => &sequence.name,
+            Relation::View(view) => &view.name,
+        }
+    }
+
+    /// The error for using it where `wanted`, such as "a table", is needed.
+    pub fn is_not(self, wanted: &str) -> Error {
+        Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not {wanted}", self.name()))
+    }
+
+    /// The word for it in messages.
+    pub fn kind(self) -> &'static str {
+        match self {
+            Relation::Table(_) => "table",
+            Relation::Index(..) => "index",
+            Relation::Sequence(_) => "sequence",
+            Relation::View(_) => "view",
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! How rows and index entries become bytes.
+//!
+//! A row has a cell for every column, those of its key too, so keys are never decoded. A cell
+//! that is absent means the column's `missing` value, which is how ADD COLUMN costs nothing and
+//! a NULL takes no room. Cells of dropped columns are skipped.
+//!
+//! An index entry's key is its parts, then the row's key unless the parts are unique by
+//! themselves. Its one cell is the row's key.
+
+use rookery_kv::{ColumnSet, cells};
+use rookery_value::key::{self, Order};
+use rookery_value::{Result, Value, cell};
+
+use super::{Column, IndexPart, Table};
+
+/// Decodes the `wanted` columns of a stored row into their places in `values`.
+pub fn decode(table: &Table, stored: &[u8], wanted: ColumnSet, values: &mut [Value]) -> Result<()> {
+    let mut cells = cells::iter(stored).peekable();
+    for (column, value) in table.columns.iter().zip(values) {
+        if !wanted.overlaps(ColumnSet::of(column.id)) {
+            continue;
+        }
+        while cells.next_if(|cell| cell.0 < column.id).is_some() {}
+        let own = cells.next_if(|cell| cell.0 == column.id);
+        *value = match own.map_or(column.missing.as_deref(), |cell| cell.1) {
+            Some(bytes) => cell::decode(bytes, column.ty)?,
+            None => Value::Null,
+        };
+    }
+    Ok(())
+}
+
+/// Builds rows, and keeps its buffers from one to the next.
+#[derive(Default)]
+pub struct Encoder {
+    row: Vec<u8>,
+    cell: Vec<u8>,
+}
+
+impl Encoder {
+    pub fn row(&mut self, table: &Table, values: &[Value]) -> Vec<u8> {
+        let all = table.columns.iter().zip(values);
+        self.cells(all.filter(|(column, value)| !value.is_null() || column.missing.is_some()))
+    }
+
+    /// The cells of some columns, which must come in the table's order.
+    pub fn cells<'a>(&mut self, cells: impl Iterator<Item = (&'a Column, &'a Value)>) -> Vec<u8> {
+        self.row.clear();
+        for (column, value) in cells {
+            self.cell.clear();
+            if !value.is_null() {
+                cell::encode(value, &mut self.cell);
+            }
+            cells::push(&mut self.row, (column.id, (!value.is_null()).then_some(&self.cell)));
+        }
+        self.row.clone()
+    }
+}
+
+pub fn order(part: &IndexPart) -> Order {
+    Order { descending: part.descending, nulls_first: part.nulls_first }
+}
+
+/// Appends one part of an index's key.
+pub fn push_part(key: &mut Vec<u8>, part: &IndexPart, value: &Value) {
+    key::encode(value, order(part), key);
+}
+
+/// The key of the row that a secondary index's entry points to.
+pub fn pointer(entry: &[u8]) -> &[u8] {
+    cells::first(entry)
+}

@@ -1,0 +1,279 @@
+//! A table, with its columns, indexes and constraints. All of it is one catalog entry.
+
+use rookery_kv::{ColumnId, IndexId};
+use rookery_value::{Error, Result, SqlState, Type, Typmod};
+use serde::{Deserialize, Serialize};
+
+use super::Oid;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    /// Where the rows are kept: by the key of [`Table::clustered`], or else by a hidden number.
+    pub rows: IndexId,
+    /// The live columns, by ascending id. A row in memory is their values in this order.
+    pub columns: Vec<Column>,
+    /// Ids start at one and double as PostgreSQL's `attnum`.
+    pub next_column: ColumnId,
+    pub indexes: Vec<Index>,
+    /// By name, which is the order in which PostgreSQL tries them.
+    pub checks: Vec<Check>,
+    pub foreign_keys: Vec<ForeignKey>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub id: ColumnId,
+    pub name: String,
+    pub ty: Type,
+    pub typmod: Typmod,
+    pub not_null: bool,
+    pub default: Option<ColumnDefault>,
+    /// The cell of the rows that are older than the column. `None` is NULL.
+    pub missing: Option<Vec<u8>>,
+    pub comment: Option<String>,
+}
+
+/// Where a column's value comes from when a statement gives none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ColumnDefault {
+    Expression(Formula),
+    /// `nextval` of a sequence, as `serial` makes it.
+    Sequence(Oid),
+    Identity { sequence: Oid, always: bool },
+    /// Computed from the other columns whenever they are written.
+    Generated(Formula),
+}
+
+/// An expression over one table's row, kept as SQL. Renaming a column rewrites the text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Formula {
+    /// Column names in it are never qualified.
+    pub sql: String,
+    pub columns: Vec<ColumnId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    pub oid: Oid,
+    pub name: String,
+    /// Where its entries are kept. For the clustered index, this is the table's `rows`.
+    pub entries: IndexId,
+    pub parts: Vec<IndexPart>,
+    pub include: Vec<ColumnId>,
+    pub predicate: Option<Formula>,
+    pub unique: bool,
+    pub nulls_distinct: bool,
+    /// The constraint of the same name that it enforces.
+    pub constraint: Option<KeyConstraint>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexPart {
+    pub source: PartSource,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PartSource {
+    Column(ColumnId),
+    Expression(Formula),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyConstraint {
+    pub oid: Oid,
+    pub primary: bool,
+    pub timing: Timing,
+    pub comment: Option<String>,
+}
+
+/// When a constraint is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Timing {
+    NotDeferrable,
+    InitiallyImmediate,
+    InitiallyDeferred,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub oid: Oid,
+    pub name: String,
+    pub condition: Formula,
+    /// False after `NOT VALID`: older rows may break it.
+    pub validated: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub oid: Oid,
+    pub name: String,
+    pub columns: Vec<ColumnId>,
+    pub parent: Oid,
+    /// In the order of `columns`.
+    pub parent_columns: Vec<ColumnId>,
+    /// The parent's unique index on those columns.
+    pub parent_index: Oid,
+    pub match_full: bool,
+    pub on_update: Action,
+    pub on_delete: Action,
+    /// The columns that `ON DELETE SET NULL` or `SET DEFAULT` sets. Empty means all.
+    pub delete_sets: Vec<ColumnId>,
+    pub timing: Timing,
+    pub validated: bool,
+    pub comment: Option<String>,
+}
+
+/// What happens to the children when their parent's key goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Fails, unless another parent has taken the key by the time of the check.
+    Refuse,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+impl Table {
+    /// Where a live column's value stands in a row.
+    pub fn position(&self, id: ColumnId) -> usize {
+        let found = self.columns.binary_search_by_key(&id, |column| column.id);
+        found.expect("the catalog refers to live columns alone")
+    }
+
+    pub fn position_of(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// [`Table::position_of`], or the error for a column that is not there.
+    pub fn require(&self, name: &str) -> Result<usize> {
+        self.position_of(name).ok_or_else(|| {
+            let message = format!("column \"{name}\" of relation \"{}\" does not exist", self.name);
+            Error::new(SqlState::UNDEFINED_COLUMN, message)
+        })
+    }
+
+    pub fn column(&self, id: ColumnId) -> &Column {
+        &self.columns[self.position(id)]
+    }
+
+    pub(crate) fn column_mut(&mut self, id: ColumnId) -> &mut Column {
+        let position = self.position(id);
+        &mut self.columns[position]
+    }
+
+    pub(crate) fn index_mut(&mut self, oid: Oid) -> &mut Index {
+        let found = self.indexes.iter_mut().find(|index| index.oid == oid);
+        found.expect("the catalog refers to live indexes alone")
+    }
+
+    pub fn primary_key(&self) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.is_primary())
+    }
+
+    /// The index whose entries are the rows themselves: a primary key that is not deferrable.
+    pub fn clustered(&self) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.entries == self.rows)
+    }
+
+    /// The indexes whose entries point to rows.
+    pub fn secondary(&self) -> impl Iterator<Item = &Index> {
+        self.indexes.iter().filter(|index| index.entries != self.rows)
+    }
+
+    pub fn constraint_names(&self) -> impl Iterator<Item = &str> {
+        let keys = self.indexes.iter().filter(|index| index.constraint.is_some());
+        (keys.map(|index| index.name.as_str()))
+            .chain(self.checks.iter().map(|check| check.name.as_str()))
+            .chain(self.foreign_keys.iter().map(|key| key.name.as_str()))
+    }
+}
+
+impl Column {
+    /// Whether `*` skips it: it is newer than the view through which the table is seen.
+    pub fn is_hidden(&self) -> bool {
+        self.name.is_empty()
+    }
+
+    pub fn generation(&self) -> Option<&Formula> {
+        match &self.default {
+            Some(ColumnDefault::Generated(formula)) => Some(formula),
+            _ => None,
+        }
+    }
+
+    /// The sequence that its default draws from.
+    pub fn sequence(&self) -> Option<Oid> {
+        match self.default {
+            Some(ColumnDefault::Sequence(sequence) | ColumnDefault::Identity { sequence, .. }) => {
+                Some(sequence)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Index {
+    /// A plain index that has no ids yet.
+    pub(crate) fn new(name: &str, parts: Vec<IndexPart>) -> Index {
+        Index {
+            oid: Oid::HEAD,
+            name: name.to_owned(),
+            entries: IndexId::CATALOG,
+            parts,
+            include: Vec::new(),
+            predicate: None,
+            unique: false,
+            nulls_distinct: true,
+            constraint: None,
+            comment: None,
+        }
+    }
+
+    pub fn is_primary(&self) -> bool {
+        self.constraint.as_ref().is_some_and(|constraint| constraint.primary)
+    }
+
+    pub fn timing(&self) -> Timing {
+        self.constraint.as_ref().map_or(Timing::NotDeferrable, |constraint| constraint.timing)
+    }
+
+    /// Whether the parts alone are the key of an entry, so that one `get` finds it. If not, the
+    /// row's key follows them. A deferrable constraint holds duplicates for a while.
+    pub fn is_keyed_by_parts(&self, some_part_is_null: bool) -> bool {
+        self.unique
+            && self.timing() == Timing::NotDeferrable
+            && !(some_part_is_null && self.nulls_distinct)
+    }
+
+    /// The columns of the parts, unless one is an expression.
+    pub fn plain_columns(&self) -> Option<Vec<ColumnId>> {
+        self.parts.iter().map(IndexPart::column).collect()
+    }
+
+    /// The columns that decide whether a row has an entry, and where. Some may repeat.
+    pub fn inputs(&self) -> impl Iterator<Item = ColumnId> {
+        let parts = self.parts.iter().flat_map(|part| match &part.source {
+            PartSource::Column(column) => std::slice::from_ref(column),
+            PartSource::Expression(formula) => &formula.columns,
+        });
+        parts.chain(self.predicate.iter().flat_map(|predicate| &predicate.columns)).copied()
+    }
+}
+
+impl IndexPart {
+    pub fn column(&self) -> Option<ColumnId> {
+        match self.source {
+            PartSource::Column(column) => Some(column),
+            PartSource::Expression(_) => None,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! A transaction's view of the catalog, and how it is kept true.
+//!
+//! C1. A statement relies on an entry only once it has locked it and then seen that its catalog
+//!     is still the committed one. From then on the entry cannot change under the transaction.
+//! C2. A change of the schema locks the head first. Until its transaction ends nobody else's can
+//!     commit, so its private catalog needs no refreshing.
+//! C3. A change to a table's indexes or foreign keys also locks the tables at the other end of
+//!     its foreign keys. So a table's own lock is enough to check its foreign keys.
+
+use std::sync::Arc;
+
+use rookery_kv::{self as kv, Access, IndexId, Transaction, Wait};
+use rookery_value::{Error, Result, SqlState};
+use smallvec::SmallVec;
+
+use crate::cache::Generation;
+use crate::catalog::{Catalog, Oid};
+use crate::error::KvResult;
+use crate::write::Duties;
+use crate::{Cache, Session};
+
+/// All that one request works with.
+pub struct Context<'a> {
+    pub kv: &'a mut dyn Transaction,
+    pub cache: &'a Cache,
+    pub state: &'a mut TransactionState,
+    pub session: &'a mut Session,
+}
+
+#[derive(Default)]
+pub struct TransactionState {
+    committed: Option<Arc<Generation>>,
+    /// The committed catalog with this transaction's changes, if it has made any.
+    private: Option<Arc<Generation>>,
+    /// The entries that are locked, in order. Locks outlive a rollback to a savepoint.
+    locked: SmallVec<[Oid; 16]>,
+    pub(crate) duties: Duties,
+}
+
+#[derive(Clone)]
+pub struct Savepoint {
+    kv: kv::Savepoint,
+    private: Option<Arc<Generation>>,
+    duties: Duties,
+}
+
+impl Context<'_> {
+    pub fn savepoint(&mut self) -> Savepoint {
+        let (private, duties) = (self.state.private.clone(), self.state.duties.clone());
+        Savepoint { kv: self.kv.savepoint(), private, duties }
+    }
+
+    /// Undoes what was done since `savepoint`, which stays. Later ones must not be used again.
+    pub fn rollback_to(&mut self, savepoint: &Savepoint) {
+        self.kv.rollback_to(savepoint.kv);
+        self.state.private.clone_from(&savepoint.private);
+        self.state.duties.clone_from(&savepoint.duties);
+    }
+
+    /// Forgets `savepoint` and those after it.
+    pub fn release(&mut self, savepoint: &Savepoint) {
+        self.kv.release(savepoint.kv);
+    }
+
+    /// Checks the deferred constraints. The transaction may commit only if this succeeds.
+    pub async fn before_commit(&mut self) -> Result<()> {
+        if self.state.duties.is_empty() {
+            return Ok(());
+        }
+        Box::pin(self.set_constraints(None, false)).await
+    }
+
+    pub(crate) fn generation(&self) -> &Arc<Generation> {
+        let current = self.state.private.as_ref().or(self.state.committed.as_ref());
+        current.expect("every statement begins by refreshing the catalog")
+    }
+
+    pub(crate) fn catalog(&self) -> &Arc<Catalog> {
+        &self.generation().catalog
+    }
+
+    /// Catches up with the committed catalog. It is safe in the middle of a statement, since the
+    /// entries that the statement has locked are the same in every later catalog.
+    pub(crate) async fn refresh(&mut self) -> Result<()> {
+        if self.state.private.is_some() {
+            return Ok(());
+        }
+        let version = self.kv.schema_version().sql()?;
+        if self.state.committed.as_ref().is_some_and(|known| known.version == version) {
+            return Ok(());
+        }
+        self.state.committed = Some(match self.cache.get(version) {
+            Some(generation) => generation,
+            None => {
+                let (version, rows) = self.kv.read_catalog().await.sql()?;
+                let generation = Generation::new(version, Catalog::decode(&rows)?);
+                self.cache.offer(&generation);
+                generation
+            }
+        });
+        Ok(())
+    }
+
+    /// C1. Afterwards look the entries up again, or see that the catalog is the same one.
+    pub(crate) async fn rely_on(&mut self, entries: &[Oid]) -> Result<()> {
+        for &oid in entries {
+            if let Err(place) = self.state.locked.binary_search(&oid) {
+                self.kv.lock(IndexId::CATALOG, &oid.key(), Access::EXISTS, Wait::Yes).await.sql()?;
+                self.state.locked.insert(place, oid);
+            }
+        }
+        self.refresh().await
+    }
+
+    /// C2. The caller holds the head, and has written what differs.
+    pub(crate) fn adopt(&mut self, catalog: Catalog) {
+        self.state.private = Some(Generation::new(self.generation().version, catalog));
+    }
+
+    /// `action` is a command or a function, as the message names it.
+    pub(crate) fn refuse_if_read_only(&self, action: &str) -> Result<()> {
+        if self.session.read_only {
+            let message = format!("cannot execute {action} in a read-only transaction");
+            return Err(Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+}

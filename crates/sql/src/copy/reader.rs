@@ -1,0 +1,242 @@
+//! Cuts a stream of bytes into records, and records into fields, wherever its chunks end.
+
+use std::ops::Range;
+
+use rookery_kv::ROW_BYTES_MAX;
+use rookery_value::{Error, Result, SqlState};
+
+use super::BINARY_SIGNATURE;
+use super::format::{Format, Kind};
+
+/// A bytea doubles in text.
+const RECORD_BYTES_MAX: usize = 2 * ROW_BYTES_MAX + 1024;
+/// More than any table has, so the record is refused whatever follows.
+const FIELDS_MAX: usize = 2048;
+
+#[derive(Default)]
+pub struct Reader {
+    buffer: Vec<u8>,
+    /// Where the next record starts, and how far its end has been looked for.
+    start: usize,
+    searched: usize,
+    in_quotes: bool,
+    past_signature: bool,
+    /// The end marker was read, and what follows it is ignored.
+    ended: bool,
+    /// The fields of the last record, unescaped, as ranges of `bytes`. `None` is NULL.
+    fields: Vec<Option<Range<usize>>>,
+    bytes: Vec<u8>,
+}
+
+impl Reader {
+    pub fn push(&mut self, chunk: &[u8]) -> Result<()> {
+        if self.ended {
+            return Ok(());
+        }
+        self.buffer.drain(..self.start);
+        self.searched = self.searched.saturating_sub(self.start);
+        self.start = 0;
+        if self.buffer.len() > RECORD_BYTES_MAX {
+            let message = format!("a row of COPY data is over {} MiB", RECORD_BYTES_MAX >> 20);
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.buffer.extend_from_slice(chunk);
+        Ok(())
+    }
+
+    pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
+        self.fields.iter().map(|field| field.clone().map(|range| &self.bytes[range]))
+    }
+
+    /// Reads a record if all of one is there. `is_last` says that no more bytes will come.
+    pub fn advance(&mut self, format: &Format, is_last: bool) -> Result<bool> {
+        if self.ended {
+            return Ok(false);
+        }
+        self.fields.clear();
+        self.bytes.clear();
+        if format.kind == Kind::Binary {
+            return self.advance_binary(is_last);
+        }
+        let end = match self.find_newline(format) {
+            Some(end) => end,
+            None if is_last && self.start < self.buffer.len() => self.buffer.len(),
+            None => return Ok(false),
+        };
+        let buffer = std::mem::take(&mut self.buffer);
+        let line = &buffer[self.start..end];
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        self.start = buffer.len().min(end + 1);
+        self.searched = self.start;
+        self.ended = line == b"\\.";
+        let split = match format.kind {
+            _ if self.ended => Ok(()),
+            Kind::Csv => self.split_csv(format, line),
+            _ => self.split_text(format, line),
+        };
+        self.buffer = buffer;
+        split.map(|()| !self.ended)
+    }
+
+    fn find_newline(&mut self, format: &Format) -> Option<usize> {
+        let is_csv = format.kind == Kind::Csv;
+        let (quote, escape) = if is_csv { (format.quote, format.escape) } else { (b'\\', b'\\') };
+        loop {
+            let rest = &self.buffer[self.searched..];
+            let found = rest.iter().position(|&b| b == b'\n' || b == quote || b == escape);
+            self.searched += found.unwrap_or(rest.len());
+            let byte = rest[found?];
+            if byte == b'\n' && !self.in_quotes {
+                return Some(self.searched);
+            }
+            if byte == escape && (!is_csv || (self.in_quotes && escape != quote)) {
+                // What it escapes may be in the next chunk.
+                self.buffer.get(self.searched + 1)?;
+                self.searched += 1;
+            } else if byte == quote {
+                self.in_quotes = !self.in_quotes;
+            }
+            self.searched += 1;
+        }
+    }
+
+    fn split_text(&mut self, format: &Format, mut line: &[u8]) -> Result<()> {
+        while self.fields.len() < FIELDS_MAX {
+            let (raw, start) = (line, self.bytes.len());
+            let is_special = |&byte: &u8| byte == format.delimiter || byte == b'\\' || byte == b'\r';
+            loop {
+                let plain = line.iter().position(is_special).unwrap_or(line.len());
+                self.bytes.extend_from_slice(&line[..plain]);
+                line = &line[plain..];
+                match line {
+                    [b'\\', b'.', ..] => return Err(malformed("end-of-copy marker corrupt")),
+                    [b'\\', escaped @ ..] => line = unescape(escaped, &mut self.bytes),
+                    [b'\r', ..] => {
+                        let error = malformed("literal carriage return found in data");
+                        return Err(error.with_hint("Use \"\\r\" to represent carriage return."));
+                    }
+                    _ => break,
+                }
+            }
+            let is_null = raw[..raw.len() - line.len()] == *format.null.as_bytes();
+            self.fields.push((!is_null).then_some(start..self.bytes.len()));
+            if line.split_off_first().is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn split_csv(&mut self, format: &Format, mut line: &[u8]) -> Result<()> {
+        let Format { delimiter, quote, escape, .. } = *format;
+        let mut more = true;
+        while more && self.fields.len() < FIELDS_MAX {
+            let (start, mut inside, mut quoted) = (self.bytes.len(), false, false);
+            more = loop {
+                let byte = match line.split_off_first() {
+                    None if inside => return Err(malformed("unterminated CSV quoted field")),
+                    None => break false,
+                    Some(&byte) => byte,
+                };
+                if inside
+                    && byte == escape
+                    && let Some((&next, rest)) = line.split_first()
+                    && (next == quote || next == escape)
+                {
+                    self.bytes.push(next);
+                    line = rest;
+                } else if byte == quote {
+                    (inside, quoted) = (!inside, true);
+                } else if !inside && byte == delimiter {
+                    break true;
+                } else if !inside && byte == b'\r' {
+                    return Err(malformed("unquoted carriage return found in data"));
+                } else {
+                    self.bytes.push(byte);
+                }
+            };
+            let forced = |flags: &[bool]| flags.get(self.fields.len()) == Some(&true);
+            let may_be_null =
+                if quoted { forced(&format.force_null) } else { !forced(&format.force_not_null) };
+            let is_null = may_be_null && self.bytes[start..] == *format.null.as_bytes();
+            self.fields.push((!is_null).then_some(start..self.bytes.len()));
+        }
+        Ok(())
+    }
+
+    fn advance_binary(&mut self, is_last: bool) -> Result<bool> {
+        let mut rest = &self.buffer[self.start..];
+        if !self.past_signature {
+            let unrecognized = || malformed("COPY file signature not recognized");
+            let Some((signature, flags)) = take_preamble(&mut rest) else {
+                return if is_last { Err(unrecognized()) } else { Ok(false) };
+            };
+            if signature != BINARY_SIGNATURE {
+                return Err(unrecognized());
+            }
+            if flags >> 16 != 0 {
+                return Err(malformed("unrecognized critical flags in COPY file header"));
+            }
+            self.past_signature = true;
+            self.start = self.buffer.len() - rest.len();
+        }
+        let (record, incomplete) = (rest, !rest.is_empty() && is_last);
+        let wait = || if incomplete { Err(malformed("unexpected EOF in COPY data")) } else { Ok(false) };
+        let Some(count) = take(&mut rest).map(i16::from_be_bytes) else { return wait() };
+        self.ended = count == -1;
+        for _ in 0..count {
+            let Some(length) = take(&mut rest).map(i32::from_be_bytes) else { return wait() };
+            let start = record.len() - rest.len();
+            self.fields.push(match usize::try_from(length) {
+                Ok(length) if rest.split_off(..length).is_some() => Some(start..start + length),
+                Ok(_) => return wait(),
+                Err(_) if length == -1 => None,
+                Err(_) => return Err(malformed("invalid field size")),
+            });
+        }
+        self.bytes.extend_from_slice(&record[..record.len() - rest.len()]);
+        self.start += self.bytes.len();
+        Ok(!self.ended)
+    }
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
+/// The signature and the flags. The extension that follows them is skipped.
+fn take_preamble<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], u32)> {
+    let signature = bytes.split_off(..BINARY_SIGNATURE.len())?;
+    let flags = u32::from_be_bytes(take(bytes)?);
+    if signature == BINARY_SIGNATURE {
+        let extension = u32::from_be_bytes(take(bytes)?);
+        bytes.split_off(..extension as usize)?;
+    }
+    Some((signature, flags))
+}
+
+/// Appends what the text after a backslash stands for, and returns the rest of it.
+fn unescape<'a>(text: &'a [u8], out: &mut Vec<u8>) -> &'a [u8] {
+    let number = |digits: &[u8], radix: u32, most: usize| {
+        let values = digits.iter().take(most).map_while(|&byte| char::from(byte).to_digit(radix));
+        values.fold((0_u32, 0), |(sum, length), digit| (sum * radix + digit, length + 1))
+    };
+    let (value, length) = match text {
+        [] => return text,
+        [b'0'..=b'7', ..] => number(text, 8, 3),
+        [b'x', digit, ..] if digit.is_ascii_hexdigit() => {
+            let (value, length) = number(&text[1..], 16, 2);
+            (value, length + 1)
+        }
+        [letter, ..] => match b"btnvfr".iter().position(|control| control == letter) {
+            Some(place) => (0x08 + place as u32, 1),
+            None => (u32::from(*letter), 1),
+        },
+    };
+    out.push(value as u8);
+    &text[length..]
+}
+
+pub fn malformed(message: impl Into<String>) -> Error {
+    Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+}

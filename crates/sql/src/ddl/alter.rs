@@ -1,0 +1,317 @@
+//! ALTER TABLE. Each of its commands is saved, with its jobs done, before the next begins.
+
+use rookery_function::Volatility;
+use rookery_syntax::ast::{self, AlterTableType as Kind, DropBehavior, NodeEnum};
+use rookery_value::{Error, Result, SqlState, Type, Typmod, cell};
+
+use super::column::{admit_column_name, admit_column_type, require_identity_type};
+use super::constraint::{admit_types, no_such_constraint};
+use super::dependency::Object;
+use super::editor::Editor;
+use super::index::require_ordered;
+use super::job::{Fill, Job, Task};
+use super::table::admit_storage_options;
+use crate::bind::Clause;
+use crate::catalog::{Column, ColumnDefault, Oid, Relation, Table};
+use crate::execute::Frame;
+use crate::tree::{self, each};
+use crate::write::default_of;
+
+impl Editor<'_, '_> {
+    pub async fn alter_table(&mut self, alter: &ast::AlterTableStmt) -> Result<()> {
+        let name = tree::given(alter.relation.as_ref())?;
+        let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
+        let mut commands: Vec<_> = each!(AlterTableCmd in alter.cmds).collect();
+        commands.sort_by_key(|command| pass(command));
+        for command in commands {
+            if self.admit_tuning(command)? {
+                continue;
+            }
+            match self.relation(oid) {
+                Relation::Table(_) => self.alter_once(oid, command).await?,
+                other => return Err(other.is_not("a table")),
+            }
+            self.save().await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a command is one of those that change no answer.
+    fn admit_tuning(&self, command: &ast::AlterTableCmd) -> Result<bool> {
+        match (command.subtype(), tree::inner(&command.def)) {
+            (Kind::AtChangeOwner, _) => self.admit_owner(tree::given(command.newowner.as_ref())?)?,
+            (Kind::AtSetRelOptions, Some(NodeEnum::List(list))) => admit_storage_options(&list.items)?,
+            (Kind::AtResetRelOptions | Kind::AtSetLogged | Kind::AtSetUnLogged | Kind::AtDropOids, _) => {}
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    async fn alter_once(&mut self, oid: Oid, command: &ast::AlterTableCmd) -> Result<()> {
+        let (table, name) = (self.table(oid), &command.name);
+        let cascade = command.behavior() == DropBehavior::DropCascade;
+        match (command.subtype(), tree::inner(&command.def)) {
+            (Kind::AtAddColumn, Some(NodeEnum::ColumnDef(definition))) => {
+                match admit_column_name(&table, &definition.colname) {
+                    Ok(()) => self.add_column(oid, definition).await,
+                    Err(error) => self.skip_if(command.missing_ok, error),
+                }
+            }
+            (Kind::AtDropColumn, _) => match table.require(name) {
+                Ok(at) => self.remove(&[Object::Column(oid, table.columns[at].id)], cascade),
+                Err(error) => self.skip_if(command.missing_ok, error),
+            },
+            (Kind::AtAddConstraint, Some(NodeEnum::Constraint(new))) => self.add_constraint(oid, new),
+            (Kind::AtDropConstraint, _) => match Object::constraint(&table, name) {
+                Some(constraint) => self.remove(&[constraint], cascade),
+                None => self.skip_if(command.missing_ok, no_such_constraint(&table, name)),
+            },
+            (Kind::AtValidateConstraint, _) => self.validate_constraint(oid, name),
+            (Kind::AtAlterConstraint, Some(NodeEnum::AtalterConstraint(alter))) => {
+                self.alter_constraint(oid, alter)
+            }
+            (Kind::AtAlterColumnType, Some(NodeEnum::ColumnDef(definition))) => {
+                self.retype(oid, table.require(name)?, definition)
+            }
+            (Kind::AtColumnDefault, _) => self.set_default(&table, table.require(name)?, command),
+            (Kind::AtSetNotNull, _) => self.set_not_null(&table, table.require(name)?, true),
+            (Kind::AtDropNotNull, _) => self.set_not_null(&table, table.require(name)?, false),
+            (Kind::AtAddIdentity | Kind::AtSetIdentity | Kind::AtDropIdentity, _) => {
+                self.alter_identity(&table, table.require(name)?, command).await
+            }
+            (Kind::AtDropExpression, _) => {
+                let position = table.require(name)?;
+                if table.columns[position].generation().is_none() {
+                    let error = unfit(&table, position, "is not a stored generated column");
+                    return self.skip_if(command.missing_ok, error);
+                }
+                self.change_table(oid, |table| table.columns[position].default = None);
+                Ok(())
+            }
+            (Kind::AtSetStatistics | Kind::AtSetStorage | Kind::AtSetCompression, _) => {
+                table.require(name).map(drop)
+            }
+            (other, _) => {
+                let name = other.as_str_name().trim_start_matches("AT_");
+                Err(Error::unsupported(format!("the {name} form of ALTER TABLE")))
+            }
+        }
+    }
+
+    /// Costs nothing unless the old rows need values that differ, or must be checked.
+    async fn add_column(&mut self, oid: Oid, definition: &ast::ColumnDef) -> Result<()> {
+        let rest = self.define_column(oid, definition)?;
+        self.finish_column(oid, &rest)?;
+        let (table, position) = (self.table(oid), rest.position);
+        let column = &table.columns[position];
+        let fill = {
+            let mut binder = self.binder();
+            let row = binder.add_table(&table, None);
+            let expr = match column.generation() {
+                Some(formula) => {
+                    let expr = binder.formula(&formula.sql, &row, Clause::Generated)?;
+                    binder.assign(expr, column)?
+                }
+                None => default_of(&mut binder, &row, position)?,
+            };
+            Fill { position, expr, row, shape: binder.finish()?.shape }
+        };
+        if column.generation().is_some() || fill.expr.volatility() == Volatility::Volatile {
+            self.rewrite(oid, Some(Box::new(fill)))?;
+        } else {
+            let value = fill.expr.value(self.context, &mut Frame::new(&fill.shape, Vec::new())).await?;
+            if !value.is_null() {
+                let mut missing = Vec::new();
+                cell::encode(&value, &mut missing);
+                self.change_table(oid, |table| table.columns[position].missing = Some(missing));
+            } else if column.not_null {
+                self.jobs.push(Job { table: oid, task: Task::NotNull(column.id) });
+            }
+        }
+        for constraint in &rest.constraints {
+            self.save().await?;
+            self.add_constraint(oid, constraint)?;
+        }
+        Ok(())
+    }
+
+    fn retype(&mut self, oid: Oid, position: usize, definition: &ast::ColumnDef) -> Result<()> {
+        let table = self.table(oid);
+        let old = &table.columns[position];
+        let (ty, typmod) = self.column_type(definition)?;
+        self.admit_retyping(&table, old, ty)?;
+        let mut new = Column { ty, typmod, ..old.clone() };
+        let fill = {
+            let mut binder = self.binder();
+            let row = binder.add_table(&table, None);
+            let expr = match &definition.raw_default {
+                Some(using) => binder.expr(using, Clause::Transform)?,
+                None => binder.expr(&tree::column_ref(&old.name), Clause::Transform)?,
+            };
+            let expr = binder.assign(expr, &new).map_err(|error| uncastable(error, "", &new))?;
+            Box::new(Fill { position, expr, row, shape: binder.finish()?.shape })
+        };
+        let rewrites = definition.raw_default.is_some() || !holds_as_is(old, ty, typmod);
+        new.missing = new.missing.filter(|_| !rewrites);
+        self.change_table(oid, |table| table.columns[position] = new.clone());
+        {
+            let mut binder = self.binder();
+            let row = binder.add_table(self.catalog.table(oid), None);
+            default_of(&mut binder, &row, position).map_err(|e| uncastable(e, "default for ", &new))?;
+        }
+        if let Some(ColumnDefault::Identity { sequence, .. }) = new.default {
+            self.change_sequence(sequence, |sequence| super::sequence::retype(sequence, ty));
+        }
+        if rewrites {
+            self.rewrite(oid, Some(fill))?;
+            self.recheck(oid, &new)?;
+        }
+        Ok(())
+    }
+
+    fn admit_retyping(&self, table: &Table, column: &Column, ty: Type) -> Result<()> {
+        admit_column_type(&column.name, ty)?;
+        if let Some(ColumnDefault::Identity { .. }) = column.default {
+            require_identity_type(ty)?;
+        }
+        let mut parts = table.indexes.iter().flat_map(|index| &index.parts);
+        if parts.any(|part| part.column() == Some(column.id)) {
+            require_ordered(ty)?;
+        }
+        for (dependent, _) in Object::Column(table.oid, column.id).dependents(&self.catalog) {
+            let user = match dependent {
+                Object::View(_) => "a view or rule",
+                Object::Column(..) => "a generated column",
+                _ => continue,
+            };
+            let message = format!("cannot alter type of a column used by {user}");
+            let detail = format!("{} depends on column \"{}\"", self.describe(dependent), column.name);
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_detail(detail));
+        }
+        Ok(())
+    }
+
+    /// Has the constraints on a column checked again, since its values have changed.
+    fn recheck(&mut self, oid: Oid, column: &Column) -> Result<()> {
+        let table = self.catalog.table(oid);
+        let checks = table.checks.iter().filter(|check| check.condition.columns.contains(&column.id));
+        let checks = checks.filter(|check| check.validated);
+        self.jobs.extend(checks.map(|check| Job { table: oid, task: Task::Check(check.oid) }));
+        let own = table.foreign_keys.iter().filter(|key| key.columns.contains(&column.id));
+        let theirs = self.catalog.references_to(oid).filter(|r| r.1.parent_columns.contains(&column.id));
+        for (child, key) in own.map(|key| (table, key)).chain(theirs) {
+            admit_types(child, key, self.catalog.table(key.parent))?;
+            let job = Job { table: child.oid, task: Task::ForeignKey(key.oid) };
+            self.jobs.extend(key.validated.then_some(job));
+        }
+        Ok(())
+    }
+
+    fn set_default(&mut self, table: &Table, position: usize, command: &ast::AlterTableCmd) -> Result<()> {
+        let default = match (&table.columns[position].default, &command.def) {
+            (Some(ColumnDefault::Identity { .. }), _) => return Err(computed(table, position, "an identity")),
+            (Some(ColumnDefault::Generated(_)), _) => return Err(computed(table, position, "a generated")),
+            (_, Some(node)) => self.default(table.oid, position, node)?,
+            (_, None) => None,
+        };
+        self.change_table(table.oid, |table| table.columns[position].default = default);
+        Ok(())
+    }
+
+    fn set_not_null(&mut self, table: &Table, position: usize, not_null: bool) -> Result<()> {
+        let column = &table.columns[position];
+        if !not_null && matches!(column.default, Some(ColumnDefault::Identity { .. })) {
+            return Err(computed(table, position, "an identity"));
+        }
+        if !not_null && table.primary_key().is_some_and(|key| key.inputs().any(|id| id == column.id)) {
+            let message = format!("column \"{}\" is in a primary key", column.name);
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
+        if not_null && !column.not_null {
+            self.jobs.push(Job { table: table.oid, task: Task::NotNull(column.id) });
+        }
+        self.change_table(table.oid, |table| table.columns[position].not_null = not_null);
+        Ok(())
+    }
+
+    async fn alter_identity(&mut self, table: &Table, position: usize, command: &ast::AlterTableCmd) -> Result<()> {
+        let column = &table.columns[position];
+        let default = match (tree::inner(&command.def), &column.default) {
+            (Some(NodeEnum::Constraint(_)), _) if !column.not_null => {
+                return Err(unfit(table, position, "must be declared NOT NULL before identity can be added"));
+            }
+            (Some(NodeEnum::Constraint(clause)), None) => Some(self.identity(table.oid, position, clause)?),
+            (Some(NodeEnum::Constraint(_)), Some(ColumnDefault::Identity { .. })) => {
+                return Err(unfit(table, position, "is already an identity column"));
+            }
+            (Some(NodeEnum::Constraint(_)), Some(_)) => {
+                return Err(unfit(table, position, "already has a default value"));
+            }
+            (Some(NodeEnum::List(list)), &Some(ColumnDefault::Identity { sequence, always })) => {
+                let (generated, options): (Vec<_>, Vec<_>) = tree::distinct_options(&list.items)?
+                    .into_iter()
+                    .partition(|option| option.defname == "generated");
+                self.adjust_sequence(sequence, &options).await?;
+                let code = generated.first().and_then(|option| tree::option_text(option));
+                let always = code.map_or(always, |code| code == b'a'.to_string());
+                Some(ColumnDefault::Identity { sequence, always })
+            }
+            (_, &Some(ColumnDefault::Identity { sequence, .. })) => {
+                self.change_table(table.oid, |table| table.columns[position].default = None);
+                return self.remove(&[Object::Sequence(sequence)], false);
+            }
+            _ => return self.skip_if(command.missing_ok, unfit(table, position, "is not an identity column")),
+        };
+        self.change_table(table.oid, |table| table.columns[position].default = default);
+        Ok(())
+    }
+}
+
+/// As in PostgreSQL, drops come first and constraints last, whatever the order in the text.
+fn pass(command: &ast::AlterTableCmd) -> u8 {
+    match (command.subtype(), tree::inner(&command.def)) {
+        (Kind::AtDropColumn | Kind::AtDropConstraint | Kind::AtDropNotNull, _) => 0,
+        (Kind::AtDropIdentity | Kind::AtDropExpression, _) | (Kind::AtColumnDefault, None) => 0,
+        (Kind::AtAlterColumnType, _) => 1,
+        (Kind::AtAddColumn, _) => 2,
+        (Kind::AtSetNotNull, _) => 3,
+        (_, Some(NodeEnum::Constraint(constraint))) if !constraint.keys.is_empty() => 4,
+        (Kind::AtValidateConstraint | Kind::AtAlterConstraint | Kind::AtSetIdentity, _) => 6,
+        _ => 5,
+    }
+}
+
+/// Whether every value of a column is, byte for byte, a value of the new type.
+fn holds_as_is(old: &Column, ty: Type, typmod: Typmod) -> bool {
+    let is_text = |ty| matches!(ty, Type::Text | Type::Varchar);
+    if is_text(old.ty) && is_text(ty) {
+        let fits = |new| old.typmod.characters().is_some_and(|old| old <= new);
+        return typmod.characters().is_none_or(fits);
+    }
+    old.ty == ty && (typmod == old.typmod || typmod.is_none())
+}
+
+fn uncastable(error: Error, what: &str, column: &Column) -> Error {
+    if error.state != SqlState::DATATYPE_MISMATCH {
+        return error;
+    }
+    let (name, ty) = (&column.name, column.ty);
+    let message = format!("{what}column \"{name}\" cannot be cast automatically to type {ty}");
+    let error = Error::new(SqlState::DATATYPE_MISMATCH, message);
+    match what {
+        "" => error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")),
+        _ => error,
+    }
+}
+
+fn unfit(table: &Table, position: usize, complaint: &str) -> Error {
+    let name = &table.columns[position].name;
+    let message = format!("column \"{name}\" of relation \"{}\" {complaint}", table.name);
+    Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
+fn computed(table: &Table, position: usize, kind: &str) -> Error {
+    let mut error = unfit(table, position, &format!("is {kind} column"));
+    error.state = SqlState::SYNTAX_ERROR;
+    error
+}

@@ -1,0 +1,226 @@
+//! A column's definition, in CREATE TABLE and ADD COLUMN.
+
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::{self, ConstrType, Node, NodeEnum};
+use rookery_value::{Error, Result, SqlState, Type, Typmod};
+
+use super::editor::Editor;
+use super::formula::require_immutable;
+use crate::bind::Clause;
+use crate::catalog::{Column, ColumnDefault, Oid, Table};
+use crate::expr::Expr;
+use crate::tree::{self, each};
+
+const COLUMNS_MAX: u16 = 1600;
+const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
+
+/// What is left of a definition once its column exists. It may speak of later columns.
+pub struct Rest<'a> {
+    pub position: usize,
+    source: Option<Source<'a>>,
+    /// As the table's constraints that they are short for.
+    pub constraints: Vec<ast::Constraint>,
+}
+
+enum Source<'a> {
+    Serial,
+    /// DEFAULT, or either kind of GENERATED.
+    Clause(&'a ast::Constraint),
+}
+
+impl Editor<'_, '_> {
+    pub fn define_column<'d>(&mut self, table: Oid, definition: &'d ast::ColumnDef) -> Result<Rest<'d>> {
+        let type_name = tree::given(definition.type_name.as_ref())?;
+        let serial = serial_type(type_name)?;
+        let (ty, typmod) = match serial {
+            Some(ty) => (ty, Typmod::NONE),
+            None => self.column_type(definition)?,
+        };
+        let position = self.change_table(table, |t| append(t, &definition.colname, ty, typmod))?;
+        let of_table = format!("column \"{}\" of table \"{}\"", definition.colname, self.table(table).name);
+        let conflict = |what: &str| Error::new(SqlState::SYNTAX_ERROR, format!("{what} for {of_table}"));
+        let mut rest = Rest { position, source: serial.map(|_| Source::Serial), constraints: vec![] };
+        let (mut null, mut not_null) = (false, serial.is_some());
+        for clause in each!(Constraint in definition.constraints) {
+            match clause.contype() {
+                ConstrType::ConstrNull => null = true,
+                ConstrType::ConstrNotnull => not_null = true,
+                kind @ (ConstrType::ConstrDefault
+                | ConstrType::ConstrIdentity
+                | ConstrType::ConstrGenerated) => {
+                    not_null |= kind == ConstrType::ConstrIdentity;
+                    if rest.source.replace(Source::Clause(clause)).is_some() {
+                        return Err(conflict("multiple default values specified"));
+                    }
+                }
+                _ => gather(&mut rest.constraints, clause, &definition.colname)?,
+            }
+        }
+        if null && not_null {
+            return Err(conflict("conflicting NULL/NOT NULL declarations"));
+        }
+        self.change_table(table, |table| table.columns[position].not_null = not_null);
+        Ok(rest)
+    }
+
+    pub fn column_type(&self, definition: &ast::ColumnDef) -> Result<(Type, Typmod)> {
+        definition.coll_clause.iter().try_for_each(|clause| admit_collation(&clause.collname))?;
+        self.binder().type_name(tree::given(definition.type_name.as_ref())?)
+    }
+
+    /// Gives the column its default, once all the columns exist.
+    pub fn finish_column(&mut self, table: Oid, rest: &Rest<'_>) -> Result<()> {
+        let position = rest.position;
+        let default = match rest.source {
+            None => return Ok(()),
+            Some(Source::Serial) => Some(ColumnDefault::Sequence(self.own_sequence(table, position, &[])?)),
+            Some(Source::Clause(clause)) => match clause.contype() {
+                ConstrType::ConstrIdentity => Some(self.identity(table, position, clause)?),
+                ConstrType::ConstrGenerated => Some(self.generation(table, position, clause)?),
+                _ => self.default(table, position, tree::given(clause.raw_expr.as_deref())?)?,
+            },
+        };
+        self.change_table(table, |table| table.columns[position].default = default);
+        refuse_chained_generation(self.catalog.table(table))
+    }
+
+    pub fn default(&self, table: Oid, position: usize, node: &Node) -> Result<Option<ColumnDefault>> {
+        let table = self.table(table);
+        let (formula, expr) = self.formula(&table, node, Clause::Default)?;
+        if !formula.columns.is_empty() {
+            let message = "cannot use column reference in DEFAULT expression";
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        let drawn = self.catalog.sequences().find(|sequence| Expr::nextval(sequence.oid) == expr);
+        self.binder().assign(expr, &table.columns[position]).map_err(of_default)?;
+        Ok(match (&node.node, drawn) {
+            (Some(NodeEnum::AConst(constant)), _) if constant.isnull => None,
+            (_, Some(sequence)) => Some(ColumnDefault::Sequence(sequence.oid)),
+            _ => Some(ColumnDefault::Expression(formula)),
+        })
+    }
+
+    pub fn identity(&mut self, table: Oid, position: usize, clause: &ast::Constraint) -> Result<ColumnDefault> {
+        require_identity_type(self.table(table).columns[position].ty)?;
+        let sequence = self.own_sequence(table, position, &clause.options)?;
+        Ok(ColumnDefault::Identity { sequence, always: clause.generated_when == "a" })
+    }
+
+    fn generation(&self, table: Oid, position: usize, clause: &ast::Constraint) -> Result<ColumnDefault> {
+        if clause.generated_kind == "v" {
+            return Err(Error::unsupported("a generated column that is not STORED"));
+        }
+        let (table, node) = (self.table(table), tree::given(clause.raw_expr.as_deref())?);
+        let (formula, expr) = self.formula(&table, node, Clause::Generated)?;
+        require_immutable(&expr, "generation expression is not immutable")?;
+        self.binder().assign(expr, &table.columns[position]).map_err(of_default)?;
+        Ok(ColumnDefault::Generated(formula))
+    }
+}
+
+/// Adds a column that has only a name and a type, and gives its position.
+pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result<usize> {
+    admit_column_name(table, name).map_err(|mut error| {
+        if table.position_of(name).is_some() {
+            error.message = format!("column \"{name}\" specified more than once");
+        }
+        error
+    })?;
+    admit_column_type(name, ty)?;
+    let id = table.next_column;
+    if id.0 > COLUMNS_MAX {
+        let message = format!("tables can have at most {COLUMNS_MAX} columns");
+        return Err(Error::new(SqlState::TOO_MANY_COLUMNS, message));
+    }
+    table.next_column = ColumnId(id.0 + 1);
+    let (name, default, missing, comment) = (name.to_owned(), None, None, None);
+    table.columns.push(Column { id, name, ty, typmod, not_null: false, default, missing, comment });
+    Ok(table.columns.len() - 1)
+}
+
+pub fn admit_column_name(table: &Table, name: &str) -> Result<()> {
+    let message = if table.position_of(name).is_some() {
+        format!("column \"{name}\" of relation \"{}\" already exists", table.name)
+    } else if SYSTEM_COLUMNS.contains(&name) {
+        format!("column name \"{name}\" conflicts with a system column name")
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(SqlState::DUPLICATE_COLUMN, message))
+}
+
+pub fn admit_column_type(name: &str, ty: Type) -> Result<()> {
+    if matches!(ty.element().unwrap_or(ty), Type::Void | Type::Record | Type::Unknown) {
+        let message = format!("column \"{name}\" has pseudo-type {ty}");
+        return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+    }
+    Ok(())
+}
+
+/// Text is ordered by its bytes, so only the collations that say so are true.
+pub fn admit_collation(name: &[Node]) -> Result<()> {
+    match tree::names(name).last() {
+        None | Some(&("default" | "C" | "POSIX" | "ucs_basic")) => Ok(()),
+        Some(other) => Err(Error::unsupported(format!("collation \"{other}\""))),
+    }
+}
+
+pub fn require_identity_type(ty: Type) -> Result<()> {
+    if !ty.is_integer() {
+        let message = "identity column type must be smallint, integer, or bigint";
+        return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+    }
+    Ok(())
+}
+
+fn serial_type(name: &ast::TypeName) -> Result<Option<Type>> {
+    let ty = match tree::names(&name.names)[..] {
+        ["smallserial" | "serial2"] => Type::Int2,
+        ["serial" | "serial4"] => Type::Int4,
+        ["bigserial" | "serial8"] => Type::Int8,
+        _ => return Ok(None),
+    };
+    if !name.array_bounds.is_empty() {
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "array of serial is not implemented"));
+    }
+    Ok(Some(ty))
+}
+
+/// Adds a column's constraint to the list, or applies an attribute to the one before it.
+fn gather(constraints: &mut Vec<ast::Constraint>, clause: &ast::Constraint, column: &str) -> Result<()> {
+    let own = || vec![Node { node: Some(NodeEnum::String(ast::String { sval: column.into() })) }];
+    let last = constraints.last_mut().filter(|last| last.contype() != ConstrType::ConstrCheck);
+    match (clause.contype(), last) {
+        (ConstrType::ConstrCheck, _) => constraints.push(clause.clone()),
+        (ConstrType::ConstrPrimary | ConstrType::ConstrUnique, _) => {
+            constraints.push(ast::Constraint { keys: own(), ..clause.clone() });
+        }
+        (ConstrType::ConstrForeign, _) => {
+            constraints.push(ast::Constraint { fk_attrs: own(), ..clause.clone() });
+        }
+        (ConstrType::ConstrAttrDeferrable, Some(last)) => last.deferrable = true,
+        (ConstrType::ConstrAttrDeferred, Some(last)) => (last.deferrable, last.initdeferred) = (true, true),
+        (ConstrType::ConstrAttrNotDeferrable | ConstrType::ConstrAttrImmediate, Some(_)) => {}
+        (ConstrType::ConstrAttrEnforced | ConstrType::ConstrAttrNotEnforced, _) => {
+            return Err(Error::unsupported("ENFORCED or NOT ENFORCED"));
+        }
+        _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "misplaced DEFERRABLE clause")),
+    }
+    Ok(())
+}
+
+fn refuse_chained_generation(table: &Table) -> Result<()> {
+    let inputs = table.columns.iter().filter_map(Column::generation).flat_map(|f| &f.columns);
+    let Some(chained) = inputs.map(|&id| table.column(id)).find(|c| c.generation().is_some()) else {
+        return Ok(());
+    };
+    let name = &chained.name;
+    let message = format!("cannot use generated column \"{name}\" in column generation expression");
+    let error = Error::new(SqlState::INVALID_OBJECT_DEFINITION, message);
+    Err(error.with_detail("A generated column cannot reference another generated column."))
+}
+
+fn of_default(mut error: Error) -> Error {
+    error.message = error.message.replace("but expression is of", "but default expression is of");
+    error
+}

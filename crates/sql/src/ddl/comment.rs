@@ -1,0 +1,81 @@
+//! COMMENT ON.
+
+use std::sync::Arc;
+
+use rookery_syntax::ast::{self, ObjectType};
+use rookery_value::{Error, Result, SqlState};
+
+use super::drop::require_kind;
+use super::editor::Editor;
+use crate::catalog::{Entry, Relation, Schema, Table};
+use crate::tree;
+
+impl Editor<'_, '_> {
+    pub fn comment(&mut self, statement: &ast::CommentStmt) -> Result<()> {
+        use ObjectType::*;
+        let comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
+        let path = tree::dotted(tree::given(statement.object.as_deref())?);
+        match (statement.objtype(), &path[..]) {
+            (ObjectSchema, [name]) => {
+                let schema = self.catalog.schema(self.catalog.require_schema(name)?);
+                let schema = Schema { comment, ..Schema::clone(schema) };
+                self.catalog.put(Entry::Schema(Arc::new(schema)));
+            }
+            (ObjectColumn, [_]) => {
+                return Err(Error::new(SqlState::SYNTAX_ERROR, "column name must be qualified"));
+            }
+            (ObjectColumn, [relation @ .., name]) => self.comment_on_column(relation, name, comment)?,
+            (ObjectTabconstraint, [table @ .., name]) => {
+                let oid = self.find_table(&tree::range_var(table)?)?.oid;
+                self.change_table(oid, |table| constraint_comment(table, name).map(|old| *old = comment))?;
+            }
+            (kind @ (ObjectTable | ObjectIndex | ObjectSequence | ObjectView), path) => {
+                let relation = self.find(&tree::range_var(path)?)?;
+                require_kind(relation, kind)?;
+                let (oid, entry) = (relation.oid(), relation.entry());
+                match relation {
+                    Relation::Table(_) => self.change_table(oid, |table| table.comment = comment),
+                    Relation::Index(..) => self.change_table(entry, |t| t.index_mut(oid).comment = comment),
+                    Relation::Sequence(_) => self.change_sequence(oid, |s| s.comment = comment),
+                    Relation::View(_) => self.change_view(oid, |view| view.comment = comment),
+                }
+            }
+            (other, _) => {
+                let kind = other.as_str_name().trim_start_matches("OBJECT_").replace('_', " ");
+                return Err(Error::unsupported(format!("COMMENT ON {kind}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn comment_on_column(&mut self, relation: &[&str], name: &str, comment: Option<String>) -> Result<()> {
+        match self.find(&tree::range_var(relation)?)? {
+            Relation::Table(table) => {
+                let position = table.require(name)?;
+                self.change_table(table.oid, |table| table.columns[position].comment = comment);
+            }
+            Relation::View(view) => {
+                let Some(position) = view.columns.iter().position(|column| column.name == name) else {
+                    let message = format!("column \"{name}\" of relation \"{}\" does not exist", view.name);
+                    return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
+                };
+                self.change_view(view.oid, |view| view.columns[position].comment = comment);
+            }
+            other => return Err(other.is_not("a table or view")),
+        }
+        Ok(())
+    }
+}
+
+fn constraint_comment<'a>(table: &'a mut Table, name: &str) -> Result<&'a mut Option<String>> {
+    let indexes = table.indexes.iter_mut().filter(|index| index.name == name);
+    let checks = table.checks.iter_mut().filter(|check| check.name == name);
+    let keys = table.foreign_keys.iter_mut().filter(|key| key.name == name);
+    let mut comments = (indexes.filter_map(|index| Some(&mut index.constraint.as_mut()?.comment)))
+        .chain(checks.map(|check| &mut check.comment))
+        .chain(keys.map(|key| &mut key.comment));
+    comments.next().ok_or_else(|| {
+        let message = format!("constraint \"{name}\" for table \"{}\" does not exist", table.name);
+        Error::new(SqlState::UNDEFINED_OBJECT, message)
+    })
+}

@@ -1,0 +1,273 @@
+//! Adding, validating and changing constraints.
+
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::{self, ConstrType, Node};
+use rookery_value::{Error, Result, SqlState};
+
+use super::editor::Editor;
+use super::job::{Job, Task};
+use crate::bind::Clause;
+use crate::catalog::{
+    Action, Check, ForeignKey, Index, IndexPart, KeyConstraint, Oid, PartSource, Table, Timing,
+};
+use crate::tree;
+use crate::write::Link;
+
+impl Editor<'_, '_> {
+    pub fn add_constraint(&mut self, table: Oid, constraint: &ast::Constraint) -> Result<()> {
+        if constraint.without_overlaps || constraint.fk_with_period || constraint.pk_with_period {
+            return Err(Error::unsupported("a temporal constraint"));
+        }
+        match constraint.contype() {
+            ConstrType::ConstrCheck | ConstrType::ConstrForeign if !constraint.is_enforced => {
+                Err(Error::unsupported("NOT ENFORCED"))
+            }
+            ConstrType::ConstrCheck => self.add_check(table, constraint),
+            ConstrType::ConstrPrimary | ConstrType::ConstrUnique => self.add_key(table, constraint),
+            ConstrType::ConstrForeign => self.add_foreign_key(table, constraint),
+            ConstrType::ConstrExclusion => Err(Error::unsupported("an exclusion constraint")),
+            _ => Err(Error::unsupported("NOT NULL as a constraint of a table")),
+        }
+    }
+
+    fn add_check(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
+        let table = self.table(oid);
+        let node = tree::given(constraint.raw_expr.as_deref())?;
+        let (condition, _) = self.formula(&table, node, Clause::Check)?;
+        let only = match condition.columns[..] {
+            [id] => vec![&*table.column(id).name],
+            _ => Vec::new(),
+        };
+        let check = Check {
+            name: self.constraint_name(&table, &constraint.conname, &only, "check")?,
+            oid: self.catalog.new_oid()?,
+            condition,
+            validated: !constraint.skip_validation,
+            comment: None,
+        };
+        self.jobs.extend(check.validated.then_some(Job { table: oid, task: Task::Check(check.oid) }));
+        self.change_table(oid, |table| {
+            table.checks.push(check);
+            table.checks.sort_by(|a, b| a.name.cmp(&b.name));
+        });
+        Ok(())
+    }
+
+    fn add_key(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
+        let table = self.table(oid);
+        let primary = constraint.contype() == ConstrType::ConstrPrimary;
+        let timing = timing(constraint.deferrable, constraint.initdeferred);
+        let key = Some(KeyConstraint { oid: Oid::HEAD, primary, timing, comment: None });
+        if !constraint.indexname.is_empty() {
+            let index = self.take_index(&table, constraint)?;
+            return self.add_index(oid, Index { constraint: key, ..index });
+        }
+        let columns = columns_named(&table, &constraint.keys, "named in key")?;
+        if let Some(id) = repeated(&columns) {
+            let (name, kind) = (&table.column(id).name, if primary { "primary key" } else { "unique" });
+            let message = format!("column \"{name}\" appears twice in {kind} constraint");
+            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        let part = |id| IndexPart { source: PartSource::Column(id), descending: false, nulls_first: false };
+        let index = Index {
+            include: columns_named(&table, &constraint.including, "named in key")?,
+            unique: true,
+            nulls_distinct: !constraint.nulls_not_distinct,
+            constraint: key,
+            ..Index::new(&constraint.conname, columns.into_iter().map(part).collect())
+        };
+        self.add_index(oid, index)
+    }
+
+    /// USING INDEX: removes the index, to be added again as the constraint's.
+    fn take_index(&mut self, table: &Table, constraint: &ast::Constraint) -> Result<Index> {
+        let name = &constraint.indexname;
+        let Some(index) = table.indexes.iter().find(|index| index.name == *name) else {
+            let message = format!("index \"{name}\" does not exist");
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        };
+        if index.constraint.is_some() {
+            let message = format!("index \"{name}\" is already associated with a constraint");
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
+        if !index.unique || index.predicate.is_some() || index.plain_columns().is_none() {
+            let message = format!("\"{name}\" is not a unique index of whole columns and all rows");
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        if self.catalog.references_to(table.oid).any(|(_, key)| key.parent_index == index.oid) {
+            return Err(Error::unsupported("USING an index that a foreign key relies on"));
+        }
+        self.change_table(table.oid, |table| table.indexes.retain(|other| other.oid != index.oid));
+        let name = if constraint.conname.is_empty() { name } else { &constraint.conname };
+        Ok(Index { name: name.clone(), ..index.clone() })
+    }
+
+    fn add_foreign_key(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
+        const ROLE: &str = "referenced in foreign key constraint";
+        let table = self.table(oid);
+        let parent = self.find_table(tree::given(constraint.pktable.as_ref())?)?;
+        let columns = columns_named(&table, &constraint.fk_attrs, ROLE)?;
+        let (parent_index, parent_columns) =
+            referenced_key(&parent, columns_named(&parent, &constraint.pk_attrs, ROLE)?)?;
+        if columns.len() != parent_columns.len() {
+            let message = "number of referencing and referenced columns for foreign key disagree";
+            return Err(Error::new(SqlState::INVALID_FOREIGN_KEY, message));
+        }
+        let names = tree::names(&constraint.fk_attrs);
+        let key = ForeignKey {
+            name: self.constraint_name(&table, &constraint.conname, &names, "fkey")?,
+            oid: self.catalog.new_oid()?,
+            columns,
+            parent: parent.oid,
+            parent_columns,
+            parent_index,
+            match_full: constraint.fk_matchtype == "f",
+            on_update: action(&constraint.fk_upd_action),
+            on_delete: action(&constraint.fk_del_action),
+            delete_sets: columns_named(&table, &constraint.fk_del_set_cols, ROLE)?,
+            timing: timing(constraint.deferrable, constraint.initdeferred),
+            validated: !constraint.skip_validation,
+            comment: None,
+        };
+        admit_types(&table, &key, &parent)?;
+        admit_actions(&table, &key)?;
+        self.jobs.extend(key.validated.then_some(Job { table: oid, task: Task::ForeignKey(key.oid) }));
+        self.change_table(oid, |table| table.foreign_keys.push(key));
+        Ok(())
+    }
+
+    pub fn validate_constraint(&mut self, oid: Oid, name: &str) -> Result<()> {
+        let task = self.change_table(oid, |table| {
+            if let Some(check) = table.checks.iter_mut().find(|check| check.name == name) {
+                check.validated = true;
+                return Ok(Task::Check(check.oid));
+            }
+            let key = foreign_key_named(table, name, "a foreign key or check constraint")?;
+            key.validated = true;
+            Ok::<_, Error>(Task::ForeignKey(key.oid))
+        })?;
+        self.jobs.push(Job { table: oid, task });
+        Ok(())
+    }
+
+    pub fn alter_constraint(&mut self, oid: Oid, alter: &ast::AtAlterConstraint) -> Result<()> {
+        if alter.alter_enforceability || alter.alter_inheritability {
+            return Err(Error::unsupported("altering more of a constraint than when it is checked"));
+        }
+        self.change_table(oid, |table| {
+            let key = foreign_key_named(table, &alter.conname, "a foreign key constraint")?;
+            key.timing = timing(alter.deferrable, alter.initdeferred);
+            Ok(())
+        })
+    }
+}
+
+pub fn no_such_constraint(table: &Table, name: &str) -> Error {
+    let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
+    Error::new(SqlState::UNDEFINED_OBJECT, message)
+}
+
+fn foreign_key_named<'a>(table: &'a mut Table, name: &str, wanted: &str) -> Result<&'a mut ForeignKey> {
+    if !table.constraint_names().any(|other| other == name) {
+        return Err(no_such_constraint(table, name));
+    }
+    let message = format!("constraint \"{name}\" of relation \"{}\" is not {wanted}", table.name);
+    let found = table.foreign_keys.iter_mut().find(|key| key.name == name);
+    found.ok_or_else(|| Error::new(SqlState::WRONG_OBJECT_TYPE, message))
+}
+
+/// The parent's unique index on `columns`, or its primary key if none are given.
+fn referenced_key(parent: &Table, columns: Vec<ColumnId>) -> Result<(Oid, Vec<ColumnId>)> {
+    let of_parent = format!("for referenced table \"{}\"", parent.name);
+    if repeated(&columns).is_some() {
+        let message = "foreign key referenced-columns list must not contain duplicates";
+        return Err(Error::new(SqlState::INVALID_FOREIGN_KEY, message));
+    }
+    let fits = |index: &&Index| match index.plain_columns() {
+        _ if columns.is_empty() => index.is_primary(),
+        Some(own) => own.len() == columns.len() && columns.iter().all(|id| own.contains(id)),
+        None => false,
+    };
+    let unique = parent.indexes.iter().filter(|index| index.unique && index.predicate.is_none());
+    match unique.filter(fits).min_by_key(|index| index.timing() != Timing::NotDeferrable) {
+        Some(index) if index.timing() != Timing::NotDeferrable => {
+            let message = format!("cannot use a deferrable unique constraint {of_parent}");
+            Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+        }
+        Some(index) if columns.is_empty() => Ok((index.oid, index.inputs().collect())),
+        Some(index) => Ok((index.oid, columns)),
+        None if columns.is_empty() => {
+            let message = format!("there is no primary key {of_parent}");
+            Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
+        }
+        None => {
+            let message = format!("there is no unique constraint matching given keys {of_parent}");
+            Err(Error::new(SqlState::INVALID_FOREIGN_KEY, message))
+        }
+    }
+}
+
+pub fn admit_types(child: &Table, key: &ForeignKey, parent: &Table) -> Result<()> {
+    for (&own, &theirs) in key.columns.iter().zip(&key.parent_columns) {
+        let (own, theirs) = (child.column(own), parent.column(theirs));
+        if !Link::can_join(own.ty, theirs.ty) {
+            let message = format!("foreign key constraint \"{}\" cannot be implemented", key.name);
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_detail(format!(
+                "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",
+                own.name, theirs.name, own.ty, theirs.ty
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn admit_actions(table: &Table, key: &ForeignKey) -> Result<()> {
+    if let Some(&id) = key.delete_sets.iter().find(|id| !key.columns.contains(id)) {
+        let message = format!(
+            "column \"{}\" referenced in ON DELETE SET action must be part of foreign key",
+            table.column(id).name
+        );
+        return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    let sets = |action| matches!(action, Action::SetNull | Action::SetDefault);
+    let writes = sets(key.on_delete) || sets(key.on_update) || key.on_update == Action::Cascade;
+    if writes && key.columns.iter().any(|&id| table.column(id).generation().is_some()) {
+        let message = "invalid action for foreign key constraint containing generated column";
+        return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+    }
+    Ok(())
+}
+
+fn columns_named(table: &Table, names: &[Node], role: &str) -> Result<Vec<ColumnId>> {
+    let find = |name| match table.position_of(name) {
+        Some(position) => Ok(table.columns[position].id),
+        None => {
+            let message = format!("column \"{name}\" {role} does not exist");
+            Err(Error::new(SqlState::UNDEFINED_COLUMN, message))
+        }
+    };
+    tree::names(names).into_iter().map(find).collect()
+}
+
+fn repeated(columns: &[ColumnId]) -> Option<ColumnId> {
+    let mut seen = std::collections::BTreeSet::new();
+    columns.iter().copied().find(|&id| !seen.insert(id))
+}
+
+fn timing(deferrable: bool, initially_deferred: bool) -> Timing {
+    match (deferrable, initially_deferred) {
+        (_, true) => Timing::InitiallyDeferred,
+        (true, false) => Timing::InitiallyImmediate,
+        (false, false) => Timing::NotDeferrable,
+    }
+}
+
+fn action(code: &str) -> Action {
+    match code {
+        "r" => Action::Restrict,
+        "c" => Action::Cascade,
+        "n" => Action::SetNull,
+        "d" => Action::SetDefault,
+        _ => Action::Refuse,
+    }
+}

@@ -1,0 +1,157 @@
+//! What depends on what. It is worked out from the catalog when asked, and never stored.
+
+use rookery_function::quote_identifier;
+use rookery_kv::ColumnId;
+
+use super::editor::Editor;
+use crate::catalog::{Catalog, Oid, Relation, Table};
+
+/// Something that can be dropped. The parts of a table come with the table's oid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Object {
+    Schema(Oid),
+    Table(Oid),
+    View(Oid),
+    Sequence(Oid),
+    Column(Oid, ColumnId),
+    Default(Oid, ColumnId),
+    Index(Oid, Oid),
+    Check(Oid, Oid),
+    ForeignKey(Oid, Oid),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Bond {
+    /// It goes without a word when what it depends on goes.
+    Part,
+    /// It stands in the way, unless the drop says CASCADE.
+    User,
+}
+
+impl Object {
+    pub fn of(relation: Relation<'_>) -> Object {
+        match relation {
+            Relation::Table(table) => Object::Table(table.oid),
+            Relation::Index(table, index) => Object::Index(table.oid, index.oid),
+            Relation::Sequence(sequence) => Object::Sequence(sequence.oid),
+            Relation::View(view) => Object::View(view.oid),
+        }
+    }
+
+    pub fn constraint(table: &Table, name: &str) -> Option<Object> {
+        let index = table.indexes.iter().find(|i| i.constraint.is_some() && i.name == name);
+        let check = table.checks.iter().find(|check| check.name == name);
+        let key = table.foreign_keys.iter().find(|key| key.name == name);
+        (index.map(|index| Object::Index(table.oid, index.oid)))
+            .or(check.map(|check| Object::Check(table.oid, check.oid)))
+            .or(key.map(|key| Object::ForeignKey(table.oid, key.oid)))
+    }
+
+    pub fn dependents(self, catalog: &Catalog) -> Vec<(Object, Bond)> {
+        let (mut parts, mut users) = (Vec::new(), Vec::new());
+        match self {
+            Object::Schema(oid) => {
+                let within = catalog.entries().filter_map(|entry| entry.relations().next());
+                users.extend(within.filter(|relation| relation.schema() == oid).map(Object::of));
+            }
+            Object::Table(oid) => {
+                parts = parts_of(catalog, oid, None);
+                users.extend(views_on(catalog, oid, None));
+                users.extend(catalog.references_to(oid).map(|(t, key)| Object::ForeignKey(t.oid, key.oid)));
+            }
+            Object::Column(oid, id) => {
+                parts = parts_of(catalog, oid, Some(id));
+                let columns = catalog.table(oid).columns.iter();
+                let computed = columns.filter(|c| c.generation().is_some_and(|f| f.columns.contains(&id)));
+                users.extend(computed.map(|column| Object::Column(oid, column.id)));
+                users.extend(views_on(catalog, oid, Some(id)));
+            }
+            Object::View(oid) => users.extend(views_on(catalog, oid, None)),
+            Object::Sequence(oid) => {
+                users.extend(views_on(catalog, oid, None));
+                for table in catalog.tables() {
+                    let drawing = table.columns.iter().filter(|column| column.sequence() == Some(oid));
+                    users.extend(drawing.map(|column| Object::Default(table.oid, column.id)));
+                }
+            }
+            Object::Index(table, oid) => {
+                let relying = catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
+                users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
+            }
+            Object::Default(..) | Object::Check(..) | Object::ForeignKey(..) => {}
+        }
+        let parts = parts.into_iter().map(|part| (part, Bond::Part));
+        parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
+    }
+}
+
+/// What belongs to one column of a table, or to any.
+fn parts_of(catalog: &Catalog, oid: Oid, only: Option<ColumnId>) -> Vec<Object> {
+    let table = catalog.table(oid);
+    let is_meant = |id: ColumnId| only.is_none_or(|only| only == id);
+    let any_meant = |ids: &[ColumnId]| ids.iter().copied().any(is_meant);
+    let defaults = table.columns.iter().filter(|column| is_meant(column.id));
+    // A table's indexes need no mention: its users depend on the table itself.
+    let indexes = table.indexes.iter().filter(|_| only.is_some());
+    let indexes = indexes.filter(|index| index.inputs().any(is_meant) || any_meant(&index.include));
+    let checks = table.checks.iter().filter(|check| any_meant(&check.condition.columns));
+    let keys = table.foreign_keys.iter().filter(|key| any_meant(&key.columns));
+    let owned = catalog.sequences().filter(|s| s.owner.is_some_and(|o| o.0 == oid && is_meant(o.1)));
+    (defaults.map(|column| Object::Default(oid, column.id)))
+        .chain(indexes.map(|index| Object::Index(oid, index.oid)))
+        .chain(checks.map(|check| Object::Check(oid, check.oid)))
+        .chain(keys.map(|key| Object::ForeignKey(oid, key.oid)))
+        .chain(owned.map(|sequence| Object::Sequence(sequence.oid)))
+        .collect()
+}
+
+fn views_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> impl Iterator<Item = Object> {
+    let views = catalog.views().filter(move |view| {
+        let mut sources = view.sources.iter().filter(|source| source.oid == oid);
+        sources.any(|source| column.is_none_or(|id| source.used.contains(&id)))
+    });
+    views.map(|view| Object::View(view.oid))
+}
+
+impl Editor<'_, '_> {
+    /// What PostgreSQL calls an object in a message.
+    pub fn describe(&self, object: Object) -> String {
+        let constraint = |table, name: Option<&String>| {
+            format!("constraint {} on {}", name.map_or("", |name| name), self.describe_relation(table))
+        };
+        match object {
+            Object::Schema(oid) => format!("schema {}", self.catalog.schema(oid).name),
+            Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) => self.describe_relation(oid),
+            Object::Column(table, id) => {
+                let name = &self.catalog.table(table).column(id).name;
+                format!("column {name} of {}", self.describe_relation(table))
+            }
+            Object::Default(table, id) => {
+                format!("default value for {}", self.describe(Object::Column(table, id)))
+            }
+            Object::Index(table, oid) => match self.relation(oid) {
+                Relation::Index(_, index) if index.constraint.is_some() => constraint(table, Some(&index.name)),
+                _ => self.describe_relation(oid),
+            },
+            Object::Check(table, oid) => {
+                let check = self.catalog.table(table).checks.iter().find(|check| check.oid == oid);
+                constraint(table, check.map(|check| &check.name))
+            }
+            Object::ForeignKey(table, oid) => {
+                let key = self.catalog.table(table).foreign_keys.iter().find(|key| key.oid == oid);
+                constraint(table, key.map(|key| &key.name))
+            }
+        }
+    }
+
+    /// Its name is qualified only if the search path would not find it.
+    pub fn describe_relation(&self, oid: Oid) -> String {
+        let relation = self.relation(oid);
+        let (kind, name) = (relation.kind(), quote_identifier(relation.name()));
+        let found = self.catalog.find(&self.context.session.search_path, "", relation.name());
+        if found.is_some_and(|found| found.oid() == oid) {
+            return format!("{kind} {name}");
+        }
+        format!("{kind} {}.{name}", quote_identifier(&self.catalog.schema(relation.schema()).name))
+    }
+}

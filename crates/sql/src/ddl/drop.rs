@@ -1,0 +1,178 @@
+//! Dropping objects, and what depends on them.
+
+use std::collections::BTreeSet;
+
+use rookery_syntax::ast::{self, DropBehavior, Node, ObjectType};
+use rookery_value::{Error, Notice, Result, SqlState};
+
+use super::dependency::{Bond, Object};
+use super::editor::Editor;
+use super::maintenance::refuse_in_block;
+use crate::catalog::{ColumnDefault, Oid, Relation};
+use crate::tree;
+
+impl Editor<'_, '_> {
+    pub fn drop_named(&mut self, statement: &ast::DropStmt) -> Result<()> {
+        if statement.concurrent {
+            refuse_in_block(self.context, "DROP INDEX CONCURRENTLY")?;
+        }
+        let mut objects = Vec::new();
+        for name in &statement.objects {
+            match self.find_to_drop(statement.remove_type(), name) {
+                Ok(object) => objects.push(object),
+                Err(error) => {
+                    let is_missing = error.message.ends_with("does not exist");
+                    self.skip_if(statement.missing_ok && is_missing, error)?;
+                }
+            }
+        }
+        self.remove(&objects, statement.behavior() == DropBehavior::DropCascade)
+    }
+
+    fn find_to_drop(&self, kind: ObjectType, name: &Node) -> Result<Object> {
+        let name = tree::range_var(&tree::dotted(name))?;
+        if kind == ObjectType::ObjectSchema {
+            return self.catalog.require_schema(&name.relname).map(Object::Schema);
+        }
+        let relation = self.find(&name).map_err(|mut error| {
+            if error.state == SqlState::UNDEFINED_TABLE {
+                error.message = format!("{} \"{}\" does not exist", noun(kind), name.relname);
+                if kind == ObjectType::ObjectIndex {
+                    error.state = SqlState::UNDEFINED_OBJECT;
+                }
+            }
+            error
+        })?;
+        require_kind(relation, kind).map_err(|error| {
+            let (command, noun) = (relation.kind().to_uppercase(), with_article(relation.kind()));
+            error.with_hint(format!("Use DROP {command} to remove {noun}."))
+        })?;
+        if let Some(owner) = self.required_by(relation) {
+            let (own, owner) = (self.describe_relation(relation.oid()), self.describe(owner));
+            let message = format!("cannot drop {own} because {owner} requires it");
+            let error = Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message);
+            return Err(error.with_hint(format!("You can drop {owner} instead.")));
+        }
+        Ok(Object::of(relation))
+    }
+
+    /// The constraint or identity column that a relation is the inside of.
+    pub fn required_by(&self, relation: Relation<'_>) -> Option<Object> {
+        match relation {
+            Relation::Index(_, index) => index.constraint.as_ref().map(|_| Object::of(relation)),
+            Relation::Sequence(own) => {
+                let (table, id) = own.owner?;
+                match self.catalog.table(table).column(id).default {
+                    Some(ColumnDefault::Identity { sequence, .. }) if sequence == own.oid => {
+                        Some(Object::Column(table, id))
+                    }
+                    _ => None,
+                }
+            }
+            Relation::Table(_) | Relation::View(_) => None,
+        }
+    }
+
+    pub fn remove(&mut self, targets: &[Object], cascade: bool) -> Result<()> {
+        let mut doomed: BTreeSet<Object> = targets.iter().copied().collect();
+        let mut unremarkable = doomed.clone();
+        // Each user that must go, with the first thing that it was found to use.
+        let mut users = Vec::new();
+        let mut unexplored: Vec<Object> = doomed.iter().rev().copied().collect();
+        while let Some(object) = unexplored.pop() {
+            for (dependent, bond) in object.dependents(&self.catalog) {
+                if bond == Bond::Part {
+                    unremarkable.insert(dependent);
+                }
+                if doomed.insert(dependent) {
+                    users.push((dependent, object));
+                    unexplored.push(dependent);
+                }
+            }
+        }
+        users.retain(|(user, _)| !unremarkable.contains(user));
+        if !cascade && !users.is_empty() {
+            return Err(self.obstructed(targets, &users));
+        }
+        self.announce(&users);
+        self.erase(&doomed)
+    }
+
+    fn obstructed(&self, targets: &[Object], users: &[(Object, Object)]) -> Error {
+        let message = match targets {
+            [one] => format!("cannot drop {} because other objects depend on it", self.describe(*one)),
+            _ => "cannot drop desired object(s) because other objects depend on them".into(),
+        };
+        let lines = users.iter().map(|&(user, used)| {
+            let used = match used {
+                Object::Index(_, index) => self.describe_relation(index),
+                _ => self.describe(used),
+            };
+            format!("{} depends on {used}", self.describe(user))
+        });
+        Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+            .with_detail(lines.collect::<Vec<_>>().join("\n"))
+            .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
+    }
+
+    fn announce(&mut self, users: &[(Object, Object)]) {
+        let line = |&(user, _): &(Object, Object)| format!("drop cascades to {}", self.describe(user));
+        let mut lines: Vec<String> = users.iter().map(line).collect();
+        if lines.len() > 1 {
+            let message = format!("drop cascades to {} other objects", lines.len());
+            let notice = Notice::new(SqlState::SUCCESSFUL_COMPLETION, message);
+            self.context.session.notify(notice.with_detail(lines.join("\n")));
+        } else if let Some(line) = lines.pop() {
+            self.remark(line);
+        }
+    }
+
+    fn erase(&mut self, doomed: &BTreeSet<Object>) -> Result<()> {
+        let mut tables = BTreeSet::<Oid>::new();
+        for &object in doomed {
+            match object {
+                Object::Schema(oid) | Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) => {
+                    self.catalog.remove(oid);
+                }
+                Object::Column(table, _) | Object::Default(table, _) => drop(tables.insert(table)),
+                Object::Index(table, _) | Object::Check(table, _) | Object::ForeignKey(table, _) => {
+                    tables.insert(table);
+                }
+            }
+        }
+        for oid in tables.into_iter().filter(|&oid| !doomed.contains(&Object::Table(oid))) {
+            let lost_its_key = self.change_table(oid, |table| {
+                let was_clustered = table.clustered().is_some();
+                table.indexes.retain(|index| !doomed.contains(&Object::Index(oid, index.oid)));
+                table.checks.retain(|check| !doomed.contains(&Object::Check(oid, check.oid)));
+                table.foreign_keys.retain(|key| !doomed.contains(&Object::ForeignKey(oid, key.oid)));
+                table.columns.retain(|column| !doomed.contains(&Object::Column(oid, column.id)));
+                for column in &mut table.columns {
+                    column.default.take_if(|_| doomed.contains(&Object::Default(oid, column.id)));
+                }
+                was_clustered && table.clustered().is_none()
+            });
+            if lost_its_key {
+                self.rewrite(oid, None)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn noun(kind: ObjectType) -> &'static str {
+    match kind {
+        ObjectType::ObjectIndex => "index",
+        ObjectType::ObjectSequence => "sequence",
+        ObjectType::ObjectView => "view",
+        _ => "table",
+    }
+}
+
+fn with_article(noun: &str) -> String {
+    format!("{} {noun}", if noun == "index" { "an" } else { "a" })
+}
+
+pub fn require_kind(relation: Relation<'_>, kind: ObjectType) -> Result<()> {
+    if relation.kind() == noun(kind) { Ok(()) } else { Err(relation.is_not(&with_article(noun(kind)))) }
+}

@@ -1,0 +1,205 @@
+//! Indexes, and where a table's rows are kept.
+
+use std::sync::Arc;
+
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::{self, NodeEnum, SortByDir, SortByNulls};
+use rookery_value::{Error, Result, SqlState, Type};
+
+use super::column::admit_collation;
+use super::editor::Editor;
+use super::formula::require_immutable;
+use super::job::{Fill, Job, Task};
+use super::maintenance::refuse_in_block;
+use super::naming::admit_constraint_name;
+use super::table::admit_storage_options;
+use crate::bind::Clause;
+use crate::catalog::{Index, IndexPart, Oid, PartSource, Relation, Table, Timing};
+use crate::tree::{self, each};
+
+const PARTS_MAX: usize = 32;
+
+impl Editor<'_, '_> {
+    pub fn create_index(&mut self, create: &ast::IndexStmt) -> Result<()> {
+        if create.concurrent {
+            refuse_in_block(self.context, "CREATE INDEX CONCURRENTLY")?;
+        }
+        // An ordered index answers all that a hash index does.
+        if !matches!(&*create.access_method, "btree" | "hash") {
+            return Err(Error::unsupported(format!("index method \"{}\"", create.access_method)));
+        }
+        admit_storage_options(&create.options)?;
+        let table = self.find_table(tree::given(create.relation.as_ref())?)?;
+        let parts = each!(IndexElem in create.index_params).map(|element| self.part(&table, element));
+        let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
+        (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
+        for element in each!(IndexElem in create.index_including_params) {
+            if element.expr.is_some() {
+                return Err(Error::unsupported("an expression in INCLUDE"));
+            }
+            index.include.push(column_named(&table, &element.name)?);
+        }
+        if let Some(node) = &create.where_clause {
+            let (formula, expr) = self.formula(&table, node, Clause::Index)?;
+            let mut binder = self.binder();
+            binder.add_table(&table, None);
+            binder.condition(node, Clause::Where)?;
+            require_immutable(&expr, "functions in index predicate must be marked IMMUTABLE")?;
+            index.predicate = Some(formula);
+        }
+        if let Err(error) = self.admit_relation_name(table.schema, &create.idxname) {
+            return self.skip_if(create.if_not_exists, error);
+        }
+        self.add_index(table.oid, index)
+    }
+
+    fn part(&self, table: &Arc<Table>, element: &ast::IndexElem) -> Result<IndexPart> {
+        admit_collation(&element.collation)?;
+        // Text is compared by its bytes, which is all that the pattern classes ask for.
+        if let Some(class) = tree::names(&element.opclass).last()
+            && !class.ends_with("_pattern_ops")
+            && class.strip_suffix("_ops").and_then(Type::from_name).is_none()
+        {
+            return Err(Error::unsupported(format!("operator class \"{class}\"")));
+        }
+        let source = match element.expr.as_deref() {
+            None => PartSource::Column(column_named(table, &element.name)?),
+            Some(node) => {
+                let (formula, expr) = self.formula(table, node, Clause::Index)?;
+                require_immutable(&expr, "functions in index expression must be marked IMMUTABLE")?;
+                require_ordered(expr.ty)?;
+                match (&node.node, &formula.columns[..]) {
+                    (Some(NodeEnum::ColumnRef(_)), &[id]) => PartSource::Column(id),
+                    _ => PartSource::Expression(formula),
+                }
+            }
+        };
+        let descending = element.ordering() == SortByDir::SortbyDesc;
+        let nulls_first = match element.nulls_ordering() {
+            SortByNulls::SortbyNullsFirst => true,
+            SortByNulls::SortbyNullsLast => false,
+            _ => descending,
+        };
+        Ok(IndexPart { source, descending, nulls_first })
+    }
+
+    /// Gives an index its ids, and a name if it has none, and has it built.
+    pub fn add_index(&mut self, oid: Oid, mut index: Index) -> Result<()> {
+        let table = self.table(oid);
+        if index.parts.len() + index.include.len() > PARTS_MAX {
+            let message = format!("cannot use more than {PARTS_MAX} columns in an index");
+            return Err(Error::new(SqlState::TOO_MANY_COLUMNS, message));
+        }
+        let mut plain = index.parts.iter().filter_map(IndexPart::column);
+        plain.try_for_each(|id| require_ordered(table.column(id).ty))?;
+        if index.is_primary() && table.primary_key().is_some() {
+            let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name);
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
+        if index.name.is_empty() {
+            index.name = self.index_name(&table, &index);
+        }
+        self.admit_relation_name(table.schema, &index.name)?;
+        (index.oid, index.entries) = (self.catalog.new_oid()?, self.catalog.new_index_id()?);
+        if let Some(constraint) = &mut index.constraint {
+            admit_constraint_name(&table, &index.name)?;
+            constraint.oid = self.catalog.new_oid()?;
+        }
+        let required = if index.is_primary() { index.inputs().collect() } else { Vec::new() };
+        let (clusters, task) = (clusters(&index), Task::Build(index.oid));
+        self.change_table(oid, |table| table.indexes.push(index));
+        for id in required {
+            self.change_table(oid, |table| table.column_mut(id).not_null = true);
+            // A rewrite looks for nulls in the key as it goes.
+            if !clusters && !table.column(id).not_null {
+                self.jobs.push(Job { table: oid, task: Task::NotNull(id) });
+            }
+        }
+        if clusters {
+            return self.rewrite(oid, None);
+        }
+        self.jobs.push(Job { table: oid, task });
+        Ok(())
+    }
+
+    fn index_name(&self, table: &Table, index: &Index) -> String {
+        if index.is_primary() {
+            return self.relation_name(table, &[], "pkey");
+        }
+        let parts = index.parts.iter().map(|part| match &part.source {
+            PartSource::Column(id) => table.column(*id).name.clone(),
+            PartSource::Expression(formula) => function_name(&formula.sql).unwrap_or("expr").to_lowercase(),
+        });
+        let mut names: Vec<String> = Vec::new();
+        for base in parts.chain(index.include.iter().map(|&id| table.column(id).name.clone())) {
+            let numbered = (1..).map(|number| format!("{base}{number}"));
+            let mut candidates = [base.clone()].into_iter().chain(numbered);
+            names.extend(candidates.find(|name| !names.contains(name)));
+        }
+        let names: Vec<&str> = names.iter().map(String::as_str).collect();
+        self.relation_name(table, &names, if index.constraint.is_some() { "key" } else { "idx" })
+    }
+
+    /// Moves a table's rows to new storage, under whatever key it now has.
+    pub fn rewrite(&mut self, table: Oid, fill: Option<Box<Fill>>) -> Result<()> {
+        let from = self.table(table).rows;
+        self.jobs.push(Job { table, task: Task::Rewrite { from, fill } });
+        self.renew_storage(table)
+    }
+
+    /// Gives a table and its indexes new storage, which is empty.
+    pub fn renew_storage(&mut self, oid: Oid) -> Result<()> {
+        let mut table = Table::clone(self.catalog.table(oid));
+        table.rows = self.catalog.new_index_id()?;
+        for index in &mut table.indexes {
+            index.entries = if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
+        }
+        self.change_table(oid, |old| *old = table);
+        Ok(())
+    }
+
+    pub fn reindex(&mut self, reindex: &ast::ReindexStmt) -> Result<()> {
+        let Some(name) = &reindex.relation else {
+            return Err(Error::unsupported("REINDEX of more than a table"));
+        };
+        let (table, only) = match self.find(name)? {
+            Relation::Table(table) => (table.clone(), None),
+            Relation::Index(table, index) => (table.clone(), Some(index.oid)),
+            other => return Err(other.is_not("a table or index")),
+        };
+        for old in table.secondary().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
+            let entries = self.catalog.new_index_id()?;
+            self.change_table(table.oid, |table| table.index_mut(old.oid).entries = entries);
+            self.jobs.push(Job { table: table.oid, task: Task::Build(old.oid) });
+        }
+        Ok(())
+    }
+}
+
+/// Whether a table that has this index keeps its rows in it.
+fn clusters(index: &Index) -> bool {
+    index.is_primary() && index.timing() == Timing::NotDeferrable
+}
+
+/// The name of the function, if that is what an expression starts with.
+fn function_name(sql: &str) -> Option<&str> {
+    let (name, _) = sql.split_once('(')?;
+    let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+    Some(name).filter(|_| is_name && !name.is_empty())
+}
+
+fn column_named(table: &Table, name: &str) -> Result<ColumnId> {
+    let found = table.position_of(name).map(|position| table.columns[position].id);
+    found.ok_or_else(|| {
+        Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"))
+    })
+}
+
+pub fn require_ordered(ty: Type) -> Result<()> {
+    if !ty.is_ordered() {
+        let message =
+            format!("data type {ty} has no default operator class for access method \"btree\"");
+        return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+    }
+    Ok(())
+}

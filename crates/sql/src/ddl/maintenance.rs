@@ -1,0 +1,126 @@
+//! Statements that name tables or constraints and change neither: LOCK, VACUUM, SET CONSTRAINTS.
+
+use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, KeyRange, Wait};
+use rookery_syntax::ast;
+use rookery_value::{Error, Notice, Result, SqlState};
+
+use super::editor::find;
+use crate::Context;
+use crate::catalog::{Entry, Oid, Relation, Table, Timing};
+use crate::error::KvResult;
+use crate::tree::{self, each};
+
+// PostgreSQL's lock modes, by number. Those below these conflict only with DDL.
+const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
+const SHARE: i32 = 5;
+const ACCESS_EXCLUSIVE: i32 = 8;
+
+/// A mode that keeps writers out is a read lock on every row. One that conflicts with itself
+/// also writes a column of the table's entry, which statements do not read.
+pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()> {
+    if !context.session.in_block {
+        let message = "LOCK TABLE can only be used in transaction blocks";
+        return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+    }
+    let access = match lock.mode {
+        ACCESS_EXCLUSIVE => Access::EXCLUSIVE,
+        SHARE => Access::read(ColumnSet::of(ColumnId(0))),
+        SHARE_UPDATE_EXCLUSIVE.. => Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(0))),
+        _ => Access::EXISTS,
+    };
+    // A read-only transaction may be on a snapshot, which no writer disturbs.
+    if lock.mode >= SHARE_UPDATE_EXCLUSIVE {
+        context.refuse_if_read_only("LOCK TABLE")?;
+        context.kv.intend_to_write().await.sql()?;
+    }
+    let wait = if lock.nowait { Wait::No } else { Wait::Yes };
+    for name in each!(RangeVar in lock.relations) {
+        let mut held = None;
+        // The name may stand for another table by the time that the lock is granted.
+        let oid = loop {
+            let oid = find(context, context.catalog(), name)?.entry();
+            if held.replace(oid) == Some(oid) {
+                break oid;
+            }
+            if !context.kv.lock(IndexId::CATALOG, &oid.key(), access, wait).await.sql()? {
+                let message = format!("could not obtain lock on relation \"{}\"", name.relname);
+                return Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, message));
+            }
+            context.refresh().await?;
+        };
+        if let Some(Entry::Table(table)) = context.catalog().entry(oid)
+            && (SHARE..ACCESS_EXCLUSIVE).contains(&lock.mode)
+        {
+            let (rows, access) = (table.rows, Access::read(ColumnSet::ALL));
+            context.kv.lock_range(rows, &KeyRange::ALL, access).await.sql()?;
+        }
+    }
+    Ok(())
+}
+
+/// The store reclaims space and counts rows by itself, so there is only the checking to do.
+pub fn vacuum(context: &Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
+    if vacuum.is_vacuumcmd {
+        refuse_in_block(context, "VACUUM")?;
+    }
+    for target in each!(VacuumRelation in vacuum.rels) {
+        let relation = find(context, context.catalog(), tree::given(target.relation.as_ref())?)?;
+        if let Relation::Table(table) = relation {
+            tree::names(&target.va_cols).into_iter().try_for_each(|name| table.require(name).map(drop))?;
+        }
+    }
+    Ok(())
+}
+
+pub async fn set_constraints(context: &mut Context<'_>, set: &ast::ConstraintsSetStmt) -> Result<()> {
+    if !context.session.in_block {
+        let message = "SET CONSTRAINTS can only be used in transaction blocks";
+        context.session.notify(Notice::warning(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+    }
+    let mut chosen = Vec::new();
+    for name in each!(RangeVar in set.constraints) {
+        let found = constraints_named(context, name);
+        let name = &name.relname;
+        if found.is_empty() {
+            let message = format!("constraint \"{name}\" does not exist");
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        if set.deferred && found.iter().any(|&(_, timing)| timing == Timing::NotDeferrable) {
+            let message = format!("constraint \"{name}\" is not deferrable");
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        chosen.extend(found.iter().map(|&(oid, _)| oid));
+    }
+    context.set_constraints(Some(&chosen[..]).filter(|some| !some.is_empty()), set.deferred).await
+}
+
+/// All of that name in the first schema that has any.
+fn constraints_named(context: &Context<'_>, name: &ast::RangeVar) -> Vec<(Oid, Timing)> {
+    let catalog = context.catalog();
+    let path = match name.schemaname.as_str() {
+        "" => &context.session.search_path[..],
+        _ => std::slice::from_ref(&name.schemaname),
+    };
+    let mut by_schema = path.iter().filter_map(|schema| catalog.schema_named(schema)).map(|schema| {
+        let tables = catalog.tables().filter(|table| table.schema == schema);
+        tables.filter_map(|table| timing_of(table, &name.relname)).collect::<Vec<_>>()
+    });
+    by_schema.find(|found| !found.is_empty()).unwrap_or_default()
+}
+
+fn timing_of(table: &Table, name: &str) -> Option<(Oid, Timing)> {
+    let index = table.indexes.iter().find(|index| index.name == name);
+    let check = table.checks.iter().find(|check| check.name == name);
+    let key = table.foreign_keys.iter().find(|key| key.name == name);
+    (index.and_then(|index| index.constraint.as_ref()).map(|key| (key.oid, key.timing)))
+        .or(check.map(|check| (check.oid, Timing::NotDeferrable)))
+        .or(key.map(|key| (key.oid, key.timing)))
+}
+
+pub fn refuse_in_block(context: &Context<'_>, command: &str) -> Result<()> {
+    if context.session.in_block {
+        let message = format!("{command} cannot run inside a transaction block");
+        return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+    }
+    Ok(())
+}

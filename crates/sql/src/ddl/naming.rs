@@ -1,0 +1,148 @@
+//! Where a new object goes, whether its name is free, and the names that PostgreSQL makes up.
+
+use std::sync::Arc;
+
+use rookery_syntax::ast::{self, RoleSpecType};
+use rookery_value::{Error, Result, SqlState};
+
+use super::editor::{Editor, refuse_other_database};
+use crate::catalog::{Entry, Oid, Schema, Table};
+
+const NAME_BYTES_MAX: usize = 63;
+
+impl Editor<'_, '_> {
+    pub fn create_schema(&mut self, create: &ast::CreateSchemaStmt) -> Result<()> {
+        if !create.schema_elts.is_empty() {
+            return Err(Error::unsupported("CREATE SCHEMA with its objects"));
+        }
+        create.authrole.iter().try_for_each(|role| self.admit_owner(role))?;
+        let name = match create.schemaname.as_str() {
+            "" => self.context.session.user.to_string(),
+            name => name.to_owned(),
+        };
+        if let Err(error) = self.admit_schema_name(&name) {
+            let is_taken = error.state == SqlState::DUPLICATE_SCHEMA;
+            return self.skip_if(create.if_not_exists && is_taken, error);
+        }
+        let schema = Schema { oid: self.catalog.new_oid()?, name, comment: None };
+        self.catalog.put(Entry::Schema(Arc::new(schema)));
+        Ok(())
+    }
+
+    /// A database has one user, who owns everything in it.
+    pub fn admit_owner(&self, role: &ast::RoleSpec) -> Result<()> {
+        let is_named = matches!(role.roletype(), RoleSpecType::RolespecCstring);
+        if is_named && role.rolename != *self.context.session.user {
+            let message = format!("role \"{}\" does not exist", role.rolename);
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        Ok(())
+    }
+
+    pub fn admit_schema_name(&self, name: &str) -> Result<()> {
+        if name.starts_with("pg_") {
+            let message = format!("unacceptable schema name \"{name}\"");
+            let error = Error::new(SqlState::RESERVED_NAME, message);
+            return Err(error.with_detail("The prefix \"pg_\" is reserved for system schemas."));
+        }
+        if name == "information_schema" || self.catalog.schema_named(name).is_some() {
+            let message = format!("schema \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_SCHEMA, message));
+        }
+        Ok(())
+    }
+
+    /// The schema that a new relation belongs in.
+    pub fn home_of(&self, name: &ast::RangeVar) -> Result<Oid> {
+        refuse_other_database(self.context, name)?;
+        if name.relpersistence == "t" || name.schemaname == "pg_temp" {
+            return Err(Error::unsupported("a temporary relation"));
+        }
+        if matches!(&*name.schemaname, "pg_catalog" | "information_schema") {
+            let message = format!("permission denied for schema {}", name.schemaname);
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
+        if !name.schemaname.is_empty() {
+            return self.catalog.require_schema(&name.schemaname);
+        }
+        let mut path = self.context.session.search_path.iter();
+        path.find_map(|schema| self.catalog.schema_named(schema)).ok_or_else(|| {
+            Error::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
+        })
+    }
+
+    pub fn admit_relation_name(&self, schema: Oid, name: &str) -> Result<()> {
+        if self.catalog.relation_in(schema, name).is_some() {
+            let message = format!("relation \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
+        }
+        Ok(())
+    }
+
+    /// The schema for a new relation, or `None` if IF NOT EXISTS has let the statement off.
+    pub fn place(&mut self, name: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
+        let schema = self.home_of(name)?;
+        match self.admit_relation_name(schema, &name.relname) {
+            Ok(()) => Ok(Some(schema)),
+            Err(error) => self.skip_if(if_not_exists, error).map(|()| None),
+        }
+    }
+
+    /// Such as `orders_id_seq`, free among the schema's relations and the table's constraints.
+    pub fn relation_name(&self, table: &Table, columns: &[&str], label: &str) -> String {
+        first_free(&table.name, columns, label, |name| {
+            self.catalog.relation_in(table.schema, name).is_some()
+                || table.constraint_names().any(|taken| taken == name)
+        })
+    }
+
+    /// `given` if there is one, or else such as `orders_total_check`, free in the whole schema.
+    pub fn constraint_name(
+        &self,
+        table: &Table,
+        given: &str,
+        columns: &[&str],
+        label: &str,
+    ) -> Result<String> {
+        if !given.is_empty() {
+            return admit_constraint_name(table, given).map(|()| given.to_owned());
+        }
+        Ok(first_free(&table.name, columns, label, |name| {
+            let neighbours = self.catalog.tables().filter(|other| other.schema == table.schema);
+            neighbours.flat_map(|other| other.constraint_names()).any(|taken| taken == name)
+        }))
+    }
+}
+
+pub fn admit_constraint_name(table: &Table, name: &str) -> Result<()> {
+    if table.constraint_names().any(|taken| taken == name) {
+        let message = format!("constraint \"{name}\" for relation \"{}\" already exists", table.name);
+        return Err(Error::new(SqlState::DUPLICATE_OBJECT, message));
+    }
+    Ok(())
+}
+
+fn first_free(table: &str, columns: &[&str], label: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let columns = columns.join("_");
+    let mut name = join_within_limit(table, &columns, label);
+    let mut number = 0;
+    while is_taken(&name) {
+        number += 1;
+        name = join_within_limit(table, &columns, &format!("{label}{number}"));
+    }
+    name
+}
+
+/// Shortens the longer of the first two parts until all three fit.
+fn join_within_limit(first: &str, second: &str, label: &str) -> String {
+    let room = NAME_BYTES_MAX - label.len() - if second.is_empty() { 1 } else { 2 };
+    let (mut first_bytes, mut second_bytes) = (first.len(), second.len());
+    while first_bytes + second_bytes > room {
+        *(if first_bytes > second_bytes { &mut first_bytes } else { &mut second_bytes }) -= 1;
+    }
+    let first = &first[..first.floor_char_boundary(first_bytes)];
+    match &second[..second.floor_char_boundary(second_bytes)] {
+        "" => format!("{first}_{label}"),
+        second => format!("{first}_{second}_{label}"),
+    }
+}

@@ -1,0 +1,123 @@
+//! RENAME and SET SCHEMA. Everything refers to everything else by id, so little has to follow.
+
+use std::sync::Arc;
+
+use rookery_syntax::ast::{self, ObjectType};
+use rookery_value::{Error, Result, SqlState};
+
+use super::column::admit_column_name;
+use super::dependency::Object;
+use super::drop::require_kind;
+use super::editor::Editor;
+use super::formula::rename_column;
+use super::naming::admit_constraint_name;
+use crate::catalog::{Entry, Oid, Relation, Schema};
+use crate::tree;
+
+impl Editor<'_, '_> {
+    pub fn rename(&mut self, rename: &ast::RenameStmt) -> Result<()> {
+        let (old, new) = (&rename.subname, &rename.newname);
+        if rename.rename_type() == ObjectType::ObjectSchema {
+            let schema = self.catalog.schema(self.catalog.require_schema(old)?);
+            self.admit_schema_name(new)?;
+            let schema = Schema { name: new.clone(), ..Schema::clone(schema) };
+            self.catalog.put(Entry::Schema(Arc::new(schema)));
+            return Ok(());
+        }
+        let name = tree::given(rename.relation.as_ref())?;
+        let Some(oid) = self.find_if(name, rename.missing_ok)? else { return Ok(()) };
+        match rename.rename_type() {
+            ObjectType::ObjectColumn => self.rename_column(oid, old, new),
+            ObjectType::ObjectTabconstraint => self.rename_constraint(self.find_table(name)?.oid, old, new),
+            ObjectType::ObjectTable | ObjectType::ObjectIndex => self.rename_relation(oid, new),
+            kind => require_kind(self.relation(oid), kind).and_then(|()| self.rename_relation(oid, new)),
+        }
+    }
+
+    fn rename_relation(&mut self, oid: Oid, new: &str) -> Result<()> {
+        self.admit_relation_name(self.relation(oid).schema(), new)?;
+        match self.relation(oid) {
+            Relation::Table(_) => self.change_table(oid, |table| table.name = new.into()),
+            Relation::Sequence(_) => self.change_sequence(oid, |sequence| sequence.name = new.into()),
+            Relation::View(_) => self.change_view(oid, |view| view.name = new.into()),
+            Relation::Index(table, index) => {
+                if index.constraint.is_some() {
+                    admit_constraint_name(table, new)?;
+                }
+                self.change_table(table.oid, |table| table.index_mut(oid).name = new.into());
+            }
+        }
+        Ok(())
+    }
+
+    fn rename_column(&mut self, oid: Oid, old: &str, new: &str) -> Result<()> {
+        let missing = || Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{old}\" does not exist"));
+        match self.relation(oid) {
+            Relation::Table(table) => {
+                let position = table.position_of(old).ok_or_else(missing)?;
+                admit_column_name(table, new)?;
+                self.change_table(oid, |table| rename_column(table, position, new))
+            }
+            Relation::View(view) => {
+                let position = view.columns.iter().position(|c| c.name == old).ok_or_else(missing)?;
+                if view.columns.iter().any(|column| column.name == new) {
+                    let message = format!("column \"{new}\" of relation \"{}\" already exists", view.name);
+                    return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+                }
+                self.change_view(oid, |view| view.columns[position].name = new.into());
+                Ok(())
+            }
+            other => Err(other.is_not("a table or view")),
+        }
+    }
+
+    fn rename_constraint(&mut self, oid: Oid, old: &str, new: &str) -> Result<()> {
+        let table = self.table(oid);
+        let Some(constraint) = Object::constraint(&table, old) else {
+            let message = format!("constraint \"{old}\" for table \"{}\" does not exist", table.name);
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        };
+        if let Object::Index(_, index) = constraint {
+            return self.rename_relation(index, new);
+        }
+        admit_constraint_name(&table, new)?;
+        self.change_table(oid, |table| {
+            let checks = table.checks.iter_mut().map(|check| &mut check.name);
+            let names = checks.chain(table.foreign_keys.iter_mut().map(|key| &mut key.name));
+            names.filter(|name| *name == old).for_each(|name| *name = new.into());
+            table.checks.sort_by(|a, b| a.name.cmp(&b.name));
+        });
+        Ok(())
+    }
+
+    /// A table takes its indexes and its own sequences with it.
+    pub fn set_schema(&mut self, alter: &ast::AlterObjectSchemaStmt) -> Result<()> {
+        let name = tree::given(alter.relation.as_ref())?;
+        let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
+        let schema = self.catalog.require_schema(&alter.newschema)?;
+        match self.relation(oid) {
+            relation if relation.schema() == schema => return Ok(()),
+            relation @ Relation::Index(..) => return Err(relation.is_not("a table, view or sequence")),
+            Relation::Sequence(sequence) if sequence.owner.is_some() => {
+                let message = "cannot move an owned sequence into another schema";
+                return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+            }
+            _ => {}
+        }
+        let owned = self.catalog.sequences().filter(|s| s.owner.is_some_and(|owner| owner.0 == oid));
+        for oid in [oid].into_iter().chain(owned.map(|sequence| sequence.oid)).collect::<Vec<_>>() {
+            for relation in self.catalog.entry(oid).into_iter().flat_map(Entry::relations) {
+                self.admit_relation_name(schema, relation.name()).map_err(|mut error| {
+                    error.message += &format!(" in schema \"{}\"", alter.newschema);
+                    error
+                })?;
+            }
+            match self.relation(oid) {
+                Relation::Sequence(_) => self.change_sequence(oid, |sequence| sequence.schema = schema),
+                Relation::View(_) => self.change_view(oid, |view| view.schema = schema),
+                _ => self.change_table(oid, |table| table.schema = schema),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,259 @@
+//! CREATE TABLE, in its three forms, and TRUNCATE.
+
+use std::sync::Arc;
+
+use rookery_kv::{ColumnId, SequenceId};
+use rookery_syntax::ast::{self, ConstrType, DropBehavior, NodeEnum, OnCommitAction};
+use rookery_value::{Error, Result, SqlState, Type};
+
+use super::editor::Editor;
+use super::{Arguments, column, formula};
+use crate::bind::Binder;
+use crate::catalog::{Check, ColumnDefault, Entry, Index, Oid, PartSource, Sequence, Table};
+use crate::error::KvResult;
+use crate::execute::Frame;
+use crate::tree::{self, each};
+use crate::write::{Buffers, ROWS_BETWEEN_YIELDS};
+
+// The bits of `TableLikeClause::options`, from PostgreSQL's parsenodes.h.
+const LIKE_COMMENTS: u32 = 1 << 0;
+const LIKE_CONSTRAINTS: u32 = 1 << 2;
+const LIKE_DEFAULTS: u32 = 1 << 3;
+const LIKE_GENERATED: u32 = 1 << 4;
+const LIKE_IDENTITY: u32 = 1 << 5;
+const LIKE_INDEXES: u32 = 1 << 6;
+
+impl Editor<'_, '_> {
+    pub fn create_table(&mut self, create: &ast::CreateStmt) -> Result<()> {
+        refuse_variants(create)?;
+        admit_storage_options(&create.options)?;
+        let name = tree::given(create.relation.as_ref())?;
+        let Some(oid) = self.new_table(name, create.if_not_exists)? else { return Ok(()) };
+        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+        for element in &create.table_elts {
+            match tree::given(element.node.as_ref())? {
+                NodeEnum::ColumnDef(definition) => {
+                    let mut rest = self.define_column(oid, definition)?;
+                    constraints.append(&mut rest.constraints);
+                    columns.push(rest);
+                }
+                NodeEnum::Constraint(constraint) => constraints.push((**constraint).clone()),
+                NodeEnum::TableLikeClause(like) => self.imitate(oid, like)?,
+                _ => return Err(Error::unsupported("this part of CREATE TABLE")),
+            }
+        }
+        columns.iter().try_for_each(|rest| self.finish_column(oid, rest))?;
+        for mut constraint in in_order(constraints) {
+            constraint.skip_validation = false;
+            self.add_constraint(oid, &constraint)?;
+        }
+        // There are no rows to do them to.
+        self.jobs.clear();
+        Ok(())
+    }
+
+    fn new_table(&mut self, name: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
+        let Some(schema) = self.place(name, if_not_exists)? else { return Ok(None) };
+        let oid = self.catalog.new_oid()?;
+        let table = Table {
+            oid,
+            schema,
+            name: name.relname.clone(),
+            rows: self.catalog.new_index_id()?,
+            columns: Vec::new(),
+            next_column: ColumnId(1),
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            comment: None,
+        };
+        self.catalog.put(Entry::Table(Arc::new(table)));
+        Ok(Some(oid))
+    }
+
+    /// LIKE.
+    fn imitate(&mut self, oid: Oid, like: &ast::TableLikeClause) -> Result<()> {
+        let includes = |bit: u32| like.options & bit != 0;
+        let mut model = Table::clone(&*self.find_table(tree::given(like.relation.as_ref())?)?);
+        let old_ids: Vec<ColumnId> = model.columns.iter().map(|column| column.id).collect();
+        let first = self.table(oid).next_column.0;
+        let renumber = |id: &mut ColumnId| id.0 = first + old_ids.partition_point(|old| old < id) as u16;
+        formula::formulas(&mut model).flat_map(|formula| &mut formula.columns).for_each(renumber);
+        for original in model.columns {
+            let (ty, typmod) = (original.ty, original.typmod);
+            let position = self.change_table(oid, |t| column::append(t, &original.name, ty, typmod))?;
+            let default = match original.default {
+                Some(ColumnDefault::Identity { sequence, always }) if includes(LIKE_IDENTITY) => {
+                    let rule = self.catalog.sequence(sequence).rule;
+                    let sequence = self.own_sequence(oid, position, &[])?;
+                    self.change_sequence(sequence, |sequence| sequence.rule = rule);
+                    Some(ColumnDefault::Identity { sequence, always })
+                }
+                Some(ColumnDefault::Identity { .. }) => None,
+                Some(ColumnDefault::Generated(_)) => original.default.filter(|_| includes(LIKE_GENERATED)),
+                other => other.filter(|_| includes(LIKE_DEFAULTS)),
+            };
+            self.change_table(oid, |table| {
+                let column = &mut table.columns[position];
+                (column.not_null, column.default) = (original.not_null, default);
+                column.comment = original.comment.filter(|_| includes(LIKE_COMMENTS));
+            });
+        }
+        for check in model.checks.into_iter().filter(|_| includes(LIKE_CONSTRAINTS)) {
+            let check = Check { oid: self.catalog.new_oid()?, validated: true, comment: None, ..check };
+            self.change_table(oid, |table| table.checks.push(check));
+        }
+        for mut index in model.indexes.into_iter().filter(|_| includes(LIKE_INDEXES)) {
+            index.include.iter_mut().for_each(renumber);
+            for part in &mut index.parts {
+                if let PartSource::Column(id) = &mut part.source {
+                    renumber(id);
+                }
+            }
+            self.add_index(oid, Index { name: String::new(), comment: None, ..index })?;
+        }
+        Ok(())
+    }
+
+    /// Gives the number of rows, unless it was asked for none.
+    pub async fn create_table_as(
+        &mut self,
+        into: &ast::IntoClause,
+        select: &ast::SelectStmt,
+        if_not_exists: bool,
+        arguments: Arguments<'_>,
+    ) -> Result<Option<u64>> {
+        admit_storage_options(&into.options)?;
+        let (query, bound) = {
+            let declared: Vec<Option<Type>> = arguments.types.iter().copied().map(Some).collect();
+            let binder = Binder::new(&self.catalog, &self.context.session.search_path, &declared);
+            let mut binder = binder.with_sizes(&*self.context.kv);
+            (binder.query(select, &[])?, binder.finish()?)
+        };
+        let name = tree::given(into.rel.as_ref())?;
+        let Some(oid) = self.new_table(name, if_not_exists)? else { return Ok(None) };
+        let names = tree::names(&into.col_names);
+        if names.len() > query.outputs.len() {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
+        }
+        for (place, output) in query.outputs.iter().enumerate() {
+            let name = names.get(place).copied().unwrap_or(&output.name);
+            self.change_table(oid, |t| column::append(t, name, output.expr.ty, output.expr.typmod))?;
+        }
+        if into.skip_data {
+            return Ok(None);
+        }
+        self.save().await?;
+        let context = &mut *self.context;
+        context.rely_on(&bound.relations).await?;
+        let writer = context.generation().writer(oid)?;
+        let (mut cursor, mut frame) = (query.plan.open(), Frame::new(&bound.shape, arguments.values));
+        let (mut row, mut buffers, mut count) = (Vec::new(), Buffers::default(), 0_u64);
+        while cursor.next(context, &mut frame).await? {
+            row.clear();
+            query.row(context, &mut frame, &mut row).await?;
+            writer.insert(context, &row, &mut buffers).await?;
+            count += 1;
+            if count.is_multiple_of(ROWS_BETWEEN_YIELDS) {
+                context.kv.yield_now().await;
+            }
+        }
+        context.settle().await?;
+        Ok(Some(count))
+    }
+
+    pub fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<()> {
+        let named = each!(RangeVar in truncate.relations).map(|name| Ok(self.find_table(name)?.oid));
+        let mut tables: Vec<Oid> = named.collect::<Result<_>>()?;
+        while let Some((child, parent)) = self.outside_reference(&tables) {
+            if truncate.behavior() != DropBehavior::DropCascade {
+                let (child, parent) = (&child.name, &parent.name);
+                let message = "cannot truncate a table referenced in a foreign key constraint";
+                return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                    .with_detail(format!("Table \"{child}\" references \"{parent}\"."))
+                    .with_hint(format!(
+                        "Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE."
+                    )));
+            }
+            self.remark(format!("truncate cascades to table \"{}\"", child.name));
+            tables.push(child.oid);
+        }
+        tables.iter().try_for_each(|&oid| self.renew_storage(oid))?;
+        let is_restarted = |sequence: &&Arc<Sequence>| {
+            truncate.restart_seqs && sequence.owner.is_some_and(|owner| tables.contains(&owner.0))
+        };
+        for oid in self.catalog.sequences().filter(is_restarted).map(|s| s.oid).collect::<Vec<_>>() {
+            let counter = SequenceId(self.context.kv.unique_id().sql()?);
+            self.change_sequence(oid, |sequence| sequence.counter = counter);
+        }
+        Ok(())
+    }
+
+    /// A table that is not among `tables`, and the one of them that it refers to.
+    fn outside_reference(&self, tables: &[Oid]) -> Option<(Arc<Table>, Arc<Table>)> {
+        let mut references = tables.iter().flat_map(|&oid| self.catalog.references_to(oid));
+        let (child, key) = references.find(|(child, _)| !tables.contains(&child.oid))?;
+        Some((child.clone(), self.table(key.parent)))
+    }
+}
+
+/// Checks, the primary key, the unique constraints that are not repeats, and then foreign keys,
+/// which may need those.
+fn in_order(mut constraints: Vec<ast::Constraint>) -> Vec<ast::Constraint> {
+    constraints.sort_by_key(|constraint| match constraint.contype() {
+        ConstrType::ConstrPrimary => 1,
+        ConstrType::ConstrUnique => 2,
+        ConstrType::ConstrForeign => 3,
+        _ => 0,
+    });
+    let mut kept: Vec<ast::Constraint> = Vec::new();
+    for next in constraints {
+        let is_same = |other: &&mut ast::Constraint| {
+            let key = |c: &ast::Constraint| (c.deferrable, c.initdeferred, c.nulls_not_distinct);
+            next.contype() == ConstrType::ConstrUnique
+                && matches!(other.contype(), ConstrType::ConstrPrimary | ConstrType::ConstrUnique)
+                && (&next.keys, &next.including, key(&next)) == (&other.keys, &other.including, key(other))
+        };
+        match kept.iter_mut().find(is_same) {
+            Some(other) if other.conname.is_empty() => other.conname = next.conname,
+            Some(_) => {}
+            None => kept.push(next),
+        }
+    }
+    kept
+}
+
+fn refuse_variants(create: &ast::CreateStmt) -> Result<()> {
+    Err(if create.partspec.is_some() || create.partbound.is_some() {
+        Error::unsupported("table partitioning")
+    } else if !create.inh_relations.is_empty() {
+        Error::unsupported("table inheritance")
+    } else if create.of_typename.is_some() {
+        Error::unsupported("a typed table")
+    } else if !matches!(&*create.access_method, "" | "heap") {
+        Error::unsupported("a table access method")
+    } else if !matches!(&*create.tablespacename, "" | "pg_default") {
+        Error::unsupported("a tablespace")
+    } else if create.oncommit() != OnCommitAction::OncommitNoop {
+        Error::unsupported("ON COMMIT")
+    } else {
+        return Ok(());
+    })
+}
+
+/// These tune PostgreSQL's storage and change no answer, so they are accepted and not kept.
+pub fn admit_storage_options(options: &[ast::Node]) -> Result<()> {
+    const KNOWN: &[&str] =
+        &["deduplicate_items", "fillfactor", "parallel_workers", "toast_tuple_target", "vacuum_"];
+    for option in each!(DefElem in options) {
+        let name = option.defname.as_str();
+        let is_known = KNOWN.iter().any(|known| name.starts_with(known))
+            || name.contains("autovacuum_")
+            || (name == "oids" && !tree::option_flag(option)?);
+        if !is_known {
+            let message = format!("unrecognized parameter \"{name}\"");
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,129 @@
+//! CREATE VIEW.
+
+use std::sync::Arc;
+
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::{self, ViewCheckOption};
+use rookery_value::{Error, Result, SqlState};
+
+use super::column::admit_column_type;
+use super::editor::Editor;
+use super::{destination, formula};
+use crate::bind::Bound;
+use crate::catalog::{Entry, Oid, Relation, View, ViewColumn, ViewSource};
+use crate::plan::Output;
+use crate::tree;
+
+impl Editor<'_, '_> {
+    pub fn create_view(&mut self, create: &ast::ViewStmt) -> Result<()> {
+        if create.with_check_option() != ViewCheckOption::NoCheckOption || !create.options.is_empty() {
+            return Err(Error::unsupported("a view with options"));
+        }
+        let (name, select) = (tree::given(create.view.as_ref())?, tree::select(&create.query)?);
+        let mut binder = self.binder();
+        let (query, bound) = (binder.query(select, &[])?, binder.finish()?);
+        if bound.writes || destination(select).is_some() {
+            return Err(Error::unsupported("a view that writes or locks rows"));
+        }
+        if !bound.parameters.is_empty() {
+            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
+        }
+        let schema = self.home_of(name)?;
+        let mut columns = columns_of(&query.outputs, &tree::names(&create.aliases))?;
+        let (oid, comment) = match self.catalog.relation_in(schema, &name.relname) {
+            Some(Relation::View(old)) if create.replace => {
+                admit_replacement(old, &mut columns, &bound)?;
+                (old.oid, old.comment.clone())
+            }
+            Some(other) if create.replace => return Err(other.is_not("a view")),
+            _ => {
+                self.admit_relation_name(schema, &name.relname)?;
+                (self.catalog.new_oid()?, None)
+            }
+        };
+        let view = View {
+            oid,
+            schema,
+            name: name.relname.clone(),
+            sql: formula::deparse(select.clone())?,
+            search_path: self.context.session.search_path.to_vec(),
+            columns,
+            sources: self.sources_of(select, &bound)?,
+            comment,
+        };
+        self.catalog.put(Entry::View(Arc::new(view)));
+        Ok(())
+    }
+
+    pub fn change_view(&mut self, oid: Oid, change: impl FnOnce(&mut View)) {
+        let Relation::View(view) = self.relation(oid) else { unreachable!("it was found as a view") };
+        let mut view = View::clone(view);
+        change(&mut view);
+        self.catalog.put(Entry::View(Arc::new(view)));
+    }
+
+    /// The relations that a query names itself, and not through another view.
+    fn sources_of(&self, select: &ast::SelectStmt, bound: &Bound) -> Result<Vec<ViewSource>> {
+        let mut sources: Vec<ViewSource> = Vec::new();
+        for (schema, name) in formula::relation_names(select)? {
+            let found = self.catalog.find(&self.context.session.search_path, &schema, &name);
+            let Some(relation) = found.filter(|found| bound.relations.contains(&found.oid())) else {
+                continue;
+            };
+            let oid = relation.oid();
+            let columns = match relation {
+                _ if sources.iter().any(|source| source.oid == oid) => continue,
+                Relation::Table(table) => table.columns.iter().map(|c| (c.id, c.name.clone())).collect(),
+                Relation::View(view) => {
+                    (1..).map(ColumnId).zip(view.columns.iter().map(|c| c.name.clone())).collect()
+                }
+                Relation::Index(..) | Relation::Sequence(_) => Vec::new(),
+            };
+            let used = bound.columns.iter().filter(|used| used.0 == oid).map(|used| used.1).collect();
+            let schema = self.catalog.schema(relation.schema()).name.clone();
+            sources.push(ViewSource { oid, schema, name, columns, used });
+        }
+        Ok(sources)
+    }
+}
+
+fn columns_of(outputs: &[Output], aliases: &[&str]) -> Result<Vec<ViewColumn>> {
+    if aliases.len() > outputs.len() {
+        let message = "CREATE VIEW specifies more column names than columns";
+        return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+    }
+    let mut columns: Vec<ViewColumn> = Vec::new();
+    for (place, Output { name, expr, .. }) in outputs.iter().enumerate() {
+        let name = aliases.get(place).copied().unwrap_or(name);
+        if columns.iter().any(|column| column.name == name) {
+            let message = format!("column \"{name}\" specified more than once");
+            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        admit_column_type(name, expr.ty)?;
+        columns.push(ViewColumn { name: name.into(), ty: expr.ty, typmod: expr.typmod, comment: None });
+    }
+    Ok(columns)
+}
+
+/// Other views rely on the old columns, so a replacement may only add to them.
+fn admit_replacement(old: &View, columns: &mut [ViewColumn], bound: &Bound) -> Result<()> {
+    let invalid = |message: String| Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+    if bound.relations.contains(&old.oid) {
+        let message = format!("infinite recursion detected in rules for relation \"{}\"", old.name);
+        return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+    }
+    if columns.len() < old.columns.len() {
+        return invalid("cannot drop columns from view".into());
+    }
+    for (old, new) in old.columns.iter().zip(columns) {
+        let (name, from, to) = (&old.name, old.ty.format(old.typmod), new.ty.format(new.typmod));
+        if old.name != new.name {
+            return invalid(format!("cannot change name of view column \"{name}\" to \"{}\"", new.name));
+        }
+        if from != to {
+            return invalid(format!("cannot change data type of view column \"{name}\" from {from} to {to}"));
+        }
+        new.comment.clone_from(&old.comment);
+    }
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! The SQLSTATE of each way in which a transaction can fail beneath SQL.
+
+use rookery_kv as kv;
+use rookery_value::{Error, Result, SqlState};
+
+pub fn kv_error(error: kv::Error) -> Error {
+    let state = match &error {
+        kv::Error::Deadlock { among_writers: true } => SqlState::DEADLOCK_DETECTED,
+        kv::Error::Deadlock { among_writers: false } => {
+            let message = "could not serialize access due to read/write dependencies among \
+                           transactions";
+            return retry(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
+        kv::Error::StaleRead
+        | kv::Error::LeaderLost
+        | kv::Error::StaleLayout
+        | kv::Error::Overloaded(_) => SqlState::SERIALIZATION_FAILURE,
+        kv::Error::LockTimeout => SqlState::LOCK_NOT_AVAILABLE,
+        kv::Error::Full { .. } => SqlState::DISK_FULL,
+        kv::Error::TooLarge(_) => SqlState::PROGRAM_LIMIT_EXCEEDED,
+        kv::Error::AlreadyCommitted => SqlState::ALREADY_COMMITTED,
+        kv::Error::ReadOnly => SqlState::READ_ONLY_SQL_TRANSACTION,
+        kv::Error::Disk(_) => SqlState::IO_ERROR,
+        kv::Error::OutcomeUnknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
+    };
+    let reported = Error::new(state, error.to_string());
+    if error.is_retryable() { retry(reported) } else { reported }
+}
+
+fn retry(error: Error) -> Error {
+    error.with_hint("The transaction might succeed if retried.")
+}
+
+pub(crate) trait KvResult<T> {
+    /// Turns the store's error into the client's.
+    fn sql(self) -> Result<T>;
+}
+
+impl<T> KvResult<T> for kv::Result<T> {
+    fn sql(self) -> Result<T> {
+        self.map_err(kv_error)
+    }
+}

@@ -1,0 +1,35 @@
+//! SQL over a [`rookery_kv::Transaction`]: the catalog, and the binding, planning and running of
+//! statements. It knows nothing of Raft, sockets or nodes, and reads no clock.
+//!
+//! State lives for three different spans, and a [`Context`] borrows one of each for a request:
+//! a [`Cache`] for the tenant, a [`TransactionState`] for the transaction, and a [`Session`] that
+//! travels with the request. [`Context::prepare`] turns a statement into a [`Prepared`] plan,
+//! and [`Context::execute`] runs it. Beginning and ending transactions is the caller's business.
+//!
+//! After an error, roll back to a [`Savepoint`] or drop the transaction: a statement does not
+//! undo itself.
+
+mod bind;
+mod cache;
+pub mod catalog;
+mod context;
+mod copy;
+mod ddl;
+mod error;
+mod execute;
+mod expr;
+mod outcome;
+mod plan;
+mod prepared;
+mod sequence;
+mod session;
+mod tree;
+mod write;
+
+pub use cache::Cache;
+pub use context::{Context, Savepoint, TransactionState};
+pub use copy::{CopyIn, CopyOut};
+pub use error::kv_error;
+pub use outcome::{Outcome, Portal, Tag};
+pub use prepared::{OutputColumn, Prepared};
+pub use session::{Drawn, Session, SettingChange};

@@ -1,0 +1,93 @@
+//! What running a statement gives. All of it is owned, so it can wait between requests.
+
+use std::fmt;
+use std::sync::Arc;
+
+use rookery_value::{Result, Value};
+
+use crate::execute::{Cursor, Frame};
+use crate::plan::Query;
+use crate::{Context, CopyIn, CopyOut, OutputColumn};
+
+pub enum Outcome {
+    Done(Tag),
+    Rows(Portal),
+    CopyIn(Box<CopyIn>),
+    CopyOut(Box<CopyOut>),
+}
+
+/// Displays as the text of CommandComplete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tag {
+    pub command: &'static str,
+    pub rows: Option<u64>,
+}
+
+impl Tag {
+    pub(crate) fn counted(command: &'static str, rows: u64) -> Tag {
+        Tag { command, rows: Some(rows) }
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.command, self.rows) {
+            ("INSERT", Some(rows)) => write!(f, "INSERT 0 {rows}"),
+            (command, Some(rows)) => write!(f, "{command} {rows}"),
+            (command, None) => f.write_str(command),
+        }
+    }
+}
+
+/// A statement's rows. A query does its work as they are asked for; a write has done it all.
+pub struct Portal {
+    command: &'static str,
+    columns: Arc<[OutputColumn]>,
+    rows: Rows,
+}
+
+enum Rows {
+    Running { query: Arc<Query>, cursor: Cursor, frame: Frame },
+    Ready(std::vec::IntoIter<Vec<Value>>),
+}
+
+impl Portal {
+    pub(crate) fn running(columns: Arc<[OutputColumn]>, query: Arc<Query>, frame: Frame) -> Portal {
+        let cursor = query.plan.open();
+        Portal { command: "SELECT", columns, rows: Rows::Running { query, cursor, frame } }
+    }
+
+    pub(crate) fn ready(
+        command: &'static str,
+        columns: Arc<[OutputColumn]>,
+        rows: Vec<Vec<Value>>,
+    ) -> Portal {
+        Portal { command, columns, rows: Rows::Ready(rows.into_iter()) }
+    }
+
+    /// These differ from the plan's if the schema changed while the statement waited for it.
+    pub fn columns(&self) -> &[OutputColumn] {
+        &self.columns
+    }
+
+    pub async fn next(&mut self, context: &mut Context<'_>) -> Result<Option<Vec<Value>>> {
+        let (query, cursor, frame) = match &mut self.rows {
+            Rows::Ready(rows) => return Ok(rows.next()),
+            Rows::Running { query, cursor, frame } => (query, cursor, frame),
+        };
+        let found = cursor.next(context, frame).await?;
+        // The query's WITH may have written.
+        context.settle().await?;
+        if !found {
+            self.rows = Rows::Ready(Default::default());
+            return Ok(None);
+        }
+        let mut row = Vec::with_capacity(self.columns.len());
+        query.row(context, frame, &mut row).await?;
+        Ok(Some(row))
+    }
+
+    pub fn tag(&self, rows_sent: u64) -> Tag {
+        Tag::counted(self.command, rows_sent)
+    }
+}

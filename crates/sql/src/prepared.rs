@@ -1,0 +1,240 @@
+//! A statement's way from its tree to its outcome: plan, lock what the plan uses, and run.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use rookery_kv::{IndexId, Transaction};
+use rookery_syntax::Statement;
+use rookery_syntax::ast::NodeEnum;
+use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
+
+use crate::bind::{Binder, Bound};
+use crate::catalog::{Catalog, Entry};
+use crate::error::KvResult;
+use crate::execute::Frame;
+use crate::plan::{Output, Query};
+use crate::write::{self, Write};
+use crate::{Context, Outcome, Portal, Tag, copy, ddl, tree};
+
+/// A plan is remade once one of its tables has grown or shrunk by this factor,
+const DRIFT_FACTOR: i64 = 4;
+/// among sizes above this, below which any plan will do.
+const DRIFT_ROWS_MIN: i64 = 16;
+const USES_BETWEEN_DRIFT_CHECKS: u32 = 32;
+
+/// A statement bound and planned against one catalog. Any transaction of the tenant may run it.
+pub struct Prepared {
+    statement: Arc<Statement>,
+    declared: Vec<Option<Type>>,
+    search_path: Arc<[String]>,
+    catalog: Arc<Catalog>,
+    /// The rows that each table had when it was planned.
+    sizes: Vec<(IndexId, i64)>,
+    uses: AtomicU32,
+    bound: Bound,
+    columns: Option<Arc<[OutputColumn]>>,
+    action: Action,
+}
+
+enum Action {
+    Query(Arc<Query>),
+    Write(Write),
+    CopyIn(Arc<copy::Load>),
+    CopyOut(copy::Dump),
+    /// Bound as it runs, once it holds the catalog still.
+    Utility,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: String,
+    pub ty: Type,
+    pub typmod: Typmod,
+    /// The oid and attribute number of the table column that it shows, or zeros.
+    pub table: u32,
+    pub attribute: i16,
+}
+
+impl Prepared {
+    pub fn parameters(&self) -> &[Type] {
+        &self.bound.parameters
+    }
+
+    /// `None` if the statement returns no rows.
+    pub fn columns(&self) -> Option<&[OutputColumn]> {
+        self.columns.as_deref()
+    }
+
+    /// Whether it neither writes, locks rows nor has effects, and so can run on a snapshot.
+    pub fn is_pure_read(&self) -> bool {
+        self.writing_command().is_none() && !self.bound.effects && !matches!(self.action, Action::Utility)
+    }
+
+    pub(crate) fn text(&self) -> &Arc<str> {
+        &self.statement.text
+    }
+
+    pub(crate) fn answers(&self, declared: &[Option<Type>], search_path: &[String]) -> bool {
+        self.declared == declared && *self.search_path == *search_path
+    }
+
+    /// What a read-only transaction calls it, if it writes or locks rows.
+    fn writing_command(&self) -> Option<&'static str> {
+        let own = match &self.action {
+            Action::Write(write) => Some(write.command()),
+            Action::CopyIn(_) => Some("COPY FROM"),
+            Action::CopyOut(dump) => dump.write().map(Write::command),
+            Action::Query(_) | Action::Utility => None,
+        };
+        own.or(self.bound.writes.then_some("SELECT FOR UPDATE"))
+    }
+
+    fn has_drifted(&self, kv: &dyn Transaction) -> bool {
+        let uses = self.uses.fetch_add(1, Ordering::Relaxed);
+        (uses < USES_BETWEEN_DRIFT_CHECKS || uses.is_multiple_of(USES_BETWEEN_DRIFT_CHECKS))
+            && self.sizes.iter().any(|&(index, then)| {
+                let (then, now) = (then.max(DRIFT_ROWS_MIN), kv.size(index).rows.max(DRIFT_ROWS_MIN));
+                then.max(now) / DRIFT_FACTOR >= then.min(now)
+            })
+    }
+}
+
+impl Context<'_> {
+    /// Plans a statement, or finds its plan. It takes no lock and reads no row. `declared` has
+    /// the types that the client gave its parameters, and may stop short.
+    pub async fn prepare(
+        &mut self,
+        statement: &Arc<Statement>,
+        declared: &[Option<Type>],
+    ) -> Result<Arc<Prepared>> {
+        self.refresh().await?;
+        let cached = self.generation().plan(&statement.text, declared, &self.session.search_path);
+        if let Some(prepared) = cached.filter(|prepared| !prepared.has_drifted(self.kv)) {
+            return Ok(prepared);
+        }
+        let prepared = Arc::new(self.plan(statement, declared)?);
+        if !matches!(prepared.action, Action::Utility) {
+            self.generation().keep(&prepared);
+        }
+        Ok(prepared)
+    }
+
+    /// Runs a statement with values of the types that [`Prepared::parameters`] gave.
+    pub async fn execute(
+        &mut self,
+        prepared: &Arc<Prepared>,
+        parameters: Vec<Value>,
+    ) -> Result<Outcome> {
+        if parameters.len() != prepared.parameters().len() {
+            let (given, needed) = (parameters.len(), prepared.parameters().len());
+            let message = format!("{given} parameters were given, but the statement has {needed}");
+            return Err(Error::new(SqlState::PROTOCOL_VIOLATION, message));
+        }
+        self.kv.begin_statement();
+        let replanned = self.secure(prepared).await?;
+        let prepared = replanned.as_ref().unwrap_or(prepared);
+        let frame = |parameters| Frame::new(&prepared.bound.shape, parameters);
+        let columns = || prepared.columns.clone().unwrap_or_default();
+        Ok(match &prepared.action {
+            Action::Query(query) => {
+                Outcome::Rows(Portal::running(columns(), query.clone(), frame(parameters)))
+            }
+            Action::Write(write) => {
+                let mut returned = Vec::new();
+                let count = write.run(self, &mut frame(parameters), &mut returned).await?;
+                self.settle().await?;
+                match prepared.columns {
+                    Some(_) => Outcome::Rows(Portal::ready(write.command(), columns(), returned)),
+                    None => Outcome::Done(Tag::counted(write.command(), count)),
+                }
+            }
+            Action::CopyIn(load) => Outcome::CopyIn(load.start(frame(parameters))),
+            Action::CopyOut(dump) => {
+                Outcome::CopyOut(Box::pin(dump.start(self, frame(parameters))).await?)
+            }
+            Action::Utility => {
+                let arguments = ddl::Arguments { types: prepared.parameters(), values: parameters };
+                Outcome::Done(Box::pin(ddl::run(self, &prepared.statement, arguments)).await?)
+            }
+        })
+    }
+
+    /// Locks what a plan relies on, and gives another plan if that one has gone stale.
+    async fn secure(&mut self, original: &Arc<Prepared>) -> Result<Option<Arc<Prepared>>> {
+        if let Action::Utility = original.action {
+            return self.refresh().await.map(|()| None);
+        }
+        let mut replanned: Option<Arc<Prepared>> = None;
+        loop {
+            let prepared = replanned.as_ref().unwrap_or(original);
+            if let Some(command) = prepared.writing_command() {
+                self.refuse_if_read_only(command)?;
+                self.kv.intend_to_write().await.sql()?;
+            }
+            self.rely_on(&prepared.bound.relations).await?;
+            if Arc::ptr_eq(self.catalog(), &prepared.catalog)
+                && self.session.search_path == prepared.search_path
+            {
+                return Ok(replanned);
+            }
+            // The values are already of these types.
+            let types: Vec<_> = original.parameters().iter().copied().map(Some).collect();
+            replanned = Some(Box::pin(self.prepare(&original.statement, &types)).await?);
+        }
+    }
+
+    fn plan(&self, statement: &Arc<Statement>, declared: &[Option<Type>]) -> Result<Prepared> {
+        let (catalog, search_path) = (self.catalog(), &self.session.search_path);
+        let mut binder = Binder::new(catalog, search_path, declared).with_sizes(&*self.kv);
+        let action = match tree::given(statement.tree.as_ref())? {
+            NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
+                Action::Query(Arc::new(binder.query(select, &[])?))
+            }
+            tree @ (NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_)) => {
+                Action::Write(write::bind(&mut binder, tree)?)
+            }
+            NodeEnum::CopyStmt(copy) if copy.is_from => {
+                Action::CopyIn(Arc::new(copy::Load::bind(&mut binder, copy)?))
+            }
+            NodeEnum::CopyStmt(copy) => Action::CopyOut(copy::Dump::bind(&mut binder, copy)?),
+            tree => {
+                if statement.parameter_count > 0 {
+                    ddl::type_parameters(&mut binder, tree)?;
+                }
+                Action::Utility
+            }
+        };
+        let bound = binder.finish()?;
+        let columns = match &action {
+            Action::Query(query) => Some(describe(&query.outputs)),
+            Action::Write(write) if !write.outputs().is_empty() => Some(describe(write.outputs())),
+            _ => None,
+        };
+        let sizes = bound.relations.iter().filter_map(|&oid| match catalog.entry(oid)? {
+            Entry::Table(table) => Some((table.rows, self.kv.size(table.rows).rows)),
+            _ => None,
+        });
+        Ok(Prepared {
+            statement: statement.clone(),
+            declared: declared.to_vec(),
+            search_path: search_path.clone(),
+            catalog: catalog.clone(),
+            sizes: sizes.collect(),
+            uses: AtomicU32::new(0),
+            bound,
+            columns,
+            action,
+        })
+    }
+}
+
+pub(crate) fn describe(outputs: &[Output]) -> Arc<[OutputColumn]> {
+    let column = |output: &Output| OutputColumn {
+        name: output.name.clone(),
+        ty: output.expr.ty,
+        typmod: output.expr.typmod,
+        table: output.origin.map_or(0, |(table, _)| table.0),
+        attribute: output.origin.map_or(0, |(_, column)| column.0 as i16),
+    };
+    outputs.iter().map(column).collect()
+}

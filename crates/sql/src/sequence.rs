@@ -1,0 +1,78 @@
+//! Drawing from sequences. The counters are beneath SQL, and no rollback touches them.
+
+use std::sync::Arc;
+
+use rookery_kv::SequenceState;
+use rookery_value::{Error, Result, SqlState};
+
+use crate::Context;
+use crate::catalog::{Oid, Relation, Sequence};
+use crate::error::KvResult;
+
+impl Context<'_> {
+    pub(crate) async fn nextval(&mut self, oid: Oid) -> Result<i64> {
+        let sequence = self.open_sequence(oid).await?;
+        self.refuse_if_read_only("nextval()")?;
+        let Sequence { name, rule, counter, .. } = &*sequence;
+        let Some(value) = self.kv.sequence_next(*counter, rule).await.sql()? else {
+            let (end, limit) =
+                if rule.increment > 0 { ("maximum", rule.max) } else { ("minimum", rule.min) };
+            let message = format!("nextval: reached {end} value of sequence \"{name}\" ({limit})");
+            return Err(Error::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message));
+        };
+        self.session.drawn.values.insert(oid, value);
+        self.session.drawn.last = Some(oid);
+        Ok(value)
+    }
+
+    pub(crate) async fn setval(&mut self, oid: Oid, value: i64, is_called: bool) -> Result<i64> {
+        let sequence = self.open_sequence(oid).await?;
+        self.refuse_if_read_only("setval()")?;
+        let Sequence { name, rule, counter, .. } = &*sequence;
+        if !(rule.min..=rule.max).contains(&value) {
+            let message = format!(
+                "setval: value {value} is out of bounds for sequence \"{name}\" ({}..{})",
+                rule.min, rule.max
+            );
+            return Err(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
+        }
+        self.kv.sequence_set(*counter, SequenceState { last_value: value, is_called }).await.sql()?;
+        if is_called {
+            self.session.drawn.values.insert(oid, value);
+        }
+        Ok(value)
+    }
+
+    pub(crate) async fn currval(&mut self, oid: Oid) -> Result<i64> {
+        let name = &self.open_sequence(oid).await?.name;
+        self.session.drawn.values.get(&oid).copied().ok_or_else(|| {
+            let message =
+                format!("currval of sequence \"{name}\" is not yet defined in this session");
+            Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        })
+    }
+
+    pub(crate) fn lastval(&self) -> Result<i64> {
+        let drawn = &self.session.drawn;
+        let last = drawn.last.filter(|&oid| self.catalog().entry(oid).is_some());
+        last.and_then(|oid| drawn.values.get(&oid).copied()).ok_or_else(|| {
+            let message = "lastval is not yet defined in this session";
+            Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        })
+    }
+
+    async fn open_sequence(&mut self, oid: Oid) -> Result<Arc<Sequence>> {
+        // A client can give any number, and only real entries may lengthen the list of locks.
+        if self.catalog().entry(oid).is_some() {
+            self.rely_on(&[oid]).await?;
+        }
+        match self.catalog().relation(oid) {
+            Some(Relation::Sequence(sequence)) => Ok(sequence.clone()),
+            Some(other) => Err(other.is_not("a sequence")),
+            None => {
+                let message = format!("could not open relation with OID {}", oid.0);
+                Err(Error::new(SqlState::UNDEFINED_TABLE, message))
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Reading the parse tree, in which everything is optional and every child is any node.
+
+use rookery_syntax::ast::{self, Node, NodeEnum, a_const};
+use rookery_value::{Error, Result, SqlState};
+
+/// The nodes of one kind in a list.
+macro_rules! each {
+    ($kind:ident in $nodes:expr) => {
+        $nodes.iter().filter_map(|node| match &node.node {
+            Some(rookery_syntax::ast::NodeEnum::$kind(inner)) => Some(inner),
+            _ => None,
+        })
+    };
+}
+pub(crate) use each;
+
+/// A part that the grammar always fills in.
+pub fn given<T>(part: Option<T>) -> Result<T> {
+    part.ok_or_else(|| Error::internal("the parse tree lacks a part"))
+}
+
+pub fn inner(node: &Option<Box<Node>>) -> Option<&NodeEnum> {
+    node.as_ref()?.node.as_ref()
+}
+
+pub fn select(node: &Option<Box<Node>>) -> Result<&ast::SelectStmt> {
+    match inner(node) {
+        Some(NodeEnum::SelectStmt(select)) => Ok(select),
+        _ => Err(Error::unsupported("a statement other than SELECT in this place")),
+    }
+}
+
+pub fn names(nodes: &[Node]) -> Vec<&str> {
+    each!(String in nodes).map(|name| name.sval.as_str()).collect()
+}
+
+/// The parts of a dotted name.
+pub fn dotted(node: &Node) -> Vec<&str> {
+    match &node.node {
+        Some(NodeEnum::List(list)) => names(&list.items),
+        _ => names(std::slice::from_ref(node)),
+    }
+}
+
+pub fn is_default(node: &Node) -> bool {
+    matches!(node.node, Some(NodeEnum::SetToDefault(_)))
+}
+
+pub fn string_constant(node: &Node) -> Option<&str> {
+    match node.node.as_ref()? {
+        NodeEnum::AConst(ast::AConst { val: Some(a_const::Val::Sval(text)), .. }) => {
+            Some(&text.sval)
+        }
+        NodeEnum::TypeCast(cast) => string_constant(cast.arg.as_ref()?),
+        _ => None,
+    }
+}
+
+/// An option's argument, however it was written.
+pub fn option_text(option: &ast::DefElem) -> Option<String> {
+    Some(match inner(&option.arg)? {
+        NodeEnum::String(text) => text.sval.clone(),
+        NodeEnum::Integer(integer) => integer.ival.to_string(),
+        NodeEnum::Float(float) => float.fval.clone(),
+        NodeEnum::Boolean(boolean) => boolean.boolval.to_string(),
+        _ => return None,
+    })
+}
+
+pub fn option_flag(option: &ast::DefElem) -> Result<bool> {
+    match option_text(option).map(|text| text.to_ascii_lowercase()).as_deref() {
+        None | Some("true" | "on" | "1") => Ok(true),
+        Some("false" | "off" | "0") => Ok(false),
+        Some(_) => {
+            let message = format!("{} requires a Boolean value", option.defname);
+            Err(Error::new(SqlState::SYNTAX_ERROR, message))
+        }
+    }
+}
+
+/// The options in a list, none of which may repeat.
+pub fn distinct_options(nodes: &[Node]) -> Result<Vec<&ast::DefElem>> {
+    let options: Vec<&ast::DefElem> = each!(DefElem in nodes).map(|option| &**option).collect();
+    let names: std::collections::BTreeSet<_> = options.iter().map(|o| &o.defname).collect();
+    if names.len() < options.len() {
+        return Err(Error::new(SqlState::SYNTAX_ERROR, "conflicting or redundant options"));
+    }
+    Ok(options)
+}
+
+pub fn column_ref(name: &str) -> Node {
+    let fields = vec![Node { node: Some(NodeEnum::String(ast::String { sval: name.into() })) }];
+    Node { node: Some(NodeEnum::ColumnRef(ast::ColumnRef { fields, location: -1 })) }
+}
+
+/// `SELECT` of these expressions, from nothing.
+pub fn select_of(expressions: impl IntoIterator<Item = Node>) -> ast::SelectStmt {
+    let target = |node| {
+        let target = ast::ResTarget { val: Some(Box::new(node)), location: -1, ..Default::default() };
+        Node { node: Some(NodeEnum::ResTarget(Box::new(target))) }
+    };
+    ast::SelectStmt {
+        target_list: expressions.into_iter().map(target).collect(),
+        op: ast::SetOperation::SetopNone.into(),
+        limit_option: ast::LimitOption::Default.into(),
+        ..Default::default()
+    }
+}
+
+/// The relation that the parts of a dotted name stand for.
+pub fn range_var(path: &[&str]) -> Result<ast::RangeVar> {
+    let [database, schema, name] = match *path {
+        [name] => ["", "", name],
+        [schema, name] => ["", schema, name],
+        [database, schema, name] => [database, schema, name],
+        _ => {
+            let message = format!("improper relation name (too many dotted names): {}", path.join("."));
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        }
+    }
+    .map(String::from);
+    Ok(ast::RangeVar { catalogname: database, schemaname: schema, relname: name, ..Default::default() })
+}

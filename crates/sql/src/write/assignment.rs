@@ -1,0 +1,176 @@
+//! Giving columns their values: defaults, and the SET of UPDATE and ON CONFLICT.
+
+use rookery_syntax::ast::{self, Node, NodeEnum};
+use rookery_value::{Error, Result, SqlState, Value};
+
+use super::TableWriter;
+use super::writer::Change;
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::catalog::{Column, ColumnDefault, Table};
+use crate::execute::Frame;
+use crate::expr::{Expr, Slot, SlotSet};
+use crate::plan::TableRow;
+use crate::tree::{self, each};
+
+/// A bound SET list.
+pub struct Assignments {
+    /// The subqueries of `(a, b) = (SELECT ..)`, each run once for a row.
+    shared: Vec<(Slot, Expr)>,
+    values: Vec<(usize, Expr)>,
+    pub change: Change,
+}
+
+impl Assignments {
+    pub fn bind(
+        binder: &mut Binder<'_>,
+        writer: &TableWriter,
+        row: &TableRow,
+        list: &[Node],
+    ) -> Result<Assignments> {
+        let table = &writer.table;
+        let targets: Vec<_> = each!(ResTarget in list).collect();
+        let positions: Vec<_> =
+            targets.iter().map(|target| position_of(table, target)).collect::<Result<_>>()?;
+        let (mut shared, mut values) = (Vec::new(), Vec::<(usize, Expr)>::new());
+        let mut from_subquery = Vec::new().into_iter();
+        for (place, (target, &position)) in targets.iter().zip(&positions).enumerate() {
+            let column = &table.columns[position];
+            if values.iter().any(|(earlier, _)| *earlier == position) {
+                let message = format!("multiple assignments to same column \"{}\"", column.name);
+                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+            }
+            let expr = match source_of(target)? {
+                Source::Node(node) if tree::is_default(node) => {
+                    values.push((position, default_of(binder, row, position)?));
+                    continue;
+                }
+                Source::Node(node) => binder.expr(node, Clause::Set)?,
+                Source::FirstOfSubquery(node, width) => {
+                    let group = positions[place..].iter().take(width);
+                    let hints: Vec<_> = group.map(|&at| table.columns[at].ty).collect();
+                    let (first, exprs) = binder.row(node, &hints)?;
+                    if exprs.len() != width {
+                        return Err(wrong_width());
+                    }
+                    shared.extend(first);
+                    from_subquery = exprs.into_iter();
+                    tree::given(from_subquery.next())?
+                }
+                Source::RestOfSubquery => tree::given(from_subquery.next())?,
+            };
+            refuse_if_computed(column)?;
+            values.push((position, binder.assign(expr, column)?));
+        }
+        Ok(Assignments { shared, values, change: writer.change(positions) })
+    }
+
+    pub fn slots(&self) -> SlotSet {
+        let exprs = self.shared.iter().map(|pair| &pair.1).chain(self.values.iter().map(|v| &v.1));
+        let mut slots = SlotSet::default();
+        exprs.for_each(|expr| slots.extend(expr.slots().iter()));
+        slots
+    }
+
+    /// Makes `new` the row that is in the frame, with the assignments done.
+    pub async fn apply(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        row: &TableRow,
+        new: &mut Vec<Value>,
+    ) -> Result<()> {
+        new.clear();
+        new.extend_from_slice(frame.row(row));
+        for (slot, expr) in &self.shared {
+            frame[*slot] = expr.value(context, frame).await?;
+        }
+        for (position, expr) in &self.values {
+            new[*position] = expr.value(context, frame).await?;
+        }
+        Ok(())
+    }
+}
+
+enum Source<'a> {
+    Node(&'a Node),
+    FirstOfSubquery(&'a Node, usize),
+    RestOfSubquery,
+}
+
+fn source_of(target: &ast::ResTarget) -> Result<Source<'_>> {
+    let Some(NodeEnum::MultiAssignRef(multiple)) = tree::inner(&target.val) else {
+        return tree::given(target.val.as_deref()).map(Source::Node);
+    };
+    let (place, width) = (multiple.colno as usize - 1, multiple.ncolumns as usize);
+    match tree::inner(&multiple.source) {
+        Some(NodeEnum::RowExpr(row)) if row.args.len() == width => Ok(Source::Node(&row.args[place])),
+        Some(NodeEnum::RowExpr(_)) => Err(wrong_width()),
+        Some(NodeEnum::SubLink(_)) if place > 0 => Ok(Source::RestOfSubquery),
+        Some(NodeEnum::SubLink(_)) => {
+            Ok(Source::FirstOfSubquery(tree::given(multiple.source.as_deref())?, width))
+        }
+        _ => Err(Error::new(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression",
+        )),
+    }
+}
+
+fn wrong_width() -> Error {
+    Error::new(SqlState::SYNTAX_ERROR, "number of columns does not match number of values")
+}
+
+fn refuse_if_computed(column: &Column) -> Result<()> {
+    let kind = match column.default {
+        Some(ColumnDefault::Generated(_)) => "a generated column",
+        Some(ColumnDefault::Identity { always: true, .. }) => {
+            "an identity column defined as GENERATED ALWAYS"
+        }
+        _ => return Ok(()),
+    };
+    let message = format!("column \"{}\" can only be updated to DEFAULT", column.name);
+    let detail = format!("Column \"{}\" is {kind}.", column.name);
+    Err(Error::new(SqlState::GENERATED_ALWAYS, message).with_detail(detail))
+}
+
+pub(super) fn position_of(table: &Table, target: &ast::ResTarget) -> Result<usize> {
+    let position = table.require(&target.name)?;
+    if !target.indirection.is_empty() {
+        return Err(Error::unsupported("assignment to a part of a column"));
+    }
+    Ok(position)
+}
+
+/// Where the columns of a list stand. None may repeat.
+pub fn target_positions(
+    table: &Table,
+    list: impl Iterator<Item = Result<usize>>,
+) -> Result<Vec<usize>> {
+    let mut positions = Vec::new();
+    for position in list {
+        let position = position?;
+        if positions.contains(&position) {
+            let name = &table.columns[position].name;
+            let message = format!("column \"{name}\" specified more than once");
+            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        positions.push(position);
+    }
+    Ok(positions)
+}
+
+/// What a column gets when it is given no value. The writer fills in a generated one.
+pub fn default_of(binder: &mut Binder<'_>, row: &TableRow, position: usize) -> Result<Expr> {
+    let column = &row.table.columns[position];
+    let expr = match &column.default {
+        None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::null(column.ty)),
+        Some(ColumnDefault::Expression(formula)) => {
+            binder.formula(&formula.sql, row, Clause::Default)?
+        }
+        Some(ColumnDefault::Sequence(sequence) | ColumnDefault::Identity { sequence, .. }) => {
+            Expr::nextval(*sequence)
+        }
+    };
+    binder.assign(expr, column)
+}

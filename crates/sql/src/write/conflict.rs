@@ -1,0 +1,250 @@
+//! ON CONFLICT.
+//!
+//! A key is probed before it is known whether it will be inserted. The full write lock would
+//! make every no-op upsert block the row's readers and children; a read lock would let two
+//! upserts of a new key deadlock on the upgrade. So the probe write-locks a column that no table
+//! has, which holds back other probes and nobody else.
+
+use std::collections::BTreeSet;
+
+use rookery_kv::{Access, ColumnId, ColumnSet, Sees};
+use rookery_syntax::ast::{self, OnConflictAction};
+use rookery_value::cast::CastContext;
+use rookery_value::{Error, Result, SqlState, Type};
+
+use super::assignment::Assignments;
+use super::entry::Uniqueness;
+use super::writer::Found;
+use super::{Buffers, IndexWriter, TableWriter, columns_at};
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::catalog::{Index, Oid, PartSource, Timing, row};
+use crate::error::KvResult;
+use crate::execute::Frame;
+use crate::expr::Expr;
+use crate::plan::{Output, TableRow};
+use crate::tree::{self, each};
+
+const PROBE: Access = Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(0)));
+const TOUCHED_BYTES_MAX: usize = 128 << 20;
+
+pub struct OnConflict {
+    /// The unique indexes whose conflicts are handled.
+    arbiters: Vec<Oid>,
+    /// `None` is DO NOTHING.
+    update: Option<Upsert>,
+}
+
+struct Upsert {
+    excluded: TableRow,
+    set: Assignments,
+    filter: Option<Expr>,
+    access: Access,
+}
+
+/// The rows that the statement has updated, since it may not do so twice.
+#[derive(Default)]
+pub struct Touched {
+    keys: BTreeSet<Vec<u8>>,
+    bytes: usize,
+    /// Whether it has written at all. A row that it added is told by being absent before it.
+    any: bool,
+}
+
+impl OnConflict {
+    pub fn bind(
+        binder: &mut Binder<'_>,
+        writer: &TableWriter,
+        target: &TableRow,
+        clause: &ast::OnConflictClause,
+        returning: &[Output],
+    ) -> Result<OnConflict> {
+        let updates = clause.action() == OnConflictAction::OnconflictUpdate;
+        let arbiters: Vec<&Index> = match &clause.infer {
+            Some(infer) if infer.conname.is_empty() => inferred(binder, target, infer)?,
+            Some(infer) => vec![named(target, &infer.conname)?],
+            None if updates => {
+                let message = "ON CONFLICT DO UPDATE requires inference specification or \
+                               constraint name";
+                let error = Error::new(SqlState::SYNTAX_ERROR, message);
+                return Err(error.with_hint("For example, ON CONFLICT (column_name)."));
+            }
+            None => target.table.indexes.iter().filter(|index| index.unique).collect(),
+        };
+        if arbiters.iter().any(|index| index.timing() != Timing::NotDeferrable) {
+            let message = "ON CONFLICT does not support deferrable unique constraints/exclusion \
+                           constraints as arbiters";
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
+        let arbiters = arbiters.iter().map(|index| index.oid).collect();
+        if !updates {
+            return Ok(OnConflict { arbiters, update: None });
+        }
+        let excluded = binder.add_table(&target.table, Some("excluded"));
+        let set = Assignments::bind(binder, writer, target, &clause.target_list)?;
+        let filter = clause.where_clause.as_ref().map(|node| binder.condition(node, Clause::Where));
+        let filter = filter.transpose()?;
+        let mut slots = set.slots();
+        for expr in filter.iter().chain(returning.iter().map(|output| &output.expr)) {
+            slots.extend(expr.slots().iter());
+        }
+        let access =
+            set.change.access | Access::read(columns_at(&target.table, target.columns_in(&slots)));
+        Ok(OnConflict { arbiters, update: Some(Upsert { excluded, set, filter, access }) })
+    }
+
+    /// Inserts the row at `target` or resolves its conflict. If anything was written, says so
+    /// and leaves it at `target`.
+    pub async fn write(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        writer: &TableWriter,
+        target: &TableRow,
+        touched: &mut Touched,
+        buffers: &mut Buffers,
+    ) -> Result<bool> {
+        let mut holder = None;
+        for index in writer.indexes().filter(|index| self.arbiters.contains(&index.index.oid)) {
+            holder = self.probe(context, frame, target, index).await?;
+            if holder.is_some() {
+                break;
+            }
+        }
+        let Some(key) = holder else {
+            writer.insert(context, frame.row(target), buffers).await?;
+            touched.any = true;
+            return Ok(true);
+        };
+        let Some(upsert) = &self.update else { return Ok(false) };
+        let rows = writer.table.rows;
+        let stored = context.kv.get(rows, &key, upsert.access, Sees::Everything).await.sql()?;
+        let stored = stored.ok_or_else(|| Error::internal("an index entry has no row"))?;
+        if touched.any {
+            let before = context.kv.get(rows, &key, Access::EXISTS, Sees::EarlierStatements).await;
+            if before.sql()?.is_none() || touched.keys.contains(&key) {
+                return Err(second_time());
+            }
+        }
+        let mut new = frame.row(target).to_vec();
+        frame.row_mut(&upsert.excluded).swap_with_slice(&mut new);
+        row::decode(&writer.table, &stored, upsert.access.reads(), frame.row_mut(target))?;
+        if let Some(filter) = &upsert.filter
+            && !filter.holds(context, frame).await?
+        {
+            return Ok(false);
+        }
+        upsert.set.apply(context, frame, target, &mut new).await?;
+        let old = Found { key: &key, stored: &stored, values: frame.row(target) };
+        writer.update(context, &upsert.set.change, old, &mut new, buffers).await?;
+        frame.row_mut(target).swap_with_slice(&mut new);
+        touched.add(key)?;
+        Ok(true)
+    }
+
+    /// The key of the row that the proposed one conflicts with in `index`.
+    async fn probe(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        target: &TableRow,
+        index: &IndexWriter,
+    ) -> Result<Option<Vec<u8>>> {
+        let mut key = Vec::new();
+        let entry = index.entry(context, frame.row(target), &[], &mut key)?;
+        if entry.is_none_or(|entry| entry.uniqueness != Uniqueness::ByKey) {
+            return Ok(None);
+        }
+        let is_row = index.index.entries == target.table.rows;
+        let access = match &self.update {
+            Some(upsert) if is_row => PROBE | upsert.access,
+            _ => PROBE,
+        };
+        let found = context.kv.get(index.index.entries, &key, access, Sees::Everything).await.sql()?;
+        Ok(found.map(|entry| if is_row { key } else { row::pointer(&entry).to_vec() }))
+    }
+}
+
+impl Touched {
+    fn add(&mut self, key: Vec<u8>) -> Result<()> {
+        self.any = true;
+        self.bytes += key.capacity() + 2 * size_of_val(&key);
+        self.keys.insert(key);
+        if self.bytes > TOUCHED_BYTES_MAX {
+            let message = "ON CONFLICT DO UPDATE updates too many rows in one statement";
+            let error = Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+            return Err(error.with_hint("Divide the rows among several statements."));
+        }
+        Ok(())
+    }
+}
+
+fn second_time() -> Error {
+    let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+    Error::new(SqlState::CARDINALITY_VIOLATION, message).with_hint(
+        "Ensure that no rows proposed for insertion within the same command have duplicate \
+         constrained values.",
+    )
+}
+
+fn named<'a>(target: &'a TableRow, name: &str) -> Result<&'a Index> {
+    let table = &target.table;
+    let found = table.indexes.iter().find(|index| index.constraint.is_some() && index.name == name);
+    found.ok_or_else(|| {
+        if table.constraint_names().any(|other| other == name) {
+            let message = "constraint in ON CONFLICT clause has no associated index";
+            return Error::new(SqlState::WRONG_OBJECT_TYPE, message);
+        }
+        let message = format!("constraint \"{name}\" for table \"{}\" does not exist", table.name);
+        Error::new(SqlState::UNDEFINED_OBJECT, message)
+    })
+}
+
+/// The unique indexes on just these columns and expressions, in any order. A partial one counts
+/// if the clause's WHERE repeats each condition of its predicate.
+fn inferred<'a>(
+    binder: &mut Binder<'_>,
+    target: &'a TableRow,
+    infer: &ast::InferClause,
+) -> Result<Vec<&'a Index>> {
+    let table = &target.table;
+    let column = |position: usize| Expr::slot(target.slot(position), table.columns[position].ty);
+    let mut wanted = Vec::new();
+    for element in each!(IndexElem in infer.index_elems) {
+        wanted.push(match (&element.expr, table.position_of(&element.name)) {
+            (None, Some(position)) => column(position),
+            (None, None) => {
+                let message = format!("column \"{}\" does not exist", element.name);
+                return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
+            }
+            (Some(_), _) => binder.expr(tree::given(element.expr.as_deref())?, Clause::Index)?,
+        });
+    }
+    let mut known = Vec::new();
+    if let Some(node) = &infer.where_clause {
+        binder.condition(node, Clause::Index)?.split_conjuncts(&mut known);
+    }
+    let mut arbiters = Vec::new();
+    for index in table.indexes.iter().filter(|index| index.unique) {
+        let parts = index.parts.iter().map(|part| match &part.source {
+            PartSource::Column(id) => Ok(column(table.position(*id))),
+            PartSource::Expression(formula) => binder.formula(&formula.sql, target, Clause::Index),
+        });
+        let parts: Vec<Expr> = parts.collect::<Result<_>>()?;
+        let mut conditions = Vec::new();
+        if let Some(predicate) = &index.predicate {
+            let predicate = binder.formula(&predicate.sql, target, Clause::Index)?;
+            binder.coerce(predicate, Type::Bool, CastContext::Implicit)?.split_conjuncts(&mut conditions);
+        }
+        let within = |some: &[Expr], all: &[Expr]| some.iter().all(|expr| all.contains(expr));
+        if within(&parts, &wanted) && within(&wanted, &parts) && within(&conditions, &known) {
+            arbiters.push(index);
+        }
+    }
+    if arbiters.is_empty() {
+        let message =
+            "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+        return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    Ok(arbiters)
+}

@@ -1,0 +1,84 @@
+//! Where a row stands in one index.
+
+use rookery_kv::ColumnSet;
+use rookery_value::{Result, Value};
+
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::catalog::{Index, PartSource, row};
+use crate::expr::Expr;
+use crate::plan::TableRow;
+
+pub struct IndexWriter {
+    pub index: Index,
+    pub inputs: ColumnSet,
+    pub(super) parts: Vec<Expr>,
+    predicate: Option<Expr>,
+}
+
+/// What is known of the key that [`IndexWriter::entry`] built.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Entry {
+    /// The length of its parts, after which the row's key may follow.
+    pub parts_bytes: usize,
+    pub uniqueness: Uniqueness,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Uniqueness {
+    /// Any number of rows may have these parts.
+    Free,
+    /// The parts are the whole key, so a duplicate would land on the same one.
+    ByKey,
+    /// A duplicate lands beside it, and must be gone by the time its constraint is checked.
+    Eventual,
+}
+
+impl IndexWriter {
+    /// `row` must start at slot zero.
+    pub fn new(binder: &mut Binder<'_>, row: &TableRow, index: &Index) -> Result<IndexWriter> {
+        let parts = index.parts.iter().map(|part| match &part.source {
+            PartSource::Column(id) => {
+                Ok(Expr::slot(row.slot(row.table.position(*id)), row.table.column(*id).ty))
+            }
+            PartSource::Expression(formula) => binder.formula(&formula.sql, row, Clause::Index),
+        });
+        let parts = parts.collect::<Result<_>>()?;
+        let predicate = match &index.predicate {
+            Some(formula) => Some(binder.formula(&formula.sql, row, Clause::Index)?),
+            None => None,
+        };
+        Ok(IndexWriter { index: index.clone(), inputs: index.inputs().collect(), parts, predicate })
+    }
+
+    /// Puts the key of a row's entry in `key`. `None` means that the predicate leaves the row out.
+    pub fn entry(
+        &self,
+        context: &Context<'_>,
+        values: &[Value],
+        row_key: &[u8],
+        key: &mut Vec<u8>,
+    ) -> Result<Option<Entry>> {
+        key.clear();
+        if let Some(predicate) = &self.predicate
+            && predicate.eval_row(context, values)?.as_bool() != Some(true)
+        {
+            return Ok(None);
+        }
+        let mut has_null = false;
+        for (expr, part) in self.parts.iter().zip(&self.index.parts) {
+            let value = expr.eval_row(context, values)?;
+            has_null |= value.is_null();
+            row::push_part(key, part, &value);
+        }
+        let parts_bytes = key.len();
+        let uniqueness = if self.index.is_keyed_by_parts(has_null) {
+            Uniqueness::ByKey
+        } else {
+            key.extend_from_slice(row_key);
+            let exempt = !self.index.unique || (has_null && self.index.nulls_distinct);
+            if exempt { Uniqueness::Free } else { Uniqueness::Eventual }
+        };
+        Ok(Some(Entry { parts_bytes, uniqueness }))
+    }
+}

@@ -1,0 +1,178 @@
+//! INSERT.
+
+use rookery_syntax::ast::{self, OverridingKind};
+use rookery_value::{Error, Result, SqlState};
+
+use super::assignment::position_of;
+use super::conflict::{OnConflict, Touched};
+use super::{Buffers, TableWriter, Tally, alias, bind_returning, default_of, target_positions};
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::catalog::{ColumnDefault, Table};
+use crate::execute::Frame;
+use crate::expr::Expr;
+use crate::plan::{Output, Plan, TableRow};
+use crate::tree::{self, each};
+
+pub struct Insert {
+    writer: TableWriter,
+    /// The frame holds each new row here.
+    target: TableRow,
+    /// With a query, `rows` has one row, which is evaluated for each of the query's.
+    query: Option<Plan>,
+    /// The values for the columns that were listed. `None` is DEFAULT.
+    rows: Vec<Vec<Option<Expr>>>,
+    /// For each column of the table: its place in a row of `rows`, and its default if that is used.
+    columns: Vec<(Option<usize>, Expr)>,
+    on_conflict: Option<OnConflict>,
+    pub(super) returning: Vec<Output>,
+}
+
+/// The columns that a statement gives values for.
+struct Listed<'a> {
+    table: &'a Table,
+    positions: Vec<usize>,
+    explicit: bool,
+    overriding: OverridingKind,
+}
+
+impl Insert {
+    pub fn bind(binder: &mut Binder<'_>, insert: &ast::InsertStmt) -> Result<Insert> {
+        binder.with(insert.with_clause.as_ref())?;
+        let name = tree::given(insert.relation.as_ref())?;
+        let table = binder.table(name)?;
+        let writer = TableWriter::new(binder.catalog(), &table)?;
+        let explicit = !insert.cols.is_empty();
+        let positions = if explicit {
+            let named = each!(ResTarget in insert.cols).map(|target| position_of(&table, target));
+            target_positions(&table, named)?
+        } else {
+            (0..table.columns.len()).collect()
+        };
+        let listed = Listed { table: &table, positions, explicit, overriding: insert.r#override() };
+        let (query, rows) = match insert.select_stmt {
+            None => (None, vec![Vec::new()]),
+            Some(_) => listed.bind_source(binder, tree::select(&insert.select_stmt)?)?,
+        };
+
+        let target = binder.add_table(&table, alias(name));
+        let mut columns = Vec::new();
+        for (position, column) in table.columns.iter().enumerate() {
+            let place = listed.positions.iter().take(rows[0].len()).position(|&at| at == position);
+            let default = match place {
+                Some(place) if rows.iter().all(|row| row[place].is_some()) => Expr::null(column.ty),
+                _ => default_of(binder, &target, position)?,
+            };
+            columns.push((place, default));
+        }
+        let returning = bind_returning(binder, insert.returning_clause.as_ref())?;
+        let on_conflict = (insert.on_conflict_clause.as_deref())
+            .map(|clause| OnConflict::bind(binder, &writer, &target, clause, &returning))
+            .transpose()?;
+        Ok(Insert { writer, target, query, rows, columns, on_conflict, returning })
+    }
+
+    pub(super) async fn run(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        tally: &mut Tally<'_>,
+    ) -> Result<()> {
+        let (mut buffers, mut touched) = (Buffers::default(), Touched::default());
+        let mut cursor = self.query.as_ref().map(Plan::open);
+        let mut rows = self.rows.iter();
+        loop {
+            let row = match &mut cursor {
+                Some(cursor) => cursor.next(context, frame).await?.then(|| &self.rows[0]),
+                None => rows.next(),
+            };
+            let Some(row) = row else { return Ok(()) };
+            for (position, (place, default)) in self.columns.iter().enumerate() {
+                let expr = place.and_then(|place| row[place].as_ref()).unwrap_or(default);
+                frame[self.target.slot(position)] = expr.value(context, frame).await?;
+            }
+            self.writer.complete(context, frame.row_mut(&self.target))?;
+            let written = match &self.on_conflict {
+                None => {
+                    self.writer.insert(context, frame.row(&self.target), &mut buffers).await?;
+                    true
+                }
+                Some(clause) => {
+                    let (writer, target) = (&self.writer, &self.target);
+                    let upsert = clause.write(context, frame, writer, target, &mut touched, &mut buffers);
+                    Box::pin(upsert).await?
+                }
+            };
+            if written {
+                tally.record(context, frame).await?;
+            }
+        }
+    }
+}
+
+impl Listed<'_> {
+    fn bind_source(
+        &self,
+        binder: &mut Binder<'_>,
+        select: &ast::SelectStmt,
+    ) -> Result<(Option<Plan>, Vec<Vec<Option<Expr>>>)> {
+        let is_plain_list = !select.values_lists.is_empty()
+            && select.sort_clause.is_empty()
+            && select.locking_clause.is_empty()
+            && select.limit_count.is_none()
+            && select.limit_offset.is_none()
+            && select.with_clause.is_none();
+        if !is_plain_list {
+            let hints: Vec<_> = self.positions.iter().map(|&at| self.table.columns[at].ty).collect();
+            let query = binder.query(select, &hints)?;
+            let row = query.outputs.into_iter().map(|output| Some(output.expr)).collect();
+            return Ok((Some(query.plan), vec![self.fit(binder, row)?]));
+        }
+        let mut rows: Vec<Vec<_>> = Vec::with_capacity(select.values_lists.len());
+        for list in each!(List in select.values_lists) {
+            if rows.first().is_some_and(|first| first.len() != list.items.len()) {
+                let message = "VALUES lists must all be the same length";
+                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+            }
+            let bind = |node| (!tree::is_default(node)).then(|| binder.expr(node, Clause::Values));
+            let row = list.items.iter().map(bind).map(Option::transpose).collect::<Result<_>>()?;
+            rows.push(self.fit(binder, row)?);
+        }
+        Ok((None, rows))
+    }
+
+    /// Converts a row's values to their columns' types.
+    fn fit(&self, binder: &mut Binder<'_>, mut row: Vec<Option<Expr>>) -> Result<Vec<Option<Expr>>> {
+        if row.len() > self.positions.len() {
+            let message = "INSERT has more expressions than target columns";
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        }
+        if self.explicit && row.len() < self.positions.len() {
+            let message = "INSERT has more target columns than expressions";
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        }
+        for (value, &position) in row.iter_mut().zip(&self.positions) {
+            let column = &self.table.columns[position];
+            let Some(expr) = value.take() else { continue };
+            let expr = binder.assign(expr, column)?;
+            let refusal = |kind: &str| {
+                let name = &column.name;
+                let message = format!("cannot insert a non-DEFAULT value into column \"{name}\"");
+                let detail = format!("Column \"{name}\" is {kind}.");
+                Error::new(SqlState::GENERATED_ALWAYS, message).with_detail(detail)
+            };
+            *value = match (&column.default, self.overriding) {
+                (Some(ColumnDefault::Generated(_)), _) => return Err(refusal("a generated column")),
+                (Some(ColumnDefault::Identity { .. }), OverridingKind::OverridingUserValue) => None,
+                (Some(ColumnDefault::Identity { always: true, .. }), how)
+                    if how != OverridingKind::OverridingSystemValue =>
+                {
+                    let error = refusal("an identity column defined as GENERATED ALWAYS");
+                    return Err(error.with_hint("Use OVERRIDING SYSTEM VALUE to override."));
+                }
+                _ => Some(expr),
+            };
+        }
+        Ok(row)
+    }
+}

@@ -1,0 +1,148 @@
+//! INSERT, UPDATE and DELETE.
+//!
+//! A statement computes rows and hands them to the table's [`TableWriter`], which alone writes
+//! rows and index entries, and enforces what can be told from one row. What cannot, because a
+//! later row may put it right, becomes a *duty* that is settled when the statement ends, or at
+//! commit if its constraint is deferred.
+//!
+//! Left out: writing through views, to parts of arrays, and `WHERE CURRENT OF`.
+
+mod assignment;
+mod conflict;
+mod duty;
+mod entry;
+mod insert;
+mod link;
+mod modify;
+mod queue;
+mod violation;
+mod writer;
+
+use rookery_kv::ColumnSet;
+use rookery_syntax::ast::{self, NodeEnum};
+use rookery_value::{Error, Result, SqlState, Value};
+
+pub use assignment::{default_of, target_positions};
+pub use duty::Duties;
+pub use entry::{IndexWriter, Uniqueness};
+pub use link::Link;
+pub use violation::{describe_key, on_table};
+pub use writer::{Buffers, TableWriter};
+
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::catalog::Table;
+use crate::execute::Frame;
+use crate::expr::SlotSet;
+use crate::plan::{Output, TableRow};
+use insert::Insert;
+use modify::Modify;
+
+/// RETURNING holds its rows until the statement has succeeded.
+const RETURNED_BYTES_MAX: usize = 256 << 20;
+pub const ROWS_BETWEEN_YIELDS: u64 = 512;
+
+pub enum Write {
+    Insert(Box<Insert>),
+    Modify(Box<Modify>),
+}
+
+pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
+    Ok(match statement {
+        NodeEnum::InsertStmt(insert) => Write::Insert(Box::new(Insert::bind(binder, insert)?)),
+        NodeEnum::UpdateStmt(update) => Write::Modify(Box::new(Modify::update(binder, update)?)),
+        NodeEnum::DeleteStmt(delete) => Write::Modify(Box::new(Modify::delete(binder, delete)?)),
+        _ => return Err(Error::unsupported("MERGE")),
+    })
+}
+
+impl Write {
+    pub fn command(&self) -> &'static str {
+        match self {
+            Write::Insert(_) => "INSERT",
+            Write::Modify(modify) => modify.command(),
+        }
+    }
+
+    pub fn outputs(&self) -> &[Output] {
+        match self {
+            Write::Insert(insert) => &insert.returning,
+            Write::Modify(modify) => &modify.returning,
+        }
+    }
+
+    /// Gives the number of rows written. The caller settles the duties that it leaves.
+    pub async fn run(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        returned: &mut Vec<Vec<Value>>,
+    ) -> Result<u64> {
+        let mut tally = Tally { outputs: self.outputs(), returned, count: 0, bytes: 0 };
+        match self {
+            Write::Insert(insert) => insert.run(context, frame, &mut tally).await?,
+            Write::Modify(modify) => modify.run(context, frame, &mut tally).await?,
+        }
+        Ok(tally.count)
+    }
+}
+
+/// Counts the rows that were written, and gathers what RETURNING makes of them.
+struct Tally<'a> {
+    outputs: &'a [Output],
+    returned: &'a mut Vec<Vec<Value>>,
+    count: u64,
+    bytes: usize,
+}
+
+impl Tally<'_> {
+    async fn record(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        self.count += 1;
+        if self.count.is_multiple_of(ROWS_BETWEEN_YIELDS) {
+            context.kv.yield_now().await;
+        }
+        if self.outputs.is_empty() {
+            return Ok(());
+        }
+        let mut row = Vec::with_capacity(self.outputs.len());
+        for output in self.outputs {
+            row.push(output.expr.value(context, frame).await?);
+        }
+        self.bytes += size_of_val(&row) + row.iter().map(Value::memory_bytes).sum::<usize>();
+        if self.bytes > RETURNED_BYTES_MAX {
+            let message = format!("RETURNING gives over {} MiB", RETURNED_BYTES_MAX >> 20);
+            let error = Error::new(SqlState::OUT_OF_MEMORY, message);
+            return Err(error.with_hint("Return fewer columns, or write fewer rows at once."));
+        }
+        self.returned.push(row);
+        Ok(())
+    }
+}
+
+fn bind_returning(
+    binder: &mut Binder<'_>,
+    clause: Option<&ast::ReturningClause>,
+) -> Result<Vec<Output>> {
+    match clause {
+        None => Ok(Vec::new()),
+        Some(clause) if clause.options.is_empty() => binder.outputs(&clause.exprs, Clause::Returning),
+        Some(_) => Err(Error::unsupported("RETURNING WITH")),
+    }
+}
+
+fn alias(name: &ast::RangeVar) -> Option<&str> {
+    name.alias.as_ref().map(|alias| alias.aliasname.as_str())
+}
+
+pub fn columns_at(table: &Table, positions: impl IntoIterator<Item = usize>) -> ColumnSet {
+    positions.into_iter().map(|position| table.columns[position].id).collect()
+}
+
+/// Adds the slots that hold `columns` of `row`.
+fn need(slots: &mut SlotSet, row: &TableRow, columns: ColumnSet) {
+    for (position, column) in row.table.columns.iter().enumerate() {
+        if columns.overlaps(ColumnSet::of(column.id)) {
+            slots.insert(row.slot(position));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! UPDATE and DELETE. The planner finds the rows, and locks each for writing as it first reads it.
+
+use rookery_kv::ColumnSet;
+use rookery_syntax::ast::{self, Node, NodeEnum};
+use rookery_value::{Error, Result};
+
+use super::assignment::Assignments;
+use super::writer::Found;
+use super::{Buffers, TableWriter, Tally, alias, bind_returning, need};
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::execute::Frame;
+use crate::plan::{Output, Plan, TableRow};
+use crate::tree;
+
+pub struct Modify {
+    writer: TableWriter,
+    target: TableRow,
+    plan: Plan,
+    /// `None` deletes.
+    assignments: Option<Assignments>,
+    pub(super) returning: Vec<Output>,
+}
+
+/// What the two statements have in common.
+struct Clauses<'a> {
+    with: Option<&'a ast::WithClause>,
+    table: Option<&'a ast::RangeVar>,
+    set: Option<&'a [Node]>,
+    from: &'a [Node],
+    filter: Option<&'a Node>,
+    returning: Option<&'a ast::ReturningClause>,
+}
+
+impl Modify {
+    pub fn update(binder: &mut Binder<'_>, update: &ast::UpdateStmt) -> Result<Modify> {
+        let clauses = Clauses {
+            with: update.with_clause.as_ref(),
+            table: update.relation.as_ref(),
+            set: Some(&update.target_list),
+            from: &update.from_clause,
+            filter: update.where_clause.as_deref(),
+            returning: update.returning_clause.as_ref(),
+        };
+        Modify::bind(binder, clauses)
+    }
+
+    pub fn delete(binder: &mut Binder<'_>, delete: &ast::DeleteStmt) -> Result<Modify> {
+        let clauses = Clauses {
+            with: delete.with_clause.as_ref(),
+            table: delete.relation.as_ref(),
+            set: None,
+            from: &delete.using_clause,
+            filter: delete.where_clause.as_deref(),
+            returning: delete.returning_clause.as_ref(),
+        };
+        Modify::bind(binder, clauses)
+    }
+
+    fn bind(binder: &mut Binder<'_>, clauses: Clauses<'_>) -> Result<Modify> {
+        if let Some(Node { node: Some(NodeEnum::CurrentOfExpr(_)) }) = clauses.filter {
+            return Err(Error::unsupported("WHERE CURRENT OF"));
+        }
+        binder.with(clauses.with)?;
+        let name = tree::given(clauses.table)?;
+        let table = binder.table(name)?;
+        let writer = TableWriter::new(binder.catalog(), &table)?;
+        let target = binder.add_table(&table, alias(name));
+        let sources = binder.from(clauses.from)?;
+        let filter = clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;
+        let returning = bind_returning(binder, clauses.returning)?;
+        let assignments = clauses.set.map(|list| Assignments::bind(binder, &writer, &target, list));
+        let assignments = assignments.transpose()?;
+
+        let mut needed = assignments.as_ref().map(Assignments::slots).unwrap_or_default();
+        returning.iter().for_each(|output| needed.extend(output.expr.slots().iter()));
+        let (reads, writes) = match &assignments {
+            Some(set) => (set.change.access.reads(), set.change.access.writes()),
+            None => (writer.delete_inputs(), ColumnSet::ALL),
+        };
+        need(&mut needed, &target, reads);
+        let plan = binder.plan_target(&target, sources, filter, &needed, writes)?;
+        Ok(Modify { writer, target, plan, assignments, returning })
+    }
+
+    pub fn command(&self) -> &'static str {
+        if self.assignments.is_some() { "UPDATE" } else { "DELETE" }
+    }
+
+    pub(super) async fn run(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        tally: &mut Tally<'_>,
+    ) -> Result<()> {
+        let (mut cursor, mut buffers, mut new) = (self.plan.open(), Buffers::default(), Vec::new());
+        while cursor.next(context, frame).await? {
+            let Some(set) = &self.assignments else {
+                self.writer.delete(context, self.found(frame), &mut buffers).await?;
+                tally.record(context, frame).await?;
+                continue;
+            };
+            set.apply(context, frame, &self.target, &mut new).await?;
+            self.writer.update(context, &set.change, self.found(frame), &mut new, &mut buffers).await?;
+            // RETURNING sees the new row, and then a join that is still at work sees the old again.
+            frame.row_mut(&self.target).swap_with_slice(&mut new);
+            tally.record(context, frame).await?;
+            frame.row_mut(&self.target).swap_with_slice(&mut new);
+        }
+        Ok(())
+    }
+
+    fn found<'a>(&self, frame: &'a Frame) -> Found<'a> {
+        let row = &self.target;
+        Found { key: frame.key(row), stored: frame.stored(row), values: frame.row(row) }
+    }
+}

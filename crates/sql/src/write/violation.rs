@@ -1,0 +1,87 @@
+//! Broken constraints, in PostgreSQL's words and with the fields that drivers read.
+
+use rookery_function::quote_identifier;
+use rookery_value::{Error, Result, SqlState, Type, Value, text};
+
+use super::IndexWriter;
+use crate::Context;
+use crate::catalog::{Check, Column, PartSource, Table};
+
+const SHOWN_BYTES_MAX: usize = 64;
+
+pub fn on_table(error: Error, context: &Context<'_>, table: &Table) -> Error {
+    error.with_schema(&context.catalog().schema(table.schema).name).with_table(&table.name)
+}
+
+pub fn null(context: &Context<'_>, table: &Table, column: &Column) -> Error {
+    let message = format!(
+        "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+        column.name, table.name
+    );
+    let error = Error::new(SqlState::NOT_NULL_VIOLATION, message).with_column(&column.name);
+    on_table(error, context, table)
+}
+
+pub fn check(context: &Context<'_>, table: &Table, check: &Check) -> Error {
+    let message = format!(
+        "new row for relation \"{}\" violates check constraint \"{}\"",
+        table.name, check.name
+    );
+    let error = Error::new(SqlState::CHECK_VIOLATION, message).with_constraint(&check.name);
+    on_table(error, context, table)
+}
+
+pub fn with_row(error: Error, context: &Context<'_>, table: &Table, values: &[Value]) -> Error {
+    let shown = table.columns.iter().zip(values).map(|(column, value)| {
+        let mut text = show(context, value, column.ty);
+        if text.len() > SHOWN_BYTES_MAX {
+            text.truncate(text.floor_char_boundary(SHOWN_BYTES_MAX));
+            text.push_str("...");
+        }
+        text
+    });
+    error.with_detail(format!("Failing row contains ({}).", shown.collect::<Vec<_>>().join(", ")))
+}
+
+pub fn duplicate(
+    context: &Context<'_>,
+    table: &Table,
+    index: &IndexWriter,
+    values: &[Value],
+) -> Result<Error> {
+    let name = &index.index.name;
+    let message = format!("duplicate key value violates unique constraint \"{name}\"");
+    let detail = format!("{} already exists.", describe_key(context, table, index, values)?);
+    let error = Error::new(SqlState::UNIQUE_VIOLATION, message).with_detail(detail);
+    Ok(on_table(error.with_constraint(name), context, table))
+}
+
+/// `Key (a, b)=(1, 2)`, for a row's entry in an index.
+pub fn describe_key(
+    context: &Context<'_>,
+    table: &Table,
+    index: &IndexWriter,
+    values: &[Value],
+) -> Result<String> {
+    let mut parts = Vec::new();
+    for (part, expr) in index.index.parts.iter().zip(&index.parts) {
+        let name = match &part.source {
+            PartSource::Column(id) => quote_identifier(&table.column(*id).name).to_string(),
+            PartSource::Expression(formula) => formula.sql.clone(),
+        };
+        parts.push((name, show(context, &expr.eval_row(context, values)?, expr.ty)));
+    }
+    Ok(key(parts.into_iter()))
+}
+
+pub fn key(parts: impl Iterator<Item = (String, String)>) -> String {
+    let (names, values): (Vec<_>, Vec<_>) = parts.unzip();
+    format!("Key ({})=({})", names.join(", "), values.join(", "))
+}
+
+pub fn show(context: &Context<'_>, value: &Value, ty: Type) -> String {
+    match value {
+        Value::Null => "null".into(),
+        _ => text::to_string(value, ty, &context.session.settings),
+    }
+}

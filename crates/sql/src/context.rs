@@ -24,7 +24,7 @@ pub struct Context<'a> {
     pub kv: &'a mut dyn Transaction,
     pub cache: &'a Cache,
     pub state: &'a mut TransactionState,
-    pub session: &'a mut Session,
+    pub session: &'a mut dyn Session,
 }
 
 #[derive(Default)]
@@ -35,6 +35,8 @@ pub struct TransactionState {
     /// The entries that are locked, in order. Locks outlive a rollback to a savepoint.
     locked: SmallVec<[Oid; 16]>,
     pub(crate) duties: Duties,
+    /// The tables that the parts of the present statement have begun to write.
+    pub(crate) written: SmallVec<[Oid; 4]>,
 }
 
 #[derive(Clone)]
@@ -73,6 +75,14 @@ impl Context<'_> {
     pub(crate) fn generation(&self) -> &Arc<Generation> {
         let current = self.state.private.as_ref().or(self.state.committed.as_ref());
         current.expect("every statement begins by refreshing the catalog")
+    }
+
+    pub(crate) fn search_path(&self) -> &[String] {
+        self.session.search_path()
+    }
+
+    pub(crate) fn functions(&mut self) -> &mut dyn rookery_function::Context {
+        self.session
     }
 
     pub(crate) fn catalog(&self) -> &Arc<Catalog> {
@@ -119,7 +129,7 @@ impl Context<'_> {
 
     /// `action` is a command or a function, as the message names it.
     pub(crate) fn refuse_if_read_only(&self, action: &str) -> Result<()> {
-        if self.session.read_only {
+        if self.session.is_read_only() {
             let message = format!("cannot execute {action} in a read-only transaction");
             return Err(Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }

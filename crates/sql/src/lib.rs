@@ -32,4 +32,4 @@ pub use copy::{CopyIn, CopyOut};
 pub use error::kv_error;
 pub use outcome::{Outcome, Portal, Tag};
 pub use prepared::{OutputColumn, Prepared};
-pub use session::{Drawn, Session, SettingChange};
+pub use session::{Drawn, Session};

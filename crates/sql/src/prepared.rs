@@ -108,11 +108,11 @@ impl Context<'_> {
         declared: &[Option<Type>],
     ) -> Result<Arc<Prepared>> {
         self.refresh().await?;
-        let cached = self.generation().plan(&statement.text, declared, &self.session.search_path);
+        let cached = self.generation().plan(&statement.text, declared, self.session.search_path());
         if let Some(prepared) = cached.filter(|prepared| !prepared.has_drifted(self.kv)) {
             return Ok(prepared);
         }
-        let prepared = Arc::new(self.plan(statement, declared)?);
+        let prepared = Arc::new(self.plan(statement, declared).map_err(|error| locate(error, &statement.text))?);
         if !matches!(prepared.action, Action::Utility) {
             self.generation().keep(&prepared);
         }
@@ -131,31 +131,35 @@ impl Context<'_> {
             return Err(Error::new(SqlState::PROTOCOL_VIOLATION, message));
         }
         self.kv.begin_statement();
+        self.state.written.clear();
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
-        let frame = |parameters| Frame::new(&prepared.bound.shape, parameters);
+        if let Action::Utility = prepared.action {
+            let arguments = ddl::Arguments { types: prepared.parameters(), values: parameters };
+            let done = Box::pin(ddl::run(self, &prepared.statement, arguments)).await;
+            return done.map(Outcome::Done).map_err(|error| locate(error, prepared.text()));
+        }
+        let mut frame = Frame::new(&prepared.bound.shape, parameters);
+        prepared.bound.shape.begin(self, &mut frame).await?;
         let columns = || prepared.columns.clone().unwrap_or_default();
         Ok(match &prepared.action {
             Action::Query(query) => {
-                Outcome::Rows(Portal::running(columns(), query.clone(), frame(parameters)))
+                Outcome::Rows(Portal::running(columns(), query.clone(), frame))
             }
             Action::Write(write) => {
                 let mut returned = Vec::new();
-                let count = write.run(self, &mut frame(parameters), &mut returned).await?;
+                let count = write.run(self, &mut frame, &mut returned).await?;
                 self.settle().await?;
                 match prepared.columns {
                     Some(_) => Outcome::Rows(Portal::ready(write.command(), columns(), returned)),
                     None => Outcome::Done(Tag::counted(write.command(), count)),
                 }
             }
-            Action::CopyIn(load) => Outcome::CopyIn(load.start(frame(parameters))),
+            Action::CopyIn(load) => Outcome::CopyIn(load.start(frame)),
             Action::CopyOut(dump) => {
-                Outcome::CopyOut(Box::pin(dump.start(self, frame(parameters))).await?)
+                Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?)
             }
-            Action::Utility => {
-                let arguments = ddl::Arguments { types: prepared.parameters(), values: parameters };
-                Outcome::Done(Box::pin(ddl::run(self, &prepared.statement, arguments)).await?)
-            }
+            Action::Utility => unreachable!("it was run above"),
         })
     }
 
@@ -173,7 +177,7 @@ impl Context<'_> {
             }
             self.rely_on(&prepared.bound.relations).await?;
             if Arc::ptr_eq(self.catalog(), &prepared.catalog)
-                && self.session.search_path == prepared.search_path
+                && *self.session.search_path() == prepared.search_path
             {
                 return Ok(replanned);
             }
@@ -184,7 +188,7 @@ impl Context<'_> {
     }
 
     fn plan(&self, statement: &Arc<Statement>, declared: &[Option<Type>]) -> Result<Prepared> {
-        let (catalog, search_path) = (self.catalog(), &self.session.search_path);
+        let (catalog, search_path) = (self.catalog(), self.session.search_path());
         let mut binder = Binder::new(catalog, search_path, declared).with_sizes(&*self.kv);
         let action = match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
@@ -226,6 +230,13 @@ impl Context<'_> {
             action,
         })
     }
+}
+
+/// The binder counts a position in bytes, and a client in characters.
+fn locate(mut error: Error, text: &str) -> Error {
+    let before = error.position.and_then(|position| text.get(..(position as usize).checked_sub(1)?));
+    error.position = before.map(|before| before.chars().count() as u32 + 1);
+    error
 }
 
 pub(crate) fn describe(outputs: &[Output]) -> Arc<[OutputColumn]> {

@@ -20,8 +20,8 @@ impl Context<'_> {
             let message = format!("nextval: reached {end} value of sequence \"{name}\" ({limit})");
             return Err(Error::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message));
         };
-        self.session.drawn.values.insert(oid, value);
-        self.session.drawn.last = Some(oid);
+        self.session.drawn().values.insert(oid, value);
+        self.session.drawn().last = Some(oid);
         Ok(value)
     }
 
@@ -38,24 +38,23 @@ impl Context<'_> {
         }
         self.kv.sequence_set(*counter, SequenceState { last_value: value, is_called }).await.sql()?;
         if is_called {
-            self.session.drawn.values.insert(oid, value);
+            self.session.drawn().values.insert(oid, value);
         }
         Ok(value)
     }
 
     pub(crate) async fn currval(&mut self, oid: Oid) -> Result<i64> {
         let name = &self.open_sequence(oid).await?.name;
-        self.session.drawn.values.get(&oid).copied().ok_or_else(|| {
+        self.session.drawn().values.get(&oid).copied().ok_or_else(|| {
             let message =
                 format!("currval of sequence \"{name}\" is not yet defined in this session");
             Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
         })
     }
 
-    pub(crate) fn lastval(&self) -> Result<i64> {
-        let drawn = &self.session.drawn;
-        let last = drawn.last.filter(|&oid| self.catalog().entry(oid).is_some());
-        last.and_then(|oid| drawn.values.get(&oid).copied()).ok_or_else(|| {
+    pub(crate) fn lastval(&mut self) -> Result<i64> {
+        let last = self.session.drawn().last.filter(|&oid| self.catalog().entry(oid).is_some());
+        last.and_then(|oid| self.session.drawn().values.get(&oid).copied()).ok_or_else(|| {
             let message = "lastval is not yet defined in this session";
             Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
         })

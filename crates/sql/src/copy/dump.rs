@@ -165,7 +165,7 @@ impl CopyOut {
                 continue;
             }
             self.field.clear();
-            text::write(value, column.ty, &context.session.settings, &mut self.field);
+            text::write(value, column.ty, context.session.settings(), &mut self.field);
             self.format.push_field(&self.field, self.format.force_quote[place], out);
         }
         out.push(b'\n');

@@ -118,7 +118,7 @@ impl CopyIn {
         for ((column, &position), field) in load.columns().zip(&load.positions).zip(self.reader.fields()) {
             values[position] = match field {
                 None => Value::Null,
-                Some(field) => parse(load.format.kind, field, column, &context.session.settings)
+                Some(field) => parse(load.format.kind, field, column, context.session.settings())
                     .map_err(|error| in_column(error, load.format.kind, column, field))?,
             };
         }

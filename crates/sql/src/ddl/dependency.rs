@@ -148,7 +148,7 @@ impl Editor<'_, '_> {
     pub fn describe_relation(&self, oid: Oid) -> String {
         let relation = self.relation(oid);
         let (kind, name) = (relation.kind(), quote_identifier(relation.name()));
-        let found = self.catalog.find(&self.context.session.search_path, "", relation.name());
+        let found = self.catalog.find(self.context.search_path(), "", relation.name());
         if found.is_some_and(|found| found.oid() == oid) {
             return format!("{kind} {name}");
         }

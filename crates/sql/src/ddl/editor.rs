@@ -60,11 +60,12 @@ impl<'a, 'c> Editor<'a, 'c> {
                 self.context.generation().writer(oid)?;
             }
         }
-        for job in std::mem::take(&mut self.jobs) {
-            job.run(self.context).await?;
-        }
+        // Old rows can be read until the commit, and no longer count against the tenant's size.
         for &oid in &changed {
             discard_unused(self.context, before.entry(oid), self.catalog.entry(oid)).await?;
+        }
+        for job in std::mem::take(&mut self.jobs) {
+            job.run(self.context).await?;
         }
         Ok(())
     }
@@ -101,7 +102,7 @@ impl<'a, 'c> Editor<'a, 'c> {
     }
 
     pub fn binder(&self) -> Binder<'_> {
-        Binder::new(&self.catalog, &self.context.session.search_path, &[])
+        Binder::new(&self.catalog, self.context.search_path(), &[])
     }
 
     pub fn table(&self, oid: Oid) -> Arc<Table> {
@@ -170,11 +171,11 @@ pub fn find<'a>(
     if !name.schemaname.is_empty() {
         catalog.require_schema(&name.schemaname)?;
     }
-    catalog.resolve(&context.session.search_path, &name.schemaname, &name.relname)
+    catalog.resolve(context.search_path(), &name.schemaname, &name.relname)
 }
 
 pub fn refuse_other_database(context: &Context<'_>, name: &ast::RangeVar) -> Result<()> {
-    if name.catalogname.is_empty() || name.catalogname == *context.session.database {
+    if name.catalogname.is_empty() || name.catalogname == context.session.database() {
         return Ok(());
     }
     let ast::RangeVar { catalogname, schemaname, relname, .. } = name;

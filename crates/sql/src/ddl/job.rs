@@ -193,7 +193,7 @@ async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) ->
 async fn verify_check(context: &mut Context<'_>, table: &Arc<Table>, oid: Oid) -> Result<()> {
     let Some(check) = table.checks.iter().find(|check| check.oid == oid) else { return Ok(()) };
     let condition = {
-        let mut binder = Binder::new(context.catalog(), &context.session.search_path, &[]);
+        let mut binder = Binder::new(context.catalog(), context.search_path(), &[]);
         let row = binder.add_table(table, None);
         binder.formula(&check.condition.sql, &row, Clause::Check)?
     };
@@ -222,7 +222,7 @@ fn refuse_null(context: &Context<'_>, table: &Table, position: usize, values: &[
 }
 
 fn duplicated(
-    context: &Context<'_>,
+    context: &mut Context<'_>,
     table: &Table,
     index: &IndexWriter,
     values: &[Value],

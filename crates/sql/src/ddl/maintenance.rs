@@ -18,7 +18,7 @@ const ACCESS_EXCLUSIVE: i32 = 8;
 /// A mode that keeps writers out is a read lock on every row. One that conflicts with itself
 /// also writes a column of the table's entry, which statements do not read.
 pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()> {
-    if !context.session.in_block {
+    if !context.session.in_block() {
         let message = "LOCK TABLE can only be used in transaction blocks";
         return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
     }
@@ -73,7 +73,7 @@ pub fn vacuum(context: &Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
 }
 
 pub async fn set_constraints(context: &mut Context<'_>, set: &ast::ConstraintsSetStmt) -> Result<()> {
-    if !context.session.in_block {
+    if !context.session.in_block() {
         let message = "SET CONSTRAINTS can only be used in transaction blocks";
         context.session.notify(Notice::warning(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
     }
@@ -98,7 +98,7 @@ pub async fn set_constraints(context: &mut Context<'_>, set: &ast::ConstraintsSe
 fn constraints_named(context: &Context<'_>, name: &ast::RangeVar) -> Vec<(Oid, Timing)> {
     let catalog = context.catalog();
     let path = match name.schemaname.as_str() {
-        "" => &context.session.search_path[..],
+        "" => context.search_path(),
         _ => std::slice::from_ref(&name.schemaname),
     };
     let mut by_schema = path.iter().filter_map(|schema| catalog.schema_named(schema)).map(|schema| {
@@ -118,7 +118,7 @@ fn timing_of(table: &Table, name: &str) -> Option<(Oid, Timing)> {
 }
 
 pub fn refuse_in_block(context: &Context<'_>, command: &str) -> Result<()> {
-    if context.session.in_block {
+    if context.session.in_block() {
         let message = format!("{command} cannot run inside a transaction block");
         return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
     }

@@ -17,7 +17,7 @@ impl Editor<'_, '_> {
         }
         create.authrole.iter().try_for_each(|role| self.admit_owner(role))?;
         let name = match create.schemaname.as_str() {
-            "" => self.context.session.user.to_string(),
+            "" => self.context.session.user().to_string(),
             name => name.to_owned(),
         };
         if let Err(error) = self.admit_schema_name(&name) {
@@ -32,7 +32,7 @@ impl Editor<'_, '_> {
     /// A database has one user, who owns everything in it.
     pub fn admit_owner(&self, role: &ast::RoleSpec) -> Result<()> {
         let is_named = matches!(role.roletype(), RoleSpecType::RolespecCstring);
-        if is_named && role.rolename != *self.context.session.user {
+        if is_named && role.rolename != self.context.session.user() {
             let message = format!("role \"{}\" does not exist", role.rolename);
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
         }
@@ -65,7 +65,7 @@ impl Editor<'_, '_> {
         if !name.schemaname.is_empty() {
             return self.catalog.require_schema(&name.schemaname);
         }
-        let mut path = self.context.session.search_path.iter();
+        let mut path = self.context.search_path().iter();
         path.find_map(|schema| self.catalog.schema_named(schema)).ok_or_else(|| {
             Error::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })

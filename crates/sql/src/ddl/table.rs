@@ -126,7 +126,7 @@ impl Editor<'_, '_> {
         admit_storage_options(&into.options)?;
         let (query, bound) = {
             let declared: Vec<Option<Type>> = arguments.types.iter().copied().map(Some).collect();
-            let binder = Binder::new(&self.catalog, &self.context.session.search_path, &declared);
+            let binder = Binder::new(&self.catalog, self.context.search_path(), &declared);
             let mut binder = binder.with_sizes(&*self.context.kv);
             (binder.query(select, &[])?, binder.finish()?)
         };
@@ -148,6 +148,7 @@ impl Editor<'_, '_> {
         context.rely_on(&bound.relations).await?;
         let writer = context.generation().writer(oid)?;
         let (mut cursor, mut frame) = (query.plan.open(), Frame::new(&bound.shape, arguments.values));
+        bound.shape.begin(context, &mut frame).await?;
         let (mut row, mut buffers, mut count) = (Vec::new(), Buffers::default(), 0_u64);
         while cursor.next(context, &mut frame).await? {
             row.clear();

@@ -46,7 +46,7 @@ impl Editor<'_, '_> {
             schema,
             name: name.relname.clone(),
             sql: formula::deparse(select.clone())?,
-            search_path: self.context.session.search_path.to_vec(),
+            search_path: self.context.search_path().to_vec(),
             columns,
             sources: self.sources_of(select, &bound)?,
             comment,
@@ -66,7 +66,7 @@ impl Editor<'_, '_> {
     fn sources_of(&self, select: &ast::SelectStmt, bound: &Bound) -> Result<Vec<ViewSource>> {
         let mut sources: Vec<ViewSource> = Vec::new();
         for (schema, name) in formula::relation_names(select)? {
-            let found = self.catalog.find(&self.context.session.search_path, &schema, &name);
+            let found = self.catalog.find(self.context.search_path(), &schema, &name);
             let Some(relation) = found.filter(|found| bound.relations.contains(&found.oid())) else {
                 continue;
             };

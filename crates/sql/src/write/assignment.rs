@@ -68,7 +68,7 @@ impl Assignments {
     pub fn slots(&self) -> SlotSet {
         let exprs = self.shared.iter().map(|pair| &pair.1).chain(self.values.iter().map(|v| &v.1));
         let mut slots = SlotSet::default();
-        exprs.for_each(|expr| slots.extend(expr.slots().iter()));
+        exprs.for_each(|expr| expr.add_slots(&mut slots));
         slots
     }
 

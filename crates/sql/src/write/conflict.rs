@@ -9,8 +9,7 @@ use std::collections::BTreeSet;
 
 use rookery_kv::{Access, ColumnId, ColumnSet, Sees};
 use rookery_syntax::ast::{self, OnConflictAction};
-use rookery_value::cast::CastContext;
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{Error, Result, SqlState};
 
 use super::assignment::Assignments;
 use super::entry::Uniqueness;
@@ -86,7 +85,7 @@ impl OnConflict {
         let filter = filter.transpose()?;
         let mut slots = set.slots();
         for expr in filter.iter().chain(returning.iter().map(|output| &output.expr)) {
-            slots.extend(expr.slots().iter());
+            expr.add_slots(&mut slots);
         }
         let access =
             set.change.access | Access::read(columns_at(&target.table, target.columns_in(&slots)));
@@ -222,7 +221,7 @@ fn inferred<'a>(
     }
     let mut known = Vec::new();
     if let Some(node) = &infer.where_clause {
-        binder.condition(node, Clause::Index)?.split_conjuncts(&mut known);
+        known = binder.condition(node, Clause::Index)?.conjuncts();
     }
     let mut arbiters = Vec::new();
     for index in table.indexes.iter().filter(|index| index.unique) {
@@ -233,8 +232,7 @@ fn inferred<'a>(
         let parts: Vec<Expr> = parts.collect::<Result<_>>()?;
         let mut conditions = Vec::new();
         if let Some(predicate) = &index.predicate {
-            let predicate = binder.formula(&predicate.sql, target, Clause::Index)?;
-            binder.coerce(predicate, Type::Bool, CastContext::Implicit)?.split_conjuncts(&mut conditions);
+            conditions = binder.formula(&predicate.sql, target, Clause::Index)?.conjuncts();
         }
         let within = |some: &[Expr], all: &[Expr]| some.iter().all(|expr| all.contains(expr));
         if within(&parts, &wanted) && within(&wanted, &parts) && within(&conditions, &known) {

@@ -54,7 +54,7 @@ impl IndexWriter {
     /// Puts the key of a row's entry in `key`. `None` means that the predicate leaves the row out.
     pub fn entry(
         &self,
-        context: &Context<'_>,
+        context: &mut Context<'_>,
         values: &[Value],
         row_key: &[u8],
         key: &mut Vec<u8>,

@@ -81,6 +81,7 @@ impl Insert {
         let (mut buffers, mut touched) = (Buffers::default(), Touched::default());
         let mut cursor = self.query.as_ref().map(Plan::open);
         let mut rows = self.rows.iter();
+        context.state.written.push(self.writer.table.oid);
         loop {
             let row = match &mut cursor {
                 Some(cursor) => cursor.next(context, frame).await?.then(|| &self.rows[0]),

@@ -240,13 +240,12 @@ impl Link {
         let (column, from) = (&self.child.columns[position], self.parent.columns[theirs].ty);
         match (self.action(new.is_some()), new) {
             (Action::Cascade, Some(new)) => {
-                let value = cast::cast(new[place].clone(), from, column.ty, &context.session.settings)?;
+                let value = cast::cast(new[place].clone(), from, column.ty, context.session.settings())?;
                 cast::apply_typmod(value, column.ty, column.typmod, CastContext::Assignment)
             }
             (Action::SetDefault, _) => {
                 let (default, shape) = {
-                    let binder = Binder::new(context.catalog(), &context.session.search_path, &[]);
-                    let mut binder = binder;
+                    let mut binder = Binder::new(context.catalog(), context.search_path(), &[]);
                     let row = binder.add_table(&self.child, None);
                     (default_of(&mut binder, &row, position)?, binder.finish()?.shape)
                 };
@@ -284,7 +283,7 @@ impl Link {
             let (from, to) = (self.child.columns[own].ty, self.parent.columns[theirs].ty);
             match values[own].clone() {
                 value if value.is_null() || are_alike(from, to) => Ok(value),
-                value => cast::cast(value, from, to, &context.session.settings),
+                value => cast::cast(value, from, to, context.session.settings()),
             }
         };
         self.pairs.iter().map(convert).collect()

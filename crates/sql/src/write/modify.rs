@@ -1,6 +1,6 @@
 //! UPDATE and DELETE. The planner finds the rows, and locks each for writing as it first reads it.
 
-use rookery_kv::ColumnSet;
+use rookery_kv::{Access, ColumnSet, Sees};
 use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result};
 
@@ -9,6 +9,7 @@ use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, alias, bind_returning, need};
 use crate::Context;
 use crate::bind::{Binder, Clause};
+use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::plan::{Output, Plan, TableRow};
 use crate::tree;
@@ -73,7 +74,7 @@ impl Modify {
         let assignments = assignments.transpose()?;
 
         let mut needed = assignments.as_ref().map(Assignments::slots).unwrap_or_default();
-        returning.iter().for_each(|output| needed.extend(output.expr.slots().iter()));
+        returning.iter().for_each(|output| output.expr.add_slots(&mut needed));
         let (reads, writes) = match &assignments {
             Some(set) => (set.change.access.reads(), set.change.access.writes()),
             None => (writer.delete_inputs(), ColumnSet::ALL),
@@ -94,7 +95,12 @@ impl Modify {
         tally: &mut Tally<'_>,
     ) -> Result<()> {
         let (mut cursor, mut buffers, mut new) = (self.plan.open(), Buffers::default(), Vec::new());
+        let is_contested = context.state.written.contains(&self.writer.table.oid);
+        context.state.written.push(self.writer.table.oid);
         while cursor.next(context, frame).await? {
+            if is_contested && Box::pin(self.is_taken(context, frame.key(&self.target))).await? {
+                continue;
+            }
             let Some(set) = &self.assignments else {
                 self.writer.delete(context, self.found(frame), &mut buffers).await?;
                 tally.record(context, frame).await?;
@@ -108,6 +114,13 @@ impl Modify {
             frame.row_mut(&self.target).swap_with_slice(&mut new);
         }
         Ok(())
+    }
+
+    /// Whether a WITH query of the same statement has written the row, which then stays as it is.
+    async fn is_taken(&self, context: &mut Context<'_>, key: &[u8]) -> Result<bool> {
+        let (rows, access) = (self.writer.table.rows, Access::EXCLUSIVE);
+        let before = context.kv.get(rows, key, access, Sees::EarlierStatements).await.sql()?;
+        Ok(before != context.kv.get(rows, key, access, Sees::Everything).await.sql()?)
     }
 
     fn found<'a>(&self, frame: &'a Frame) -> Found<'a> {

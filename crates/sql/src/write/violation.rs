@@ -44,7 +44,7 @@ pub fn with_row(error: Error, context: &Context<'_>, table: &Table, values: &[Va
 }
 
 pub fn duplicate(
-    context: &Context<'_>,
+    context: &mut Context<'_>,
     table: &Table,
     index: &IndexWriter,
     values: &[Value],
@@ -58,7 +58,7 @@ pub fn duplicate(
 
 /// `Key (a, b)=(1, 2)`, for a row's entry in an index.
 pub fn describe_key(
-    context: &Context<'_>,
+    context: &mut Context<'_>,
     table: &Table,
     index: &IndexWriter,
     values: &[Value],
@@ -69,7 +69,8 @@ pub fn describe_key(
             PartSource::Column(id) => quote_identifier(&table.column(*id).name).to_string(),
             PartSource::Expression(formula) => formula.sql.clone(),
         };
-        parts.push((name, show(context, &expr.eval_row(context, values)?, expr.ty)));
+        let value = expr.eval_row(context, values)?;
+        parts.push((name, show(context, &value, expr.ty)));
     }
     Ok(key(parts.into_iter()))
 }
@@ -82,6 +83,6 @@ pub fn key(parts: impl Iterator<Item = (String, String)>) -> String {
 pub fn show(context: &Context<'_>, value: &Value, ty: Type) -> String {
     match value {
         Value::Null => "null".into(),
-        _ => text::to_string(value, ty, &context.session.settings),
+        _ => text::to_string(value, ty, context.session.settings()),
     }
 }

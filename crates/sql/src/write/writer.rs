@@ -133,7 +133,7 @@ impl TableWriter {
     }
 
     /// Fills in a new row's generated columns, and checks the row by itself.
-    pub fn complete(&self, context: &Context<'_>, values: &mut [Value]) -> Result<()> {
+    pub fn complete(&self, context: &mut Context<'_>, values: &mut [Value]) -> Result<()> {
         for (position, derived) in &self.generated {
             values[*position] = derived.expr.eval_row(context, values)?;
         }
@@ -267,7 +267,7 @@ impl TableWriter {
     /// The first NOT NULL or CHECK that a row breaks. For an update, only those it can have broken.
     fn flaw(
         &self,
-        context: &Context<'_>,
+        context: &mut Context<'_>,
         values: &[Value],
         positions: impl Iterator<Item = usize>,
         written: Option<ColumnSet>,

@@ -1,6 +1,6 @@
 //! Reading the parse tree, in which everything is optional and every child is any node.
 
-use rookery_syntax::ast::{self, Node, NodeEnum, a_const};
+use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState};
 
 /// The nodes of one kind in a list.
@@ -44,16 +44,6 @@ pub fn dotted(node: &Node) -> Vec<&str> {
 
 pub fn is_default(node: &Node) -> bool {
     matches!(node.node, Some(NodeEnum::SetToDefault(_)))
-}
-
-pub fn string_constant(node: &Node) -> Option<&str> {
-    match node.node.as_ref()? {
-        NodeEnum::AConst(ast::AConst { val: Some(a_const::Val::Sval(text)), .. }) => {
-            Some(&text.sval)
-        }
-        NodeEnum::TypeCast(cast) => string_constant(cast.arg.as_ref()?),
-        _ => None,
-    }
 }
 
 /// An option's argument, however it was written.

@@ -54,6 +54,8 @@ pub struct Formula {
     /// Column names in it are never qualified.
     pub sql: String,
     pub columns: Vec<ColumnId>,
+    /// Those that it draws from. The text has their oids where it had their names.
+    pub sequences: Vec<Oid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,13 +212,14 @@ impl Column {
         }
     }
 
-    /// The sequence that its default draws from.
-    pub fn sequence(&self) -> Option<Oid> {
-        match self.default {
+    /// The sequences that its default draws from.
+    pub fn sequences(&self) -> &[Oid] {
+        match &self.default {
             Some(ColumnDefault::Sequence(sequence) | ColumnDefault::Identity { sequence, .. }) => {
-                Some(sequence)
+                std::slice::from_ref(sequence)
             }
-            _ => None,
+            Some(ColumnDefault::Expression(formula)) => &formula.sequences,
+            _ => &[],
         }
     }
 }

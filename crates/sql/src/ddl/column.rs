@@ -7,7 +7,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use super::editor::Editor;
 use super::formula::require_immutable;
 use crate::bind::Clause;
-use crate::catalog::{Column, ColumnDefault, Oid, Table};
+use crate::catalog::{Column, ColumnDefault, Entry, Oid, Table};
 use crate::expr::Expr;
 use crate::tree::{self, each};
 
@@ -91,11 +91,13 @@ impl Editor<'_, '_> {
             let message = "cannot use column reference in DEFAULT expression";
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
-        let drawn = self.catalog.sequences().find(|sequence| Expr::nextval(sequence.oid) == expr);
+        let drawn = formula.sequences.iter().copied().find(|&oid| {
+            Expr::nextval(oid) == expr && matches!(self.catalog.entry(oid), Some(Entry::Sequence(_)))
+        });
         self.binder().assign(expr, &table.columns[position]).map_err(of_default)?;
         Ok(match (&node.node, drawn) {
             (Some(NodeEnum::AConst(constant)), _) if constant.isnull => None,
-            (_, Some(sequence)) => Some(ColumnDefault::Sequence(sequence.oid)),
+            (_, Some(sequence)) => Some(ColumnDefault::Sequence(sequence)),
             _ => Some(ColumnDefault::Expression(formula)),
         })
     }

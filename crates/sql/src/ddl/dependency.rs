@@ -70,7 +70,7 @@ impl Object {
             Object::Sequence(oid) => {
                 users.extend(views_on(catalog, oid, None));
                 for table in catalog.tables() {
-                    let drawing = table.columns.iter().filter(|column| column.sequence() == Some(oid));
+                    let drawing = table.columns.iter().filter(|column| column.sequences().contains(&oid));
                     users.extend(drawing.map(|column| Object::Default(table.oid, column.id)));
                 }
             }

@@ -1,5 +1,6 @@
 //! Keeping expressions and queries as SQL text, and keeping that text true.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,8 +11,8 @@ use serde_json::Value as Json;
 
 use super::editor::Editor;
 use crate::bind::Clause;
-use crate::catalog::{ColumnDefault, Formula, PartSource, Table};
-use crate::expr::Expr;
+use crate::catalog::{ColumnDefault, Formula, Oid, PartSource, Table};
+use crate::expr::{Expr, relation_oid};
 use crate::tree;
 
 const PREFIX: &str = "SELECT ";
@@ -39,7 +40,32 @@ impl Editor<'_, '_> {
         })?;
         columns.sort_unstable();
         columns.dedup();
-        Ok((Formula { sql, columns }, expr))
+        let (sql, sequences) = self.pin_sequences(&sql)?;
+        Ok((Formula { sql, columns, sequences }, expr))
+    }
+
+    /// Replaces the name in each `nextval('name')` with an oid, which no rename can change.
+    fn pin_sequences(&self, sql: &str) -> Result<(String, Vec<Oid>)> {
+        let mut text = format!("{PREFIX}{sql}");
+        let tree = as_json(&rookery_syntax::parse(&text)?.tree)?;
+        let calls = nodes_of_kind(&tree, "FuncCall").into_iter();
+        let calls = calls.filter(|call| last_name(&call["funcname"]) == Some("nextval"));
+        let literals = calls.filter_map(|call| {
+            let argument = &call["args"][0]["node"];
+            let bare = argument.get("TypeCast").map_or(argument, |cast| &cast["arg"]["node"]);
+            let literal = &bare["AConst"];
+            Some((literal["location"].as_u64()? as usize, literal["val"]["Sval"]["sval"].as_str()?))
+        });
+        let mut sequences = Vec::new();
+        for (start, name) in literals.collect::<BTreeSet<_>>().into_iter().rev() {
+            let written = format!("'{}'", name.replace('\'', "''"));
+            if text[start..].starts_with(&written) {
+                let oid = relation_oid(&self.catalog, self.context.search_path(), name)?;
+                text.replace_range(start..start + written.len(), &format!("'{}'", oid.0));
+                sequences.push(oid);
+            }
+        }
+        Ok((text.split_off(PREFIX.len()), sequences))
     }
 }
 
@@ -94,8 +120,7 @@ fn rewrite_columns(sql: &str, mut rename: impl FnMut(&str) -> String) -> Result<
     let tree = as_json(&rookery_syntax::parse(&text)?.tree)?;
     let mut references = Vec::new();
     for reference in nodes_of_kind(&tree, "ColumnRef") {
-        let last = reference["fields"].as_array().and_then(|fields| fields.last());
-        let name = last.and_then(|field| field["node"]["String"]["sval"].as_str());
+        let name = last_name(&reference["fields"]);
         let name = name.ok_or_else(|| Error::unsupported("a whole row in a stored expression"))?;
         references.push((tree::given(reference["location"].as_u64())? as usize, name));
     }
@@ -105,6 +130,10 @@ fn rewrite_columns(sql: &str, mut rename: impl FnMut(&str) -> String) -> Result<
         text.replace_range(dotted_name_at(&text, start), &quote_identifier(&rename(name)));
     }
     Ok(text.split_off(PREFIX.len()))
+}
+
+fn last_name(path: &Json) -> Option<&str> {
+    path.as_array()?.last()?["node"]["String"]["sval"].as_str()
 }
 
 fn dotted_name_at(text: &str, start: usize) -> Range<usize> {

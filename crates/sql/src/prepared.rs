@@ -7,6 +7,7 @@ use rookery_kv::{IndexId, Transaction};
 use rookery_syntax::Statement;
 use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
+use serde::{Deserialize, Serialize};
 
 use crate::bind::{Binder, Bound};
 use crate::catalog::{Catalog, Entry};
@@ -45,7 +46,7 @@ enum Action {
     Utility,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputColumn {
     pub name: String,
     pub ty: Type,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rookery_syntax::ast::{self, ObjectType};
+use rookery_syntax::ast;
 use rookery_value::{Error, Result, SqlState};
 
 use super::drop::require_kind;
@@ -12,7 +12,7 @@ use crate::tree;
 
 impl Editor<'_, '_> {
     pub fn comment(&mut self, statement: &ast::CommentStmt) -> Result<()> {
-        use ObjectType::*;
+        use ast::ObjectType::*;
         let comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
         let path = tree::dotted(tree::given(statement.object.as_deref())?);
         match (statement.objtype(), &path[..]) {

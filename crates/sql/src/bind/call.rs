@@ -1,0 +1,226 @@
+//! Calls of functions. Aggregates and set-returning functions are computed by a stage of their own,
+//! so they are noted in the scope and stand in the expression as the slot that the stage fills.
+
+use rookery_function::{Call, Kind, Volatility, choose, resolve_named};
+use rookery_syntax::ast::{FuncCall, Node, NodeEnum, SqlValueFunction, SqlValueFunctionOp};
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{Error, Result, SqlState, Type, Typmod};
+
+use super::coerce::fit;
+use super::scope::Scope;
+use super::select::{comparable, sort_key};
+use super::{Binder, Clause, Located, fault};
+use crate::expr::{Effect, Expr, Op, SlotSet};
+use crate::plan::{AggregateCall, Expansion, Relation, SetCall, Stage};
+use crate::tree::{self, each};
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, node: &FuncCall) -> Result<Expr> {
+        let name = function_name(node)?;
+        if let Some(window) = &node.over {
+            return self.window_call(name, node, window);
+        }
+        super::window::refuse_without_window(name)?;
+        if rookery_function::is_aggregate(name) {
+            return self.aggregate(node);
+        }
+        let (arguments, names) = self.arguments(&node.args)?;
+        let expr = self.function(name, arguments, &names)?;
+        refuse_aggregate_syntax(name, node)?;
+        Ok(expr)
+    }
+
+    /// A scalar or a set-returning function, or a cast that is written as a call.
+    fn function(&mut self, name: &str, mut arguments: Vec<Expr>, names: &[&str]) -> Result<Expr> {
+        let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
+        if Effect::named(name).next().is_some() && names.is_empty() {
+            let choice = choose(name, Effect::named(name), &types)?;
+            let arguments = self.convert_all(arguments, &choice.arguments)?;
+            self.effects |= !choice.overload.is_pure();
+            self.volatiles += usize::from(!choice.overload.is_pure());
+            return Ok(Expr::apply(Op::Effect(choice.overload), arguments, choice.result));
+        }
+        let function = match (resolve_named(name, &types, names), Type::from_name(name), &types[..]) {
+            (Err(_), Some(to), &[from]) if cast::allowed(from, to, CastContext::Explicit) => {
+                return self.coerce(arguments.remove(0), to, CastContext::Explicit);
+            }
+            (function, ..) => function?,
+        };
+        let (function, arguments) = self.fitted(function, arguments)?;
+        let ty = function.result;
+        self.volatiles += usize::from(function.volatility() == Volatility::Volatile);
+        match function.kind() {
+            Kind::Set => self.set_call(function, arguments),
+            _ => Ok(Expr::apply(function.into(), arguments, ty)),
+        }
+    }
+
+    /// The function that `node` names, for `arguments` in place of its own.
+    pub(super) fn resolve(&mut self, node: &FuncCall, arguments: &[Node]) -> Result<(Call, Vec<Expr>)> {
+        let (arguments, names) = self.arguments(arguments)?;
+        let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
+        let function = resolve_named(function_name(node)?, &types, &names).at(node.location)?;
+        self.fitted(function, arguments)
+    }
+
+    /// Casts the arguments for the function, and tells it what the fields of rows among them are called.
+    fn fitted(&mut self, mut function: Call, arguments: Vec<Expr>) -> Result<(Call, Vec<Expr>)> {
+        for (position, argument) in arguments.iter().enumerate() {
+            if let Some((Op::Row { names, .. }, _)) = argument.as_apply() {
+                function.name_fields(position, names.clone());
+            }
+        }
+        let arguments = self.convert_all(arguments, &function.arguments)?;
+        Ok((function, arguments))
+    }
+
+    /// The arguments, and the names of the last of them.
+    fn arguments<'n>(&mut self, nodes: &'n [Node]) -> Result<(Vec<Expr>, Vec<&'n str>)> {
+        let (mut arguments, mut names) = (Vec::new(), Vec::new());
+        for node in nodes {
+            arguments.push(match &node.node {
+                Some(NodeEnum::NamedArgExpr(named)) => {
+                    names.push(named.name.as_str());
+                    self.child(&named.arg)?
+                }
+                _ if names.is_empty() => self.bind(node)?,
+                _ => return fault(SqlState::SYNTAX_ERROR, -1, "positional argument cannot follow named argument"),
+            });
+        }
+        Ok((arguments, names))
+    }
+
+    /// CURRENT_DATE and the others that are written without parentheses.
+    pub(super) fn keyword_function(&mut self, node: &SqlValueFunction) -> Result<Expr> {
+        use SqlValueFunctionOp::*;
+        let (name, ty) = match node.op() {
+            SvfopCurrentDate => ("now", Type::Date),
+            SvfopCurrentTimestamp | SvfopCurrentTimestampN => ("now", Type::Timestamptz),
+            SvfopLocaltime | SvfopLocaltimeN => ("now", Type::Time),
+            SvfopLocaltimestamp | SvfopLocaltimestampN => ("now", Type::Timestamp),
+            SvfopCurrentRole | SvfopCurrentUser | SvfopUser => ("current_user", Type::Name),
+            SvfopSessionUser => ("session_user", Type::Name),
+            SvfopCurrentCatalog => ("current_database", Type::Name),
+            SvfopCurrentSchema => ("current_schema", Type::Name),
+            _ => return Err(Error::unsupported("CURRENT_TIME, which is a time with time zone,")),
+        };
+        let call = self.function(name, Vec::new(), &[])?;
+        let typmod = if node.typmod < 0 { Typmod::NONE } else { Typmod::new(ty, &[node.typmod])? };
+        Ok(fit(self.coerce(call, ty, CastContext::Explicit)?, typmod, CastContext::Explicit))
+    }
+
+    fn set_call(&mut self, function: Call, arguments: Vec<Expr>) -> Result<Expr> {
+        let (clause, ty) = (self.scope().clause, function.result);
+        if !matches!(clause, Clause::Select | Clause::OrderBy | Clause::GroupBy) {
+            let message = format!("set-returning functions are not allowed in {}", clause.name());
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        let is_same = |set: &&SetCall| set.function == function && set.arguments == arguments;
+        if let Some(same) = self.scope().sets.iter().find(is_same) {
+            return Ok(Expr::slot(same.slots[0], ty));
+        }
+        self.count_join()?;
+        let slot = self.new_slot();
+        self.scope_mut().sets.push(SetCall { function, arguments, slots: vec![slot] });
+        Ok(Expr::slot(slot, ty))
+    }
+
+    fn aggregate(&mut self, node: &FuncCall) -> Result<Expr> {
+        let call = self.aggregate_call(node)?;
+        let level = self.level_of(&call.exprs().flat_map(Expr::slots).collect());
+        let (scope, ty) = (&self.scopes[level], call.aggregate.result);
+        let (state, message) = match scope.clause {
+            _ if call.exprs().any(|expr| scope.reads_aggregate(expr)) => {
+                (SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested".into())
+            }
+            _ if call.exprs().any(|expr| self.scope().reads_window(expr)) => {
+                (SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls".into())
+            }
+            _ if call.exprs().any(|expr| self.scope().reads_set(expr)) => (
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "aggregate function calls cannot contain set-returning function calls".into(),
+            ),
+            Clause::Select | Clause::Having | Clause::OrderBy | Clause::Window if level > 0 => {
+                let is_steady = !call.exprs().any(Expr::is_volatile);
+                let same = scope.aggregates.iter().find(|(_, other)| is_steady && *other == call);
+                if let Some((slot, _)) = same {
+                    return Ok(Expr::slot(*slot, ty));
+                }
+                super::output::refuse_if_too_wide(scope.aggregates.len())?;
+                let slot = self.new_slot();
+                self.scopes[level].aggregates.push((slot, call));
+                return Ok(Expr::slot(slot, ty));
+            }
+            clause => (SqlState::GROUPING_ERROR, format!("aggregate functions are not allowed in {}", clause.name())),
+        };
+        Err(Error::new(state, message))
+    }
+
+    /// An aggregate belongs to the innermost query whose columns it reads.
+    fn level_of(&self, slots: &SlotSet) -> usize {
+        let is_read = |scope: &Scope| {
+            let mut columns = scope.items.iter().flat_map(|item| &item.columns);
+            columns.any(|column| column.expr.reads_any(slots))
+                || scope.aggregates.iter().any(|(slot, _)| slots.contains(slot))
+        };
+        self.scopes.iter().rposition(is_read).unwrap_or(self.scopes.len() - 1)
+    }
+
+    pub(super) fn aggregate_call(&mut self, node: &FuncCall) -> Result<AggregateCall> {
+        let (aggregate, arguments) = self.resolve(node, &node.args)?;
+        if arguments.is_empty() && !node.agg_star {
+            let message = format!("{}(*) must be used to call a parameterless aggregate function", aggregate.name());
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        let filter = node.agg_filter.as_deref().map(|node| self.condition(node, Clause::Filter)).transpose()?;
+        let mut order = Vec::new();
+        for sort in each!(SortBy in node.agg_order) {
+            let key = sort_key(self.typed(tree::given(sort.node.as_deref())?)?, sort)?;
+            if node.agg_distinct && !arguments.contains(&key.expr) {
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return fault(SqlState::INVALID_COLUMN_REFERENCE, key.expr.location, message);
+            }
+            order.push(key);
+        }
+        if node.agg_distinct {
+            arguments.iter().try_for_each(|argument| comparable(argument.clone()).map(drop))?;
+        }
+        Ok(AggregateCall { aggregate, arguments, distinct: node.agg_distinct, filter, order })
+    }
+}
+
+fn function_name(node: &FuncCall) -> Result<&str> {
+    if node.func_variadic {
+        return Err(Error::unsupported("VARIADIC"));
+    }
+    if node.agg_within_group {
+        return Err(Error::unsupported("WITHIN GROUP"));
+    }
+    match tree::names(&node.funcname)[..] {
+        [name] | ["pg_catalog", name] => Ok(name),
+        ref names => fault(SqlState::UNDEFINED_FUNCTION, -1, format!("function {} does not exist", names.join("."))),
+    }
+}
+
+pub(super) fn refuse_aggregate_syntax(name: &str, node: &FuncCall) -> Result<()> {
+    let syntax = [
+        (node.agg_star && node.over.is_none(), "(*)"),
+        (node.agg_distinct, "DISTINCT"),
+        (!node.agg_order.is_empty(), "ORDER BY"),
+        (node.agg_filter.is_some(), "FILTER"),
+    ];
+    let Some((_, word)) = syntax.iter().find(|(is_used, _)| *is_used) else { return Ok(()) };
+    let message = format!("{word} specified, but {name} is not an aggregate function");
+    Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
+}
+
+/// Runs `sets` side by side, except that one which reads another's result runs after it.
+pub(super) fn expand(mut relation: Relation, mut sets: Vec<SetCall>) -> Relation {
+    while !sets.is_empty() {
+        let unfilled: SlotSet = sets.iter().flat_map(|set| &set.slots).copied().collect();
+        let is_ready = |set: &mut SetCall| !set.arguments.iter().any(|expr| expr.reads_any(&unfilled));
+        let calls = sets.extract_if(.., is_ready).collect();
+        relation = relation.then(Stage::Expand(Expansion { calls, ordinality: None }));
+    }
+    relation
+}

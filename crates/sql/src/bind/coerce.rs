@@ -1,0 +1,206 @@
+//! Casts, written and implied. It is here that a literal or a parameter gets its type.
+
+use rookery_syntax::ast::{self, NodeEnum, TypeCast, TypeName, a_const};
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{
+    Error, Interval, Result, Settings, SqlState, TimeZone, Timestamp, Type, Typmod, Value, text,
+};
+
+use super::{Binder, Located, fault};
+use crate::catalog::Column;
+use crate::expr::{Effect, Expr, Kind, Op, relation_oid};
+use crate::tree;
+
+/// PostgreSQL has these types, and we do not.
+const MISSING_TYPES: &str = "timetz money bit varbit inet cidr macaddr macaddr8 xml point line \
+    lseg box path polygon circle tsvector tsquery jsonpath pg_lsn tid xid int4range int8range \
+    numrange tsrange tstzrange daterange";
+
+impl Binder<'_> {
+    pub fn type_name(&mut self, name: &TypeName) -> Result<(Type, Typmod)> {
+        let names = tree::names(&name.names);
+        let own = if let [own] | ["pg_catalog", own] = names[..] { own } else { "" };
+        let ty = match Type::from_name(own) {
+            _ if name.setof || name.pct_type => return Err(Error::unsupported("SETOF or %TYPE")),
+            Some(ty) if name.array_bounds.is_empty() || ty.is_array() => ty,
+            Some(ty) => array_of(ty).at(name.location)?,
+            None if MISSING_TYPES.split(' ').any(|missing| missing == own) => {
+                return Err(Error::unsupported(format!("the type {own}"))).at(name.location);
+            }
+            None => {
+                let message = format!("type \"{}\" does not exist", names.join("."));
+                return fault(SqlState::UNDEFINED_OBJECT, name.location, message);
+            }
+        };
+        let argument = |node: &ast::Node| match &node.node {
+            Some(NodeEnum::AConst(ast::AConst { val: Some(a_const::Val::Ival(int)), .. })) => Ok(int.ival),
+            _ => fault(SqlState::SYNTAX_ERROR, name.location, "type modifiers must be integers"),
+        };
+        let arguments = name.typmods.iter().map(argument).collect::<Result<Vec<_>>>()?;
+        Ok((ty, Typmod::new(ty, &arguments).at(name.location)?))
+    }
+
+    pub(super) fn type_cast(&mut self, cast: &TypeCast) -> Result<Expr> {
+        let (ty, typmod) = self.type_name(tree::given(cast.type_name.as_ref())?)?;
+        let node = tree::given(cast.arg.as_deref())?;
+        let expr = match (&node.node, ty.element()) {
+            (Some(NodeEnum::AArrayExpr(array)), Some(element)) => self.array(array, Some(element))?,
+            _ => self.bind(node)?,
+        };
+        let location = expr.location;
+        let expr = match &expr.kind {
+            // `INTERVAL '2' DAY` cannot be read without its fields.
+            Kind::Constant(Value::Text(text)) if (expr.ty, ty) == (Type::Unknown, Type::Interval) => {
+                Expr::constant(Interval::parse(text, typmod).at(location)?.into(), ty)
+            }
+            _ if cast::allowed(expr.ty, ty, CastContext::Explicit) => self.convert(expr, ty)?,
+            _ => return cannot_cast(expr.ty, ty, cast.location),
+        };
+        Ok(fit(expr, typmod, CastContext::Explicit).at(location))
+    }
+
+    pub fn coerce(&mut self, expr: Expr, ty: Type, context: CastContext) -> Result<Expr> {
+        let expr = self.learnt(expr);
+        if !cast::allowed(expr.ty, ty, context) {
+            return cannot_cast(expr.ty, ty, expr.location);
+        }
+        self.convert(expr, ty)
+    }
+
+    /// Converts a value to what `column` holds.
+    pub fn assign(&mut self, expr: Expr, column: &Column) -> Result<Expr> {
+        let expr = self.learnt(expr);
+        if !cast::allowed(expr.ty, column.ty, CastContext::Assignment) {
+            let (name, wanted, given) = (&column.name, column.ty, expr.ty);
+            let message = format!("column \"{name}\" is of type {wanted} but expression is of type {given}");
+            let error = Error::new(SqlState::DATATYPE_MISMATCH, message);
+            return Err(error.with_hint("You will need to rewrite or cast the expression.")).at(expr.location);
+        }
+        Ok(fit(self.convert(expr, column.ty)?, column.typmod, CastContext::Assignment))
+    }
+
+    /// Converts the argument of a construct that takes one type only.
+    pub(super) fn demand(&mut self, expr: Expr, ty: Type, construct: &str) -> Result<Expr> {
+        let expr = self.learnt(expr);
+        if !cast::allowed(expr.ty, ty, CastContext::Assignment) {
+            let message = format!("argument of {construct} must be type {ty}, not type {}", expr.ty);
+            return fault(SqlState::DATATYPE_MISMATCH, expr.location, message);
+        }
+        self.convert(expr, ty)
+    }
+
+    /// Makes text of what is still of unknown type.
+    pub(super) fn known(&mut self, expr: Expr) -> Result<Expr> {
+        let expr = self.learnt(expr);
+        if expr.ty == Type::Unknown { self.convert(expr, Type::Text) } else { Ok(expr) }
+    }
+
+    /// Converts the branches of `construct` to one type.
+    pub(super) fn unify(&mut self, construct: &str, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+        let exprs: Vec<_> = exprs.into_iter().map(|expr| self.learnt(expr)).collect();
+        let ty = cast::common_type(construct, exprs.iter().map(|expr| expr.ty)).or_else(|error| {
+            let mut typed = exprs.iter().filter(|expr| expr.ty != Type::Unknown);
+            let first = typed.next().map(|expr| expr.ty.category());
+            let odd = typed.find(|expr| Some(expr.ty.category()) != first);
+            Err(error).at(odd.map_or(-1, |expr| expr.location))
+        })?;
+        exprs.into_iter().map(|expr| self.convert(expr, ty)).collect()
+    }
+
+    pub(super) fn convert_all(&mut self, exprs: Vec<Expr>, types: &[Type]) -> Result<Vec<Expr>> {
+        let pairs = exprs.into_iter().zip(types);
+        pairs.map(|(expr, &ty)| self.coerce(expr, ty, CastContext::Explicit)).collect()
+    }
+
+    /// A parameter may have got its type elsewhere since this mention of it was bound.
+    pub(super) fn learnt(&self, expr: Expr) -> Expr {
+        match expr.kind {
+            Kind::Parameter(position) if expr.ty == Type::Unknown => {
+                Expr { ty: self.parameters[position].unwrap_or(Type::Unknown), ..expr }
+            }
+            _ => expr,
+        }
+    }
+
+    /// Applies a cast that is known to be allowed.
+    fn convert(&mut self, expr: Expr, to: Type) -> Result<Expr> {
+        let expr = self.learnt(expr);
+        let (from, location) = (expr.ty, expr.location);
+        let converted = match &expr.kind {
+            _ if from == to => return Ok(expr),
+            Kind::Parameter(position) if from == Type::Unknown => {
+                self.parameters[*position] = Some(to);
+                Expr::new(expr.kind, to)
+            }
+            Kind::Constant(Value::Null) => Expr::null(to),
+            Kind::Constant(Value::Text(text)) if from == Type::Unknown => {
+                self.literal(text, to).at(location)?
+            }
+            _ if cast::is_relabel(from, to) => Expr::new(expr.kind, to),
+            _ if from.is_string() && to == Type::Regclass => {
+                Effect::call("regclassin", self.convert(expr, Type::Text)?, to)
+            }
+            _ if from == Type::Regclass && to.is_string() => {
+                self.convert(Effect::call("regclassout", expr, Type::Text), to)?
+            }
+            Kind::Constant(value)
+                if cast::is_immutable(from, to)
+                    && let Ok(value) = cast::cast(value.clone(), from, to, &Settings::default()) =>
+            {
+                Expr::constant(value, to)
+            }
+            _ => Expr::apply(Op::Cast { from, to }, vec![expr], to),
+        };
+        Ok(converted.at(location))
+    }
+
+    /// Reads a quoted literal now, unless its value depends on the time or the time zone.
+    fn literal(&mut self, literal: &str, to: Type) -> Result<Expr> {
+        if to == Type::Regclass {
+            let (catalog, search_path) = self.names();
+            // A view sees only the relations that it selects from.
+            let oid = relation_oid(catalog, search_path, literal)
+                .or_else(|_| relation_oid(self.catalog, search_path, literal))?;
+            return Ok(Expr::constant(oid.0.into(), to));
+        }
+        let value = text::parse(literal, to, &Settings::default())?;
+        if !cast::is_immutable(Type::Unknown, to) {
+            let (zone, now) = (TimeZone::fixed(3600), Timestamp(1_234_567_890_123_456));
+            let elsewhere = text::parse(literal, to, &Settings { zone, now, ..Settings::default() });
+            if elsewhere.ok().as_ref() != Some(&value) {
+                let literal = Expr::constant(Value::text(literal), Type::Unknown);
+                return Ok(Expr::apply(Op::Cast { from: Type::Unknown, to }, vec![literal], to));
+            }
+        }
+        Ok(Expr::constant(value, to))
+    }
+}
+
+fn cannot_cast<T>(from: Type, to: Type, location: i32) -> Result<T> {
+    fault(SqlState::CANNOT_COERCE, location, format!("cannot cast type {from} to {to}"))
+}
+
+pub(super) fn fit(expr: Expr, typmod: Typmod, context: CastContext) -> Expr {
+    if typmod.is_none() || typmod == expr.typmod {
+        return expr.with_typmod(typmod);
+    }
+    let (ty, location) = (expr.ty, expr.location);
+    let fitted = match &expr.kind {
+        Kind::Constant(Value::Null) => expr,
+        Kind::Constant(value) if let Ok(value) = cast::apply_typmod(value.clone(), ty, typmod, context) => {
+            Expr::constant(value, ty)
+        }
+        _ => Expr::apply(Op::Fit { ty, typmod, context }, vec![expr], ty),
+    };
+    fitted.with_typmod(typmod).at(location)
+}
+
+pub(super) fn array_of(element: Type) -> Result<Type> {
+    if element.is_array() {
+        return Err(Error::unsupported("an array of several dimensions"));
+    }
+    element.array().ok_or_else(|| {
+        let message = format!("could not find array type for data type {element}");
+        Error::new(SqlState::UNDEFINED_OBJECT, message)
+    })
+}

@@ -1,0 +1,203 @@
+//! Operators, and the forms that are built of them: IN, BETWEEN, ANY, and comparisons of rows.
+
+use rookery_function::resolve_operator;
+use rookery_syntax::ast::{AExpr, AExprKind, Node, NodeEnum, SubLinkType};
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{Error, Result, SqlState, Type, Value};
+
+use super::coerce::array_of;
+use super::{Binder, Located, fault};
+use crate::expr::{Expr, Kind, Op};
+use crate::tree;
+
+/// Ordering rows takes a number of comparisons that grows with the square of their width.
+const ORDERED_FIELDS_MAX: usize = 100;
+
+impl Binder<'_> {
+    pub(super) fn operation(&mut self, node: &AExpr) -> Result<Expr> {
+        let symbol = tree::names(&node.name).pop().unwrap_or_default();
+        let right = tree::given(node.rexpr.as_deref())?;
+        let Some(left) = node.lexpr.as_deref() else {
+            let operand = self.bind(right)?;
+            return self.operator(symbol, vec![operand], node.location);
+        };
+        match node.kind() {
+            AExprKind::AexprOpAny => self.quantify(symbol, left, right, false),
+            AExprKind::AexprOpAll => self.quantify(symbol, left, right, true),
+            AExprKind::AexprDistinct => self.is_distinct(left, right),
+            AExprKind::AexprNotDistinct => Ok(self.is_distinct(left, right)?.negated_if(true)),
+            AExprKind::AexprNullif => {
+                let (left, right) = (self.bind(left)?, self.bind(right)?);
+                let (equal, sides) = self.test("=", left, right)?;
+                let (ty, typmod) = (sides[0].ty, sides[0].typmod);
+                Ok(Expr::apply(Op::NullIf(Box::new(equal)), sides.into(), ty).with_typmod(typmod))
+            }
+            AExprKind::AexprIn => Ok(self.in_list(left, items(right))?.negated_if(symbol == "<>")),
+            AExprKind::AexprBetween => self.between(left, items(right), false),
+            AExprKind::AexprBetweenSym => self.between(left, items(right), true),
+            AExprKind::AexprNotBetween => Ok(self.between(left, items(right), false)?.negated_if(true)),
+            AExprKind::AexprNotBetweenSym => Ok(self.between(left, items(right), true)?.negated_if(true)),
+            _ => self.binary(symbol, left, right),
+        }
+    }
+
+    pub(super) fn operator(&mut self, symbol: &str, operands: Vec<Expr>, location: i32) -> Result<Expr> {
+        let types: Vec<_> = operands.iter().map(|operand| self.learnt(operand.clone()).ty).collect();
+        let call = resolve_operator(symbol, &types).at(location)?;
+        let (operands, ty) = (self.convert_all(operands, &call.arguments)?, call.result);
+        Ok(Expr::apply(call.into(), operands, ty))
+    }
+
+    /// An operator that gives a boolean, apart from its operands.
+    pub(super) fn test(&mut self, symbol: &str, left: Expr, right: Expr) -> Result<(Op, [Expr; 2])> {
+        let applied = self.operator(symbol, vec![left, right], -1)?;
+        match applied.as_apply() {
+            Some((op, [left, right])) if applied.ty == Type::Bool => Ok((op.clone(), [left.clone(), right.clone()])),
+            _ => {
+                let message = format!("operator {symbol} must yield type boolean, not type {}", applied.ty);
+                Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
+            }
+        }
+    }
+
+    fn binary(&mut self, symbol: &str, left: &Node, right: &Node) -> Result<Expr> {
+        let is_subquery = matches!(
+            &right.node,
+            Some(NodeEnum::SubLink(link)) if link.sub_link_type() == SubLinkType::ExprSublink
+        );
+        if !is_row(left) || !(is_row(right) || is_subquery) {
+            let operands = vec![self.bind(left)?, self.bind(right)?];
+            return self.operator(symbol, operands, -1);
+        }
+        let ((_, left), (first, right)) = (self.fields(left, &[])?, self.fields(right, &[])?);
+        let compared = self.compare_rows(symbol, pairs(left, right)?)?;
+        Ok(match first {
+            Some((slot, row)) => Expr::apply(Op::Let(slot), vec![row, compared], Type::Bool),
+            None => compared,
+        })
+    }
+
+    /// `(a, b) < (x, y)` becomes `a < x OR (a = x AND b < y)`, whose arms an index can answer.
+    fn compare_rows(&mut self, symbol: &str, pairs: Vec<[Expr; 2]>) -> Result<Expr> {
+        let mut compare = |symbol, pair: &[Expr; 2]| self.operator(symbol, pair.to_vec(), -1);
+        let strictly = match symbol {
+            "=" | "<>" => {
+                let terms = pairs.iter().map(|pair| compare(symbol, pair)).collect::<Result<_>>()?;
+                return Ok(Expr::junction(if symbol == "=" { Op::And } else { Op::Or }, terms));
+            }
+            _ if pairs.len() > ORDERED_FIELDS_MAX => {
+                return Err(super::too_complex("the rows to compare are too wide"));
+            }
+            "<" | "<=" => "<",
+            ">" | ">=" => ">",
+            _ => return Err(Error::unsupported(format!("comparing rows by {symbol}"))),
+        };
+        let (mut arms, mut equal) = (Vec::new(), Vec::new());
+        for (position, pair) in pairs.iter().enumerate() {
+            let decisive = compare(if position + 1 == pairs.len() { symbol } else { strictly }, pair)?;
+            arms.push(Expr::junction(Op::And, [&equal[..], &[decisive]].concat()));
+            equal.push(compare("=", pair)?);
+        }
+        Ok(Expr::junction(Op::Or, arms))
+    }
+
+    fn is_distinct(&mut self, left: &Node, right: &Node) -> Result<Expr> {
+        let pairs = match is_row(left) && is_row(right) {
+            true => pairs(self.fields(left, &[])?.1, self.fields(right, &[])?.1)?,
+            false => vec![[self.bind(left)?, self.bind(right)?]],
+        };
+        let differ = |pair: [Expr; 2]| match pair {
+            [other, null] | [null, other] if matches!(null.kind, Kind::Constant(Value::Null)) => {
+                Ok(Expr::apply(Op::IsNotNull, vec![other], Type::Bool))
+            }
+            [left, right] => {
+                let (equal, sides) = self.test("=", left, right)?;
+                Ok(Expr::apply(Op::Distinct(Box::new(equal)), sides.into(), Type::Bool))
+            }
+        };
+        Ok(Expr::junction(Op::Or, pairs.into_iter().map(differ).collect::<Result<_>>()?))
+    }
+
+    fn in_list(&mut self, left: &Node, list: &[Node]) -> Result<Expr> {
+        if is_row(left) || list.len() == 1 {
+            let arms = list.iter().map(|item| self.binary("=", left, item));
+            return Ok(Expr::junction(Op::Or, arms.collect::<Result<_>>()?));
+        }
+        let tested = self.bind(left)?;
+        let list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
+        let types = std::iter::once(&tested).chain(&list).map(|expr| expr.ty);
+        let common = cast::common_type("IN", types).ok();
+        let equal = common.and_then(|common| resolve_operator("=", &[tested.ty, common]).ok());
+        let (Some(common), Some(equal)) = (common, equal.filter(|call| call.comparison().is_some())) else {
+            return self.computed_once(tested, |binder, tested| {
+                let arms = list.into_iter().map(|item| binder.operator("=", vec![tested.clone(), item], -1));
+                Ok(Expr::junction(Op::Or, arms.collect::<Result<_>>()?))
+            });
+        };
+        let mut operands = vec![self.coerce(tested, equal.arguments[0], CastContext::Implicit)?];
+        for item in list {
+            let item = self.coerce(item, common, CastContext::Implicit)?;
+            operands.push(self.coerce(item, equal.arguments[1], CastContext::Implicit)?);
+        }
+        let constant = |item: &Expr| if let Kind::Constant(value) = &item.kind { Some(value.clone()) } else { None };
+        let Some(mut set) = operands[1..].iter().map(constant).collect::<Option<Vec<_>>>() else {
+            return Ok(Expr::apply(Op::In, operands, Type::Bool));
+        };
+        set.sort();
+        set.dedup();
+        let set = Expr::constant(Value::array(equal.arguments[1], set), Type::Unknown);
+        Ok(Expr::apply(Op::InSorted { row: false }, vec![operands.swap_remove(0), set], Type::Bool))
+    }
+
+    fn between(&mut self, tested: &Node, bounds: &[Node], symmetric: bool) -> Result<Expr> {
+        let [low, high] = bounds else { return tree::given(None) };
+        if is_row(tested) && !symmetric {
+            let terms = vec![self.binary(">=", tested, low)?, self.binary("<=", tested, high)?];
+            return Ok(Expr::junction(Op::And, terms));
+        }
+        let (tested, low, high) = (self.bind(tested)?, self.bind(low)?, self.bind(high)?);
+        self.computed_once(tested, |binder, tested| {
+            let mut within = |low: &Expr, high: &Expr| {
+                let above = binder.operator(">=", vec![tested.clone(), low.clone()], -1)?;
+                let below = binder.operator("<=", vec![tested.clone(), high.clone()], -1)?;
+                Ok(Expr::junction(Op::And, vec![above, below]))
+            };
+            let forward = within(&low, &high);
+            if symmetric { Ok(Expr::junction(Op::Or, vec![forward?, within(&high, &low)?])) } else { forward }
+        })
+    }
+
+    /// ANY or ALL of an array.
+    fn quantify(&mut self, symbol: &str, left: &Node, right: &Node, all: bool) -> Result<Expr> {
+        let (left, array) = (self.bind(left)?, self.bind(right)?);
+        let element = match array.ty.element() {
+            Some(element) => element,
+            None if array.ty == Type::Unknown => Type::Unknown,
+            None => return fault(SqlState::WRONG_OBJECT_TYPE, -1, "op ANY/ALL (array) requires array on right side"),
+        };
+        let (test, [left, item]) = self.test(symbol, left, Expr::null(element))?;
+        let array = match element != Type::Unknown && cast::is_relabel(element, item.ty) {
+            true => array,
+            false => self.coerce(array, array_of(item.ty)?, CastContext::Implicit)?,
+        };
+        Ok(Expr::apply(Op::Quantified { test: Box::new(test), all }, vec![left, array], Type::Bool))
+    }
+}
+
+fn is_row(node: &Node) -> bool {
+    matches!(node.node, Some(NodeEnum::RowExpr(_)))
+}
+
+fn items(node: &Node) -> &[Node] {
+    if let Some(NodeEnum::List(list)) = &node.node { &list.items } else { &[] }
+}
+
+fn pairs(left: Vec<Expr>, right: Vec<Expr>) -> Result<Vec<[Expr; 2]>> {
+    if left.len() != right.len() {
+        return fault(SqlState::SYNTAX_ERROR, -1, "unequal number of entries in row expressions");
+    }
+    if left.is_empty() {
+        return fault(SqlState::FEATURE_NOT_SUPPORTED, -1, "cannot compare rows of zero length");
+    }
+    Ok(left.into_iter().zip(right).map(Into::into).collect())
+}

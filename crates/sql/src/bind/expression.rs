@@ -1,0 +1,311 @@
+//! Expressions, apart from operators (`compare`), calls (`call`) and subqueries (`subquery`).
+
+use rookery_syntax::ast::{
+    self, BoolExprType, BoolTestType, MinMaxOp, Node, NodeEnum, NullTestType, a_const,
+};
+use rookery_value::cast::CastContext;
+use rookery_value::{Error, Result, SqlState, Type, Value};
+
+use super::coerce::array_of;
+use super::output::refuse_if_too_wide;
+use super::scope::is_star;
+use super::select::comparable;
+use super::{Binder, Clause, Located, PARAMETERS_MAX, WORK_MAX, fault, too_complex};
+use crate::expr::{Comparison, Expr, Kind, Op};
+use crate::tree::{self, each};
+
+impl Binder<'_> {
+    /// It may be of unknown type: pass it to `assign` or `coerce`.
+    pub fn expr(&mut self, node: &Node, clause: Clause) -> Result<Expr> {
+        self.in_clause(clause, |binder| binder.bind(node))
+    }
+
+    pub fn condition(&mut self, node: &Node, clause: Clause) -> Result<Expr> {
+        let expr = self.expr(node, clause)?;
+        let construct = match clause {
+            Clause::JoinOn => "JOIN/ON",
+            Clause::Check => "CHECK",
+            Clause::Index => "WHERE",
+            _ => clause.name(),
+        };
+        self.demand(expr, Type::Bool, construct)
+    }
+
+    pub(super) fn bind(&mut self, node: &Node) -> Result<Expr> {
+        let expr = self.nested(1, 1, |binder| binder.dispatch(tree::given(node.node.as_ref())?))?;
+        // BETWEEN and its kin use an operand twice, so nesting them doubles the work each time.
+        if expr.size() as usize > WORK_MAX {
+            return Err(too_complex("the expression is too large"));
+        }
+        Ok(expr)
+    }
+
+    /// Binds where nothing else will give a literal its type.
+    pub(super) fn typed(&mut self, node: &Node) -> Result<Expr> {
+        let expr = self.bind(node)?;
+        self.known(expr)
+    }
+
+    /// Binds a list, in which `table.*` stands for its columns.
+    pub(super) fn bind_all(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {
+        let mut exprs = Vec::with_capacity(nodes.len());
+        for node in nodes {
+            match &node.node {
+                Some(NodeEnum::ColumnRef(reference)) if is_star(reference) => {
+                    let columns = self.star(&tree::names(&reference.fields)).at(reference.location)?;
+                    exprs.extend(columns.into_iter().map(|column| column.expr));
+                    refuse_if_too_wide(exprs.len())?;
+                }
+                _ => exprs.push(self.bind(node)?),
+            }
+        }
+        Ok(exprs)
+    }
+
+    pub(super) fn child(&mut self, node: &Option<Box<Node>>) -> Result<Expr> {
+        self.bind(tree::given(node.as_deref())?)
+    }
+
+    fn dispatch(&mut self, node: &NodeEnum) -> Result<Expr> {
+        let (expr, location) = match node {
+            NodeEnum::AConst(node) => (constant(node), node.location),
+            NodeEnum::ColumnRef(node) => (self.column(node).map(|column| column.expr), node.location),
+            NodeEnum::ParamRef(node) => (self.parameter(node.number), node.location),
+            NodeEnum::TypeCast(node) => (self.type_cast(node), node.location),
+            NodeEnum::AExpr(node) => (self.operation(node), node.location),
+            NodeEnum::BoolExpr(node) => (self.logic(node), node.location),
+            NodeEnum::NullTest(node) => (self.null_test(node), node.location),
+            NodeEnum::BooleanTest(node) => (self.boolean_test(node), node.location),
+            NodeEnum::FuncCall(node) => (self.call(node), node.location),
+            NodeEnum::SqlvalueFunction(node) => (self.keyword_function(node), node.location),
+            NodeEnum::SubLink(node) => (self.sublink(node), node.location),
+            NodeEnum::CaseExpr(node) => (self.case(node), node.location),
+            NodeEnum::CoalesceExpr(node) => (self.pick(Op::Coalesce, "COALESCE", &node.args), node.location),
+            NodeEnum::MinMaxExpr(node) if node.op() == MinMaxOp::IsGreatest => {
+                (self.pick(Op::Greatest, "GREATEST", &node.args).and_then(comparable), node.location)
+            }
+            NodeEnum::MinMaxExpr(node) => {
+                (self.pick(Op::Least, "LEAST", &node.args).and_then(comparable), node.location)
+            }
+            NodeEnum::AArrayExpr(node) => (self.array(node, None), node.location),
+            NodeEnum::RowExpr(node) => (self.row_value(&node.args), node.location),
+            NodeEnum::AIndirection(node) => (self.indirection(node), -1),
+            NodeEnum::CollateClause(node) => (self.collate(node), node.location),
+            NodeEnum::SetToDefault(node) => {
+                return fault(SqlState::SYNTAX_ERROR, node.location, "DEFAULT is not allowed in this context");
+            }
+            NodeEnum::GroupingFunc(_) => return Err(Error::unsupported("GROUPING")),
+            NodeEnum::CurrentOfExpr(_) => return Err(Error::unsupported("WHERE CURRENT OF")),
+            NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) => return Err(Error::unsupported("XML")),
+            _ => return Err(Error::unsupported("SQL/JSON syntax")),
+        };
+        // An expression is pointed at by its leftmost token, and an error in it by its operator.
+        let expr = expr.at(location)?;
+        let first = expr.as_apply().and_then(|(_, operands)| operands.first());
+        let starts = [location, expr.location, first.map_or(-1, |operand| operand.location)];
+        Ok(expr.at(starts.into_iter().filter(|&start| start >= 0).min().unwrap_or(-1)))
+    }
+
+    fn parameter(&mut self, number: i32) -> Result<Expr> {
+        let number = usize::try_from(number).unwrap_or(0);
+        if !(1..=PARAMETERS_MAX).contains(&number) || self.scope().clause.is_stored() {
+            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${number}")));
+        }
+        self.parameters.resize(self.parameters.len().max(number), None);
+        Ok(self.learnt(Expr::new(Kind::Parameter(number - 1), Type::Unknown)))
+    }
+
+    fn logic(&mut self, logic: &ast::BoolExpr) -> Result<Expr> {
+        let (op, title) = match logic.boolop() {
+            BoolExprType::AndExpr => (Op::And, "AND"),
+            BoolExprType::OrExpr => (Op::Or, "OR"),
+            _ => (Op::Not, "NOT"),
+        };
+        let mut terms = Vec::with_capacity(logic.args.len());
+        for node in &logic.args {
+            let term = self.bind(node)?;
+            let term = self.demand(term, Type::Bool, title)?;
+            match term.as_apply() {
+                Some((Op::Or, arms)) if op == Op::Or => terms.extend_from_slice(arms),
+                _ => terms.push(term),
+            }
+        }
+        Ok(Expr::apply(op, terms, Type::Bool))
+    }
+
+    fn null_test(&mut self, test: &ast::NullTest) -> Result<Expr> {
+        let (tested, null) = (self.child(&test.arg)?, test.nulltesttype() == NullTestType::IsNull);
+        let op = match tested.ty {
+            Type::Record => Op::FieldsAre { null },
+            _ if null => Op::IsNull,
+            _ => Op::IsNotNull,
+        };
+        Ok(Expr::apply(op, vec![tested], Type::Bool))
+    }
+
+    fn boolean_test(&mut self, test: &ast::BooleanTest) -> Result<Expr> {
+        let (title, truth, negated) = match test.booltesttype() {
+            BoolTestType::IsTrue => ("IS TRUE", Some(true), false),
+            BoolTestType::IsNotTrue => ("IS NOT TRUE", Some(true), true),
+            BoolTestType::IsFalse => ("IS FALSE", Some(false), false),
+            BoolTestType::IsNotFalse => ("IS NOT FALSE", Some(false), true),
+            BoolTestType::IsUnknown => ("IS UNKNOWN", None, false),
+            _ => ("IS NOT UNKNOWN", None, true),
+        };
+        let tested = self.child(&test.arg)?;
+        let sides = vec![self.demand(tested, Type::Bool, title)?, Expr::constant(truth.into(), Type::Bool)];
+        let distinct = Op::Distinct(Box::new(Op::Compare(Comparison::Equal)));
+        Ok(Expr::apply(distinct, sides, Type::Bool).negated_if(!negated))
+    }
+
+    fn case(&mut self, case: &ast::CaseExpr) -> Result<Expr> {
+        let subject = case.arg.as_deref().map(|node| self.typed(node)).transpose()?;
+        let bind = |binder: &mut Self, subject: Option<Expr>| {
+            // ELSE comes first in deciding the type.
+            let (mut conditions, mut results) = (Vec::new(), vec![Expr::null(Type::Unknown)]);
+            for arm in each!(CaseWhen in case.args) {
+                let mut condition = binder.child(&arm.expr)?;
+                if let Some(subject) = &subject {
+                    condition = binder.operator("=", vec![subject.clone(), condition], arm.location)?;
+                }
+                conditions.push(binder.demand(condition, Type::Bool, "CASE/WHEN")?);
+                results.push(binder.child(&arm.result)?);
+            }
+            if case.defresult.is_some() {
+                results[0] = binder.child(&case.defresult)?;
+            }
+            let mut results = binder.unify("CASE", results)?;
+            let (like, otherwise) = (Expr::null_like(&results), results.remove(0));
+            let arms = conditions.into_iter().zip(results).flat_map(<[Expr; 2]>::from);
+            Ok(Expr::apply(Op::Case, arms.chain([otherwise]).collect(), like.ty).with_typmod(like.typmod))
+        };
+        let expr = match subject {
+            Some(subject) => self.computed_once(subject, |binder, subject| bind(binder, Some(subject)))?,
+            None => bind(self, None)?,
+        };
+        self.refuse_sets(expr, "CASE")
+    }
+
+    /// Builds something that uses `value` several times.
+    pub(super) fn computed_once(
+        &mut self,
+        value: Expr,
+        build: impl FnOnce(&mut Self, Expr) -> Result<Expr>,
+    ) -> Result<Expr> {
+        if !value.is_volatile() {
+            return build(self, value);
+        }
+        let slot = self.new_slot();
+        let body = build(self, value.in_slot(slot))?;
+        let (ty, typmod) = (body.ty, body.typmod);
+        Ok(Expr::apply(Op::Let(slot), vec![value, body], ty).with_typmod(typmod))
+    }
+
+    fn pick(&mut self, op: Op, title: &str, nodes: &[Node]) -> Result<Expr> {
+        let branches = nodes.iter().map(|node| self.bind(node)).collect::<Result<_>>()?;
+        let is_lazy = op == Op::Coalesce;
+        let expr = Expr::among(op, self.unify(title, branches)?);
+        if is_lazy { self.refuse_sets(expr, title) } else { Ok(expr) }
+    }
+
+    /// A set-returning function runs beforehand, so it cannot be left unrun on a condition.
+    fn refuse_sets(&self, expr: Expr, construct: &str) -> Result<Expr> {
+        if self.scope().reads_set(&expr) {
+            let message = format!("set-returning functions are not allowed in {construct}");
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        Ok(expr)
+    }
+
+    /// `element` is given if the array is about to be cast.
+    pub(super) fn array(&mut self, array: &ast::AArrayExpr, element: Option<Type>) -> Result<Expr> {
+        let items = array.elements.iter().map(|node| self.bind(node)).collect::<Result<Vec<_>>>()?;
+        items.iter().filter(|item| item.ty.is_array()).try_for_each(|item| array_of(item.ty).map(drop))?;
+        let items = match element {
+            Some(element) => self.convert_all(items, &vec![element; array.elements.len()])?,
+            None if items.is_empty() => {
+                let error = Error::new(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+                return Err(error.with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."));
+            }
+            None => self.unify("ARRAY", items)?,
+        };
+        let element = element.unwrap_or_else(|| items[0].ty);
+        Ok(Expr::apply(Op::Array(element), items, array_of(element)?))
+    }
+
+    fn row_value(&mut self, nodes: &[Node]) -> Result<Expr> {
+        let fields = self.bind_all(nodes)?;
+        Ok(Expr::row(fields.into_iter().map(|field| self.known(field)).collect::<Result<_>>()?))
+    }
+
+    fn indirection(&mut self, path: &ast::AIndirection) -> Result<Expr> {
+        let mut expr = self.child(&path.arg)?;
+        if expr.ty.element().is_some() && path.indirection.len() > 1 {
+            return Err(Error::unsupported("an array of several dimensions"));
+        }
+        for step in &path.indirection {
+            self.descend(1)?;
+            expr = match &step.node {
+                Some(NodeEnum::AIndices(indices)) => self.subscript(expr, indices)?,
+                _ => return Err(Error::unsupported("selecting a field of a row")),
+            };
+        }
+        Ok(expr)
+    }
+
+    fn subscript(&mut self, container: Expr, indices: &ast::AIndices) -> Result<Expr> {
+        let (ty, typmod, location) = (container.ty, container.typmod, container.location);
+        let Some(element) = ty.element() else {
+            if ty == Type::Jsonb && !indices.is_slice {
+                let key = self.typed(tree::given(indices.uidx.as_deref())?)?;
+                return self.operator("->", vec![container, key], location);
+            }
+            let message = format!("cannot subscript type {ty} because it does not support subscripting");
+            return fault(SqlState::DATATYPE_MISMATCH, location, message);
+        };
+        let mut bound = |node: &Option<Box<Node>>, otherwise: i32| match node {
+            None => Ok(Expr::constant(otherwise.into(), Type::Int4)),
+            Some(node) => {
+                let expr = self.bind(node)?;
+                let location = expr.location;
+                self.coerce(expr, Type::Int4, CastContext::Assignment).or_else(|error| match error.state {
+                    SqlState::CANNOT_COERCE => {
+                        fault(SqlState::DATATYPE_MISMATCH, location, "array subscript must have type integer")
+                    }
+                    _ => Err(error),
+                })
+            }
+        };
+        let expr = if indices.is_slice {
+            let operands = vec![container, bound(&indices.lidx, i32::MIN)?, bound(&indices.uidx, i32::MAX)?];
+            Expr::apply(Op::Slice, operands, array_of(element)?)
+        } else {
+            Expr::apply(Op::Subscript, vec![container, bound(&indices.uidx, 0)?], element)
+        };
+        Ok(expr.with_typmod(typmod))
+    }
+
+    /// Text is always compared by its bytes.
+    fn collate(&mut self, collate: &ast::CollateClause) -> Result<Expr> {
+        match tree::names(&collate.collname).pop().unwrap_or_default() {
+            "default" | "C" | "POSIX" | "ucs_basic" | "C.UTF-8" | "C.utf8" => self.child(&collate.arg),
+            name => Err(Error::unsupported(format!("the collation \"{name}\""))),
+        }
+    }
+}
+
+fn constant(constant: &ast::AConst) -> Result<Expr> {
+    let (value, ty) = match &constant.val {
+        None => (Value::Null, Type::Unknown),
+        Some(a_const::Val::Ival(int)) => (int.ival.into(), Type::Int4),
+        Some(a_const::Val::Fval(number)) => match number.fval.parse::<i64>() {
+            Ok(int) if i32::try_from(int).is_ok() => (int.into(), Type::Int4),
+            Ok(int) => (int.into(), Type::Int8),
+            Err(_) => (Value::Numeric(number.fval.parse()?), Type::Numeric),
+        },
+        Some(a_const::Val::Boolval(truth)) => (truth.boolval.into(), Type::Bool),
+        Some(a_const::Val::Sval(text)) => (Value::text(&text.sval), Type::Unknown),
+        Some(a_const::Val::Bsval(_)) => return Err(Error::unsupported("a bit string")),
+    };
+    Ok(Expr::constant(value, ty))
+}

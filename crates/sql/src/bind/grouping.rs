@@ -1,0 +1,129 @@
+//! GROUP BY, and the rule that what comes after it may use only what a group has one of.
+
+use rookery_syntax::ast::{CoercionForm, Node, NodeEnum};
+use rookery_value::{Error, Result, SqlState};
+
+use super::call::expand;
+use super::scope::{Item, Scope};
+use super::select::{Projection, comparable};
+use super::{Binder, Clause, fault};
+use crate::expr::{Expr, Op, Slot, SlotSet};
+use crate::plan::{Grouping, Output, Relation, Stage, Window};
+
+impl Binder<'_> {
+    pub(super) fn group_keys(&mut self, nodes: &[Node], outputs: &mut [Output]) -> Result<Vec<Expr>> {
+        let mut keys = Vec::new();
+        for node in nodes {
+            match &node.node {
+                Some(NodeEnum::GroupingSet(_)) => {
+                    return Err(Error::unsupported("GROUPING SETS, ROLLUP or CUBE"));
+                }
+                Some(NodeEnum::RowExpr(row)) if row.row_format() == CoercionForm::CoerceImplicitCast => {
+                    keys.extend(self.group_keys(&row.args, outputs)?);
+                }
+                _ => keys.push(comparable(self.key(node, Clause::GroupBy, "GROUP BY", outputs)?)?),
+            }
+        }
+        if let Some(key) = keys.iter().find(|key| self.scope().reads_aggregate(key)) {
+            let message = "aggregate functions are not allowed in GROUP BY";
+            return fault(SqlState::GROUPING_ERROR, key.location, message);
+        }
+        if let Some(key) = keys.iter().find(|key| self.scope().reads_window(key)) {
+            let message = "window functions are not allowed in GROUP BY";
+            return fault(SqlState::WINDOWING_ERROR, key.location, message);
+        }
+        Ok(keys)
+    }
+
+    pub(super) fn group(
+        &mut self,
+        input: Relation,
+        mut keys: Vec<Expr>,
+        having: Option<Expr>,
+        projection: &mut Projection,
+    ) -> Result<Relation> {
+        // The set-returning functions that the keys read must run before the grouping.
+        let mut read: SlotSet = keys.iter().flat_map(Expr::slots).collect();
+        let mut early = Vec::new();
+        let sets = &mut self.scope_mut().sets;
+        while let Some(last) = sets.iter().rposition(|set| read.contains(&set.slots[0])) {
+            early.insert(0, sets.remove(last));
+            early[0].arguments.iter().for_each(|argument| argument.add_slots(&mut read));
+        }
+        let input = expand(input, early);
+
+        let mut ungrouped = input.defines();
+        let pinned = self.pin(&mut keys, projection);
+        let scope = self.scope();
+        let is_key = |slot: Slot| keys.iter().any(|key| key.as_slot() == Some(slot));
+        for row in scope.items.iter().filter_map(|item| item.table.as_ref()) {
+            let key = row.table.clustered().and_then(|index| index.plain_columns());
+            if key.is_some_and(|key| key.iter().all(|&id| is_key(row.slot(row.table.position(id))))) {
+                ungrouped = &ungrouped - &row.slots();
+            }
+        }
+        ungrouped.retain(|&slot| !is_key(slot));
+        let check = Check { scope, keys: &keys, ungrouped };
+        projection.exprs_mut().try_for_each(|expr| check.expr(expr))?;
+        let windows = scope.windows.iter().flat_map(Window::exprs);
+        let sets = scope.sets.iter().flat_map(|set| &set.arguments);
+        having.iter().chain(windows).chain(sets).try_for_each(|expr| check.expr(expr))?;
+
+        let calls = std::mem::take(&mut self.scope_mut().aggregates);
+        Ok(input.compute(pinned).then(Stage::Group(Grouping { keys, calls })).filter(having))
+    }
+}
+
+impl Scope {
+    pub fn reads_aggregate(&self, expr: &Expr) -> bool {
+        expr.reads_any(&self.aggregates.iter().map(|(slot, _)| *slot).collect())
+    }
+
+    pub fn reads_window(&self, expr: &Expr) -> bool {
+        let calls = self.windows.iter().flat_map(|window| &window.calls);
+        expr.reads_any(&calls.map(|call| call.slot).collect())
+    }
+
+    pub fn reads_set(&self, expr: &Expr) -> bool {
+        expr.reads_any(&self.sets.iter().flat_map(|set| &set.slots).copied().collect())
+    }
+
+    fn name_of(&self, slot: Slot) -> String {
+        let name_in = |item: &Item| {
+            let column = item.columns.iter().find(|column| column.expr.as_slot() == Some(slot))?;
+            Some(format!("{}.{}", item.name, column.name))
+        };
+        self.items.iter().find_map(name_in).unwrap_or_else(|| "?column?".to_owned())
+    }
+}
+
+struct Check<'a> {
+    scope: &'a Scope,
+    keys: &'a [Expr],
+    /// The slots that may differ within a group.
+    ungrouped: SlotSet,
+}
+
+impl Check<'_> {
+    fn expr(&self, expr: &Expr) -> Result<()> {
+        if self.keys.contains(expr) {
+            return Ok(());
+        }
+        let message = match (expr.as_slot(), expr.as_apply()) {
+            (Some(slot), _) if self.ungrouped.contains(&slot) => format!(
+                "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                self.scope.name_of(slot)
+            ),
+            (_, Some((Op::Subquery(subquery), _))) => {
+                let Some(&slot) = subquery.free.iter().find(|slot| self.ungrouped.contains(slot)) else {
+                    return Ok(());
+                };
+                let name = self.scope.name_of(slot);
+                format!("subquery uses ungrouped column \"{name}\" from outer query")
+            }
+            (_, Some((_, operands))) => return operands.iter().try_for_each(|operand| self.expr(operand)),
+            (_, None) => return Ok(()),
+        };
+        fault(SqlState::GROUPING_ERROR, expr.location, message)
+    }
+}

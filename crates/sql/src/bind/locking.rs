@@ -1,0 +1,112 @@
+//! FOR UPDATE and its weaker kin.
+
+use rookery_kv::{Access, ColumnSet};
+use rookery_syntax::ast::{LockClauseStrength, LockWaitPolicy, Node, SelectStmt};
+use rookery_value::{Result, SqlState};
+
+use super::scope::{Item, Lockable};
+use super::{Binder, fault};
+use crate::catalog::Table;
+use crate::plan::{Claim, Contention};
+use crate::tree::each;
+
+impl Binder<'_> {
+    /// Why the rows of the present SELECT are not those of its tables, if they are not.
+    pub(super) fn locking_refusal(&self, select: &SelectStmt, is_grouped: bool) -> Option<&'static str> {
+        let reasons = [
+            (!select.distinct_clause.is_empty(), "is not allowed with DISTINCT clause"),
+            (!select.group_clause.is_empty(), "is not allowed with GROUP BY clause"),
+            (select.having_clause.is_some(), "is not allowed with HAVING clause"),
+            (is_grouped, "is not allowed with aggregate functions"),
+            (!self.scope().windows.is_empty(), "is not allowed with window functions"),
+            (
+                !self.scope().sets.is_empty(),
+                "is not allowed with set-returning functions in the target list",
+            ),
+        ];
+        reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason))
+    }
+
+    /// What FOR UPDATE of all the present scope's items would lock.
+    pub(super) fn lockable(&self) -> Lockable {
+        lockable(&self.scope().items)
+    }
+
+    pub(super) fn claims(&mut self, nodes: &[Node], refusal: Option<&'static str>) -> Result<Vec<Claim>> {
+        let mut claims = Vec::<Claim>::new();
+        for clause in each!(LockingClause in nodes) {
+            let (strength, items) = (clause.strength(), &self.scope().items);
+            let mut named = Vec::new();
+            for name in each!(RangeVar in clause.locked_rels) {
+                let Some(item) = items.iter().find(|item| item.name == name.relname) else {
+                    let (relation, title) = (&name.relname, title(strength));
+                    let message = format!("relation \"{relation}\" in {title} clause not found in FROM clause");
+                    return fault(SqlState::UNDEFINED_TABLE, name.location, message);
+                };
+                named.push(item);
+            }
+            let chosen = if named.is_empty() { lockable(items) } else { lockable(named) };
+            let rows = match refusal.map_or(chosen, Lockable::Refused) {
+                Lockable::Tables(rows) => rows,
+                Lockable::Refused(reason) => {
+                    let message = format!("{} {reason}", title(strength));
+                    return fault(SqlState::FEATURE_NOT_SUPPORTED, -1, message);
+                }
+            };
+            let contention = match clause.wait_policy() {
+                LockWaitPolicy::LockWaitSkip => Contention::Skip,
+                LockWaitPolicy::LockWaitError => Contention::Fail,
+                _ => Contention::Wait,
+            };
+            for row in rows {
+                let access = access(strength, &row.table);
+                match claims.iter_mut().find(|claim| claim.row.first == row.first) {
+                    Some(claim) => {
+                        claim.access = claim.access | access;
+                        claim.contention = claim.contention.max(contention);
+                    }
+                    None => claims.push(Claim { row, access, contention, once: false }),
+                }
+            }
+        }
+        self.writes = true;
+        self.volatiles += 1;
+        Ok(claims)
+    }
+}
+
+fn lockable<'a>(items: impl IntoIterator<Item = &'a Item>) -> Lockable {
+    let mut all = Vec::new();
+    for item in items {
+        match &item.lockable {
+            Lockable::Tables(rows) => all.extend_from_slice(rows),
+            refused => return refused.clone(),
+        }
+    }
+    Lockable::Tables(all)
+}
+
+fn title(strength: LockClauseStrength) -> &'static str {
+    match strength {
+        LockClauseStrength::LcsForkeyshare => "FOR KEY SHARE",
+        LockClauseStrength::LcsForshare => "FOR SHARE",
+        LockClauseStrength::LcsFornokeyupdate => "FOR NO KEY UPDATE",
+        _ => "FOR UPDATE",
+    }
+}
+
+/// These conflict with each other, and with foreign keys, as PostgreSQL's row locks do.
+fn access(strength: LockClauseStrength, table: &Table) -> Access {
+    let unique = table.indexes.iter().filter(|index| index.unique && index.predicate.is_none());
+    let keys: ColumnSet = unique.filter_map(|index| index.plain_columns()).flatten().collect();
+    match strength {
+        LockClauseStrength::LcsForkeyshare => Access::read(keys),
+        LockClauseStrength::LcsForshare => Access::read(ColumnSet::ALL),
+        LockClauseStrength::LcsFornokeyupdate => {
+            // The id that the next column would get stands in, where every column is a key.
+            let ids = table.columns.iter().map(|column| column.id).chain([table.next_column]);
+            Access::new(ColumnSet::ALL, ids.filter(|&id| !keys.overlaps(ColumnSet::of(id))).collect())
+        }
+        _ => Access::EXCLUSIVE,
+    }
+}

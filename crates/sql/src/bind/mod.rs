@@ -1,0 +1,269 @@
+//! From PostgreSQL's parse tree to typed expressions and relations, by PostgreSQL's rules.
+//!
+//! A [`Binder`] serves one statement. It gives each column that the statement mentions a slot,
+//! keeps a stack of scopes (`scope`) to resolve names in, learns the types of parameters from where
+//! they stand (`coerce`), and notes which catalog entries it has used. Views are bound anew at each
+//! mention. Subqueries in expressions, and the arms of set operations, are planned as soon as they
+//! are bound; all else is planned as one relation at the end.
+//!
+//! The `position` of an error from here counts bytes, from one.
+//!
+//! Left out: grouping sets, ordered-set aggregates, frame exclusion, collations other than "C",
+//! arrays of several dimensions, and system columns.
+
+mod call;
+mod coerce;
+mod compare;
+mod expression;
+mod from;
+mod grouping;
+mod locking;
+mod output;
+mod scope;
+mod select;
+mod set;
+mod subquery;
+mod table;
+mod window;
+mod with;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rookery_kv::{Access, ColumnId, ColumnSet, Transaction};
+use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
+use rookery_value::{Error, Result, SqlState, Type};
+
+pub use scope::Clause;
+
+use crate::catalog::{Catalog, Oid};
+use crate::execute::Shape;
+use crate::expr::{Expr, Slot, SlotSet};
+use crate::plan::{Claim, Contention, JoinKind, Plan, Planner, Query, Relation, Stage, TableRow};
+use crate::tree;
+use scope::Scope;
+
+/// Planning, running and dropping a statement all recurse as deep as binding it did.
+const DEPTH_MAX: usize = 1000;
+/// Each join makes a plan one step deeper, however shallow its text.
+const JOINS_MAX: usize = 400;
+/// Nodes bound. A short text can stand for very many, by views that each use another twice.
+const WORK_MAX: usize = 5_000_000;
+const SLOTS_MAX: usize = 1 << 20;
+/// The wire protocol counts parameters in 16 bits.
+const PARAMETERS_MAX: usize = u16::MAX as usize;
+
+pub struct Binder<'a> {
+    catalog: &'a Catalog,
+    search_path: &'a [String],
+    /// Within a view: the catalog and the search path that its text speaks of.
+    view: Option<Arc<(Catalog, Vec<String>)>>,
+    planner: Planner<'a>,
+    /// The innermost is last. There is always one, for the clauses of INSERT, UPDATE and DELETE.
+    scopes: Vec<Scope>,
+    parameters: Vec<Option<Type>>,
+    shape: Shape,
+    relations: BTreeSet<Oid>,
+    columns: BTreeSet<(Oid, ColumnId)>,
+    writes: bool,
+    effects: bool,
+    /// Counts the volatile things bound, so that a caller can tell whether a part has any.
+    volatiles: usize,
+    depth: usize,
+    deepest: usize,
+    joins: usize,
+    work: usize,
+}
+
+/// What binding found out about a whole statement.
+pub struct Bound {
+    pub shape: Shape,
+    pub parameters: Vec<Type>,
+    /// The catalog entries that it relies on.
+    pub relations: Vec<Oid>,
+    /// The columns that its own text names. Those of a view are numbered from one.
+    pub columns: Vec<(Oid, ColumnId)>,
+    /// Whether a query in it takes write locks, or writes.
+    pub writes: bool,
+    /// Whether it calls a function that needs the transaction.
+    pub effects: bool,
+}
+
+/// The FROM of an UPDATE, or the USING of a DELETE.
+pub struct Sources(Option<Relation>);
+
+impl<'a> Binder<'a> {
+    /// `parameters` has the types that the client declared, and may stop short.
+    pub fn new(
+        catalog: &'a Catalog,
+        search_path: &'a [String],
+        parameters: &[Option<Type>],
+    ) -> Binder<'a> {
+        Binder {
+            catalog,
+            search_path,
+            view: None,
+            planner: Planner::new(None),
+            scopes: vec![Scope::default()],
+            parameters: parameters.iter().map(|ty| ty.filter(|&ty| ty != Type::Unknown)).collect(),
+            shape: Shape::default(),
+            relations: BTreeSet::new(),
+            columns: BTreeSet::new(),
+            writes: false,
+            effects: false,
+            volatiles: 0,
+            depth: 0,
+            deepest: 0,
+            joins: 0,
+            work: 0,
+        }
+    }
+
+    /// Lets the planner see how large the tables are.
+    pub fn with_sizes(self, sizes: &'a dyn Transaction) -> Binder<'a> {
+        Binder { planner: Planner::new(Some(sizes)), ..self }
+    }
+
+    pub fn catalog(&self) -> &'a Catalog {
+        self.catalog
+    }
+
+    /// Binds and plans a query, which does not see the tables of the present scope. An output of
+    /// unknown type takes the type at its place in `hints`, or else is text.
+    pub fn query(&mut self, select: &SelectStmt, hints: &[Type]) -> Result<Query> {
+        let is_top = self.scopes.len() == 1;
+        let mut select = self.without_tables(|binder| binder.select_at(select, is_top))?;
+        self.resolve_outputs(&mut select.outputs, hints)?;
+        Ok(self.plan_select(select).0)
+    }
+
+    pub fn from(&mut self, items: &[Node]) -> Result<Sources> {
+        self.bind_from_list(items).map(Sources)
+    }
+
+    /// Plans the rows that an UPDATE or a DELETE changes. Each comes once, with the `needed` slots
+    /// filled and locked, and with `writes` locked for writing.
+    pub fn plan_target(
+        &mut self,
+        target: &TableRow,
+        sources: Sources,
+        filter: Option<Expr>,
+        needed: &SlotSet,
+        writes: ColumnSet,
+    ) -> Result<Plan> {
+        let mut relation = self.table_relation(target)?;
+        if let Some(sources) = sources.0 {
+            relation = relation.join(JoinKind::Inner, sources, Vec::new());
+        }
+        let access = Access::new(ColumnSet::NONE, writes);
+        let claim = Claim { row: target.clone(), access, contention: Contention::Wait, once: true };
+        let relation = relation.filter(filter).then(Stage::Lock(vec![claim]));
+        Ok(self.planner.plan(relation, needed.clone(), false))
+    }
+
+    /// Binds an expression that the catalog keeps as text, in a scope of `row` alone.
+    pub fn formula(&mut self, sql: &str, row: &TableRow, clause: Clause) -> Result<Expr> {
+        let statement = rookery_syntax::parse(&format!("SELECT {sql}"))?;
+        let Some(NodeEnum::SelectStmt(select)) = &statement.tree else { return tree::given(None) };
+        let target = tree::given(tree::each!(ResTarget in select.target_list).next())?;
+        let outer = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
+        let named = std::mem::take(&mut self.columns);
+        self.show_table(row, None);
+        let expr = self.expr(tree::given(target.val.as_deref())?, clause);
+        (self.scopes, self.columns) = (outer, named);
+        Ok(expr.map_err(unplaced)?.at(-1))
+    }
+
+    pub fn finish(self) -> Result<Bound> {
+        let typed = |(position, ty): (usize, &Option<Type>)| {
+            ty.ok_or_else(|| {
+                let message = format!("could not determine data type of parameter ${}", position + 1);
+                Error::new(SqlState::INDETERMINATE_DATATYPE, message)
+            })
+        };
+        Ok(Bound {
+            parameters: self.parameters.iter().enumerate().map(typed).collect::<Result<_>>()?,
+            shape: self.shape,
+            relations: self.relations.into_iter().collect(),
+            columns: self.columns.into_iter().collect(),
+            writes: self.writes,
+            effects: self.effects,
+        })
+    }
+
+    /// The catalog and the search path that names are looked up in just now.
+    fn names(&self) -> (&Catalog, &[String]) {
+        self.view.as_deref().map_or((self.catalog, self.search_path), |view| (&view.0, &view.1))
+    }
+
+    fn new_slots(&mut self, count: usize) -> Slot {
+        self.shape.slots += count;
+        Slot((self.shape.slots - count) as u32)
+    }
+
+    fn new_slot(&mut self) -> Slot {
+        self.new_slots(1)
+    }
+
+    /// Binds something that nests, within the limits on depth and on work.
+    fn nested<T>(
+        &mut self,
+        depth: usize,
+        work: usize,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let outer_depth = self.depth;
+        self.descend(depth)?;
+        self.work += work;
+        if self.work > WORK_MAX || self.shape.slots > SLOTS_MAX {
+            return Err(too_complex("the statement is too large"));
+        }
+        let bound = bind(self);
+        self.depth = outer_depth;
+        bound
+    }
+
+    /// Goes deeper until the enclosing call of `nested` returns.
+    fn descend(&mut self, depth: usize) -> Result<()> {
+        self.depth += depth;
+        self.deepest = self.deepest.max(self.depth);
+        if self.depth > DEPTH_MAX { Err(too_complex("stack depth limit exceeded")) } else { Ok(()) }
+    }
+
+    fn count_join(&mut self) -> Result<()> {
+        self.joins += 1;
+        if self.joins > JOINS_MAX {
+            return Err(too_complex(&format!("a statement can have at most {JOINS_MAX} joins")));
+        }
+        Ok(())
+    }
+}
+
+fn too_complex(message: &str) -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, message).with_hint("Split it into simpler ones.")
+}
+
+/// An error at a `location` of the parse tree.
+fn fault<T>(state: SqlState, location: i32, message: impl Into<String>) -> Result<T> {
+    Err(Error::new(state, message)).at(location)
+}
+
+/// For an error in text that the client did not send.
+fn unplaced(mut error: Error) -> Error {
+    error.position = None;
+    error
+}
+
+trait Located {
+    /// Gives an error this `location` of the parse tree, unless it has one.
+    fn at(self, location: i32) -> Self;
+}
+
+impl<T> Located for Result<T> {
+    fn at(self, location: i32) -> Self {
+        self.map_err(|error| match u32::try_from(location) {
+            Ok(offset) => error.with_position(offset + 1),
+            Err(_) => error,
+        })
+    }
+}

@@ -1,0 +1,285 @@
+//! What names mean at each level of a query.
+
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::{ColumnRef, NodeEnum, WindowDef};
+use rookery_value::{Error, Result, SqlState};
+
+use super::with::Cte;
+use super::{Binder, Located, fault};
+use crate::catalog::Oid;
+use crate::expr::{Expr, Slot};
+use crate::plan::{AggregateCall, Output, SetCall, TableRow, Window};
+use crate::tree;
+
+/// Where an expression stands, which decides what may be in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Clause {
+    #[default]
+    Select,
+    JoinOn,
+    FromFunction,
+    Where,
+    GroupBy,
+    Having,
+    Filter,
+    Window,
+    OrderBy,
+    Limit,
+    Offset,
+    Values,
+    Set,
+    Returning,
+    Check,
+    Default,
+    Index,
+    Generated,
+    /// ALTER COLUMN ... USING.
+    Transform,
+}
+
+/// One level of a query: a SELECT, or the statement around it.
+#[derive(Default)]
+pub(super) struct Scope {
+    pub items: Vec<Item>,
+    /// The items before this one are out of sight, as they are from a join's ON.
+    pub first_visible: usize,
+    pub ctes: Vec<Cte>,
+    pub clause: Clause,
+    pub aggregates: Vec<(Slot, AggregateCall)>,
+    pub named_windows: Vec<WindowDef>,
+    pub windows: Vec<Window>,
+    pub sets: Vec<SetCall>,
+}
+
+/// Something in FROM.
+#[derive(Default)]
+pub(super) struct Item {
+    /// What its columns can be qualified by. It is empty if they cannot.
+    pub name: String,
+    pub columns: Vec<Output>,
+    /// Its columns are now reached through a join's, unless they are qualified.
+    pub joined: bool,
+    /// The table that it is.
+    pub table: Option<TableRow>,
+    /// The tables that FOR UPDATE of it locks, or the reason that it cannot.
+    pub lockable: Lockable,
+}
+
+#[derive(Clone)]
+pub(super) enum Lockable {
+    Tables(Vec<TableRow>),
+    /// The end of a message that begins with the locking clause.
+    Refused(&'static str),
+}
+
+impl Default for Lockable {
+    fn default() -> Lockable {
+        Lockable::Tables(Vec::new())
+    }
+}
+
+impl Clause {
+    /// As messages name it, after "in".
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            Clause::Select => "SELECT",
+            Clause::JoinOn => "JOIN conditions",
+            Clause::FromFunction => "functions in FROM",
+            Clause::Where => "WHERE",
+            Clause::GroupBy => "GROUP BY",
+            Clause::Having => "HAVING",
+            Clause::Filter => "FILTER",
+            Clause::Window => "window definitions",
+            Clause::OrderBy => "ORDER BY",
+            Clause::Limit => "LIMIT",
+            Clause::Offset => "OFFSET",
+            Clause::Values => "VALUES",
+            Clause::Set => "UPDATE",
+            Clause::Returning => "RETURNING",
+            Clause::Check => "check constraints",
+            Clause::Default => "DEFAULT expressions",
+            Clause::Index => "index expressions",
+            Clause::Generated => "column generation expressions",
+            Clause::Transform => "transform expressions",
+        }
+    }
+
+    /// Whether it belongs to a table's definition, and so is computed from one row alone.
+    pub(super) fn is_stored(self) -> bool {
+        use Clause::*;
+        matches!(self, Check | Default | Index | Generated | Transform)
+    }
+}
+
+impl Scope {
+    pub fn visible(&self) -> &[Item] {
+        self.items.get(self.first_visible..).unwrap_or_default()
+    }
+
+    /// The columns that `*` stands for.
+    pub fn all_columns(&self) -> impl Iterator<Item = &Output> {
+        self.visible().iter().filter(|item| !item.joined).flat_map(|item| &item.columns)
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn scope(&self) -> &Scope {
+        self.scopes.last().expect("the statement's own scope is never left")
+    }
+
+    pub(super) fn scope_mut(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("the statement's own scope is never left")
+    }
+
+    pub(super) fn in_new_scope<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.scopes.push(Scope::default());
+        let bound = bind(self);
+        self.scopes.pop();
+        bound
+    }
+
+    pub(super) fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.scope_mut().clause, clause);
+        let bound = bind(self);
+        self.scope_mut().clause = outer;
+        bound
+    }
+
+    pub(super) fn seeing_from<T>(&mut self, first: usize, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.scope_mut().first_visible, first);
+        let bound = bind(self);
+        self.scope_mut().first_visible = outer;
+        bound
+    }
+
+    pub(super) fn without_tables<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        self.seeing_from(usize::MAX, bind)
+    }
+
+    pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
+        let items = &mut self.scope_mut().items;
+        let schema = |item: &Item| item.table.as_ref().map(|row| row.table.schema);
+        let clashes = |other: &Item| {
+            let in_other_schemas = schema(&item).zip(schema(other)).is_some_and(|(a, b)| a != b);
+            other.name == item.name && !in_other_schemas
+        };
+        if !item.name.is_empty() && items.iter().any(clashes) {
+            let message = format!("table name \"{}\" specified more than once", item.name);
+            return Err(Error::new(SqlState::DUPLICATE_ALIAS, message));
+        }
+        items.push(item);
+        Ok(())
+    }
+
+    /// A column, or a whole row, as an output that is named after it.
+    pub(super) fn column(&mut self, reference: &ColumnRef) -> Result<Output> {
+        let (names, location) = (tree::names(&reference.fields), reference.location);
+        if self.scope().clause == Clause::Default {
+            let message = "cannot use column reference in DEFAULT expression";
+            return fault(SqlState::FEATURE_NOT_SUPPORTED, location, message);
+        }
+        let found = match (&names[..], is_star(reference)) {
+            (_, true) => return self.whole_row(&names).at(location),
+            ([name], false) => {
+                let mut found = self.scopes.iter().rev().map(|scope| only(scope.all_columns(), name));
+                found.find_map(Result::transpose).transpose().at(location)?
+            }
+            ([qualifier @ .., name], false) => {
+                only(self.item(qualifier).at(location)?.columns.iter(), name).at(location)?
+            }
+            ([], false) => None,
+        };
+        let Some(column) = found.cloned() else {
+            return match &names[..] {
+                [_] if self.item(&names).is_ok() => self.whole_row(&names),
+                [.., "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid"] => {
+                    Err(Error::unsupported(format!("the system column {}", names.join("."))))
+                }
+                [name] => fault(SqlState::UNDEFINED_COLUMN, -1, format!("column \"{name}\" does not exist")),
+                _ => fault(SqlState::UNDEFINED_COLUMN, -1, format!("column {} does not exist", names.join("."))),
+            }
+            .at(location);
+        };
+        self.note_use(column.origin);
+        Ok(Output { expr: column.expr.at(location), ..column })
+    }
+
+    /// The columns that `*` or `table.*` stands for.
+    pub(super) fn star(&mut self, qualifier: &[&str]) -> Result<Vec<Output>> {
+        let columns: Vec<_> = match qualifier {
+            [] if self.scope().items.is_empty() => {
+                let message = "SELECT * with no tables specified is not valid";
+                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+            }
+            [] => self.scope().all_columns().cloned().collect(),
+            _ => self.item(qualifier)?.columns.clone(),
+        };
+        columns.iter().for_each(|column| self.note_use(column.origin));
+        Ok(columns)
+    }
+
+    fn whole_row(&mut self, qualifier: &[&str]) -> Result<Output> {
+        let columns = self.star(qualifier)?.into_iter();
+        let (fields, names) = columns.map(|column| (column.expr, column.name.into())).unzip();
+        let name = qualifier.last().copied().unwrap_or_default().to_owned();
+        Ok(Output { name, expr: Expr::named_row(fields, names), origin: None })
+    }
+
+    pub(super) fn note_use(&mut self, origin: Option<(Oid, ColumnId)>) {
+        if self.view.is_none() {
+            self.columns.extend(origin);
+        }
+    }
+
+    fn item(&self, qualifier: &[&str]) -> Result<&Item> {
+        let (schema, name) = match *qualifier {
+            [name] => (None, name),
+            [schema, name] | [_, schema, name] => (Some(self.names().0.schema_named(schema)), name),
+            _ => {
+                let message = "improper qualified name (too many dotted names)";
+                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+            }
+        };
+        let is_meant = |item: &&Item| {
+            let own_schema = item.table.as_ref().map(|row| row.table.schema);
+            item.name == name && schema.is_none_or(|schema| own_schema.is_none() || schema == own_schema)
+        };
+        for scope in self.scopes.iter().rev() {
+            let mut meant = scope.visible().iter().filter(is_meant);
+            match (meant.next(), meant.next()) {
+                (None, _) => {}
+                (Some(item), None) => return Ok(item),
+                _ => {
+                    let message = format!("table reference \"{name}\" is ambiguous");
+                    return Err(Error::new(SqlState::AMBIGUOUS_ALIAS, message));
+                }
+            }
+        }
+        let is_out_of_sight = |item: &Item| {
+            item.name == name || item.table.as_ref().is_some_and(|row| row.table.name == name)
+        };
+        let exists = self.scopes.iter().flat_map(|scope| &scope.items).any(is_out_of_sight);
+        let fault = if exists { "invalid reference to" } else { "missing" };
+        let message = format!("{fault} FROM-clause entry for table \"{name}\"");
+        Err(Error::new(SqlState::UNDEFINED_TABLE, message))
+    }
+}
+
+pub(super) fn is_star(reference: &ColumnRef) -> bool {
+    reference.fields.last().is_some_and(|field| matches!(field.node, Some(NodeEnum::AStar(_))))
+}
+
+/// The column of that name, if there is one, and an error if there are two.
+pub(super) fn only<'a>(
+    columns: impl Iterator<Item = &'a Output>,
+    name: &str,
+) -> Result<Option<&'a Output>> {
+    let mut named = columns.filter(|column| column.name == name);
+    match (named.next(), named.next()) {
+        (found, None) => Ok(found),
+        _ => {
+            let message = format!("column reference \"{name}\" is ambiguous");
+            Err(Error::new(SqlState::AMBIGUOUS_COLUMN, message))
+        }
+    }
+}

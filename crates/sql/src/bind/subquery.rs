@@ -1,0 +1,137 @@
+//! Subqueries within expressions.
+
+use std::sync::Arc;
+
+use rookery_syntax::ast::{Node, NodeEnum, SubLink, SubLinkType};
+use rookery_value::{Error, Result, SqlState, Type};
+
+use super::coerce::array_of;
+use super::select::Select;
+use super::{Binder, Clause, Located, fault};
+use crate::expr::{Comparison, Expr, Op, Slot, SlotSet, Subquery, Yield};
+use crate::plan::{Plan, Relation};
+use crate::tree;
+
+/// A subquery whose outputs have yet to be made into one value.
+struct Inner {
+    relation: Relation,
+    outputs: Vec<Expr>,
+    volatile: bool,
+}
+
+impl Binder<'_> {
+    pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Expr> {
+        let mut inner = self.inner(link, &[])?;
+        let kind = link.sub_link_type();
+        match kind {
+            SubLinkType::ExistsSublink => return Ok(self.subquery(inner, Yield::Exists, Type::Bool)),
+            SubLinkType::AnySublink | SubLinkType::AllSublink => return self.quantified(link, inner),
+            _ => {}
+        }
+        let Ok([output]) = <[Expr; 1]>::try_from(std::mem::take(&mut inner.outputs)) else {
+            return fault(SqlState::SYNTAX_ERROR, link.location, "subquery must return only one column");
+        };
+        let (ty, typmod) = (output.ty, output.typmod);
+        let expr = match kind {
+            SubLinkType::ArraySublink => self.subquery(inner, Yield::Array(output), array_of(ty)?),
+            _ => self.subquery(inner, Yield::Scalar(output), ty),
+        };
+        Ok(expr.with_typmod(typmod))
+    }
+
+    /// The values of `(a, b)` or of `(SELECT a, b ...)`. If an expression comes with them, it must
+    /// be put in its slot before they are computed.
+    pub fn row(&mut self, node: &Node, hints: &[Type]) -> Result<(Option<(Slot, Expr)>, Vec<Expr>)> {
+        self.in_clause(Clause::Set, |binder| binder.fields(node, hints))
+    }
+
+    pub(super) fn fields(&mut self, node: &Node, hints: &[Type]) -> Result<(Option<(Slot, Expr)>, Vec<Expr>)> {
+        match &node.node {
+            Some(NodeEnum::RowExpr(row)) => Ok((None, self.bind_all(&row.args)?)),
+            Some(NodeEnum::SubLink(link)) if link.sub_link_type() == SubLinkType::ExprSublink => {
+                let (inner, slot) = (self.inner(link, hints)?, self.new_slot());
+                let field = |(position, output): (usize, &Expr)| {
+                    let row = vec![Expr::slot(slot, Type::Record)];
+                    Expr::apply(Op::Field(position), row, output.ty).at(link.location)
+                };
+                let fields = inner.outputs.iter().enumerate().map(field).collect();
+                let row = Yield::Scalar(Expr::row(inner.outputs.clone()));
+                Ok((Some((slot, self.subquery(inner, row, Type::Record))), fields))
+            }
+            _ => Err(Error::unsupported("a source of several values other than ROW() or a subquery")),
+        }
+    }
+
+    fn inner(&mut self, link: &SubLink, hints: &[Type]) -> Result<Inner> {
+        let clause = self.scope().clause;
+        if clause.is_stored() {
+            let message = format!("cannot use subquery in {}", clause.name().trim_end_matches('s'));
+            return fault(SqlState::FEATURE_NOT_SUPPORTED, link.location, message);
+        }
+        let volatiles = self.volatiles;
+        let Select { relation, mut outputs, .. } = self.select(tree::select(&link.subselect)?)?;
+        self.resolve_outputs(&mut outputs, hints)?;
+        let outputs = outputs.into_iter().map(|output| output.expr).collect();
+        Ok(Inner { relation, outputs, volatile: self.volatiles > volatiles })
+    }
+
+    fn subquery(&mut self, inner: Inner, yields: Yield, ty: Type) -> Expr {
+        let output = match &yields {
+            Yield::Exists => None,
+            Yield::Scalar(output) | Yield::Array(output) | Yield::Set(output) => Some(output),
+        };
+        let (plan, free) = self.plan_for(inner.relation, output, output.is_none());
+        // As in PostgreSQL, one that is not correlated runs once, whatever it calls.
+        let volatile = inner.volatile && !free.is_empty();
+        let (free, cache) = (free.into_iter().collect(), self.planner.new_cache());
+        let subquery = Subquery { plan, yields, free, volatile, cache };
+        Expr::apply(Op::Subquery(Arc::new(subquery)), Vec::new(), ty)
+    }
+
+    /// A plan that fills what `outputs` read, and the slots of outer queries that either reads.
+    pub(super) fn plan_for<'e>(
+        &mut self,
+        relation: Relation,
+        outputs: impl IntoIterator<Item = &'e Expr>,
+        limited: bool,
+    ) -> (Plan, SlotSet) {
+        let needed: SlotSet = outputs.into_iter().flat_map(Expr::slots).collect();
+        let free = &(&needed - &relation.defines()) | &relation.free();
+        (self.planner.plan(relation, needed, limited), free)
+    }
+
+    /// IN, ANY and ALL. The subquery becomes an array, and a sorted one where it is searched.
+    fn quantified(&mut self, link: &SubLink, mut inner: Inner) -> Result<Expr> {
+        let node = tree::given(link.testexpr.as_deref())?;
+        let tested = match &node.node {
+            Some(NodeEnum::RowExpr(row)) => self.bind_all(&row.args)?,
+            _ => vec![self.bind(node)?],
+        };
+        if tested.len() != inner.outputs.len() || tested.is_empty() {
+            let amount = if tested.len() < inner.outputs.len() { "many" } else { "few" };
+            return fault(SqlState::SYNTAX_ERROR, link.location, format!("subquery has too {amount} columns"));
+        }
+        let symbol = tree::names(&link.oper_name).pop().unwrap_or("=");
+        let all = link.sub_link_type() == SubLinkType::AllSublink;
+        let (mut tests, mut lefts, mut rights) = (Vec::new(), Vec::new(), Vec::new());
+        for (left, right) in tested.into_iter().zip(std::mem::take(&mut inner.outputs)) {
+            let (test, [left, right]) = self.test(symbol, left, right).at(link.location)?;
+            tests.push(test);
+            lefts.push(left);
+            rights.push(right);
+        }
+        let searching = Op::Compare(if all { Comparison::NotEqual } else { Comparison::Equal });
+        let row = tests.len() > 1;
+        let [left, right] = [lefts, rights].map(|mut side| if row { Expr::row(side) } else { side.remove(0) });
+        if tests.iter().all(|test| *test == searching) {
+            let set = self.subquery(inner, Yield::Set(right), Type::Unknown);
+            return Ok(Expr::apply(Op::InSorted { row }, vec![left, set], Type::Bool).negated_if(all));
+        }
+        if row {
+            return Err(Error::unsupported(format!("comparing rows by {symbol} with ANY or ALL")));
+        }
+        let array = self.subquery(inner, Yield::Array(right), Type::Unknown);
+        let test = Box::new(tests.remove(0));
+        Ok(Expr::apply(Op::Quantified { test, all }, vec![left, array], Type::Bool))
+    }
+}

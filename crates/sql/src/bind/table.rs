@@ -1,0 +1,172 @@
+//! What a relation's name stands for: a table, a view, a sequence or a WITH query.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::{NodeEnum, RangeVar};
+use rookery_value::{Error, Result, SqlState, Type, Value};
+
+use super::scope::{Item, Lockable, Scope};
+use super::select::Select;
+use super::{Binder, Clause, Located, fault, unplaced};
+use crate::catalog::{self, Entry, Index, PartSource, Sequence, Table, View};
+use crate::context::Context;
+use crate::error::KvResult;
+use crate::expr::Expr;
+use crate::plan::{Computed, IndexShape, Output, Relation, Rows, Step, TableRow, TableSource};
+use crate::tree;
+
+/// The guess at the size of a relation whose rows are computed.
+const COMPUTED_ROWS: f64 = 100.0;
+
+impl Binder<'_> {
+    /// Looks up the table that a statement writes.
+    pub fn table(&mut self, name: &RangeVar) -> Result<Arc<Table>> {
+        match self.entry(name)? {
+            Entry::Table(table) => Ok(table),
+            Entry::View(view) => Err(Error::unsupported(format!("writing to view \"{}\"", view.name))),
+            _ => {
+                let message = format!("cannot change sequence \"{}\"", name.relname);
+                Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
+            }
+        }
+    }
+
+    /// Gives a table slots, and puts it in the present scope.
+    pub fn add_table(&mut self, table: &Arc<Table>, alias: Option<&str>) -> TableRow {
+        let row = self.table_row(table);
+        self.show_table(&row, alias);
+        row
+    }
+
+    pub(super) fn show_table(&mut self, row: &TableRow, alias: Option<&str>) {
+        let name = alias.unwrap_or(&row.table.name).to_owned();
+        self.scope_mut().items.push(Item { name, ..table_item(row) });
+    }
+
+    /// The rows of a name in FROM, and their item, which has yet to be given its name.
+    pub(super) fn named(&mut self, name: &RangeVar) -> Result<(Relation, Item)> {
+        if name.schemaname.is_empty()
+            && let Some(select) = self.cte(&name.relname).at(name.location)?
+        {
+            return self.derived(Select { lockable: Lockable::default(), ..select });
+        }
+        match self.entry(name)? {
+            Entry::Table(table) => {
+                let row = self.table_row(&table);
+                Ok((self.table_relation(&row)?, table_item(&row)))
+            }
+            Entry::View(view) => {
+                let select = self.view(&view).map_err(unplaced)?;
+                self.derived(select)
+            }
+            Entry::Sequence(sequence) => {
+                let columns = [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+                let select = self.computed(sequence, &columns);
+                self.derived(select)
+            }
+            Entry::Schema(_) => tree::given(None),
+        }
+    }
+
+    fn entry(&mut self, name: &RangeVar) -> Result<Entry> {
+        let (catalog, search_path) = self.names();
+        let relation = catalog.resolve(search_path, &name.schemaname, &name.relname).at(name.location)?;
+        let entry = match relation {
+            catalog::Relation::Table(table) => Entry::Table(table.clone()),
+            catalog::Relation::View(view) => Entry::View(view.clone()),
+            catalog::Relation::Sequence(sequence) => Entry::Sequence(sequence.clone()),
+            catalog::Relation::Index(..) => {
+                let message = format!("\"{}\" is an index", name.relname);
+                return fault(SqlState::WRONG_OBJECT_TYPE, name.location, message);
+            }
+        };
+        self.relations.insert(entry.oid());
+        Ok(entry)
+    }
+
+    fn table_row(&mut self, table: &Arc<Table>) -> TableRow {
+        TableRow { table: table.clone(), first: self.new_slots(TableRow::slot_count(table)) }
+    }
+
+    pub(super) fn table_relation(&mut self, row: &TableRow) -> Result<Relation> {
+        let indexes = row.table.indexes.iter().enumerate();
+        let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
+        let indexes = shapes.collect::<Result<_>>()?;
+        Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))
+    }
+
+    fn index_shape(&mut self, row: &TableRow, position: usize, index: &Index) -> Result<IndexShape> {
+        let mut parts = Vec::new();
+        for part in &index.parts {
+            parts.push(match &part.source {
+                PartSource::Column(id) => column_expr(row, row.table.position(*id)),
+                PartSource::Expression(formula) => self.formula(&formula.sql, row, Clause::Index)?,
+            });
+        }
+        let predicate = match &index.predicate {
+            Some(formula) => self.formula(&formula.sql, row, Clause::Index)?.conjuncts(),
+            None => Vec::new(),
+        };
+        Ok(IndexShape { position, parts, predicate })
+    }
+
+    fn view(&mut self, view: &View) -> Result<Select> {
+        let statement = rookery_syntax::parse(&view.sql)?;
+        let Some(NodeEnum::SelectStmt(query)) = &statement.tree else { return tree::given(None) };
+        let names = Arc::new((self.catalog.as_seen_by(view), view.search_path.clone()));
+        let outer_names = self.view.replace(names);
+        let outer_scopes = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
+        let select = self.select(query);
+        (self.view, self.scopes) = (outer_names, outer_scopes);
+        let mut select = select?;
+        select.outputs.truncate(view.columns.len());
+        for ((output, column), number) in select.outputs.iter_mut().zip(&view.columns).zip(1..) {
+            output.name.clone_from(&column.name);
+            output.origin = Some((view.oid, ColumnId(number)));
+        }
+        Ok(select)
+    }
+
+    /// A relation whose rows are computed when it is read.
+    fn computed(&mut self, rows: Arc<dyn Rows>, columns: &[(&str, Type)]) -> Select {
+        let columns = columns.iter().map(|&(name, ty)| Output {
+            name: name.to_owned(),
+            expr: Expr::null(ty),
+            origin: None,
+        });
+        let step = |slots| Step::Computed(Arc::new(Computed { rows, slots }));
+        self.source(columns.collect(), COMPUTED_ROWS, Default::default(), false, step)
+    }
+}
+
+fn column_expr(row: &TableRow, position: usize) -> Expr {
+    let column = &row.table.columns[position];
+    Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod)
+}
+
+fn table_item(row: &TableRow) -> Item {
+    let shown = row.table.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden());
+    let columns = shown.map(|(position, column)| Output {
+        name: column.name.clone(),
+        expr: column_expr(row, position),
+        origin: Some((row.table.oid, column.id)),
+    });
+    let (table, lockable) = (Some(row.clone()), Lockable::Tables(vec![row.clone()]));
+    Item { columns: columns.collect(), table, lockable, ..Item::default() }
+}
+
+#[async_trait]
+impl Rows for Sequence {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    async fn rows(&self, context: &mut Context<'_>) -> Result<Vec<Vec<Value>>> {
+        let state = context.kv.sequence_state(self.counter).await.sql()?;
+        let (last_value, is_called) =
+            state.map_or((self.rule.start, false), |state| (state.last_value, state.is_called));
+        Ok(vec![vec![last_value.into(), 0.into(), is_called.into()]])
+    }
+}

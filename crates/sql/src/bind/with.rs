@@ -1,0 +1,236 @@
+//! WITH queries.
+//!
+//! One that is free of side effects is put in place of its first mention, so that conditions
+//! reach its indexes. Later mentions, and every mention of any other, share one run of it.
+
+use std::sync::Arc;
+
+use rookery_syntax::ast::{
+    CommonTableExpr, CteMaterialize, NodeEnum, SelectStmt, SetOperation, WithClause,
+};
+use rookery_value::cast::CastContext;
+use rookery_value::{Error, Result, SqlState};
+
+use super::from::rename;
+use super::select::{Select, comparable};
+use super::set::has_own_clauses;
+use super::{Binder, fault};
+use crate::expr::{Slot, SlotSet};
+use crate::plan::{CacheId, Output, Recursion, Replay, Shared, Step};
+use crate::tree::{self, each};
+
+/// The guesses at the rows of one round of a recursion, and of all its rounds or of a write.
+const ROUND_ROWS: f64 = 10.0;
+const UNKNOWN_ROWS: f64 = 100.0;
+/// Each lookup of a name walks them all.
+const QUERIES_PER_WITH_MAX: usize = 1000;
+
+pub(super) struct Cte {
+    name: String,
+    /// Their names and types.
+    columns: Vec<Output>,
+    state: State,
+    /// How much deeper a plan gets where it is mentioned.
+    depth: usize,
+}
+
+enum State {
+    /// Its own text is being bound, and may not mention it here.
+    Open,
+    /// `select` is there until its first mention takes it.
+    Inlined { select: Option<Box<Select>>, text: Box<SelectStmt> },
+    Shared { shared: Arc<Shared>, cache: CacheId, volatile: bool, is_unread: bool },
+    /// Within its recursive arm, it stands for the rows of the last round.
+    Work { cache: CacheId, round: Slot, is_unread: bool },
+    Written(CacheId),
+}
+
+impl Binder<'_> {
+    /// The WITH of an INSERT, an UPDATE or a DELETE.
+    pub fn with(&mut self, with: Option<&WithClause>) -> Result<()> {
+        self.with_queries(with, self.scopes.len() == 1)
+    }
+
+    pub(super) fn with_queries(&mut self, with: Option<&WithClause>, is_top: bool) -> Result<()> {
+        let Some(with) = with else { return Ok(()) };
+        if with.ctes.len() > QUERIES_PER_WITH_MAX {
+            return Err(super::too_complex("the WITH clause has too many queries"));
+        }
+        for cte in each!(CommonTableExpr in with.ctes) {
+            let name = cte.ctename.clone();
+            if self.scope().ctes.iter().any(|other| other.name == name) {
+                let message = format!("WITH query name \"{name}\" specified more than once");
+                return fault(SqlState::DUPLICATE_ALIAS, cte.location, message);
+            }
+            if cte.search_clause.is_some() || cte.cycle_clause.is_some() {
+                return Err(Error::unsupported("SEARCH or CYCLE"));
+            }
+            // Without RECURSIVE, its own name means whatever it meant before.
+            let own_name = if with.recursive { name.clone() } else { String::new() };
+            let open = Cte { name: own_name, columns: Vec::new(), state: State::Open, depth: 0 };
+            self.scope_mut().ctes.push(open);
+            let outer_deepest = std::mem::replace(&mut self.deepest, self.depth);
+            let (mut columns, state) = self.define(cte, with.recursive, is_top)?;
+            let depth = std::mem::replace(&mut self.deepest, outer_deepest) - self.depth;
+            rename(&mut columns, &cte.aliascolnames, "WITH query", &name)?;
+            self.scope_mut().ctes.pop();
+            self.scope_mut().ctes.push(Cte { name, columns, state, depth });
+        }
+        Ok(())
+    }
+
+    fn define(&mut self, cte: &CommonTableExpr, recursive: bool, is_top: bool) -> Result<(Vec<Output>, State)> {
+        let text = match tree::given(tree::inner(&cte.ctequery))? {
+            NodeEnum::SelectStmt(text) => text,
+            _ if !is_top => {
+                let message = "WITH clause containing a data-modifying statement must be at the top level";
+                return fault(SqlState::FEATURE_NOT_SUPPORTED, cte.location, message);
+            }
+            statement => {
+                let write = self.in_new_scope(|binder| crate::write::bind(binder, statement))?;
+                let (columns, cache) = (write.outputs().to_vec(), self.planner.new_cache());
+                self.shape.writes.push((cache, Arc::new(write)));
+                self.writes = true;
+                return Ok((columns, State::Written(cache)));
+            }
+        };
+        let volatiles = self.volatiles;
+        let recursion = match recursive && text.op() == SetOperation::SetopUnion {
+            true => self.nested(1, 1, |binder| binder.recursion(cte, text, volatiles))?,
+            false => None,
+        };
+        let is_recursive = recursion.is_some();
+        let mut select = recursion.map_or_else(|| self.select(text), Ok)?;
+        self.resolve_outputs(&mut select.outputs, &[])?;
+        let (columns, volatile) = (select.outputs.clone(), self.volatiles > volatiles);
+        if volatile || is_recursive || cte.ctematerialized() == CteMaterialize::Always {
+            return Ok((columns, self.share(select, volatile)));
+        }
+        Ok((columns, State::Inlined { select: Some(Box::new(select)), text: text.clone() }))
+    }
+
+    fn share(&mut self, select: Select, volatile: bool) -> State {
+        let (query, free) = self.plan_select(select);
+        let shared = Arc::new(Shared { query, free: free.into_iter().collect() });
+        State::Shared { shared, cache: self.planner.new_cache(), volatile, is_unread: true }
+    }
+
+    /// Binds a union whose second arm may mention it. Gives nothing if it turns out not to.
+    fn recursion(&mut self, cte: &CommonTableExpr, text: &SelectStmt, volatiles: usize) -> Result<Option<Select>> {
+        let (level, work, round) = (self.scopes.len() - 1, self.planner.new_cache(), self.new_slot());
+        let mut arms = self.in_new_scope(|binder| {
+            binder.with_queries(text.with_clause.as_ref(), false)?;
+            let mut initial = binder.select(tree::given(text.larg.as_deref())?)?;
+            binder.resolve_outputs(&mut initial.outputs, &[])?;
+            let own = tree::given(binder.scopes[level].ctes.last_mut())?;
+            own.columns.clone_from(&initial.outputs);
+            rename(&mut own.columns, &cte.aliascolnames, "WITH query", &cte.ctename)?;
+            own.state = State::Work { cache: work, round, is_unread: true };
+            Ok(vec![initial, binder.select(tree::given(text.rarg.as_deref())?)?])
+        })?;
+        let own = tree::given(self.scopes[level].ctes.last_mut())?;
+        if let State::Work { is_unread: true, .. } = std::mem::replace(&mut own.state, State::Open) {
+            return Ok(None);
+        }
+        if has_own_clauses(text) {
+            return Err(Error::unsupported("ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query"));
+        }
+        let initial = arms[0].outputs.clone();
+        let outputs = self.unify_arms("UNION", &mut arms)?;
+        for ((first, overall), number) in initial.iter().zip(&outputs).zip(1..) {
+            let [first_type, overall_type] = [first, overall].map(|o| o.expr.ty.format(o.expr.typmod));
+            if first_type != overall_type {
+                let message = format!(
+                    "recursive query \"{}\" column {number} has type {first_type} in non-recursive \
+                     term but type {overall_type} overall",
+                    cte.ctename
+                );
+                return fault(SqlState::DATATYPE_MISMATCH, first.expr.location, message);
+            }
+            if !text.all {
+                comparable(overall.expr.clone())?;
+            }
+        }
+        let (mut arms, mut free) = self.plan_arms(arms);
+        free.remove(&round);
+        let (step, initial, distinct) = (arms.remove(1), arms.remove(0), !text.all);
+        let step = |slots| Step::Recursion(Arc::new(Recursion { initial, step, distinct, work, round, slots }));
+        Ok(Some(self.source(outputs, UNKNOWN_ROWS, free, self.volatiles > volatiles, step)))
+    }
+
+    /// The rows of the WITH query of that name, if one is in sight.
+    pub(super) fn cte(&mut self, name: &str) -> Result<Option<Select>> {
+        let found = self.scopes.iter().enumerate().rev().find_map(|(level, scope)| {
+            Some((level, scope.ctes.iter().position(|cte| cte.name == name)?))
+        });
+        let Some((level, position)) = found else { return Ok(None) };
+        self.nested(self.scopes[level].ctes[position].depth, 1, |_| Ok(()))?;
+        if let State::Inlined { select: None, .. } = self.scopes[level].ctes[position].state {
+            self.bind_again(level, position)?;
+        }
+        let cte = &mut self.scopes[level].ctes[position];
+        let columns = cte.columns.clone();
+        let mut replay =
+            Replay { name: name.to_owned(), cache: CacheId(0), shared: None, is_first: false, slots: Vec::new() };
+        let (rows, free, volatile) = match &mut cte.state {
+            State::Inlined { select, .. } => {
+                return Ok(select.take().map(|select| Select { outputs: columns, ..*select }));
+            }
+            State::Shared { shared, cache, volatile, is_unread } => {
+                (replay.cache, replay.shared) = (*cache, Some(shared.clone()));
+                replay.is_first = std::mem::take(is_unread);
+                (shared.query.plan.rows, shared.free.iter().copied().collect(), *volatile)
+            }
+            State::Work { cache, round, is_unread: is_unread @ true } => {
+                (replay.cache, *is_unread) = (*cache, false);
+                (ROUND_ROWS, SlotSet::from([*round]), false)
+            }
+            State::Written(cache) if !columns.is_empty() => {
+                replay.cache = *cache;
+                (UNKNOWN_ROWS, SlotSet::new(), false)
+            }
+            state => return Err(state.refusal(name)),
+        };
+        let step = |slots| Step::Replay(Arc::new(Replay { slots, ..replay }));
+        Ok(Some(self.source(columns, rows, free, volatile, step)))
+    }
+
+    /// A second mention needs slots of its own, so the text is bound again where it was written.
+    fn bind_again(&mut self, level: usize, position: usize) -> Result<()> {
+        let inner_scopes = self.scopes.split_off(level + 1);
+        let mut hidden = self.scope_mut().ctes.split_off(position);
+        let select = match &hidden[0].state {
+            State::Inlined { text, .. } => self.without_tables(|binder| binder.select(text)),
+            _ => tree::given(None),
+        };
+        let state = select.and_then(|mut select| {
+            for (output, column) in select.outputs.iter_mut().zip(&hidden[0].columns) {
+                output.expr = self.coerce(output.expr.clone(), column.expr.ty, CastContext::Implicit)?;
+            }
+            Ok(self.share(select, false))
+        });
+        let outcome = state.map(|state| hidden[0].state = state);
+        self.scope_mut().ctes.append(&mut hidden);
+        self.scopes.extend(inner_scopes);
+        outcome
+    }
+}
+
+impl State {
+    fn refusal(&self, name: &str) -> Error {
+        let reference = format!("recursive reference to query \"{name}\" must");
+        match self {
+            State::Written(_) => {
+                let message = format!("WITH query \"{name}\" does not have a RETURNING clause");
+                Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            }
+            State::Work { .. } => {
+                Error::new(SqlState::INVALID_RECURSION, format!("{reference} not appear more than once"))
+            }
+            _ => {
+                let message = format!("{reference} appear only after UNION, in its recursive term");
+                Error::new(SqlState::INVALID_RECURSION, message)
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! A plan as lines of text, for EXPLAIN.
+
+use std::fmt::Write;
+
+use rookery_kv::Direction;
+
+use super::Frame;
+use crate::expr::{Expr, Op};
+use crate::plan::{Choice, Plan, Query, Scan, Span, Step};
+
+/// With the `frame` of a run that counted, each step also shows the rows that it gave in all.
+pub fn describe(plan: &Plan, outputs: &[&Expr], costs: bool, frame: Option<&Frame>) -> Vec<String> {
+    let mut printer = Printer { lines: Vec::new(), costs, frame };
+    printer.plan(plan, 0);
+    outputs.iter().for_each(|expr| printer.subqueries(expr, 1));
+    printer.lines
+}
+
+struct Printer<'a> {
+    lines: Vec<String>,
+    costs: bool,
+    frame: Option<&'a Frame>,
+}
+
+impl Printer<'_> {
+    fn line(&mut self, depth: usize, text: &str) {
+        self.lines.push(match depth {
+            0 => text.to_owned(),
+            _ => format!("{:indent$}->  {text}", "", indent = depth * 6 - 4),
+        });
+    }
+
+    fn plan(&mut self, plan: &Plan, depth: usize) {
+        let (mut title, inputs, exprs) = parts(&plan.step);
+        if self.costs {
+            let _ = write!(title, "  (rows={:.0})", plan.rows);
+        }
+        if let Some(counts) = self.frame.and_then(|frame| frame.counts.as_ref()) {
+            let rows = counts.get(&std::ptr::from_ref(plan).addr()).unwrap_or(&0);
+            let _ = write!(title, " (actual rows={rows})");
+        }
+        self.line(depth, &title);
+        inputs.iter().for_each(|input| self.plan(input, depth + 1));
+        exprs.iter().for_each(|expr| self.subqueries(expr, depth + 1));
+    }
+
+    fn subqueries(&mut self, expr: &Expr, depth: usize) {
+        match expr.as_apply() {
+            Some((Op::Subquery(subquery), _)) => {
+                self.line(depth, if subquery.free.is_empty() { "InitPlan" } else { "SubPlan" });
+                self.plan(&subquery.plan, depth + 1);
+            }
+            Some((_, operands)) if !expr.is_pure() => {
+                operands.iter().for_each(|operand| self.subqueries(operand, depth));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A step's title, its inputs, and the expressions of it that often hold subqueries.
+fn parts(step: &Step) -> (String, Vec<&Plan>, Vec<&Expr>) {
+    fn plans<'a>(queries: impl IntoIterator<Item = &'a Query>) -> Vec<&'a Plan> {
+        queries.into_iter().map(|query| &query.plan).collect()
+    }
+    let (title, inputs) = match step {
+        Step::Scan(scan) => {
+            let keys = scan.path.spans.iter().flat_map(|span| &span.equal);
+            let keys = keys.filter_map(|choice| match choice {
+                Choice::One(expr) | Choice::Any(expr) => Some(expr),
+                Choice::Null => None,
+            });
+            return (scan_title(scan), Vec::new(), keys.chain(&scan.filter).collect());
+        }
+        Step::Filter(over) => return ("Filter".into(), vec![&over.input], over.task.iter().collect()),
+        Step::Compute(over) => {
+            let exprs = over.task.iter().map(|(_, expr)| expr).collect();
+            return ("Compute".into(), vec![&over.input], exprs);
+        }
+        Step::Computed(computed) => {
+            return (format!("Computed Scan on {}", computed.rows.name()), Vec::new(), Vec::new());
+        }
+        // Only its first reader shows the query, or a chain of them would be shown exponentially.
+        Step::Replay(replay) => {
+            let shared = replay.shared.iter().filter(|_| replay.is_first);
+            let inputs = plans(shared.map(|shared| &shared.query));
+            return (format!("CTE Scan on {}", replay.name), inputs, Vec::new());
+        }
+        Step::Values(values) if values.slots.is_empty() => ("Result", Vec::new()),
+        Step::Values(_) => ("Values Scan", Vec::new()),
+        Step::Recursion(plan) => ("Recursive Union", plans([&plan.initial, &plan.step])),
+        Step::Append(plan) => ("Append", plans(&plan.arms)),
+        Step::Combine(plan) if plan.intersect => ("Intersect", plans([&plan.left, &plan.right])),
+        Step::Combine(plan) => ("Except", plans([&plan.left, &plan.right])),
+        Step::Join(join) if join.padding.is_some() => {
+            ("Nested Loop Left Join", vec![&join.left, &join.right])
+        }
+        Step::Join(join) => ("Nested Loop", vec![&join.left, &join.right]),
+        Step::FullJoin(join) => ("Hash Full Join", vec![&join.left, &join.right.input]),
+        Step::Hashed(hashed) if hashed.keys.is_empty() => ("Materialize", vec![&hashed.input]),
+        Step::Hashed(hashed) => ("Hash Lookup", vec![&hashed.input]),
+        Step::Expand(over) => ("ProjectSet", vec![&over.input]),
+        Step::Group(over) if over.task.keys.is_empty() => ("Aggregate", vec![&over.input]),
+        Step::Group(over) => ("HashAggregate", vec![&over.input]),
+        Step::Window(over) => ("WindowAgg", vec![&over.input]),
+        Step::Sort(over) => ("Sort", vec![&over.input]),
+        Step::Distinct(over) => ("Unique", vec![&over.input]),
+        Step::Limit(over) => ("Limit", vec![&over.input]),
+        Step::Lock(over) => ("LockRows", vec![&over.input]),
+    };
+    (title.to_owned(), inputs, Vec::new())
+}
+
+/// Such as `Index Scan using orders_pkey on orders (2 equal, range) with filter`.
+fn scan_title(scan: &Scan) -> String {
+    let table = &scan.row.table;
+    let filter = if scan.filter.is_empty() { "" } else { " with filter" };
+    let Some(position) = scan.path.index else {
+        return format!("Seq Scan on {}{filter}", table.name);
+    };
+    let backward = if scan.path.direction == Direction::Backward { " Backward" } else { "" };
+    let span = |span: &Span| {
+        let has_range = span.lower.is_some() || span.upper.is_some();
+        format!("{} equal{}", span.equal.len(), if has_range { ", range" } else { "" })
+    };
+    let spans = match &scan.path.spans[..] {
+        [only] => span(only),
+        several => format!("{} spans", several.len()),
+    };
+    let index = &table.indexes[position].name;
+    format!("Index Scan{backward} using {index} on {} ({spans}){filter}", table.name)
+}

@@ -1,0 +1,212 @@
+//! All that one run of a statement keeps between rows, apart from its cursors.
+
+use std::any::Any;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rookery_value::{Error, Result, SqlState, Value};
+use rustc_hash::FxHashMap;
+
+use super::source::Kept;
+use crate::context::Context;
+use crate::expr::{Slot, is_identical};
+use crate::plan::{CacheId, TableRow};
+use crate::write::Write;
+
+/// What all the sorts, hash tables and groups of one statement may hold together.
+const STATEMENT_MEMORY_BYTES_MAX: usize = 512 << 20;
+/// What the allocator and a container add to each row that is held.
+const ROW_OVERHEAD_BYTES: usize = 48;
+/// A statement gives other tasks a turn after this many rows, counted at every step.
+const ROWS_PER_TURN: u32 = 2048;
+
+/// What a statement needs of its frame.
+#[derive(Clone, Default)]
+pub struct Shape {
+    pub slots: usize,
+    /// The WITH queries that change data, and where to keep the rows that they return.
+    pub writes: Vec<(CacheId, Arc<Write>)>,
+}
+
+pub struct Frame {
+    slots: Vec<Value>,
+    parameters: Vec<Value>,
+    caches: FxHashMap<CacheId, Cached>,
+    /// Made on first use, so that a statement which holds no rows back allocates nothing for it.
+    held_bytes: Option<Arc<AtomicUsize>>,
+    rows_this_turn: u32,
+    /// Never repeats within a run.
+    rounds: i64,
+    /// For EXPLAIN ANALYZE: the rows that each step has given.
+    pub(super) counts: Option<FxHashMap<usize, u64>>,
+}
+
+struct Cached {
+    /// The values of the outer slots that it was computed from.
+    basis: Vec<Value>,
+    content: Box<dyn Any + Send + Sync>,
+}
+
+/// Memory that counts against the statement's limit until this is dropped.
+#[derive(Default)]
+pub(super) struct Charge {
+    account: Option<Arc<AtomicUsize>>,
+    bytes: usize,
+}
+
+impl Shape {
+    /// Runs the WITH queries that change data. The rest of the statement does not see their changes.
+    pub async fn begin(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        for (cache, write) in &self.writes {
+            let mut returned = Vec::new();
+            Box::pin(write.run(context, frame, &mut returned)).await?;
+            let kept = Kept::complete(returned, frame)?;
+            frame.keep(*cache, &[], kept);
+        }
+        Ok(())
+    }
+}
+
+impl Frame {
+    pub fn new(shape: &Shape, parameters: Vec<Value>) -> Frame {
+        Frame {
+            slots: vec![Value::Null; shape.slots],
+            parameters,
+            caches: FxHashMap::default(),
+            held_bytes: None,
+            rows_this_turn: 0,
+            rounds: 0,
+            counts: None,
+        }
+    }
+
+    pub fn slots(&self) -> &[Value] {
+        &self.slots
+    }
+
+    pub fn parameters(&self) -> &[Value] {
+        &self.parameters
+    }
+
+    /// Columns that the plan was not asked for hold anything.
+    pub fn row(&self, row: &TableRow) -> &[Value] {
+        &self.slots[row.first.0 as usize..row.key().0 as usize]
+    }
+
+    pub fn row_mut(&mut self, row: &TableRow) -> &mut [Value] {
+        &mut self.slots[row.first.0 as usize..row.key().0 as usize]
+    }
+
+    /// The key of a row that is claimed.
+    pub fn key(&self, row: &TableRow) -> &[u8] {
+        self.bytes(row.key())
+    }
+
+    /// A target's row as it is stored.
+    pub fn stored(&self, row: &TableRow) -> &[u8] {
+        self.bytes(row.stored())
+    }
+
+    fn bytes(&self, slot: Slot) -> &[u8] {
+        if let Value::Bytea(bytes) = &self[slot] { bytes } else { &[] }
+    }
+
+    /// Makes the steps count their rows, for [`super::describe`].
+    pub fn start_counting(&mut self) {
+        self.counts = Some(FxHashMap::default());
+    }
+
+    #[inline]
+    pub(super) fn count_row(&mut self, step: usize) {
+        if let Some(counts) = &mut self.counts {
+            *counts.entry(step).or_default() += 1;
+        }
+    }
+
+    /// Counts one row's worth of work, and lets other tasks run if enough has been done.
+    #[inline]
+    pub(super) async fn take_turns(&mut self, context: &mut Context<'_>) {
+        self.rows_this_turn += 1;
+        if self.rows_this_turn >= ROWS_PER_TURN {
+            self.rows_this_turn = 0;
+            context.kv.yield_now().await;
+        }
+    }
+
+    pub(super) fn new_round(&mut self) -> Value {
+        self.rounds += 1;
+        Value::Int(self.rounds)
+    }
+
+    pub(super) fn save(&self, slots: &[Slot]) -> Vec<Value> {
+        slots.iter().map(|&slot| self[slot].clone()).collect()
+    }
+
+    pub(super) fn fill(&mut self, slots: &[Slot], values: impl IntoIterator<Item = Value>) {
+        slots.iter().zip(values).for_each(|(&slot, value)| self[slot] = value);
+    }
+
+    pub(super) fn clear(&mut self, slots: &[Slot]) {
+        self.fill(slots, std::iter::repeat(Value::Null));
+    }
+
+    /// Keeps something for as long as the `free` slots hold what they hold now.
+    pub(super) fn keep(&mut self, cache: CacheId, free: &[Slot], content: impl Any + Send + Sync) {
+        self.caches.insert(cache, Cached { basis: self.save(free), content: Box::new(content) });
+    }
+
+    pub(super) fn recall<T: Any>(&mut self, cache: CacheId, free: &[Slot]) -> Option<&mut T> {
+        let cached = self.caches.get_mut(&cache)?;
+        let is_unchanged = |(slot, then): (&Slot, _)| is_identical(&self.slots[slot.0 as usize], then);
+        let is_fresh = free.iter().zip(&cached.basis).all(is_unchanged);
+        cached.content.downcast_mut().filter(|_| is_fresh)
+    }
+}
+
+impl Index<Slot> for Frame {
+    type Output = Value;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &Value {
+        &self.slots[slot.0 as usize]
+    }
+}
+
+impl IndexMut<Slot> for Frame {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut Value {
+        &mut self.slots[slot.0 as usize]
+    }
+}
+
+impl Charge {
+    pub fn add(&mut self, frame: &mut Frame, bytes: usize) -> Result<()> {
+        let account =
+            self.account.get_or_insert_with(|| frame.held_bytes.get_or_insert_default().clone());
+        self.bytes += bytes;
+        if account.fetch_add(bytes, Ordering::Relaxed) + bytes <= STATEMENT_MEMORY_BYTES_MAX {
+            return Ok(());
+        }
+        let mebibytes = STATEMENT_MEMORY_BYTES_MAX >> 20;
+        Err(Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .with_detail(format!("A statement may hold {mebibytes} MiB of rows."))
+            .with_hint("Sort, group or join fewer rows at a time, or add an index."))
+    }
+
+    pub fn add_row<'a>(
+        &mut self,
+        frame: &mut Frame,
+        row: impl IntoIterator<Item = &'a Value>,
+    ) -> Result<()> {
+        self.add(frame, ROW_OVERHEAD_BYTES + row.into_iter().map(Value::memory_bytes).sum::<usize>())
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        if let Some(account) = &self.account {
+            account.fetch_sub(self.bytes, Ordering::Relaxed);
+        }
+    }
+}

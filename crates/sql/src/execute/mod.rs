@@ -1,0 +1,159 @@
+//! Running a plan.
+//!
+//! A plan is opened as a [`Cursor`], and each call of `next` leaves one more row in the slots of
+//! the [`Frame`]. Both are plain owned data that borrow the transaction only during a call, so a
+//! portal can be suspended between any two rows, and many can be open at once.
+//!
+//! Steps stream unless they must hold rows back. Those that do charge the frame for the memory,
+//! and fail with 53200 at its limit: nothing spills to disk. Every step counts its rows towards
+//! giving other tenants a turn.
+
+mod explain;
+mod frame;
+mod group;
+mod join;
+mod lock;
+mod range;
+mod scan;
+mod set;
+mod sort;
+mod source;
+mod stream;
+mod subquery;
+mod window;
+
+use async_trait::async_trait;
+use rookery_value::{Result, Value};
+
+pub use explain::describe;
+pub use frame::{Frame, Shape};
+
+use crate::context::Context;
+use crate::expr::Expr;
+use crate::plan::{Plan, Query, Step};
+
+/// A plan that is being run.
+pub struct Cursor {
+    operator: Box<dyn Operator>,
+    /// The plan's identity, to count its rows under.
+    step: usize,
+}
+
+/// One step's share of a run. It is not called again once it has said that there is no next row.
+#[async_trait]
+trait Operator: Send {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool>;
+}
+
+/// How many rows the reader is going to ask for, so that a scan locks no further than it must.
+#[derive(Clone, Copy)]
+enum Appetite {
+    All,
+    AtMost(usize),
+    /// It may come back for more, since some will be thrown away.
+    About(usize),
+}
+
+impl Appetite {
+    fn loosened(self) -> Appetite {
+        if let Appetite::AtMost(rows) = self { Appetite::About(rows) } else { self }
+    }
+}
+
+impl Plan {
+    /// Does no work until the first row is asked for.
+    pub fn open(&self) -> Cursor {
+        self.open_for(Appetite::All)
+    }
+
+    fn open_for(&self, appetite: Appetite) -> Cursor {
+        let operator: Box<dyn Operator> = match &self.step {
+            Step::Scan(plan) => Box::new(scan::Scanning::new(plan, appetite)),
+            Step::Values(plan) => Box::new(source::Listing::new(plan)),
+            Step::Computed(plan) => Box::new(source::Computing::new(plan)),
+            Step::Replay(plan) => Box::new(source::Replaying::new(plan)),
+            Step::Recursion(plan) => Box::new(set::Recursing::new(plan)),
+            Step::Append(plan) => Box::new(set::Appending::new(plan, appetite)),
+            Step::Combine(plan) => Box::new(set::Combining::new(plan)),
+            Step::Join(plan) => Box::new(join::Joining::new(plan, appetite)),
+            Step::FullJoin(plan) => Box::new(join::FullJoining::new(plan)),
+            Step::Hashed(plan) => Box::new(join::Probing::new(plan)),
+            Step::Filter(plan) => Box::new(stream::Filtering::new(plan, appetite)),
+            Step::Compute(plan) => Box::new(stream::Projecting::new(plan, appetite)),
+            Step::Expand(plan) => Box::new(stream::Expanding::new(plan, appetite)),
+            Step::Distinct(plan) => Box::new(stream::Deduplicating::new(plan, appetite)),
+            Step::Limit(plan) => Box::new(stream::Limiting::new(plan)),
+            Step::Group(plan) => Box::new(group::Grouper::new(plan)),
+            Step::Window(plan) => Box::new(window::Windowing::new(plan)),
+            Step::Sort(plan) => Box::new(sort::Sorting::new(plan, appetite)),
+            Step::Lock(plan) => Box::new(lock::Locking::new(plan, appetite)),
+        };
+        Cursor { operator, step: std::ptr::from_ref(self).addr() }
+    }
+}
+
+impl Cursor {
+    /// Moves to the next row, if there is one.
+    pub async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        if self.step == Cursor::ENDED {
+            return Ok(false);
+        }
+        frame.take_turns(context).await;
+        let found = self.operator.next(context, frame).await?;
+        match found {
+            true => frame.count_row(self.step),
+            false => self.step = Cursor::ENDED,
+        }
+        Ok(found)
+    }
+
+    const ENDED: usize = 0;
+}
+
+impl Query {
+    /// Appends the outputs of the current row.
+    pub async fn row(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        into: &mut Vec<Value>,
+    ) -> Result<()> {
+        into.reserve(self.outputs.len());
+        for output in &self.outputs {
+            into.push(output.expr.value(context, frame).await?);
+        }
+        Ok(())
+    }
+
+    /// The outputs of the next row of `cursor`, which was opened on this query's plan.
+    async fn next_row(
+        &self,
+        cursor: &mut Cursor,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Option<Vec<Value>>> {
+        if !cursor.next(context, frame).await? {
+            return Ok(None);
+        }
+        let mut row = Vec::new();
+        self.row(context, frame, &mut row).await?;
+        Ok(Some(row))
+    }
+}
+
+async fn values(exprs: &[Expr], context: &mut Context<'_>, frame: &mut Frame) -> Result<Vec<Value>> {
+    let mut values = Vec::with_capacity(exprs.len());
+    for expr in exprs {
+        values.push(expr.value(context, frame).await?);
+    }
+    Ok(values)
+}
+
+async fn all_hold(tests: &[Expr], context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+    for test in tests {
+        if !test.holds(context, frame).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

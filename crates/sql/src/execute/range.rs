@@ -1,0 +1,148 @@
+//! Turning a path into keys, once the values that it compares with are known.
+
+use rookery_kv::{Direction, KeyRange};
+use rookery_value::{Result, Value};
+use smallvec::{SmallVec, smallvec};
+
+use super::Frame;
+use super::frame::Charge;
+use crate::catalog::row::push_part;
+use crate::catalog::{Index, IndexPart};
+use crate::context::Context;
+use crate::plan::{Choice, Edge, Scan, Span};
+
+/// Most keys fit, so that building one allocates once.
+const KEY_BYTES_USUAL: usize = 32;
+
+pub(super) enum Stretch {
+    /// A whole key of a unique index.
+    Point(Vec<u8>),
+    Range(KeyRange),
+}
+
+pub(super) type Stretches = SmallVec<[Stretch; 1]>;
+
+/// The stretches of the index that `scan` reads. They are disjoint, and the last is to be read first.
+pub(super) async fn stretches(
+    scan: &Scan,
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<Stretches> {
+    let Some(position) = scan.path.index else {
+        return Ok(smallvec![Stretch::Range(KeyRange::ALL)]);
+    };
+    let index = &scan.row.table.indexes[position];
+    let mut stretches = Stretches::new();
+    for span in &scan.path.spans {
+        add_span(span, index, &mut stretches, context, frame).await?;
+    }
+    if stretches.len() > 1 {
+        stretches = merged(stretches);
+        if scan.path.direction == Direction::Forward {
+            stretches.reverse();
+        }
+    }
+    Ok(stretches)
+}
+
+async fn add_span(
+    span: &Span,
+    index: &Index,
+    stretches: &mut Stretches,
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<()> {
+    // The parts before the list, the list, and the parts after it.
+    let (mut head, mut list, mut tail) = (Vec::with_capacity(KEY_BYTES_USUAL), None, Vec::new());
+    for (choice, part) in span.equal.iter().zip(&index.parts) {
+        let key = if list.is_none() { &mut head } else { &mut tail };
+        match choice {
+            Choice::Null => push_part(key, part, &Value::Null),
+            Choice::One(expr) | Choice::Any(expr) => match (choice, expr.value(context, frame).await?) {
+                (_, Value::Null) => return Ok(()),
+                (Choice::Any(_), Value::Array(array)) => list = Some((part, array)),
+                (_, value) => push_part(key, part, &value),
+            },
+        }
+    }
+    let lower = edge(span.lower.as_ref(), context, frame).await?;
+    let upper = edge(span.upper.as_ref(), context, frame).await?;
+    if lower.iter().chain(&upper).any(|(value, _)| value.is_null()) {
+        return Ok(());
+    }
+    let stretch = |prefix: Vec<u8>| match index.parts.get(span.equal.len()) {
+        _ if span.is_point(index) => Stretch::Point(prefix),
+        Some(part) if lower.is_some() || upper.is_some() => {
+            Stretch::Range(between(&prefix, part, lower.as_ref(), upper.as_ref()))
+        }
+        _ => Stretch::Range(KeyRange::prefixed(&prefix)),
+    };
+    let Some((part, list)) = list else {
+        stretches.push(stretch(head));
+        return Ok(());
+    };
+    let mut charge = Charge::default();
+    for item in list.items.iter().filter(|item| !item.is_null()) {
+        let mut key = head.clone();
+        push_part(&mut key, part, item);
+        key.extend_from_slice(&tail);
+        charge.add(frame, size_of::<Stretch>() + 2 * key.capacity())?;
+        stretches.push(stretch(key));
+    }
+    Ok(())
+}
+
+/// A value, and whether it is included.
+type Bound = (Value, bool);
+
+async fn edge(edge: Option<&Edge>, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<Bound>> {
+    let Some(edge) = edge else { return Ok(None) };
+    Ok(Some((edge.value.value(context, frame).await?, edge.inclusive)))
+}
+
+/// The keys with this prefix whose next part lies between two bounds, and so is not NULL.
+fn between(prefix: &[u8], part: &IndexPart, lower: Option<&Bound>, upper: Option<&Bound>) -> KeyRange {
+    let keys_of = |value: &Value| {
+        let mut key = prefix.to_vec();
+        push_part(&mut key, part, value);
+        KeyRange::prefixed(&key)
+    };
+    let null = (Value::Null, false);
+    let (first, last) = if part.descending { (upper, lower) } else { (lower, upper) };
+    let start = match first.or(part.nulls_first.then_some(&null)) {
+        None => Some(prefix.to_vec()),
+        Some((value, true)) => Some(keys_of(value).start),
+        Some((value, false)) => keys_of(value).end,
+    };
+    let end = match last.or((!part.nulls_first).then_some(&null)) {
+        None => KeyRange::prefixed(prefix).end,
+        Some((value, true)) => keys_of(value).end,
+        Some((value, false)) => Some(keys_of(value).start),
+    };
+    let range = start.map(|start| KeyRange { start, end });
+    range.filter(|range| !range.is_empty()).unwrap_or(KeyRange::EMPTY)
+}
+
+impl Stretch {
+    fn start(&self) -> &[u8] {
+        match self {
+            Stretch::Point(start) | Stretch::Range(KeyRange { start, .. }) => start,
+        }
+    }
+}
+
+/// Sorts the stretches, and joins those that overlap.
+fn merged(mut stretches: Stretches) -> Stretches {
+    let is_point = |stretch: &Stretch| matches!(stretch, Stretch::Point(_));
+    stretches.sort_by(|a, b| (a.start(), is_point(a)).cmp(&(b.start(), is_point(b))));
+    stretches.dedup_by(|next, last| match (last, next) {
+        (Stretch::Point(last), next) => *last == next.start(),
+        (Stretch::Range(last), next) if !last.contains(next.start()) => false,
+        (Stretch::Range(last), Stretch::Range(next)) => {
+            last.end = last.end.take().zip(next.end.take()).map(|(a, b)| a.max(b));
+            true
+        }
+        (Stretch::Range(_), Stretch::Point(_)) => true,
+    });
+    stretches
+}

@@ -1,0 +1,151 @@
+//! Reading a table: the one place where a query meets the transaction's rows.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use rookery_kv::{self as kv, Access, IndexId, Pair, Sees, Wait};
+use rookery_value::{Error, Result, SqlState, Value};
+
+use super::range::{self, Stretch, Stretches};
+use super::{Appetite, Frame, Operator, all_hold};
+use crate::catalog::{Table, row};
+use crate::context::Context;
+use crate::error::KvResult;
+use crate::plan::Scan;
+
+/// A reader that has come back for this many rows is given the rest without a limit.
+const LIMITED_BATCH_ROWS_MAX: usize = 4096;
+
+pub(super) struct Scanning {
+    plan: Arc<Scan>,
+    /// `None` until the first row is asked for.
+    stretches: Option<Stretches>,
+    open: Option<kv::Scan>,
+    batch: std::vec::IntoIter<Pair>,
+    batch_rows: Option<usize>,
+}
+
+impl Scanning {
+    pub fn new(plan: &Arc<Scan>, appetite: Appetite) -> Scanning {
+        let batch_rows = match appetite {
+            Appetite::All => None,
+            Appetite::AtMost(rows) | Appetite::About(rows) => Some(rows.max(1)),
+        };
+        let batch = Vec::new().into_iter();
+        Scanning { plan: plan.clone(), stretches: None, open: None, batch, batch_rows }
+    }
+
+    /// The index that the path runs through, and the lock to take on it.
+    fn index(&self) -> (IndexId, Access) {
+        let Scan { row, path, .. } = &*self.plan;
+        match path.index.map(|position| row.table.indexes[position].entries) {
+            Some(entries) if entries != row.table.rows => (entries, self.plan.entry_access),
+            _ => (row.table.rows, self.plan.access),
+        }
+    }
+
+    async fn next_entry(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
+        let (index, access) = self.index();
+        loop {
+            if let Some(entry) = self.batch.next() {
+                return Ok(Some(entry));
+            }
+            if let Some(scan) = self.open.as_mut().filter(|scan| !scan.range.is_empty()) {
+                scan.limit = self.batch_rows;
+                if self.plan.impatient {
+                    probe(scan, &self.plan.row.table, context).await?;
+                }
+                self.batch = context.kv.scan(scan).await.sql()?.into_iter();
+                if self.batch.len() > 0 {
+                    let doubled = self.batch_rows.map(|rows| rows.saturating_mul(2));
+                    self.batch_rows = doubled.filter(|&rows| rows <= LIMITED_BATCH_ROWS_MAX);
+                    continue;
+                }
+            }
+            self.open = None;
+            match self.stretches.as_mut().and_then(Stretches::pop) {
+                None => return Ok(None),
+                Some(Stretch::Point(key)) => {
+                    if let Some(entry) = get(&self.plan, index, &key, access, context).await? {
+                        return Ok(Some((key, entry)));
+                    }
+                }
+                Some(Stretch::Range(range)) => {
+                    let (direction, sees) = (self.plan.path.direction, Sees::EarlierStatements);
+                    self.open = Some(kv::Scan { index, range, direction, access, sees, limit: None });
+                }
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Operator for Scanning {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        if self.stretches.is_none() {
+            self.stretches = Some(range::stretches(&self.plan, context, frame).await?);
+        }
+        while let Some((key, entry)) = self.next_entry(context).await? {
+            let plan = &*self.plan;
+            let (table, mut key, mut stored) = (&plan.row.table, &key[..], &entry[..]);
+            let fetched;
+            if self.index().0 != table.rows {
+                key = row::pointer(&entry);
+                // The entry's lock is enough to vouch that its row exists.
+                if plan.access != Access::EXISTS {
+                    // Only a look without locks can find an entry whose row has gone.
+                    let Some(row) = get(plan, table.rows, key, plan.access, context).await? else {
+                        continue;
+                    };
+                    fetched = row;
+                    stored = &fetched;
+                }
+            }
+            row::decode(table, stored, plan.decoded, frame.row_mut(&plan.row))?;
+            if all_hold(&plan.filter, context, frame).await? {
+                if plan.keeps_key {
+                    frame[plan.row.key()] = Value::from(key);
+                }
+                if plan.keeps_stored {
+                    frame[plan.row.stored()] = Value::from(stored);
+                }
+                return Ok(true);
+            }
+            frame.take_turns(context).await;
+        }
+        Ok(false)
+    }
+}
+
+async fn get(
+    plan: &Scan,
+    index: IndexId,
+    key: &[u8],
+    access: Access,
+    context: &mut Context<'_>,
+) -> Result<Option<Vec<u8>>> {
+    // A longer key cannot have been stored, so there is nothing to find or to lock.
+    if key.len() > kv::KEY_BYTES_MAX {
+        return Ok(None);
+    }
+    if plan.impatient && !context.kv.lock(index, key, access, Wait::No).await.sql()? {
+        return Err(row_is_locked(&plan.row.table));
+    }
+    context.kv.get(index, key, access, Sees::EarlierStatements).await.sql()
+}
+
+/// For NOWAIT: locks the rows of the next batch one by one, since a scan itself would wait.
+async fn probe(scan: &kv::Scan, table: &Table, context: &mut Context<'_>) -> Result<()> {
+    let mut look = kv::Scan { access: Access::UNLOCKED, ..scan.clone() };
+    for (key, _) in context.kv.scan(&mut look).await.sql()? {
+        if !context.kv.lock(scan.index, &key, scan.access, Wait::No).await.sql()? {
+            return Err(row_is_locked(table));
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn row_is_locked(table: &Table) -> Error {
+    let message = format!("could not obtain lock on row in relation \"{}\"", table.name);
+    Error::new(SqlState::LOCK_NOT_AVAILABLE, message)
+}

@@ -1,0 +1,205 @@
+//! The steps that pass rows on as they come.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use rookery_function::Rows;
+use rookery_value::{Error, Result, SqlState, Value};
+use rustc_hash::FxHashSet;
+
+use super::frame::Charge;
+use super::{Appetite, Cursor, Frame, Operator, all_hold, values};
+use crate::context::Context;
+use crate::expr::{Expr, Slot};
+use crate::plan::{Expansion, Limit, Over};
+
+pub(super) struct Filtering {
+    plan: Arc<Over<Vec<Expr>>>,
+    input: Cursor,
+}
+
+impl Filtering {
+    pub fn new(plan: &Arc<Over<Vec<Expr>>>, appetite: Appetite) -> Filtering {
+        Filtering { plan: plan.clone(), input: plan.input.open_for(appetite.loosened()) }
+    }
+}
+
+#[async_trait]
+impl Operator for Filtering {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        while self.input.next(context, frame).await? {
+            if all_hold(&self.plan.task, context, frame).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+pub(super) struct Projecting {
+    plan: Arc<Over<Vec<(Slot, Expr)>>>,
+    input: Cursor,
+}
+
+impl Projecting {
+    pub fn new(plan: &Arc<Over<Vec<(Slot, Expr)>>>, appetite: Appetite) -> Projecting {
+        Projecting { plan: plan.clone(), input: plan.input.open_for(appetite) }
+    }
+}
+
+#[async_trait]
+impl Operator for Projecting {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        if !self.input.next(context, frame).await? {
+            return Ok(false);
+        }
+        for (slot, expr) in &self.plan.task {
+            frame[*slot] = expr.value(context, frame).await?;
+        }
+        Ok(true)
+    }
+}
+
+pub(super) struct Expanding {
+    plan: Arc<Over<Expansion>>,
+    input: Cursor,
+    sets: Vec<std::iter::Fuse<Rows>>,
+    ordinal: i64,
+}
+
+impl Expanding {
+    pub fn new(plan: &Arc<Over<Expansion>>, appetite: Appetite) -> Expanding {
+        let input = plan.input.open_for(appetite.loosened());
+        Expanding { plan: plan.clone(), input, sets: Vec::new(), ordinal: 0 }
+    }
+}
+
+#[async_trait]
+impl Operator for Expanding {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        let Expansion { calls, ordinality } = &self.plan.task;
+        loop {
+            let mut any = false;
+            for (set, call) in self.sets.iter_mut().zip(calls) {
+                let item = set.next().transpose()?;
+                any |= item.is_some();
+                match (item, &call.slots[..]) {
+                    (Some(value), &[slot]) => frame[slot] = value,
+                    (Some(Value::Record(fields)), slots) => {
+                        frame.fill(slots, fields.iter().map(|(_, field)| field.clone()));
+                    }
+                    (_, slots) => frame.clear(slots),
+                }
+            }
+            if any {
+                self.ordinal += 1;
+                frame.fill(ordinality.as_slice(), [Value::Int(self.ordinal)]);
+                return Ok(true);
+            }
+            if !self.input.next(context, frame).await? {
+                return Ok(false);
+            }
+            self.sets.clear();
+            self.ordinal = 0;
+            for call in calls {
+                let arguments = values(&call.arguments, context, frame).await?;
+                self.sets.push(call.function.rows(&arguments, context.functions())?.fuse());
+            }
+        }
+    }
+}
+
+pub(super) struct Deduplicating {
+    plan: Arc<Over<Vec<Expr>>>,
+    input: Cursor,
+    seen: FxHashSet<Vec<Value>>,
+    charge: Charge,
+}
+
+impl Deduplicating {
+    pub fn new(plan: &Arc<Over<Vec<Expr>>>, appetite: Appetite) -> Deduplicating {
+        let (seen, charge) = Default::default();
+        let input = plan.input.open_for(appetite.loosened());
+        Deduplicating { plan: plan.clone(), input, seen, charge }
+    }
+}
+
+#[async_trait]
+impl Operator for Deduplicating {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        while self.input.next(context, frame).await? {
+            let key = values(&self.plan.task, context, frame).await?;
+            if !self.seen.contains(&key) {
+                self.charge.add_row(frame, &key)?;
+                self.seen.insert(key);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+pub(super) struct Limiting {
+    plan: Arc<Over<Limit>>,
+    /// Opened once the limit is known, so that it can be told.
+    input: Option<Cursor>,
+    to_skip: usize,
+    to_give: usize,
+    last_ties: Option<Vec<Value>>,
+}
+
+impl Limiting {
+    pub fn new(plan: &Arc<Over<Limit>>) -> Limiting {
+        Limiting { plan: plan.clone(), input: None, to_skip: 0, to_give: 0, last_ties: None }
+    }
+
+    async fn start(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Cursor> {
+        let Limit { offset, count, ties } = &self.plan.task;
+        let negative = SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE;
+        self.to_skip = row_count(offset, "OFFSET", negative, context, frame).await?.unwrap_or(0);
+        let negative = SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE;
+        let count = row_count(count, "LIMIT", negative, context, frame).await?;
+        self.to_give = count.unwrap_or(usize::MAX);
+        let appetite = count.map_or(Appetite::All, |count| Appetite::AtMost(count + self.to_skip));
+        Ok(self.plan.input.open_for(if ties.is_empty() { appetite } else { appetite.loosened() }))
+    }
+}
+
+#[async_trait]
+impl Operator for Limiting {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        let input = match &mut self.input {
+            Some(input) => input,
+            None => {
+                let input = self.start(context, frame).await?;
+                self.input.insert(input)
+            }
+        };
+        let ties = &self.plan.task.ties;
+        if self.to_give == 0 {
+            let Some(last) = &self.last_ties else { return Ok(false) };
+            return Ok(input.next(context, frame).await? && values(ties, context, frame).await? == *last);
+        }
+        while self.to_skip > 0 && input.next(context, frame).await? {
+            self.to_skip -= 1;
+        }
+        let found = input.next(context, frame).await?;
+        self.to_give -= 1;
+        if found && self.to_give == 0 && !ties.is_empty() {
+            self.last_ties = Some(values(ties, context, frame).await?);
+        }
+        Ok(found)
+    }
+}
+
+async fn row_count(
+    expr: &Option<Expr>,
+    clause: &str,
+    negative: SqlState,
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<Option<usize>> {
+    let Some(expr) = expr else { return Ok(None) };
+    let count = expr.value(context, frame).await?.as_int().map(usize::try_from);
+    count.transpose().map_err(|_| Error::new(negative, format!("{clause} must not be negative")))
+}

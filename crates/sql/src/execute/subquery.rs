@@ -1,0 +1,80 @@
+//! Subqueries within expressions. One runs again only when an outer value that it reads has changed.
+
+use std::collections::BTreeSet;
+
+use rookery_value::{Error, Result, SqlState, Value};
+
+use super::frame::Charge;
+use super::{Appetite, Frame};
+use crate::context::Context;
+use crate::expr::{Expr, Op, Subquery, Yield, holds_null};
+
+impl Subquery {
+    pub async fn run(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Value> {
+        if let Some((value, _)) = frame.recall::<(Value, Charge)>(self.cache, &self.free) {
+            return Ok(value.clone());
+        }
+        let mut charge = Charge::default();
+        let value = match &self.yields {
+            Yield::Exists => {
+                self.plan.open_for(Appetite::AtMost(1)).next(context, frame).await?.into()
+            }
+            Yield::Scalar(expr) => self.scalar(expr, context, frame).await?,
+            Yield::Array(expr) => self.array(expr, &mut charge, context, frame).await?,
+            Yield::Set(expr) => self.set(expr, &mut charge, context, frame).await?,
+        };
+        if !self.volatile {
+            frame.keep(self.cache, &self.free, (value.clone(), charge));
+        }
+        Ok(value)
+    }
+
+    async fn scalar(&self, expr: &Expr, context: &mut Context<'_>, frame: &mut Frame) -> Result<Value> {
+        let mut cursor = self.plan.open();
+        if !cursor.next(context, frame).await? {
+            return Ok(Value::Null);
+        }
+        let value = expr.value(context, frame).await?;
+        if cursor.next(context, frame).await? {
+            let message = "more than one row returned by a subquery used as an expression";
+            return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
+        }
+        Ok(value)
+    }
+
+    async fn array(
+        &self,
+        expr: &Expr,
+        charge: &mut Charge,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Value> {
+        let (mut cursor, mut items) = (self.plan.open(), Vec::new());
+        while cursor.next(context, frame).await? {
+            let item = expr.value(context, frame).await?;
+            charge.add(frame, item.memory_bytes())?;
+            items.push(item);
+        }
+        Ok(Value::array(expr.ty, items))
+    }
+
+    /// Sorted, with the items that hold a NULL last.
+    async fn set(
+        &self,
+        expr: &Expr,
+        charge: &mut Charge,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Value> {
+        let is_row = matches!(expr.as_apply(), Some((Op::Row { .. }, _)));
+        let (mut cursor, mut items) = (self.plan.open(), BTreeSet::new());
+        while cursor.next(context, frame).await? {
+            let item = expr.value(context, frame).await?;
+            let bytes = item.memory_bytes();
+            if items.insert((holds_null(&item, is_row), item)) {
+                charge.add(frame, 2 * bytes)?;
+            }
+        }
+        Ok(Value::array(expr.ty, items.into_iter().map(|(_, item)| item).collect()))
+    }
+}

@@ -1,0 +1,257 @@
+//! Window functions. The input is sorted, and one partition at a time is held and computed.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use rookery_function::{Accumulator, Call};
+use rookery_value::{Error, Interval, Result, SqlState, Value};
+
+use super::frame::Charge;
+use super::sort::compare;
+use super::{Cursor, Frame, Operator, all_hold, values};
+use crate::context::Context;
+use crate::plan::{FrameEdge, FrameUnit, Over, Window, WindowCall, WindowFunction};
+
+pub(super) struct Windowing {
+    plan: Arc<Over<Window>>,
+    input: Cursor,
+    partition: Partition,
+    /// The row that was read to find the partition's end, with its partition's key.
+    ahead: Option<(Vec<Value>, Row)>,
+    position: usize,
+}
+
+#[derive(Default)]
+struct Partition {
+    rows: Vec<Row>,
+    /// Where each group of peers starts, and last where the partition ends.
+    starts: Vec<usize>,
+    /// For each call, the rows that its aggregate has taken so far.
+    running: Vec<Option<(Box<dyn Accumulator>, Range<usize>)>>,
+    charge: Charge,
+}
+
+struct Row {
+    carried: Vec<Value>,
+    order: Vec<Value>,
+    /// For each call, its arguments, unless its filter refused the row.
+    arguments: Vec<Option<Vec<Value>>>,
+    peers: usize,
+}
+
+impl Windowing {
+    pub fn new(plan: &Arc<Over<Window>>) -> Windowing {
+        let (input, partition) = (plan.input.open(), Partition::default());
+        Windowing { plan: plan.clone(), input, partition, ahead: None, position: 0 }
+    }
+
+    async fn read(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<(Vec<Value>, Row)>> {
+        if !self.input.next(context, frame).await? {
+            return Ok(None);
+        }
+        let window = &self.plan.task;
+        let (mut order, mut arguments) = (Vec::new(), Vec::new());
+        for key in &window.order {
+            order.push(key.expr.value(context, frame).await?);
+        }
+        for call in &window.calls {
+            arguments.push(match all_hold(call.filter.as_slice(), context, frame).await? {
+                true => Some(values(&call.arguments, context, frame).await?),
+                false => None,
+            });
+        }
+        let row = Row { carried: frame.save(&self.plan.carried), order, arguments, peers: 0 };
+        Ok(Some((values(&window.partition, context, frame).await?, row)))
+    }
+
+    async fn load(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        (self.partition, self.position) = (Partition::default(), 0);
+        let first = match self.ahead.take() {
+            // The input goes on from the slots as it left them, and not as they were last given.
+            Some(ahead) => {
+                frame.fill(&self.plan.carried, ahead.1.carried.iter().cloned());
+                Some(ahead)
+            }
+            None => self.read(context, frame).await?,
+        };
+        let Some((key, row)) = first else { return Ok(()) };
+        self.partition.push(row, frame)?;
+        while let Some(next) = self.read(context, frame).await? {
+            if next.0 != key {
+                self.ahead = Some(next);
+                break;
+            }
+            self.partition.push(next.1, frame)?;
+        }
+        self.partition.starts.push(self.partition.rows.len());
+        self.partition.running.resize_with(self.plan.task.calls.len(), || None);
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Operator for Windowing {
+    async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        if self.position == self.partition.rows.len() {
+            self.load(context, frame).await?;
+        }
+        let (partition, at, window) = (&mut self.partition, self.position, &self.plan.task);
+        let Some(row) = partition.rows.get(at) else { return Ok(false) };
+        frame.fill(&self.plan.carried, row.carried.iter().cloned());
+        let start = partition.edge(window, false, at, context, frame).await?;
+        let rows = start..partition.edge(window, true, at, context, frame).await?.max(start);
+        for (number, WindowCall { function, slot, .. }) in window.calls.iter().enumerate() {
+            frame[*slot] = match function {
+                WindowFunction::Aggregate(call) => {
+                    partition.aggregate(call, number, rows.clone(), context, frame).await?
+                }
+                _ => partition.compute(function, number, at, rows.clone())?,
+            };
+        }
+        self.position += 1;
+        Ok(true)
+    }
+}
+
+impl Partition {
+    fn push(&mut self, mut row: Row, frame: &mut Frame) -> Result<()> {
+        if self.rows.last().is_none_or(|last| last.order != row.order) {
+            self.starts.push(self.rows.len());
+        }
+        row.peers = self.starts.len() - 1;
+        let arguments = row.arguments.iter().flatten().flatten();
+        self.charge.add(frame, size_of::<Row>())?;
+        self.charge.add_row(frame, row.carried.iter().chain(&row.order).chain(arguments))?;
+        self.rows.push(row);
+        Ok(())
+    }
+
+    /// Where the frame of the row `at` starts, or where the rows after it do.
+    async fn edge(
+        &self,
+        window: &Window,
+        is_end: bool,
+        at: usize,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<usize> {
+        let edge = if is_end { &window.end } else { &window.start };
+        let steps = match edge {
+            FrameEdge::Unbounded => return Ok(if is_end { self.rows.len() } else { 0 }),
+            FrameEdge::Current => 0,
+            FrameEdge::Preceding(offset) | FrameEdge::Following(offset) => {
+                let offset = checked_offset(offset.value(context, frame).await?, is_end)?;
+                let steps = offset.as_int().unwrap_or_default();
+                if matches!(edge, FrameEdge::Preceding(_)) { -steps } else { steps }
+            }
+            FrameEdge::Key { edge, offset } => {
+                checked_offset(offset.value(context, frame).await?, is_end)?;
+                let key = edge.value(context, frame).await?;
+                let is_before = |row: &Row| {
+                    let ordering = compare(&row.order[0], &key, window.order[0].order);
+                    ordering == Ordering::Less || (is_end && ordering == Ordering::Equal)
+                };
+                return Ok(self.rows.partition_point(is_before));
+            }
+        };
+        let moved = |from: usize, last: usize| {
+            (from as i64 + i64::from(is_end)).saturating_add(steps).clamp(0, last as i64) as usize
+        };
+        Ok(match window.unit {
+            FrameUnit::Rows => moved(at, self.rows.len()),
+            _ => self.starts[moved(self.rows[at].peers, self.starts.len() - 1)],
+        })
+    }
+
+    /// Goes on from the last row's frame if this one only adds to it, and otherwise starts over.
+    async fn aggregate(
+        &mut self,
+        call: &Call,
+        number: usize,
+        rows: Range<usize>,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Value> {
+        let extends = |(_, taken): &(_, Range<usize>)| taken.start == rows.start && taken.end <= rows.end;
+        let (mut accumulator, taken) = match self.running[number].take().filter(extends) {
+            Some(running) => running,
+            None => (call.accumulator()?, rows.start..rows.start),
+        };
+        for row in &self.rows[taken.end..rows.end] {
+            if let Some(arguments) = &row.arguments[number] {
+                accumulator.add(arguments, context.functions().settings())?;
+            }
+            frame.take_turns(context).await;
+        }
+        let result = accumulator.finish();
+        self.running[number] = Some((accumulator, rows));
+        result
+    }
+
+    fn compute(&self, function: &WindowFunction, number: usize, at: usize, rows: Range<usize>) -> Result<Value> {
+        let arguments = |at: usize| self.rows[at].arguments[number].as_deref().unwrap_or_default();
+        let value_at = |at: Option<usize>| at.map(|at| arguments(at)[0].clone());
+        let (total, peers) = (self.rows.len(), self.rows[at].peers);
+        Ok(match (function, arguments(at)) {
+            (WindowFunction::RowNumber, _) => Value::Int(at as i64 + 1),
+            (WindowFunction::Rank, _) => Value::Int(self.starts[peers] as i64 + 1),
+            (WindowFunction::DenseRank, _) => Value::Int(peers as i64 + 1),
+            (WindowFunction::PercentRank, _) => {
+                Value::Float(self.starts[peers] as f64 / (total - 1).max(1) as f64)
+            }
+            (WindowFunction::CumeDist, _) => Value::Float(self.starts[peers + 1] as f64 / total as f64),
+            (WindowFunction::Ntile, [Value::Int(buckets)]) => {
+                let state = SqlState::INVALID_ARGUMENT_FOR_NTILE_FUNCTION;
+                Value::Int(bucket(at, total, positive(*buckets, "ntile", state)?) as i64 + 1)
+            }
+            (WindowFunction::Lag | WindowFunction::Lead, [_, rest @ ..]) => {
+                let Some(steps) = rest.first().map_or(Some(1), Value::as_int) else {
+                    return Ok(Value::Null);
+                };
+                let steps = if *function == WindowFunction::Lag { -steps } else { steps };
+                let other = at.checked_add_signed(steps as isize).filter(|&other| other < total);
+                value_at(other).or_else(|| rest.get(1).cloned()).into()
+            }
+            (WindowFunction::FirstValue, _) => value_at(rows.min()).into(),
+            (WindowFunction::LastValue, _) => value_at(rows.max()).into(),
+            (WindowFunction::NthValue, [_, Value::Int(nth)]) => {
+                let state = SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION;
+                value_at({ rows }.nth(positive(*nth, "nth_value", state)? - 1)).into()
+            }
+            _ => Value::Null,
+        })
+    }
+}
+
+/// Buckets differ by one row at most, and the larger come first.
+fn bucket(at: usize, total: usize, buckets: usize) -> usize {
+    let (size, larger) = (total / buckets, total % buckets);
+    match at.checked_sub(larger * (size + 1)) {
+        Some(past) => larger + past / size,
+        None => at / (size + 1),
+    }
+}
+
+fn positive(argument: i64, function: &str, state: SqlState) -> Result<usize> {
+    let message = || format!("argument of {function} must be greater than zero");
+    (argument > 0).then_some(argument as usize).ok_or_else(|| Error::new(state, message()))
+}
+
+fn checked_offset(offset: Value, is_end: bool) -> Result<Value> {
+    let is_negative = match &offset {
+        Value::Int(int) => *int < 0,
+        Value::Float(float) => *float < 0.0 || float.is_nan(),
+        Value::Numeric(numeric) => numeric.is_negative() || numeric.is_nan(),
+        Value::Interval(interval) => *interval < Interval::default(),
+        _ => false,
+    };
+    let (state, fault) = match offset {
+        Value::Null => (SqlState::NULL_VALUE_NOT_ALLOWED, "null"),
+        _ if is_negative => (SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE, "negative"),
+        _ => return Ok(offset),
+    };
+    let edge = if is_end { "ending" } else { "starting" };
+    Err(Error::new(state, format!("frame {edge} offset must not be {fault}")))
+}

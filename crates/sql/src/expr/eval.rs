@@ -1,0 +1,206 @@
+//! Computing pure expressions.
+
+use rookery_value::{Array, Error, Result, Value, cast};
+use smallvec::SmallVec;
+
+use super::{Expr, Kind, Op};
+use crate::context::Context;
+use crate::execute::Frame;
+
+/// The values that an expression reads.
+#[derive(Clone, Copy)]
+struct Inputs<'a> {
+    slots: &'a [Value],
+    parameters: &'a [Value],
+}
+
+impl Expr {
+    /// For a pure expression only.
+    #[inline]
+    pub fn eval(&self, context: &mut Context<'_>, frame: &Frame) -> Result<Value> {
+        self.compute(context, Inputs { slots: frame.slots(), parameters: frame.parameters() })
+    }
+
+    /// For a pure expression over one table's row, bound with that row's slots first.
+    pub fn eval_row(&self, context: &mut Context<'_>, row: &[Value]) -> Result<Value> {
+        self.compute(context, Inputs { slots: row, parameters: &[] })
+    }
+
+    /// The value, if it is there without computing or copying anything.
+    #[inline]
+    fn at_hand<'a>(&'a self, inputs: Inputs<'a>) -> Option<&'a Value> {
+        match &self.kind {
+            Kind::Constant(value) => Some(value),
+            Kind::Parameter(position) => inputs.parameters.get(*position),
+            Kind::Slot(slot) => inputs.slots.get(slot.0 as usize),
+            Kind::Apply(_) => None,
+        }
+    }
+
+    #[inline]
+    fn compute(&self, context: &mut Context<'_>, inputs: Inputs<'_>) -> Result<Value> {
+        match (self.at_hand(inputs), self.as_apply()) {
+            (Some(value), _) => Ok(value.clone()),
+            (None, Some((op, operands))) => op.compute(operands, context, inputs),
+            (None, None) => Err(Error::internal("an expression read a value that is not there")),
+        }
+    }
+}
+
+impl Op {
+    /// Computes only as many of the operands as it needs.
+    fn compute(&self, operands: &[Expr], context: &mut Context<'_>, inputs: Inputs) -> Result<Value> {
+        match (self, operands) {
+            (Op::Compare(comparison), [left, right])
+                if let (Some(left), Some(right)) = (left.at_hand(inputs), right.at_hand(inputs)) =>
+            {
+                Ok(both(left, right).map(|()| comparison.holds(left.cmp(right))).into())
+            }
+            (Op::In, [tested, list @ ..]) => {
+                let tested = tested.compute(context, inputs)?;
+                let equal = |item: &Value| both(&tested, item).map(|()| tested == *item);
+                let matches = list.iter().map(|item| match item.at_hand(inputs) {
+                    Some(item) => Ok(equal(item)),
+                    None => Ok(equal(&item.compute(context, inputs)?)),
+                });
+                decide(true, matches)
+            }
+            (Op::And | Op::Or, _) => {
+                let truths = operands.iter().map(|term| Ok(term.compute(context, inputs)?.as_bool()));
+                decide(*self == Op::Or, truths)
+            }
+            (Op::Case, [arms @ .., otherwise]) => {
+                for [condition, result] in arms.as_chunks().0 {
+                    if condition.compute(context, inputs)?.as_bool() == Some(true) {
+                        return result.compute(context, inputs);
+                    }
+                }
+                otherwise.compute(context, inputs)
+            }
+            (Op::Coalesce, _) => {
+                let mut values = operands.iter().map(|operand| operand.compute(context, inputs));
+                values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))
+            }
+            _ => {
+                let mut values = SmallVec::<[Value; 3]>::new();
+                for operand in operands {
+                    values.push(operand.compute(context, inputs)?);
+                }
+                self.apply(&values, context)
+            }
+        }
+    }
+
+    /// For the ops that need all their operands.
+    pub(super) fn apply(&self, values: &[Value], context: &mut Context<'_>) -> Result<Value> {
+        let present = || values.iter().filter(|value| !value.is_null());
+        Ok(match (self, values) {
+            (Op::Call(call), _) => call.evaluate(values, context.functions())?,
+            (Op::Effect(effect), _) => effect.look_up(values, context)?,
+            (Op::IsNull, [value]) => value.is_null().into(),
+            (Op::IsNotNull, [value]) => (!value.is_null()).into(),
+            (Op::FieldsAre { null }, [Value::Record(fields)]) => {
+                fields.iter().all(|(_, field)| field.is_null() == *null).into()
+            }
+            (Op::FieldsAre { null }, _) => (*null).into(),
+            (Op::Distinct(equal), [a, b]) => match both(a, b) {
+                Some(()) => equal.apply(values, context)?.as_bool().map(|equal| !equal).into(),
+                None => (a.is_null() != b.is_null()).into(),
+            },
+            (Op::NullIf(equal), [value, _]) => match equal.apply(values, context)? {
+                Value::Bool(true) => Value::Null,
+                _ => value.clone(),
+            },
+            (Op::Greatest, _) => present().rev().max().cloned().unwrap_or_default(),
+            (Op::Least, _) => present().min().cloned().unwrap_or_default(),
+            (Op::Array(element), _) => Value::array(*element, values.to_vec()),
+            (Op::Row { types, .. }, _) => Value::record(types.iter().copied().zip(values.iter().cloned()))?,
+            (Op::In, [tested, list @ ..]) => {
+                decide(true, list.iter().map(|item| Ok(both(tested, item).map(|()| tested == item))))?
+            }
+            (Op::Quantified { test, all }, [left, Value::Array(array)]) => {
+                let mut holds = |item: &Value| test.apply(&[left.clone(), item.clone()], context);
+                decide(!all, array.items.iter().map(|item| Ok(holds(item)?.as_bool())))?
+            }
+            (Op::InSorted { row }, [value, Value::Array(set)]) => contains(&set.items, value, *row),
+            _ if values.iter().any(Value::is_null) => Value::Null,
+            _ => self.apply_strictly(values, context)?,
+        })
+    }
+
+    fn apply_strictly(&self, values: &[Value], context: &mut Context<'_>) -> Result<Value> {
+        Ok(match (self, values) {
+            (Op::Compare(comparison), [left, right]) => comparison.holds(left.cmp(right)).into(),
+            (Op::Not, [Value::Bool(truth)]) => (!truth).into(),
+            (Op::Cast { from, to }, [value]) => {
+                cast::cast(value.clone(), *from, *to, context.functions().settings())?
+            }
+            (Op::Fit { ty, typmod, context }, [value]) => {
+                cast::apply_typmod(value.clone(), *ty, *typmod, *context)?
+            }
+            (Op::Subscript, [Value::Array(array), Value::Int(subscript)]) => {
+                let position = usize::try_from(subscript - i64::from(array.lower_bound)).ok();
+                position.and_then(|position| array.items.get(position)).cloned().unwrap_or_default()
+            }
+            (Op::Slice, [Value::Array(array), Value::Int(lower), Value::Int(upper)]) => {
+                slice(array, *lower, *upper)
+            }
+            (Op::Field(position), [Value::Record(fields)]) => {
+                fields.get(*position).map(|(_, field)| field.clone()).unwrap_or_default()
+            }
+            _ => return Err(Error::internal("an operator was given values of the wrong type")),
+        })
+    }
+}
+
+/// Whether neither is NULL.
+#[inline]
+fn both(a: &Value, b: &Value) -> Option<()> {
+    (!a.is_null() && !b.is_null()).then_some(())
+}
+
+/// OR if `decisive` is true and AND if it is false, with NULL for unknown. It stops when it can.
+#[inline]
+fn decide(decisive: bool, truths: impl Iterator<Item = Result<Option<bool>>>) -> Result<Value> {
+    let mut otherwise = Some(!decisive);
+    for truth in truths {
+        match truth? {
+            Some(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
+            Some(_) => {}
+            None => otherwise = None,
+        }
+    }
+    Ok(otherwise.into())
+}
+
+/// IN over a set, which is sorted with the items that hold a NULL last.
+fn contains(set: &[Value], value: &Value, row: bool) -> Value {
+    let complete = set.partition_point(|item| !holds_null(item, row));
+    let doubtful = match holds_null(value, row) {
+        true => set,
+        false if set[..complete].binary_search(value).is_ok() => return Value::Bool(true),
+        false => &set[complete..],
+    };
+    let could_equal = |item: &Value| match (value, item) {
+        (Value::Record(a), Value::Record(b)) if row => {
+            a.iter().zip(b.iter()).all(|((_, a), (_, b))| both(a, b).is_none() || a == b)
+        }
+        _ => true,
+    };
+    if doubtful.iter().any(could_equal) { Value::Null } else { Value::Bool(false) }
+}
+
+pub fn holds_null(value: &Value, row: bool) -> bool {
+    match value {
+        Value::Record(fields) if row => fields.iter().any(|(_, field)| field.is_null()),
+        _ => value.is_null(),
+    }
+}
+
+fn slice(array: &Array, lower: i64, upper: i64) -> Value {
+    let position = |subscript: i64| {
+        (subscript - i64::from(array.lower_bound)).clamp(0, array.items.len() as i64) as usize
+    };
+    let items = array.items.get(position(lower)..position(upper + 1)).unwrap_or_default();
+    Value::array(array.element, items.to_vec())
+}

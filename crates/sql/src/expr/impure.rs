@@ -1,0 +1,82 @@
+//! Computing expressions that may have to wait: for a subquery, or for the transaction.
+
+use futures::future::BoxFuture;
+use rookery_value::{Result, Value};
+
+use super::{Expr, Op};
+use crate::context::Context;
+use crate::execute::Frame;
+
+impl Expr {
+    #[inline]
+    pub async fn value(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Value> {
+        match self.as_apply() {
+            Some((op, operands)) if !self.is_pure() => op.perform(operands, context, frame).await,
+            _ => self.eval(context, frame),
+        }
+    }
+
+    /// Whether it is true, and not false or NULL.
+    #[inline]
+    pub async fn holds(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        Ok(matches!(self.value(context, frame).await?, Value::Bool(true)))
+    }
+}
+
+impl Op {
+    fn perform<'a>(
+        &'a self,
+        operands: &'a [Expr],
+        context: &'a mut Context<'_>,
+        frame: &'a mut Frame,
+    ) -> BoxFuture<'a, Result<Value>> {
+        Box::pin(async move {
+            match (self, operands) {
+                (Op::Subquery(subquery), _) => subquery.run(context, frame).await,
+                (Op::Let(slot), [value, body]) => {
+                    frame[*slot] = value.value(context, frame).await?;
+                    body.value(context, frame).await
+                }
+                (Op::And | Op::Or, _) => {
+                    let decisive = *self == Op::Or;
+                    let mut otherwise = Value::Bool(!decisive);
+                    for term in operands {
+                        match term.value(context, frame).await?.as_bool() {
+                            Some(truth) if truth == decisive => return Ok(Value::Bool(decisive)),
+                            Some(_) => {}
+                            None => otherwise = Value::Null,
+                        }
+                    }
+                    Ok(otherwise)
+                }
+                (Op::Case, [arms @ .., otherwise]) => {
+                    for [condition, result] in arms.as_chunks().0 {
+                        if condition.holds(context, frame).await? {
+                            return result.value(context, frame).await;
+                        }
+                    }
+                    otherwise.value(context, frame).await
+                }
+                (Op::Coalesce, _) => {
+                    for operand in operands {
+                        let value = operand.value(context, frame).await?;
+                        if !value.is_null() {
+                            return Ok(value);
+                        }
+                    }
+                    Ok(Value::Null)
+                }
+                _ => {
+                    let mut values = Vec::with_capacity(operands.len());
+                    for operand in operands {
+                        values.push(operand.value(context, frame).await?);
+                    }
+                    match self {
+                        Op::Effect(effect) => effect.perform(&values, context).await,
+                        _ => self.apply(&values, context),
+                    }
+                }
+            }
+        })
+    }
+}

@@ -1,0 +1,223 @@
+//! Typed expressions, and computing them.
+//!
+//! An expression is a constant, a parameter, a slot, or an [`Op`] applied to others. The binder
+//! has made every cast explicit, so nothing here decides a type. Most expressions are *pure*: they
+//! are computed by a plain recursive call (`eval`). Only those with a subquery, or a function that
+//! needs the transaction, take the asynchronous path (`impure`), and only for those parts.
+//!
+//! Operands are shared, so copying an expression is cheap.
+
+mod effect;
+mod eval;
+mod impure;
+mod op;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+pub use rookery_function::{Comparison, Volatility};
+use rookery_value::{Text, Type, Typmod, Value};
+
+pub use effect::{Effect, relation_oid};
+pub use eval::holds_null;
+pub use op::{Op, Subquery, Yield};
+
+use crate::catalog::Oid;
+
+/// The place of one value in the frame of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Slot(pub u32);
+
+pub type SlotSet = BTreeSet<Slot>;
+
+#[derive(Clone)]
+pub struct Expr {
+    pub kind: Kind,
+    pub ty: Type,
+    pub typmod: Typmod,
+    /// Where it starts in the statement's text, in bytes, or negative.
+    pub location: i32,
+}
+
+#[derive(Clone)]
+pub enum Kind {
+    Constant(Value),
+    Parameter(usize),
+    Slot(Slot),
+    Apply(Arc<Application>),
+}
+
+pub struct Application {
+    pub op: Op,
+    pub operands: Vec<Expr>,
+    volatility: Volatility,
+    pure: bool,
+    /// Its nodes, with the shared ones counted as often as they are computed.
+    size: u32,
+}
+
+impl Expr {
+    pub fn new(kind: Kind, ty: Type) -> Expr {
+        Expr { kind, ty, typmod: Typmod::NONE, location: -1 }
+    }
+
+    pub fn constant(value: Value, ty: Type) -> Expr {
+        Expr::new(Kind::Constant(value), ty)
+    }
+
+    pub fn null(ty: Type) -> Expr {
+        Expr::constant(Value::Null, ty)
+    }
+
+    pub fn slot(slot: Slot, ty: Type) -> Expr {
+        Expr::new(Kind::Slot(slot), ty)
+    }
+
+    pub fn apply(op: Op, operands: Vec<Expr>, ty: Type) -> Expr {
+        let volatility = operands.iter().map(Expr::volatility).fold(op.volatility(), Ord::max);
+        let pure = op.is_pure() && operands.iter().all(Expr::is_pure);
+        let size = operands.iter().map(Expr::size).fold(1, u32::saturating_add);
+        Expr::new(Kind::Apply(Arc::new(Application { op, operands, volatility, pure, size })), ty)
+    }
+
+    pub fn nextval(sequence: Oid) -> Expr {
+        let sequence = Expr::constant(sequence.0.into(), Type::Regclass);
+        Effect::call("nextval", sequence, Type::Int8)
+    }
+
+    pub fn row(fields: Vec<Expr>) -> Expr {
+        Expr::named_row(fields, Vec::new())
+    }
+
+    pub fn named_row(fields: Vec<Expr>, names: Vec<Text>) -> Expr {
+        let types = fields.iter().map(|field| field.ty).collect();
+        Expr::apply(Op::Row { types, names }, fields, Type::Record)
+    }
+
+    /// A NULL of the type of `branches`, which are at least one, and of their modifier if they agree.
+    pub fn null_like(branches: &[Expr]) -> Expr {
+        let Expr { ty, typmod, location, .. } = branches[0];
+        let agree = branches.iter().all(|branch| branch.typmod == typmod);
+        Expr::null(ty).with_typmod(if agree { typmod } else { Typmod::NONE }).at(location)
+    }
+
+    /// An op that picks one of `branches`.
+    pub fn among(op: Op, branches: Vec<Expr>) -> Expr {
+        let Expr { ty, typmod, .. } = Expr::null_like(&branches);
+        Expr::apply(op, branches, ty).with_typmod(typmod)
+    }
+
+    pub fn negated_if(self, negate: bool) -> Expr {
+        if negate { Expr::apply(Op::Not, vec![self], Type::Bool) } else { self }
+    }
+
+    /// AND or OR of `operands`, of which there is at least one.
+    pub fn junction(op: Op, mut operands: Vec<Expr>) -> Expr {
+        if operands.len() == 1 { operands.remove(0) } else { Expr::apply(op, operands, Type::Bool) }
+    }
+
+    /// This one's type and place in the text, for its value as it was left in `slot`.
+    pub fn in_slot(&self, slot: Slot) -> Expr {
+        Expr { kind: Kind::Slot(slot), ..*self }
+    }
+
+    pub fn at(self, location: i32) -> Expr {
+        Expr { location, ..self }
+    }
+
+    pub fn with_typmod(self, typmod: Typmod) -> Expr {
+        Expr { typmod, ..self }
+    }
+
+    pub fn as_slot(&self) -> Option<Slot> {
+        if let Kind::Slot(slot) = self.kind { Some(slot) } else { None }
+    }
+
+    pub fn as_apply(&self) -> Option<(&Op, &[Expr])> {
+        self.application().map(|application| (&application.op, &application.operands[..]))
+    }
+
+    fn application(&self) -> Option<&Application> {
+        if let Kind::Apply(application) = &self.kind { Some(application) } else { None }
+    }
+
+    pub fn volatility(&self) -> Volatility {
+        self.application().map_or(Volatility::Immutable, |application| application.volatility)
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.volatility() == Volatility::Volatile
+    }
+
+    /// Whether it can be computed without waiting for anything.
+    #[inline]
+    pub fn is_pure(&self) -> bool {
+        self.application().is_none_or(|application| application.pure)
+    }
+
+    pub fn size(&self) -> u32 {
+        self.application().map_or(1, |application| application.size)
+    }
+
+    /// The terms that must all be true for it to be.
+    pub fn conjuncts(&self) -> Vec<Expr> {
+        match self.as_apply() {
+            Some((Op::And, terms)) => terms.iter().flat_map(Expr::conjuncts).collect(),
+            _ => vec![self.clone()],
+        }
+    }
+
+    /// The slots that it reads and does not fill itself.
+    pub fn slots(&self) -> SlotSet {
+        let mut slots = SlotSet::new();
+        self.add_slots(&mut slots);
+        slots
+    }
+
+    pub fn add_slots(&self, slots: &mut SlotSet) {
+        self.any_slot(&mut |slot| {
+            slots.insert(slot);
+            false
+        });
+    }
+
+    pub fn reads_any(&self, slots: &SlotSet) -> bool {
+        !slots.is_empty() && self.any_slot(&mut |slot| slots.contains(&slot))
+    }
+
+    fn any_slot(&self, test: &mut dyn FnMut(Slot) -> bool) -> bool {
+        match (&self.kind, self.as_apply()) {
+            (Kind::Slot(slot), _) => test(*slot),
+            (_, Some((Op::Subquery(subquery), _))) => subquery.free.iter().any(|&slot| test(slot)),
+            (_, Some((Op::Let(own), operands))) => {
+                operands.iter().any(|operand| operand.any_slot(&mut |slot| slot != *own && test(slot)))
+            }
+            (_, Some((_, operands))) => operands.iter().any(|operand| operand.any_slot(test)),
+            (_, None) => false,
+        }
+    }
+}
+
+/// Whether two compute the same thing. Types that share a representation are not told apart, so
+/// that a `varchar` column is still that column where it is compared as `text`.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        match (&self.kind, &other.kind) {
+            (Kind::Constant(a), Kind::Constant(b)) => is_identical(a, b),
+            (Kind::Parameter(a), Kind::Parameter(b)) => a == b,
+            (Kind::Slot(a), Kind::Slot(b)) => a == b,
+            (Kind::Apply(a), Kind::Apply(b)) => {
+                Arc::ptr_eq(a, b) || (a.size == b.size && a.op == b.op && a.operands == b.operands)
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Stricter than equality: 1.0 and 1.00 are equal, but are not shown alike.
+pub fn is_identical(a: &Value, b: &Value) -> bool {
+    use Value::*;
+    a == b
+        && (matches!(a, Null | Bool(_) | Int(_) | Text(_) | Uuid(_) | Date(_) | Timestamp(_))
+            || rookery_runtime::format::encode(a) == rookery_runtime::format::encode(b))
+}

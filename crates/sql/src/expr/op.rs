@@ -1,0 +1,118 @@
+//! What an expression can do with its operands.
+
+use std::sync::Arc;
+
+use rookery_function::Call;
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{Text, Type, Typmod};
+
+use super::{Comparison, Effect, Expr, Slot, Volatility};
+use crate::plan::{CacheId, Plan};
+
+#[derive(Clone, PartialEq)]
+pub enum Op {
+    /// A function or an operator.
+    Call(Call),
+    Effect(&'static Effect),
+    /// An operator that is the order of values itself, so that an index or a hash can answer it.
+    Compare(Comparison),
+    Cast { from: Type, to: Type },
+    /// Fits a value to a length or a precision.
+    Fit { ty: Type, typmod: Typmod, context: CastContext },
+    And,
+    Or,
+    Not,
+    IsNull,
+    IsNotNull,
+    /// IS NULL or IS NOT NULL of a row, which asks it of every field.
+    FieldsAre { null: bool },
+    /// IS DISTINCT FROM, by this equality.
+    Distinct(Box<Op>),
+    NullIf(Box<Op>),
+    /// Conditions and results in turn, and last the result of ELSE.
+    Case,
+    Coalesce,
+    Greatest,
+    Least,
+    /// Whether the first operand equals any other.
+    In,
+    /// ANY or ALL of an array.
+    Quantified { test: Box<Op>, all: bool },
+    /// Whether a value or a row is in an array that is sorted and has no duplicates.
+    InSorted { row: bool },
+    /// An array of items of this type.
+    Array(Type),
+    Subscript,
+    /// An array, a lower bound and an upper one.
+    Slice,
+    /// The whole row of something in FROM has its columns' names. `ROW(...)` has none.
+    Row { types: Vec<Type>, names: Vec<Text> },
+    Field(usize),
+    /// Puts the first operand in the slot, so that the second may use it twice and compute it once.
+    Let(Slot),
+    Subquery(Arc<Subquery>),
+}
+
+pub struct Subquery {
+    pub plan: Plan,
+    pub yields: Yield,
+    /// The slots of outer queries that it reads.
+    pub free: Vec<Slot>,
+    /// Whether to run it again even when none of them has changed.
+    pub volatile: bool,
+    pub cache: CacheId,
+}
+
+/// What a subquery makes of its rows.
+pub enum Yield {
+    Exists,
+    Scalar(Expr),
+    Array(Expr),
+    /// An array that is sorted and has no duplicates.
+    Set(Expr),
+}
+
+impl PartialEq for Subquery {
+    fn eq(&self, other: &Subquery) -> bool {
+        self.cache == other.cache
+    }
+}
+
+impl From<Call> for Op {
+    fn from(call: Call) -> Op {
+        call.comparison().map_or(Op::Call(call), Op::Compare)
+    }
+}
+
+impl Op {
+    /// Whether it tests that its first operand equals an item of its second.
+    pub fn is_membership(&self) -> bool {
+        match self {
+            Op::InSorted { row } => !row,
+            Op::Quantified { test, all } => !all && **test == Op::Compare(Comparison::Equal),
+            _ => false,
+        }
+    }
+
+    pub(super) fn is_pure(&self) -> bool {
+        match self {
+            Op::Effect(effect) => effect.is_pure(),
+            Op::Let(_) | Op::Subquery(_) => false,
+            _ => true,
+        }
+    }
+
+    pub(super) fn volatility(&self) -> Volatility {
+        match self {
+            Op::Call(call) => call.volatility(),
+            Op::Effect(effect) => effect.volatility,
+            Op::Cast { from, to } if !cast::is_immutable(*from, *to) => Volatility::Stable,
+            Op::Distinct(test) | Op::NullIf(test) | Op::Quantified { test, .. } => {
+                test.volatility()
+            }
+            Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
+            Op::Subquery(_) => Volatility::Stable,
+            _ => Volatility::Immutable,
+        }
+    }
+}

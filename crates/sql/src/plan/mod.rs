@@ -1,0 +1,36 @@
+//! From what a query means ([`Relation`]) to how it is run ([`Plan`]).
+//!
+//! Every column that a statement mentions has its own *slot*, in one flat frame for the whole
+//! run. A plan node does not hand rows to its parent: it leaves their values in the slots. So a
+//! join copies nothing, and a correlated subquery, a lateral reference and the inner side of a
+//! join are one thing: a plan that reads slots which someone else has filled. There is one join,
+//! the nested loop. It is an index join when the inner side is a scan whose key reads the outer
+//! slots, and a hash join when the inner side is [`Hashed`].
+//!
+//! The planner walks down the relation once (`planner`), taking along the conditions that may be
+//! tested early, the slots that are needed above, and the order that would save a sort. `path`
+//! chooses among a table's indexes, `scan` decides what to lock, and `join` orders the joins.
+//!
+//! Plans are generic: no parameter's value is known here, so one plan serves every run. The only
+//! statistic is the size of each table.
+
+mod estimate;
+mod join;
+mod path;
+mod planner;
+mod relation;
+mod scan;
+mod stage;
+mod step;
+
+pub use path::{Choice, Edge, Path, Span};
+pub use planner::Planner;
+pub use relation::{IndexShape, JoinKind, Relation, Source, TableRow, TableSource};
+pub use stage::{
+    AggregateCall, Claim, Contention, Expansion, FrameEdge, FrameUnit, Grouping, Limit, SetCall,
+    SortKey, Stage, Window, WindowCall, WindowFunction,
+};
+pub use step::{
+    Append, CacheId, Combine, Computed, FullJoin, Hashed, Join, Locks, Output, Over, Plan, Query,
+    Recursion, Replay, RowLock, Rows, Scan, Shared, Step, Values,
+};

@@ -1,0 +1,177 @@
+//! The walk down a relation that turns it into a plan.
+
+use std::sync::Arc;
+
+use rookery_kv::Transaction;
+use rookery_value::Type;
+use rookery_value::key::Order;
+
+use super::path::Wish;
+use super::scan::OpenClaim;
+use super::{Append, CacheId, Grouping, Limit, Over, Plan, Query, Relation, SortKey, Stage, Step};
+use crate::expr::{Expr, Op, SlotSet};
+
+/// The guess at how often a correlated subquery, or the step of a recursion, will run.
+pub(super) const CORRELATED_RUNS: f64 = 100.0;
+
+pub struct Planner<'a> {
+    pub(super) sizes: Option<&'a dyn Transaction>,
+    /// The claims of the lock stages that the walk is now beneath.
+    pub(super) claims: Vec<OpenClaim>,
+    caches: u32,
+}
+
+/// What the steps above ask of a relation.
+#[derive(Clone, Default)]
+pub(super) struct Demand<'a> {
+    /// Its plan must test these. All that they read from elsewhere is filled before it runs.
+    pub conditions: Vec<Expr>,
+    /// The slots that are read above, apart from those of `conditions`.
+    pub needed: SlotSet,
+    pub wish: Wish<'a>,
+    pub repeat: Repeat,
+    /// Every row goes straight on to a lock stage, unless it has to be sorted first.
+    pub direct: bool,
+}
+
+/// How often a plan runs, and which slots differ from one run to the next.
+#[derive(Clone, Default)]
+pub(super) struct Repeat {
+    pub varying: SlotSet,
+    pub runs: f64,
+}
+
+pub(super) struct Planned {
+    pub plan: Plan,
+    /// Whether the rows come in the order that was wished for.
+    pub ordered: bool,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(sizes: Option<&'a dyn Transaction>) -> Planner<'a> {
+        Planner { sizes, claims: Vec::new(), caches: 0 }
+    }
+
+    pub fn new_cache(&mut self) -> CacheId {
+        self.caches += 1;
+        CacheId(self.caches)
+    }
+
+    /// A plan that fills the `needed` slots. `limited` says that only its first rows matter.
+    pub fn plan(&mut self, relation: Relation, needed: SlotSet, limited: bool) -> Plan {
+        let varying = relation.free();
+        let runs = if varying.is_empty() { 1.0 } else { CORRELATED_RUNS };
+        let (wish, repeat) = (Wish { order: &[], limited }, Repeat { varying, runs });
+        self.meet(relation, Demand { needed, wish, repeat, ..Demand::default() }).plan
+    }
+
+    pub(super) fn meet(&mut self, relation: Relation, mut demand: Demand) -> Planned {
+        match relation {
+            Relation::Filter(input, mut conditions) => {
+                conditions.append(&mut demand.conditions);
+                self.meet(*input, Demand { conditions, ..demand })
+            }
+            _ if self.is_worth_hashing(&relation, &demand) => self.hash(relation, demand),
+            Relation::Table(source) => self.scan(&source, demand),
+            Relation::Source(source) => {
+                let ordered = source.plan.rows <= 1.0;
+                Planned { plan: source.plan.clone().filter(demand.conditions), ordered }
+            }
+            Relation::Join { kind, left, right, on } => self.join(kind, *left, *right, on, demand),
+            Relation::Stage(input, stage) => self.stage(*input, stage, demand),
+        }
+    }
+
+    fn stage(&mut self, input: Relation, mut stage: Stage, above: Demand) -> Planned {
+        let defined = input.defines();
+        let (early, late): (Vec<_>, Vec<_>) =
+            above.conditions.into_iter().partition(|test| stage.lets_through(test, &defined));
+        let mut needed = above.needed;
+        late.iter().for_each(|condition| condition.add_slots(&mut needed));
+        stage.prune(&needed);
+        let mut carried = needed.intersection(&defined).copied().collect();
+        stage.exprs().iter().for_each(|expr| expr.add_slots(&mut needed));
+
+        let keeps_order = stage.keeps_order(above.wish.order);
+        let limited = above.wish.limited;
+        let wish = match &stage {
+            _ if keeps_order => above.wish,
+            Stage::Sort(keys) => Wish { order: keys, limited },
+            Stage::Limit(limit) => Wish { order: &[], limited: limit.count.is_some() },
+            _ => Wish::default(),
+        };
+        if let Stage::Window(_) = stage {
+            carried = needed.intersection(&defined).copied().collect();
+        }
+        let passes_all = matches!(stage, Stage::Compute(_) | Stage::Sort(_)) && late.is_empty();
+        let direct = above.direct && passes_all;
+        let below = Demand { conditions: early, needed, wish, repeat: above.repeat, direct };
+        let Planned { plan: input, ordered } = match &stage {
+            Stage::Lock(claims) => self.lock(input, claims, below),
+            Stage::Group(grouping) => self.group_input(input, grouping, below),
+            _ => self.meet(input, below),
+        };
+
+        let rows = stage.rows_from(input.rows);
+        let step = match stage {
+            Stage::Lock(_) => input.step,
+            Stage::Sort(_) if ordered => input.step,
+            Stage::Compute(task) if task.is_empty() => input.step,
+            Stage::Compute(task) => Step::Compute(Arc::new(Over { input, task, carried })),
+            Stage::Expand(task) => Step::Expand(Arc::new(Over { input, task, carried })),
+            Stage::Group(task) => Step::Group(Arc::new(Over { input, task, carried })),
+            Stage::Window(task) => Step::Window(Arc::new(Over { input, task: *task, carried })),
+            Stage::Sort(task) => Step::Sort(Arc::new(Over { input, task, carried })),
+            Stage::Distinct(task) => Step::Distinct(Arc::new(Over { input, task, carried })),
+            Stage::Limit(task) => Step::Limit(Arc::new(Over { input, task: *task, carried })),
+        };
+        let ordered = rows <= 1.0 || (keeps_order && ordered);
+        Planned { plan: Plan { step, rows }.filter(late), ordered }
+    }
+
+    /// Plans what a grouping reads. If it only wants minima and maxima that indexes have at their
+    /// ends, it is fed those rows alone.
+    fn group_input(&mut self, input: Relation, grouping: &Grouping, demand: Demand) -> Planned {
+        let ends = extremes(grouping).filter(|ends| {
+            let is_at_hand = |end| {
+                let wish = Wish { order: std::slice::from_ref(end), limited: true };
+                self.estimate(&input, &demand.conditions, wish).ordered
+            };
+            !input.is_volatile() && ends.iter().all(is_at_hand)
+        });
+        let Some(ends) = ends else { return self.meet(input, demand) };
+        let arm = |end: SortKey| {
+            let present = Expr::apply(Op::IsNotNull, vec![end.expr.clone()], Type::Bool);
+            let count = Some(Expr::constant(1.into(), Type::Int8));
+            let first = Stage::Limit(Box::new(Limit { offset: None, count, ties: Vec::new() }));
+            let mut conditions = demand.conditions.clone();
+            conditions.push(present);
+            let sorted = Relation::Filter(Box::new(input.clone()), conditions);
+            let demand = Demand { conditions: Vec::new(), ..demand.clone() };
+            let plan = self.meet(sorted.then(Stage::Sort(vec![end])).then(first), demand).plan;
+            Query { plan, outputs: Vec::new() }
+        };
+        let arms: Vec<_> = ends.into_iter().map(arm).collect();
+        let rows = arms.len() as f64;
+        let step = Step::Append(Arc::new(Append { arms, slots: Vec::new() }));
+        Planned { plan: Plan { step, rows }, ordered: false }
+    }
+}
+
+/// For each call, the order whose first row decides it, if all calls are of that kind.
+fn extremes(grouping: &Grouping) -> Option<Vec<SortKey>> {
+    if !grouping.keys.is_empty() || !(1..=4).contains(&grouping.calls.len()) {
+        return None;
+    }
+    let ends = grouping.calls.iter().map(|(_, call)| {
+        let descending = match call.aggregate.name() {
+            "min" => false,
+            "max" => true,
+            _ => return None,
+        };
+        let expr = call.arguments.first().filter(|_| call.filter.is_none())?.clone();
+        let order = Order { descending, nulls_first: descending };
+        (!expr.is_volatile()).then_some(SortKey { expr, order })
+    });
+    ends.collect()
+}

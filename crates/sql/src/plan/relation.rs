@@ -1,0 +1,177 @@
+//! What a query means, as the binder found it: names resolved, and nothing yet chosen.
+
+use std::sync::Arc;
+
+use rookery_kv::ColumnSet;
+
+use super::{Plan, Stage, Step, Values};
+use crate::catalog::Table;
+use crate::expr::{Expr, Slot, SlotSet};
+
+#[derive(Clone)]
+pub enum Relation {
+    Table(Arc<TableSource>),
+    Source(Arc<Source>),
+    Join { kind: JoinKind, left: Box<Relation>, right: Box<Relation>, on: Vec<Expr> },
+    Filter(Box<Relation>, Vec<Expr>),
+    Stage(Box<Relation>, Stage),
+}
+
+/// A right join is a left join with its sides swapped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+}
+
+/// The slots of one mention of a table: its columns in order, then a row's key and stored bytes.
+#[derive(Clone, Debug)]
+pub struct TableRow {
+    pub table: Arc<Table>,
+    pub first: Slot,
+}
+
+pub struct TableSource {
+    pub row: TableRow,
+    pub indexes: Vec<IndexShape>,
+}
+
+/// One of a table's indexes, as expressions over the slots of one mention of it.
+pub struct IndexShape {
+    /// Its place in `Table::indexes`.
+    pub position: usize,
+    pub parts: Vec<Expr>,
+    pub predicate: Vec<Expr>,
+}
+
+/// Rows that are already planned, so that no condition can be pushed into them.
+pub struct Source {
+    pub plan: Plan,
+    pub defines: SlotSet,
+    /// The slots from outside that it reads.
+    pub free: SlotSet,
+    pub volatile: bool,
+}
+
+impl TableRow {
+    pub fn slot_count(table: &Table) -> usize {
+        table.columns.len() + 2
+    }
+
+    pub fn slot(&self, position: usize) -> Slot {
+        Slot(self.first.0 + position as u32)
+    }
+
+    pub fn key(&self) -> Slot {
+        self.slot(self.table.columns.len())
+    }
+
+    pub fn stored(&self) -> Slot {
+        self.slot(self.table.columns.len() + 1)
+    }
+
+    pub fn slots(&self) -> SlotSet {
+        (0..TableRow::slot_count(&self.table)).map(|position| self.slot(position)).collect()
+    }
+
+    /// The position of the column that `slot` holds, if it holds one of this row.
+    pub fn position(&self, slot: Slot) -> Option<usize> {
+        let position = slot.0.checked_sub(self.first.0)? as usize;
+        (position < self.table.columns.len()).then_some(position)
+    }
+
+    /// The positions of the columns that are among `slots`.
+    pub fn columns_in(&self, slots: &SlotSet) -> impl Iterator<Item = usize> {
+        slots.iter().filter_map(|&slot| self.position(slot))
+    }
+
+    pub fn column_set(&self, slots: &SlotSet) -> ColumnSet {
+        self.columns_in(slots).map(|position| self.table.columns[position].id).collect()
+    }
+}
+
+impl Relation {
+    /// One row of no columns: what a SELECT without FROM selects from.
+    pub fn unit() -> Relation {
+        let values = Values { rows: vec![Vec::new()], slots: Vec::new() };
+        let plan = Plan { step: Step::Values(Arc::new(values)), rows: 1.0 };
+        let (defines, free) = Default::default();
+        Relation::Source(Arc::new(Source { plan, defines, free, volatile: false }))
+    }
+
+    pub fn join(self, kind: JoinKind, right: Relation, on: Vec<Expr>) -> Relation {
+        Relation::Join { kind, left: Box::new(self), right: Box::new(right), on }
+    }
+
+    pub fn filter(self, condition: Option<Expr>) -> Relation {
+        match condition {
+            Some(condition) => Relation::Filter(Box::new(self), condition.conjuncts()),
+            None => self,
+        }
+    }
+
+    pub fn then(self, stage: Stage) -> Relation {
+        Relation::Stage(Box::new(self), stage)
+    }
+
+    pub fn compute(self, values: Vec<(Slot, Expr)>) -> Relation {
+        if values.is_empty() { self } else { self.then(Stage::Compute(values)) }
+    }
+
+    /// Visits this relation and all beneath it.
+    pub(super) fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Relation)) {
+        visit(self);
+        match self {
+            Relation::Table(_) | Relation::Source(_) => {}
+            Relation::Join { left, right, .. } => {
+                left.walk(visit);
+                right.walk(visit);
+            }
+            Relation::Filter(input, _) | Relation::Stage(input, _) => input.walk(visit),
+        }
+    }
+
+    fn own_exprs(&self) -> Vec<&Expr> {
+        match self {
+            Relation::Table(_) | Relation::Source(_) => Vec::new(),
+            Relation::Join { on: exprs, .. } | Relation::Filter(_, exprs) => exprs.iter().collect(),
+            Relation::Stage(_, stage) => stage.exprs(),
+        }
+    }
+
+    /// The slots that it fills.
+    pub fn defines(&self) -> SlotSet {
+        let mut slots = SlotSet::new();
+        self.walk(&mut |relation| match relation {
+            Relation::Table(source) => slots.extend(source.row.slots()),
+            Relation::Source(source) => slots.extend(&source.defines),
+            Relation::Stage(_, stage) => slots.extend(stage.defines()),
+            Relation::Join { .. } | Relation::Filter(..) => {}
+        });
+        slots
+    }
+
+    /// The slots that it reads and does not fill.
+    pub fn free(&self) -> SlotSet {
+        let mut reads = SlotSet::new();
+        self.walk(&mut |relation| match relation {
+            Relation::Source(source) => reads.extend(&source.free),
+            _ => relation.own_exprs().iter().for_each(|expr| expr.add_slots(&mut reads)),
+        });
+        if reads.is_empty() { reads } else { &reads - &self.defines() }
+    }
+
+    /// Whether running it twice could give other rows.
+    pub fn is_volatile(&self) -> bool {
+        let mut volatile = false;
+        self.walk(&mut |relation| {
+            volatile |= match relation {
+                Relation::Source(source) => source.volatile,
+                Relation::Stage(_, Stage::Lock(_)) => true,
+                _ => relation.own_exprs().iter().any(|expr| expr.is_volatile()),
+            }
+        });
+        volatile
+    }
+}

@@ -1,0 +1,233 @@
+//! The things that can be done to a stream of rows, one after another.
+
+use rookery_function::Call;
+use rookery_kv::Access;
+use rookery_value::key::Order;
+
+use super::TableRow;
+use crate::expr::{Expr, Slot, SlotSet};
+
+#[derive(Clone)]
+pub enum Stage {
+    Compute(Vec<(Slot, Expr)>),
+    Expand(Expansion),
+    Group(Grouping),
+    /// Its input is sorted by the window's partition and order.
+    Window(Box<Window>),
+    Sort(Vec<SortKey>),
+    /// Keeps the first row for each value of the keys.
+    Distinct(Vec<Expr>),
+    Limit(Box<Limit>),
+    Lock(Vec<Claim>),
+}
+
+#[derive(Clone, PartialEq)]
+pub struct SortKey {
+    pub expr: Expr,
+    pub order: Order,
+}
+
+/// Set-returning functions, run side by side for each row until the longest has ended.
+#[derive(Clone)]
+pub struct Expansion {
+    pub calls: Vec<SetCall>,
+    pub ordinality: Option<Slot>,
+}
+
+#[derive(Clone)]
+pub struct SetCall {
+    pub function: Call,
+    pub arguments: Vec<Expr>,
+    /// One for each column that it returns.
+    pub slots: Vec<Slot>,
+}
+
+/// A group shows the slots of its first row, so what is computed from keys needs no rewriting.
+#[derive(Clone)]
+pub struct Grouping {
+    /// Without any, there is one group even of no rows.
+    pub keys: Vec<Expr>,
+    pub calls: Vec<(Slot, AggregateCall)>,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct AggregateCall {
+    pub aggregate: Call,
+    pub arguments: Vec<Expr>,
+    pub distinct: bool,
+    pub filter: Option<Expr>,
+    pub order: Vec<SortKey>,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Window {
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    pub unit: FrameUnit,
+    pub start: FrameEdge,
+    pub end: FrameEdge,
+    pub calls: Vec<WindowCall>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FrameUnit {
+    Rows,
+    Groups,
+    Range,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum FrameEdge {
+    Unbounded,
+    Current,
+    Preceding(Expr),
+    Following(Expr),
+    /// In a RANGE frame: the value of the sort key at the edge, and the offset that led there.
+    Key { edge: Expr, offset: Expr },
+}
+
+#[derive(Clone, PartialEq)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub arguments: Vec<Expr>,
+    pub filter: Option<Expr>,
+    pub slot: Slot,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    Lag,
+    Lead,
+    FirstValue,
+    LastValue,
+    NthValue,
+    Aggregate(Call),
+}
+
+#[derive(Clone)]
+pub struct Limit {
+    pub offset: Option<Expr>,
+    pub count: Option<Expr>,
+    /// For WITH TIES: rows that equal the last in these go on past the count.
+    pub ties: Vec<Expr>,
+}
+
+/// The lock that each row which gets this far must have: FOR UPDATE, or a statement's target.
+#[derive(Clone)]
+pub struct Claim {
+    pub row: TableRow,
+    pub access: Access,
+    pub contention: Contention,
+    /// A target is changed once, however many rows it joins.
+    pub once: bool,
+}
+
+/// What to do about a row that another transaction has locked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Contention {
+    Wait,
+    Skip,
+    Fail,
+}
+
+impl AggregateCall {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.arguments.iter().chain(&self.filter).chain(self.order.iter().map(|key| &key.expr))
+    }
+}
+
+impl FrameEdge {
+    pub fn exprs(&self) -> Vec<&Expr> {
+        match self {
+            FrameEdge::Unbounded | FrameEdge::Current => Vec::new(),
+            FrameEdge::Preceding(offset) | FrameEdge::Following(offset) => vec![offset],
+            FrameEdge::Key { edge, offset } => vec![edge, offset],
+        }
+    }
+}
+
+impl Window {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        (self.partition.iter().chain(self.order.iter().map(|key| &key.expr)))
+            .chain(self.start.exprs())
+            .chain(self.end.exprs())
+            .chain(self.calls.iter().flat_map(|call| call.arguments.iter().chain(&call.filter)))
+    }
+}
+
+impl Stage {
+    pub(super) fn exprs(&self) -> Vec<&Expr> {
+        match self {
+            Stage::Compute(values) => values.iter().map(|(_, expr)| expr).collect(),
+            Stage::Expand(expansion) => {
+                expansion.calls.iter().flat_map(|call| &call.arguments).collect()
+            }
+            Stage::Group(grouping) => {
+                let calls = grouping.calls.iter().flat_map(|(_, call)| call.exprs());
+                grouping.keys.iter().chain(calls).collect()
+            }
+            Stage::Window(window) => window.exprs().collect(),
+            Stage::Sort(keys) => keys.iter().map(|key| &key.expr).collect(),
+            Stage::Distinct(keys) => keys.iter().collect(),
+            Stage::Limit(limit) => {
+                limit.offset.iter().chain(&limit.count).chain(&limit.ties).collect()
+            }
+            Stage::Lock(_) => Vec::new(),
+        }
+    }
+
+    pub(super) fn defines(&self) -> SlotSet {
+        match self {
+            Stage::Compute(values) => values.iter().map(|(slot, _)| *slot).collect(),
+            Stage::Expand(expansion) => {
+                let columns = expansion.calls.iter().flat_map(|call| &call.slots);
+                columns.chain(&expansion.ordinality).copied().collect()
+            }
+            Stage::Group(grouping) => grouping.calls.iter().map(|(slot, _)| *slot).collect(),
+            Stage::Window(window) => window.calls.iter().map(|call| call.slot).collect(),
+            _ => SlotSet::new(),
+        }
+    }
+
+    /// Whether testing `condition` before this stage leaves the same rows as testing it after.
+    pub(super) fn lets_through(&self, condition: &Expr, input: &SlotSet) -> bool {
+        let keys = match self {
+            _ if condition.is_volatile() || condition.reads_any(&self.defines()) => return false,
+            Stage::Compute(_) | Stage::Expand(_) | Stage::Sort(_) | Stage::Lock(_) => return true,
+            Stage::Limit(_) => return false,
+            Stage::Group(Grouping { keys, .. }) | Stage::Distinct(keys) => keys,
+            Stage::Window(window) => &window.partition,
+        };
+        let is_key = |slot: &Slot| keys.iter().any(|key| key.as_slot() == Some(*slot));
+        !keys.is_empty() && condition.slots().intersection(input).all(is_key)
+    }
+
+    /// Whether rows that come in sorted by `order` go out so.
+    pub(super) fn keeps_order(&self, order: &[SortKey]) -> bool {
+        let streams = matches!(
+            self,
+            Stage::Compute(_) | Stage::Expand(_) | Stage::Distinct(_) | Stage::Lock(_)
+        );
+        let defines = self.defines();
+        streams && !order.iter().any(|key| key.expr.reads_any(&defines))
+    }
+
+    /// Drops what it would compute for nobody, as when a query uses part of a view.
+    pub(super) fn prune(&mut self, needed: &SlotSet) {
+        match self {
+            Stage::Compute(values) => {
+                values.retain(|(slot, expr)| needed.contains(slot) || expr.is_volatile());
+            }
+            Stage::Group(grouping) => grouping.calls.retain(|(slot, call)| {
+                needed.contains(slot) || call.exprs().any(Expr::is_volatile)
+            }),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Plans. They are immutable, shared between threads, and hold nothing of any one run.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use rookery_kv::{Access, ColumnId, ColumnSet};
+use rookery_value::{Result, Value};
+
+use super::{Contention, Expansion, Grouping, Limit, Path, SortKey, TableRow, Window};
+use crate::catalog::Oid;
+use crate::context::Context;
+use crate::expr::{Expr, Slot};
+
+#[derive(Clone)]
+pub struct Plan {
+    pub step: Step,
+    /// A guess at how many rows one run gives. One means that there cannot be more.
+    pub rows: f64,
+}
+
+#[derive(Clone)]
+pub enum Step {
+    Scan(Arc<Scan>),
+    Values(Arc<Values>),
+    Computed(Arc<Computed>),
+    Replay(Arc<Replay>),
+    Recursion(Arc<Recursion>),
+    Append(Arc<Append>),
+    Combine(Arc<Combine>),
+    Join(Arc<Join>),
+    FullJoin(Arc<FullJoin>),
+    Hashed(Arc<Hashed>),
+    Filter(Arc<Over<Vec<Expr>>>),
+    Compute(Arc<Over<Vec<(Slot, Expr)>>>),
+    Expand(Arc<Over<Expansion>>),
+    Group(Arc<Over<Grouping>>),
+    Window(Arc<Over<Window>>),
+    Sort(Arc<Over<Vec<SortKey>>>),
+    Distinct(Arc<Over<Vec<Expr>>>),
+    Limit(Arc<Over<Limit>>),
+    Lock(Arc<Over<Locks>>),
+}
+
+/// A plan, and what to make of each of its rows.
+#[derive(Clone)]
+pub struct Query {
+    pub plan: Plan,
+    pub outputs: Vec<Output>,
+}
+
+#[derive(Clone)]
+pub struct Output {
+    pub name: String,
+    pub expr: Expr,
+    /// The table's column that it is, if it is just that.
+    pub origin: Option<(Oid, ColumnId)>,
+}
+
+/// A place in the frame where a result is kept for reuse within one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CacheId(pub u32);
+
+/// A step with one input.
+pub struct Over<T> {
+    pub input: Plan,
+    pub task: T,
+    /// The input's slots that are read above. A step that holds rows back saves and restores them.
+    pub carried: Vec<Slot>,
+}
+
+/// The only step that reads a table.
+pub struct Scan {
+    pub row: TableRow,
+    pub path: Path,
+    /// The lock on the entries of a secondary index.
+    pub entry_access: Access,
+    pub access: Access,
+    /// NOWAIT: fail rather than wait for those locks.
+    pub impatient: bool,
+    pub decoded: ColumnSet,
+    pub filter: Vec<Expr>,
+    pub keeps_key: bool,
+    pub keeps_stored: bool,
+}
+
+/// Locks the rows that scans have found, and reads the rest of their columns.
+pub struct Locks {
+    pub rows: Vec<RowLock>,
+    /// Conditions that were tested on unlocked rows, and so must be tested again.
+    pub recheck: Vec<Expr>,
+}
+
+pub struct RowLock {
+    pub row: TableRow,
+    pub access: Access,
+    pub decoded: ColumnSet,
+    pub contention: Contention,
+    pub once: bool,
+}
+
+pub struct Values {
+    pub rows: Vec<Vec<Expr>>,
+    pub slots: Vec<Slot>,
+}
+
+/// A relation that is not stored as rows, such as a sequence or a table of `pg_catalog`.
+#[async_trait]
+pub trait Rows: Send + Sync {
+    fn name(&self) -> &str;
+
+    async fn rows(&self, context: &mut Context<'_>) -> Result<Vec<Vec<Value>>>;
+}
+
+pub struct Computed {
+    pub rows: Arc<dyn Rows>,
+    pub slots: Vec<Slot>,
+}
+
+/// Reads rows that are kept in the frame: those of a WITH query.
+pub struct Replay {
+    pub name: String,
+    pub cache: CacheId,
+    /// What fills the cache on demand. Without it, the rows were put there beforehand.
+    pub shared: Option<Arc<Shared>>,
+    /// Whether it is the first to read `shared`, in the text.
+    pub is_first: bool,
+    pub slots: Vec<Slot>,
+}
+
+/// A query that runs once for all its readers, and only as far as they read.
+pub struct Shared {
+    pub query: Query,
+    /// It runs again when one of these has changed.
+    pub free: Vec<Slot>,
+}
+
+pub struct Recursion {
+    pub initial: Query,
+    pub step: Query,
+    pub distinct: bool,
+    /// Where `step` finds the rows of the last round.
+    pub work: CacheId,
+    /// Changes with each round, so that whatever was cached from `work` goes stale.
+    pub round: Slot,
+    pub slots: Vec<Slot>,
+}
+
+/// The rows of each arm in turn.
+pub struct Append {
+    pub arms: Vec<Query>,
+    pub slots: Vec<Slot>,
+}
+
+/// INTERSECT or EXCEPT.
+pub struct Combine {
+    pub left: Query,
+    pub right: Query,
+    pub intersect: bool,
+    pub all: bool,
+    pub slots: Vec<Slot>,
+}
+
+/// Runs `right` for each row of `left`. The join's condition is part of `right`.
+pub struct Join {
+    pub left: Plan,
+    pub right: Plan,
+    /// For a left join: the slots to set to NULL when `right` gives no row.
+    pub padding: Option<Vec<Slot>>,
+}
+
+pub struct FullJoin {
+    pub left: Plan,
+    pub right: Arc<Hashed>,
+    pub condition: Vec<Expr>,
+    pub left_slots: Vec<Slot>,
+}
+
+/// Runs `input` once and keeps its rows. Each run then gives those whose `keys` equal `probes`.
+pub struct Hashed {
+    pub input: Plan,
+    pub keys: Vec<Expr>,
+    pub probes: Vec<Expr>,
+    pub carried: Vec<Slot>,
+    /// The rows are dropped when one of these has changed.
+    pub free: Vec<Slot>,
+    pub cache: CacheId,
+}
+
+impl Plan {
+    /// Tests `conditions`, if there are any.
+    pub(super) fn filter(self, conditions: Vec<Expr>) -> Plan {
+        if conditions.is_empty() {
+            return self;
+        }
+        let rows = super::estimate::filtered(self.rows, &conditions);
+        let over = Over { input: self, task: cheap_first(conditions), carried: Vec::new() };
+        Plan { step: Step::Filter(Arc::new(over)), rows }
+    }
+}
+
+/// Puts subqueries last, and otherwise keeps the order that the conditions were written in.
+pub(super) fn cheap_first(mut conditions: Vec<Expr>) -> Vec<Expr> {
+    conditions.sort_by_key(|condition| !condition.is_pure());
+    conditions
+}

@@ -1,0 +1,93 @@
+//! Connections to a PostgreSQL URL, and what their errors say about a transaction.
+
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tokio_postgres::config::Host;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config, Error, NoTls};
+
+const DEFAULT_PORT: u16 = 5432;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Clone)]
+pub struct Database {
+    config: Config,
+}
+
+impl FromStr for Database {
+    type Err = Error;
+
+    fn from_str(url: &str) -> Result<Database, Error> {
+        Ok(Database { config: url.parse()? })
+    }
+}
+
+impl Database {
+    /// The same database and credentials behind another `host:port`.
+    pub fn at(&self, address: &str) -> Result<Database> {
+        let (host, port) = address.rsplit_once(':').context("an address needs a port")?;
+        let mut config = Config::new();
+        config.host(host).port(port.parse()?);
+        config.user(self.config.get_user().unwrap_or_default());
+        config.password(self.config.get_password().unwrap_or_default());
+        config.dbname(self.config.get_dbname().unwrap_or_default());
+        Ok(Database { config })
+    }
+
+    pub async fn connect(&self) -> Result<Client> {
+        let connected = self.config.connect(NoTls).await;
+        let (client, socket) =
+            connected.with_context(|| format!("connect to {}", self.address()))?;
+        tokio::spawn(socket);
+        Ok(client)
+    }
+
+    /// Keeps trying, for a server that may be restarting.
+    pub async fn connect_within(&self, patience: Duration) -> Result<Client> {
+        let deadline = Instant::now() + patience;
+        loop {
+            match self.connect().await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RECONNECT_PAUSE).await,
+                result => return result,
+            }
+        }
+    }
+
+    fn address(&self) -> String {
+        let port = self.config.get_ports().first().unwrap_or(&DEFAULT_PORT);
+        match self.config.get_hosts().first() {
+            Some(Host::Tcp(host)) => format!("{host}:{port}"),
+            Some(Host::Unix(directory)) => directory.display().to_string(),
+            None => "a URL without a host".to_owned(),
+        }
+    }
+}
+
+/// What an error means for the transaction that met it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Setback {
+    /// It was not applied and never will be, and may succeed if it is tried again.
+    Retryable,
+    /// If its commit had been sent, the outcome is unknown. The connection may be gone.
+    Severed,
+    /// It was not applied, and trying again would not help.
+    Fatal,
+}
+
+impl Setback {
+    pub fn of(error: &Error) -> Setback {
+        match error.code().map(SqlState::code) {
+            Some("40001" | "40P01") => Setback::Retryable,
+            Some("40003") => Setback::Severed,
+            Some(code) if code.starts_with("08") || code.starts_with("57P") => Setback::Severed,
+            None if error.is_closed() || is_io(error) => Setback::Severed,
+            _ => Setback::Fatal,
+        }
+    }
+}
+
+fn is_io(error: &Error) -> bool {
+    std::error::Error::source(error).is_some_and(|cause| cause.is::<std::io::Error>())
+}

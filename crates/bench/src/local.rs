@@ -1,0 +1,175 @@
+//! A running local cluster, as its operator sees it: the `rookery` command, the HTTP API, and kill.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio::process::Command;
+
+use crate::database::Database;
+use crate::process::Processes;
+
+const POLL_PAUSE: Duration = Duration::from_millis(20);
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(120);
+const API_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, clap::Args)]
+pub struct Program {
+    /// The `rookery` command [default: the one beside this program]
+    #[arg(long = "rookery", env = "ROOKERY_BIN", value_name = "PATH")]
+    path: Option<PathBuf>,
+}
+
+impl Program {
+    fn path(&self) -> Result<PathBuf> {
+        match &self.path {
+            Some(path) => Ok(path.clone()),
+            None => Ok(std::env::current_exe()?.with_file_name("rookery")),
+        }
+    }
+}
+
+#[derive(Clone, clap::Args)]
+pub struct LocalCluster {
+    /// The directory of a cluster that `rookery local up` started.
+    #[arg(long)]
+    pub dir: PathBuf,
+    #[command(flatten)]
+    pub rookery: Program,
+}
+
+impl LocalCluster {
+    pub async fn status(&self) -> Result<Status> {
+        Ok(serde_json::from_slice(&self.local(&["status", "--json"]).await?)?)
+    }
+
+    /// Returns once the node's process runs, which is before it has caught up.
+    pub async fn start(&self, node: usize) -> Result<()> {
+        self.local(&["start", "--node", &node.to_string()]).await.map(drop)
+    }
+
+    /// Kills the nodes at the same moment, with no warning, and says when that was.
+    pub async fn kill(&self, nodes: &[Node]) -> Result<Instant> {
+        for node in nodes {
+            let pid = Pid::from_raw(node.pid()?).context("a process id is positive")?;
+            kill_process(pid, Signal::KILL).with_context(|| format!("kill node {}", node.index))?;
+        }
+        let killed = Instant::now();
+        while nodes.iter().any(Node::has_threads) {
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+        Ok(killed)
+    }
+
+    /// Waits until every node runs and has caught up.
+    pub async fn all_up(&self) -> Result<Status> {
+        let deadline = Instant::now() + CATCH_UP_PATIENCE;
+        loop {
+            let status = self.status().await?;
+            match status.nodes.iter().find(|node| !node.up) {
+                None => return Ok(status),
+                Some(node) if Instant::now() > deadline => bail!("node {} is not up", node.index),
+                Some(_) => tokio::time::sleep(POLL_PAUSE).await,
+            }
+        }
+    }
+
+    async fn local(&self, arguments: &[&str]) -> Result<Vec<u8>> {
+        let program = self.rookery.path()?;
+        let mut command = Command::new(&program);
+        command.arg("local").args(arguments).arg("--dir").arg(&self.dir);
+        let output =
+            command.output().await.with_context(|| format!("run {}", program.display()))?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "rookery local {}: {}", arguments[0], complaint.trim());
+        Ok(output.stdout)
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    api: String,
+    token: String,
+    pub nodes: Vec<Node>,
+}
+
+impl Status {
+    pub fn processes(&self) -> Result<Processes> {
+        Ok(Processes::new(self.nodes.iter().map(Node::pid).collect::<Result<_>>()?))
+    }
+
+    pub fn api(&self) -> Api {
+        let config = ureq::Agent::config_builder()
+            .proxy(None)
+            .http_status_as_error(false)
+            .timeout_global(Some(API_PATIENCE));
+        Api {
+            agent: config.build().into(),
+            databases: format!("{}/v1/databases", self.api),
+            authorization: format!("Bearer {}", self.token),
+        }
+    }
+}
+
+#[derive(Clone, Deserialize)]
+pub struct Node {
+    pub index: usize,
+    pid: Option<i32>,
+    pub up: bool,
+    /// Its own address, which serves every tenant.
+    pub sql: String,
+}
+
+impl Node {
+    pub fn pid(&self) -> Result<i32> {
+        self.pid.with_context(|| format!("node {} does not run", self.index))
+    }
+
+    /// A killed process holds its ports and locks until its last thread has gone.
+    fn has_threads(&self) -> bool {
+        let stat = self.pid.and_then(|pid| procfs::process::Process::new(pid).ok()?.stat().ok());
+        stat.is_some_and(|stat| stat.state != 'Z' || stat.num_threads > 1)
+    }
+}
+
+/// The HTTP API. Its calls block, so make them from a workload's main task.
+pub struct Api {
+    agent: ureq::Agent,
+    databases: String,
+    authorization: String,
+}
+
+type Response = ureq::http::Response<ureq::Body>;
+
+impl Api {
+    pub fn create(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
+        #[derive(Deserialize)]
+        struct Created {
+            url: String,
+        }
+        let order = json!({ "name": name, "size_bytes": size_bytes, "tps": tps }).to_string();
+        let request = self.agent.post(&self.databases).header("authorization", &self.authorization);
+        let created: Created = decode(request.content_type("application/json").send(order)?)
+            .with_context(|| format!("create database {name}"))?;
+        Ok(created.url.parse()?)
+    }
+
+    /// The index of the node that leads the tenant's first partition.
+    pub fn leader(&self, name: &str) -> Result<usize> {
+        let request = self.agent.get(format!("{}/{name}", self.databases));
+        let shown: serde_json::Value =
+            decode(request.header("authorization", &self.authorization).call()?)?;
+        let leader = shown["partitions"][0]["leader"].as_u64();
+        Ok(leader.with_context(|| format!("database {name} has no leader"))?.try_into()?)
+    }
+}
+
+fn decode<T: DeserializeOwned>(mut response: Response) -> Result<T> {
+    let body = response.body_mut().read_to_string()?;
+    ensure!(response.status().is_success(), "the API answered {}: {body}", response.status());
+    Ok(serde_json::from_str(&body)?)
+}

@@ -1,0 +1,44 @@
+//! The `rookery-bench` command: one subcommand for each workload.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use rookery_bench::pgbench;
+use rookery_bench::report::Format;
+
+/// Measures a database from outside, checks every answer, and fails on a wrong one.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// Print the report as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Unmodified pgbench: its load, then its scripts in every protocol mode.
+    Pgbench(pgbench::Options),
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let Arguments { json, command } = Arguments::parse();
+    let format = if json { Format::Json } else { Format::Text };
+    match run(command, format).await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+async fn run(command: Command, format: Format) -> Result<()> {
+    match command {
+        Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
+    }
+}

@@ -5,6 +5,8 @@ use raft::eraftpb::{ConfChange, ConfChangeType, ConfState, Entry, EntryType};
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::Position;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     pub voters: Vec<NodeId>,
@@ -12,6 +14,8 @@ pub struct Members {
     pub learners: Vec<NodeId>,
     /// The log index that made this list. Lists are committed, so a higher one is a later one.
     pub since: u64,
+    /// The term of that entry.
+    pub since_term: u64,
 }
 
 impl Members {
@@ -21,6 +25,10 @@ impl Members {
 
     pub fn contains(&self, node: NodeId) -> bool {
         self.all().any(|member| member == node)
+    }
+
+    pub(crate) fn made_at(&self) -> Position {
+        Position { term: self.since_term, index: self.since }
     }
 
     /// Whether the voters that pass `test` are a majority.
@@ -42,7 +50,7 @@ impl Members {
             ConfChangeType::AddLearnerNode => self.learners.push(node),
             ConfChangeType::RemoveNode => {}
         }
-        self.since = entry.index;
+        (self.since, self.since_term) = (entry.index, entry.term);
         Some(change)
     }
 

@@ -41,8 +41,8 @@ pub(crate) enum Message {
         partition: PartitionId,
         members: Members,
     },
-    /// The members have moved on, and the receiver is not among them.
-    Removed {
+    /// A list that is committed, for a node that seems not to know of it.
+    Members {
         partition: PartitionId,
         members: Members,
     },

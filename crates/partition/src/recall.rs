@@ -10,6 +10,8 @@
 //! P3. It then takes the highest term reported, and does not vote in that term.
 //! P4. It *owes* the longest log reported. Until its own is as long, it does not campaign, and
 //!     votes only for a candidate whose log is.
+//! P5. A report lapses when its reporter restarts, since that may be on an old disk too, and a log
+//!     that nobody holds would be owed for ever. The replica asks again.
 //!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
@@ -60,11 +62,14 @@ pub(crate) struct Recollection {
 }
 
 impl Recollection {
+    pub fn has_heard(&self, node: NodeId) -> bool {
+        self.logs.iter().any(|&(reporter, _)| reporter == node)
+    }
+
     fn awaited(&self, me: NodeId, forgotten: &BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
         // A learner was promised nothing, but it may have been promoted without our knowing.
         self.members.all().filter(move |node| {
-            let heard = self.logs.iter().any(|(reporter, _)| reporter == node);
-            *node != me && !heard && !self.vouched && !forgotten.contains(node)
+            *node != me && !self.has_heard(*node) && !self.vouched && !forgotten.contains(node)
         })
     }
 }
@@ -90,6 +95,15 @@ impl Recall {
         self.open.entry(partition).or_insert(Recollection { members, ..Recollection::default() });
     }
 
+    /// Asks a leader that takes us for a member, anew if it was asked before: it may vouch by now.
+    pub fn consult(&mut self, partition: PartitionId, leader: NodeId) {
+        let recollection = self.open.entry(partition).or_default();
+        recollection.logs.retain(|&(reporter, _)| reporter != leader);
+        if !recollection.members.contains(leader) {
+            recollection.members.voters.push(leader);
+        }
+    }
+
     pub fn cancel(&mut self, partition: PartitionId) {
         self.open.remove(&partition);
     }
@@ -109,8 +123,15 @@ impl Recall {
         }
         recollection.term = recollection.term.max(promise.term);
         recollection.vouched |= promise.vouches;
-        if recollection.logs.iter().all(|&(reporter, _)| reporter != from) {
+        if !recollection.has_heard(from) {
             recollection.logs.push((from, promise.last));
+        }
+    }
+
+    /// Forgets how long the logs of `node` were (P5).
+    pub fn void_reports_of(&mut self, node: NodeId) {
+        for recollection in self.open.values_mut() {
+            recollection.logs.retain(|&(reporter, _)| reporter != node);
         }
     }
 

@@ -1,6 +1,8 @@
 //! Messages from other nodes: those about the nodes themselves end here, and the rest go on to
 //! their replicas.
 
+use std::collections::BTreeMap;
+
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 
@@ -18,6 +20,7 @@ impl Host {
         if restarted {
             self.out.unsend(from);
             self.replicas().for_each(|(_, replica, _)| replica.peer_restarted(from));
+            self.recall_again_from(from);
         }
         if envelope.to == self.out.incarnation {
             for message in envelope.messages {
@@ -31,6 +34,16 @@ impl Host {
         if revived {
             self.recall.inventories.insert(from);
             self.ask_recall();
+        }
+    }
+
+    /// P5.
+    fn recall_again_from(&mut self, node: NodeId) {
+        self.recall.void_reports_of(node);
+        for (&partition, slot) in &self.slots {
+            if let Some(debt) = slot.debt().filter(|debt| debt.has_heard(node)) {
+                self.recall.begin(partition, debt.members.clone());
+            }
         }
     }
 
@@ -59,8 +72,8 @@ impl Host {
                 }
             }
             Message::Create { partition, members } => drop(self.create(partition, members)),
-            Message::Removed { partition, members } => {
-                self.deliver(partition, Input::Remove(members))
+            Message::Members { partition, members } => {
+                self.deliver(partition, Input::Members(members))
             }
             Message::Dropped { partition } => self.deliver(partition, Input::Drop),
             Message::Replica(partition, message) => {
@@ -75,6 +88,22 @@ impl Host {
             if self.out.peers.is_alive(node) {
                 let inventory = self.recall.inventories.contains(&node);
                 self.out.send(node, Message::Recall { partitions, inventory });
+            }
+        }
+    }
+
+    /// Asks every peer about the partitions that we think it shares with us. It finds replicas that
+    /// missed their own removal, which nobody will ever speak to again.
+    pub(super) fn compare_notes(&mut self) {
+        let mut shared: BTreeMap<NodeId, Vec<PartitionId>> = BTreeMap::new();
+        for partition in self.hosted() {
+            for node in self.slots[&partition].record().members.all() {
+                shared.entry(node).or_default().push(partition);
+            }
+        }
+        for (node, partitions) in shared {
+            if self.out.peers.is_alive(node) {
+                self.out.send(node, Message::Recall { partitions, inventory: false });
             }
         }
     }
@@ -113,12 +142,12 @@ impl Host {
             self.recall.begin(partition, promise.members.clone());
         }
         if self.recall.is_open(partition) {
-            self.recall.hear(partition, from, promise);
+            let vouches = promise.vouches || self.newborn;
+            self.recall.hear(partition, from, Promise { vouches, ..promise });
             return !held || since > known_since;
         }
-        if !listed {
-            self.deliver(partition, Input::Remove(promise.members));
-        } else if behind {
+        self.deliver(partition, Input::Members(promise.members));
+        if listed && behind {
             self.out.send(from, Message::Replica(partition, ReplicaMessage::Wake));
         }
         false
@@ -131,17 +160,18 @@ impl Host {
                 None => Default::default(),
             };
             tracing::debug!(%partition, term, ?last, ?recollection, "a replica has recalled");
-            let members = &recollection.members;
+            let in_debt = self.slots.get(&partition).and_then(Slot::debt).is_some();
+            let members = recollection.members.clone();
             recollection.logs.retain(|&(holder, log)| {
                 log > last
                     && members.voters.contains(&holder)
                     && !self.recall.forgotten.contains(&holder)
             });
-            if !members.contains(self.out.me) {
-                self.deliver(partition, Input::Remove(recollection.members));
-            } else if recollection.term > term || !recollection.logs.is_empty() {
+            let news = recollection.term > term || !recollection.logs.is_empty() || in_debt;
+            if news && members.contains(self.out.me) {
                 self.deliver(partition, Input::Recalled(recollection));
             }
+            self.deliver(partition, Input::Members(members));
         }
     }
 }

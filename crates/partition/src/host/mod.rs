@@ -28,6 +28,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_LOG_BYTES: usize = 128 << 20;
 const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
 const RECALL_INTERVAL: Duration = Duration::from_millis(500);
 /// A node whose log takes this long over one write gives up leading.
 const LOG_STALL_MAX: Duration = Duration::from_secs(4);
@@ -157,6 +158,7 @@ struct Deadlines {
     recall: Moment,
     checkpoint: Moment,
     eviction: Moment,
+    comparison: Moment,
 }
 
 impl Host {
@@ -228,7 +230,7 @@ impl Host {
                 self.erase(partition);
             }
             while let Some((partition, members)) = self.out.removals.pop() {
-                self.deliver(partition, Input::Remove(members));
+                self.deliver(partition, Input::Members(members));
             }
         }
         self.start_fetches();
@@ -244,7 +246,7 @@ impl Host {
         let serving = |slot: &&Slot| matches!(slot, Slot::Loaded(replica) if replica.is_serving());
         let alive: BTreeSet<NodeId> = self.out.peers.alive().chain([self.out.me]).collect();
         Status {
-            caught_up: self.recall.is_done() && !self.slots.values().any(Slot::may_owe),
+            caught_up: self.recall.is_done() && self.slots.values().all(|it| it.debt().is_none()),
             replicas: self.hosted().count(),
             leaders: self.slots.values().filter(serving).count(),
             alive: alive.into_iter().collect(),
@@ -329,6 +331,9 @@ impl Host {
         }
         if now >= self.due.recall {
             self.ask_recall();
+        }
+        if is_due(&mut self.due.comparison, now, COMPARISON_INTERVAL) {
+            self.compare_notes();
         }
         self.awake.retain(|partition| {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) else { return false };

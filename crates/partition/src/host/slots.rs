@@ -34,7 +34,7 @@ pub(super) enum Input {
     Message(NodeId, ReplicaMessage),
     Want,
     Recalled(Recollection),
-    Remove(Members),
+    Members(Members),
     Drop,
 }
 
@@ -46,18 +46,23 @@ impl Slot {
         }
     }
 
-    pub fn may_owe(&self) -> bool {
+    /// What the replica has recalled, and has yet to make good.
+    pub fn debt(&self) -> Option<&Recollection> {
         match self {
-            Slot::Dormant(_) => false,
-            Slot::Waiting(_, inputs) => inputs.iter().any(|it| matches!(it, Input::Recalled(_))),
-            Slot::Loaded(replica) => replica.owes(),
+            Slot::Dormant(_) => None,
+            Slot::Waiting(_, inputs) => inputs.iter().rev().find_map(|input| match input {
+                Input::Recalled(recollection) => Some(recollection),
+                _ => None,
+            }),
+            Slot::Loaded(replica) => replica.owes().then(|| replica.debt()),
         }
     }
 }
 
 impl Host {
     pub(super) fn found(&mut self, partition: PartitionId, voters: Vec<NodeId>) {
-        let members = Members { voters, learners: Vec::new(), since: Position::BIRTH.index };
+        let Position { term: since_term, index: since } = Position::BIRTH;
+        let members = Members { voters, learners: Vec::new(), since, since_term };
         if self.create(partition, members.clone()) {
             let me = self.out.me;
             for voter in members.all().filter(|&voter| voter != me) {
@@ -98,8 +103,17 @@ impl Host {
         match (input, standing) {
             (input, Some(Standing::Dropped)) => self.turn_away(partition, input),
             (Input::Drop, _) => self.close(partition, Standing::Dropped, None),
-            (Input::Remove(members), Some(Standing::Member)) => self.remove(partition, members),
-            (Input::Remove(_), _) => {}
+            (Input::Members(members), Some(Standing::Member)) => {
+                self.hear_members(partition, members)
+            }
+            (Input::Members(_), _) => {}
+            (
+                Input::Message(from, ReplicaMessage::Raft(message)),
+                None | Some(Standing::Removed),
+            ) if message.is_from_leader() => {
+                self.recall.consult(partition, from);
+                self.due.recall = self.out.now;
+            }
             (input, _) if self.recall.is_open(partition) => self.turn_away(partition, input),
             (input, Some(Standing::Member)) => self.deliver_to_member(partition, input),
             (input, _) => self.deliver_to_stranger(partition, input),
@@ -120,30 +134,17 @@ impl Host {
             Input::Message(from, message) => replica.receive(from, message, out),
             Input::Want => replica.want_leader(out),
             Input::Recalled(recollection) => replica.recalled(recollection, out),
-            Input::Remove(_) | Input::Drop => {
-                unreachable!("these end a replica, and never reach it")
-            }
+            Input::Members(members) => replica.learn_of_commit(members.made_at()),
+            Input::Drop => unreachable!("it ends a replica, and never reaches it"),
         });
     }
 
-    /// A node that holds no replica gets a blank one when a leader speaks to it as a member, but
-    /// not before it has recalled: it may have held one on a newer disk.
+    /// A node that holds no replica gets a blank one only by recalling, even when a leader speaks to
+    /// it as a member: it may have held one on a newer disk, or the message may be an old one.
     fn deliver_to_stranger(&mut self, partition: PartitionId, input: Input) {
-        match &input {
-            _ if matches!(self.slots.get(&partition), Some(Slot::Loaded(_))) => {
-                // The last replica is still closing, and a recall must not be lost meanwhile.
-                return self.turn_away(partition, input);
-            }
-            Input::Message(from, ReplicaMessage::Raft(message)) if message.is_from_leader() => {
-                if !self.newborn {
-                    self.recall
-                        .begin(partition, Members { voters: vec![*from], ..Members::default() });
-                    self.due.recall = self.out.now;
-                    return;
-                }
-            }
-            Input::Recalled(_) => {}
-            _ => return self.turn_away(partition, input),
+        let closing = matches!(self.slots.get(&partition), Some(Slot::Loaded(_)));
+        if closing || !matches!(input, Input::Recalled(_)) {
+            return self.turn_away(partition, input);
         }
         let record = self.slots.get(&partition).map(|slot| slot.record().blanked());
         self.instantiate(partition, record.unwrap_or_default());
@@ -158,14 +159,25 @@ impl Host {
                 self.out.effects.push(Effect::Elsewhere { partition, leader: None })
             }
             (Input::Message(from, _), true) => self.out.send(from, Message::Dropped { partition }),
+            (Input::Message(from, _), false) if standing == Some(Standing::Removed) => {
+                let members = self.slots[&partition].record().members.clone();
+                self.out.send(from, Message::Members { partition, members });
+            }
             _ => {}
         }
     }
 
-    fn remove(&mut self, partition: PartitionId, members: Members) {
-        let known_since = self.slots[&partition].record().members.since;
+    fn hear_members(&mut self, partition: PartitionId, members: Members) {
+        let slot = &self.slots[&partition];
+        let recalled_since = slot.debt().map_or(0, |debt| debt.members.since);
+        let known_since = slot.record().members.since.max(recalled_since);
         if members.since >= known_since && members.since > 0 && !members.contains(self.out.me) {
             self.close(partition, Standing::Removed, Some(members));
+        } else if members.since > slot.record().members.since
+            && slot.record().position(members.since) == Some(members.made_at())
+            && !self.recall.is_open(partition)
+        {
+            self.deliver_to_member(partition, Input::Members(members));
         }
     }
 

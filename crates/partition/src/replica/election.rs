@@ -11,7 +11,7 @@ use raft::eraftpb::{self, MessageType};
 use rookery_runtime::{Moment, NodeId};
 
 use super::Replica;
-use crate::message::{Message, ReplicaMessage};
+use crate::message::ReplicaMessage;
 use crate::outside::Outside;
 use crate::recall::Recollection;
 use crate::{Effect, Position};
@@ -29,8 +29,8 @@ pub(super) struct Election {
     wanted_until: Moment,
     doubt_until: Option<Moment>,
     campaign_after: Moment,
-    /// Logs that this one must reach before the replica is itself again (P4), and who has them.
-    owed: Vec<(NodeId, Position)>,
+    /// Its logs are those that this one must reach before the replica is itself again (P4).
+    owed: Recollection,
     wake_after: Moment,
 }
 
@@ -80,11 +80,11 @@ impl Replica {
 
     pub(super) fn advance_election(&mut self, out: &mut Outside) {
         let log = &self.raft.raft.raft_log;
-        if !self.election.owed.is_empty()
+        if !self.election.owed.logs.is_empty()
             && let Ok(term) = log.term(log.persisted)
         {
             let durable = Position { term, index: log.persisted };
-            self.election.owed.retain(|&(_, owed)| owed > durable);
+            self.election.owed.logs.retain(|&(_, owed)| owed > durable);
         }
         if self.is_leader() || out.now >= self.election.wanted_until {
             return;
@@ -119,10 +119,7 @@ impl Replica {
             }
             MessageType::MsgTimeoutNow => self.may_lead(out),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                if !self.members().contains(from) {
-                    let (partition, members) = (self.partition, self.members().clone());
-                    out.send(from, Message::Removed { partition, members });
-                }
+                self.tell_if_removed(from, out);
                 self.admits_candidate(message, out)
             }
             _ => true,
@@ -132,7 +129,7 @@ impl Replica {
     fn admits_candidate(&mut self, request: &eraftpb::Message, out: &mut Outside) -> bool {
         let (candidate, log) =
             (NodeId(request.from), Position { term: request.log_term, index: request.index });
-        if let Some(&(holder, _)) = self.election.owed.iter().find(|&&(_, owed)| owed > log) {
+        if let Some(&(holder, _)) = self.election.owed.logs.iter().find(|&&(_, owed)| owed > log) {
             self.send(holder, ReplicaMessage::Wake, out);
             return false;
         }
@@ -170,7 +167,7 @@ impl Replica {
         }
         if self.owes() && out.now >= self.election.wake_after {
             self.election.wake_after = out.now + WAKE_INTERVAL;
-            let holders = self.election.owed.iter().filter(|(node, _)| out.is_alive(*node));
+            let holders = self.election.owed.logs.iter().filter(|(node, _)| out.is_alive(*node));
             if let Some(&(holder, _)) = holders.max_by_key(|(_, log)| log) {
                 self.send(self.fit_leader(out).unwrap_or(holder), ReplicaMessage::Wake, out);
             }
@@ -185,18 +182,30 @@ impl Replica {
             self.raft.raft.become_follower(recollection.term, 0);
             self.raft.raft.vote = out.me.0;
         }
-        self.election.owed = recollection.logs;
+        self.election.owed = recollection;
         self.advance_election(out);
         self.tick_election(out);
     }
 
+    /// Takes a node's word that an entry is committed. One that removed a voter cannot wait for a
+    /// leader to say so: the voter has left, and may be needed for a majority of the old members.
+    pub fn learn_of_commit(&mut self, entry: Position) {
+        if !self.is_switching() && !self.is_leader() {
+            self.raft.raft.raft_log.maybe_commit(entry.index, entry.term);
+        }
+    }
+
+    pub fn debt(&self) -> &Recollection {
+        &self.election.owed
+    }
+
     pub fn owes(&self) -> bool {
-        !self.election.owed.is_empty()
+        !self.election.owed.logs.is_empty()
     }
 
     /// Stops waiting for a log that only a forgotten node had.
     pub fn forget(&mut self, node: NodeId) {
-        self.election.owed.retain(|&(holder, _)| holder != node);
+        self.election.owed.logs.retain(|&(holder, _)| holder != node);
     }
 
     /// Unlearns what we knew of a node, since it may have come back with an older disk.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use raft::ProgressState;
+
 use raft::eraftpb::{self, ConfChange, ConfChangeType, MessageType};
 use rookery_runtime::{Moment, NodeId};
 use rookery_storage::Entry;
@@ -225,7 +225,6 @@ impl Replica {
                 || out.is_alive(node)
                     && self.followers().any(|(follower, progress)| {
                         follower == node
-                            && progress.state == ProgressState::Replicate
                             && progress.matched >= members.since
                             && self.last().index - progress.matched <= PROMOTION_LAG_ENTRIES_MAX
                     })

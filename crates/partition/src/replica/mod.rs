@@ -135,6 +135,14 @@ impl Replica {
         out.send(to, Message::Replica(self.partition, message));
     }
 
+    /// The news of a removal is sent once, so a node that missed it is told whenever it speaks up.
+    fn tell_if_removed(&self, node: NodeId, out: &mut Outside) {
+        if !self.members().contains(node) {
+            let (partition, members) = (self.partition, self.members().clone());
+            out.send(node, Message::Members { partition, members });
+        }
+    }
+
     pub fn receive(&mut self, from: NodeId, message: ReplicaMessage, out: &mut Outside) {
         match message {
             ReplicaMessage::Raft(message) => {
@@ -142,8 +150,10 @@ impl Replica {
                     self.receive_raft(message, out);
                 }
             }
-            ReplicaMessage::Wake if self.is_leader() => self.raft.ping(),
-            ReplicaMessage::Wake => self.want_leader(out),
+            ReplicaMessage::Wake => {
+                self.tell_if_removed(from, out);
+                if self.is_leader() { self.raft.ping() } else { self.want_leader(out) }
+            }
             ReplicaMessage::Confirm { term, round } if self.term() <= term => {
                 self.send(from, ReplicaMessage::Confirmed { term, round }, out);
             }
@@ -194,10 +204,15 @@ impl Replica {
         for message in ready.take_messages() {
             self.send_raft(message, out);
         }
+        let members_since = self.members().since;
         for entry in ready.take_committed_entries() {
             self.digest(&entry, out);
         }
-        let log_write = self.write_ready(&mut ready, out);
+        let mut log_write = self.write_ready(&mut ready, out);
+        if log_write.is_none() && self.members().since != members_since {
+            // Raft may forget a commit, but a node that has been removed will not be there to help.
+            log_write = Some(out.log.push(self.partition, [self.record().write(self.partition)]));
+        }
         let messages = ready.take_persisted_messages().into_iter();
         let messages = messages.map(|it| (out.peers.incarnation(NodeId(it.to)), it)).collect();
         let log_write = log_write.or(self.unwritten.back().map(|it| it.log_write)).unwrap_or(0);
@@ -245,7 +260,7 @@ impl Replica {
             if node == out.me {
                 out.removals.push((partition, members));
             } else {
-                out.send(node, Message::Removed { partition, members });
+                out.send(node, Message::Members { partition, members });
             }
         }
     }

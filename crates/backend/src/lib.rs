@@ -1,0 +1,74 @@
+//! The service at a partition's leader that runs statements for gateways.
+//!
+//! A gateway sends a transaction as a series of steps (`protocol`). Each step takes its
+//! transaction off the `shelf`, runs on it (`step`, `work`), and puts it back or ends it. Rows leave
+//! as the bytes that the client will read (`rows`, `wire`), a bounded batch at a time.
+//!
+//! B1. Nothing that depends on data leaves until the leader is confirmed or the commit is durable.
+//! B2. A commit that writes leaves a receipt that holds the step's whole reply.
+//! B3. A transaction ends when its gateway's link breaks or its leader is deposed.
+//! B4. A panic in a statement ends that transaction and nothing else.
+//!
+//! This crate knows nothing of connections, and keeps nothing of a session between transactions.
+
+pub mod protocol;
+mod rows;
+mod session;
+pub mod settings;
+mod shelf;
+mod step;
+pub mod wire;
+mod work;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rookery_cluster::{Cluster, LeaderService};
+use rookery_runtime::{Caller, ServiceId, SharedEnv, format};
+use rookery_transaction::{Leader, Resolution};
+use rookery_value::Error;
+
+use protocol::{Action, Reply, Request, Step, Verdict};
+use shelf::Shelf;
+
+pub struct Backend {
+    env: SharedEnv,
+    shelf: Arc<Shelf>,
+}
+
+impl Backend {
+    /// Serves [`ServiceId::Backend`] for every partition that this node leads.
+    pub fn start(cluster: &Arc<Cluster>) {
+        let env = cluster.env().clone();
+        let backend = Backend { shelf: Shelf::new(env.clone()), env };
+        cluster.serve(ServiceId::Backend, Arc::new(backend));
+    }
+}
+
+#[async_trait]
+impl LeaderService for Backend {
+    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
+        let mut reply = Vec::new();
+        match format::decode::<Request<Action<Step>>>(&request) {
+            Ok(Request { account, action }) => match action {
+                Action::Step(step) => reply = self.step(leader, caller.link, account, step).await,
+                Action::Cancel(step) => self.shelf.cancel(step),
+                Action::Rollback(transaction) => drop(self.shelf.take(transaction)),
+                Action::Resolve(ticket) => {
+                    reply = format::encode(&leader.resolve(ticket).await.map(verdict));
+                }
+            },
+            Err(error) => Reply::failure(Error::internal(error.to_string())).append_to(&mut reply),
+        }
+        reply.into()
+    }
+}
+
+fn verdict(resolution: Resolution) -> Verdict {
+    match resolution {
+        Resolution::Committed(note) => Verdict::Committed(note.into()),
+        Resolution::Aborted => Verdict::Aborted,
+        Resolution::Expired => Verdict::Expired,
+    }
+}

@@ -1,0 +1,249 @@
+//! What a gateway asks of a leader, and what it hears back.
+//!
+//! A transaction is a series of [`Step`]s, one at a time. A step carries all that its statement
+//! needs, because a leader remembers nothing of a session. Whatever need not be answered (BEGIN,
+//! savepoints, closing a portal) rides on the next step, and a commit may ride on the last.
+
+use std::hash::{Hash, Hasher};
+
+use bytes::{BufMut, Bytes};
+use rookery_layout::Account;
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::{self, FormatError};
+pub use rookery_sql::Drawn;
+use rookery_transaction::Ticket;
+use rookery_value::{Error, Notice, Result, Text, Type};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::settings::Settings;
+use crate::wire::{Column, Formats, Preface};
+
+#[derive(Serialize, Deserialize)]
+pub struct Request<A> {
+    pub account: Account,
+    pub action: A,
+}
+
+/// `S` is a [`Step`], or a reference to one for sending.
+#[derive(Serialize, Deserialize)]
+pub enum Action<S> {
+    Step(S),
+    /// Stops a step if it is running, and not yet committing. It may overtake its step, so the
+    /// gateway repeats it until the step is answered. The reply is empty.
+    Cancel(StepId),
+    /// The reply is empty.
+    Rollback(StepId),
+    /// Answered with a `kv::Result<Verdict>`.
+    Resolve(Ticket),
+}
+
+/// A transaction goes by the id of its first step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StepId {
+    /// Drawn at random for each connection.
+    pub session: u64,
+    pub number: u64,
+}
+
+/// Unique within a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PortalId(pub u64);
+
+#[derive(Serialize, Deserialize)]
+pub struct Step<'a> {
+    pub id: StepId,
+    /// `None` begins one.
+    pub transaction: Option<StepId>,
+    #[serde(borrow)]
+    pub session: SessionView<'a>,
+    pub backlog: Backlog,
+    #[serde(borrow)]
+    pub work: Work<'a>,
+    pub then: Then,
+}
+
+/// The session, as a statement sees it.
+#[derive(Serialize, Deserialize)]
+pub struct SessionView<'a> {
+    pub database: &'a str,
+    pub user: &'a str,
+    pub pid: i32,
+    #[serde(borrow)]
+    pub settings: Settings<&'a str>,
+    /// Between BEGIN and COMMIT, or among other statements in one query.
+    pub in_block: bool,
+    pub drawn: Drawn,
+    pub transaction_start: UnixMicros,
+    pub statement_start: UnixMicros,
+}
+
+/// What the client did to its transaction since the last step. Savepoints go by their depth.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// First, the writes since this savepoint are undone.
+    pub rollback_to: Option<usize>,
+    /// Then all savepoints but this many are released.
+    pub savepoints_kept: usize,
+    /// Then new ones are made, until there are this many.
+    pub savepoints: usize,
+    pub closed: Vec<PortalId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Work<'a> {
+    Nothing,
+    Describe {
+        text: &'a str,
+        declared: Vec<Option<Type>>,
+    },
+    Execute(#[serde(borrow)] Query<'a>, Output),
+    /// More rows from a suspended portal.
+    Fetch(Output),
+    /// The next batch, after [`Progress::BatchFull`].
+    Continue,
+    /// After [`Progress::AwaitsCopyData`].
+    Copy {
+        #[serde(with = "serde_bytes")]
+        data: &'a [u8],
+        last: bool,
+    },
+    ClaimIdempotencyKey(&'a str),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Query<'a> {
+    pub text: &'a str,
+    pub declared: SmallVec<[Option<Type>; 8]>,
+    #[serde(borrow)]
+    pub arguments: Arguments<'a>,
+    /// The [`shape`] that the client was told of, and will read the rows by.
+    pub shape: Option<u64>,
+}
+
+pub type Encoded<'a> = Vec<Option<&'a serde_bytes::Bytes>>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Arguments<'a> {
+    /// As they came in a Bind message.
+    Bound(#[serde(borrow)] Encoded<'a>, Formats),
+    /// Literals that were lifted out of `original`, which runs instead if they do not fit.
+    Lifted { literals: Encoded<'a>, original: &'a str },
+    /// The one row of this query, for `EXECUTE name (...)`.
+    Selected(&'a str),
+}
+
+/// Which rows the client wants, and how.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Output {
+    /// Where the rest wait, if the limit is reached.
+    pub portal: PortalId,
+    pub limit: Option<u64>,
+    pub formats: Formats,
+    pub preface: Preface,
+    /// For MOVE: rows are counted and not sent.
+    pub skip: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Then {
+    Stay,
+    /// End the transaction, which was begun only to read the catalog.
+    Leave,
+    /// Commit, if the work completes and its reply fits a receipt. Otherwise stay.
+    Commit(Ticket),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reply {
+    /// Whole messages, for the client.
+    #[serde(skip)]
+    pub wire: Bytes,
+    pub result: Result<Progress>,
+    pub fate: Fate,
+    pub effects: Effects,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Progress {
+    Done { tag: Text, rows: u64 },
+    Suspended { rows: u64 },
+    BatchFull,
+    AwaitsCopyData,
+    Described(Description),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub parameters: Vec<Type>,
+    pub columns: Option<Vec<Column>>,
+}
+
+/// What has become of the transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Open,
+    Committed,
+    RolledBack,
+    /// It tried to commit. Resolve its ticket.
+    Unknown,
+}
+
+/// What a statement did to its session.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Effects {
+    /// The statement's text made no sense, which PostgreSQL would have said in answer to Parse.
+    pub rejected: bool,
+    pub notices: Vec<Notice>,
+    pub settings: Vec<Change>,
+    pub drawn: Option<Drawn>,
+}
+
+/// A call of `set_config`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub name: String,
+    pub value: Option<String>,
+    pub local: bool,
+}
+
+/// What became of a ticket.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    /// With the encoded [`Reply`] that was lost.
+    Committed(Bytes),
+    Aborted,
+    Expired,
+}
+
+impl Reply {
+    /// The transaction is over, and nothing of it was applied.
+    pub fn failure(error: Error) -> Reply {
+        let (wire, effects) = Default::default();
+        Reply { wire, result: Err(error), fate: Fate::RolledBack, effects }
+    }
+
+    /// Appends the reply to its messages, followed by their length, so that rows are not copied.
+    pub fn append_to(&self, wire: &mut Vec<u8>) {
+        let wire_bytes = wire.len() as u32;
+        wire.extend(format::encode(self));
+        wire.put_u32(wire_bytes);
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Result<Reply, FormatError> {
+        let (rest, wire_bytes) = bytes.split_last_chunk().ok_or(FormatError::Malformed)?;
+        let wire_bytes = u32::from_be_bytes(*wire_bytes) as usize;
+        let reply = format::decode(rest.get(wire_bytes..).ok_or(FormatError::Malformed)?)?;
+        bytes.truncate(wire_bytes);
+        Ok(Reply { wire: bytes, ..reply })
+    }
+}
+
+/// A digest of a result's columns, to tell whether a change of schema has changed them.
+pub fn shape(columns: &[Column]) -> u64 {
+    let mut hasher = rustc_hash::FxHasher::default();
+    for column in columns {
+        (&column.name, column.ty.oid(), column.typmod).hash(&mut hasher);
+    }
+    hasher.finish()
+}

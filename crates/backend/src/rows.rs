@@ -1,0 +1,183 @@
+//! Rows on their way out: a batch at a time, and up to the client's limit.
+
+use std::collections::VecDeque;
+
+use bytes::BufMut;
+use rookery_runtime::format;
+use rookery_sql::{self as sql};
+use rookery_value::{self as value, Error, Result, SqlState, Value};
+use smol_str::ToSmolStr;
+
+use crate::protocol::{Output, Progress};
+use crate::wire::{self, Column, Formats};
+use crate::work::{Worker, done};
+
+/// A batch ends with the row that takes it past this.
+const BATCH_BYTES: usize = 256 << 10;
+/// One row, as the client reads it. A whole batch must fit a message between nodes.
+const ROW_BYTES_MAX: usize = rookery_runtime::MESSAGE_BYTES_MAX * 3 / 4;
+/// What one transaction's suspended portals may hold, once they have had to be finished early.
+const FINISHED_BYTES_MAX: usize = 256 << 20;
+
+/// A statement that takes more than one step.
+pub(crate) enum Stream {
+    /// With the number of rows that have gone to this output.
+    Rows(Portal, Output, u64),
+    CopyOut(Box<sql::CopyOut>),
+    CopyIn(Box<sql::CopyIn>),
+}
+
+pub(crate) struct Portal {
+    rows: sql::Portal,
+    /// All that remains of `rows`, if it was finished early.
+    finished: Option<VecDeque<Vec<u8>>>,
+    finished_bytes: usize,
+}
+
+impl Portal {
+    pub fn new(rows: sql::Portal) -> Portal {
+        Portal { rows, finished: None, finished_bytes: 0 }
+    }
+
+    async fn next(&mut self, sql: &mut sql::Context<'_>) -> Result<Option<Vec<Value>>> {
+        let Some(finished) = &mut self.finished else { return self.rows.next(sql).await };
+        let row = finished.pop_front().map(|row| format::decode(&row));
+        row.transpose().map_err(|error| Error::internal(error.to_string()))
+    }
+}
+
+impl Worker<'_, '_> {
+    pub async fn fetch(&mut self, output: Output) -> Result<Progress> {
+        let portal = self.open.portals.remove(&output.portal).ok_or_else(|| {
+            let message = "the portal cannot be run, because it has failed";
+            Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        })?;
+        self.pump(Stream::Rows(portal, output, 0)).await
+    }
+
+    /// Sends one batch, and keeps what remains. A stream that fails or is cancelled is dropped.
+    pub async fn pump(&mut self, mut stream: Stream) -> Result<Progress> {
+        let progress = match &mut stream {
+            Stream::Rows(portal, output, sent) => self.send_rows(portal, output, sent).await?,
+            Stream::CopyOut(copy) => Box::pin(self.send_copy(copy)).await?,
+            Stream::CopyIn(_) => Progress::AwaitsCopyData,
+        };
+        match (&progress, stream) {
+            (Progress::Done { .. }, _) => {}
+            (Progress::Suspended { .. }, Stream::Rows(portal, output, _)) => {
+                self.open.portals.insert(output.portal, portal);
+            }
+            (_, stream) => self.open.stream = Some(stream),
+        }
+        Ok(progress)
+    }
+
+    async fn send_rows(
+        &mut self,
+        portal: &mut Portal,
+        output: &Output,
+        sent: &mut u64,
+    ) -> Result<Progress> {
+        while output.limit != Some(*sent) {
+            if self.wire.len() >= BATCH_BYTES {
+                return Ok(Progress::BatchFull);
+            }
+            let Some(row) = portal.next(&mut self.sql().0).await? else {
+                return Ok(Progress::Done {
+                    tag: portal.rows.tag(*sent).to_smolstr(),
+                    rows: *sent,
+                });
+            };
+            *sent += 1;
+            if !output.skip {
+                let columns = portal.rows.columns();
+                write_row(self.wire, &row, columns, &output.formats, &self.session.for_values)?;
+            }
+        }
+        Ok(Progress::Suspended { rows: *sent })
+    }
+
+    async fn send_copy(&mut self, copy: &mut sql::CopyOut) -> Result<Progress> {
+        let (mut sql, wire) = self.sql();
+        while wire.len() < BATCH_BYTES {
+            let row_start = wire.len();
+            let frame = wire::open_frame(wire, b'd');
+            let more = copy.next(&mut sql, wire).await;
+            if !matches!(more, Ok(true)) {
+                wire.truncate(row_start);
+                more?;
+                wire::frame(wire, b'c', |_| ());
+                return Ok(done(copy.tag()));
+            }
+            check_size(wire, row_start)?;
+            wire::close_frame(wire, frame);
+        }
+        Ok(Progress::BatchFull)
+    }
+
+    /// A portal shows the database as it was when it opened, so it must have read all that it will
+    /// read before its own transaction writes again.
+    pub async fn finish_portals(&mut self) -> Result<()> {
+        let ids: Vec<_> = self.open.portals.keys().copied().collect();
+        let mut held_bytes = 0;
+        for id in ids {
+            let Some(mut portal) = self.open.portals.remove(&id) else { continue };
+            if portal.finished.is_none() {
+                let mut finished = VecDeque::new();
+                while let Some(row) = portal.rows.next(&mut self.sql().0).await? {
+                    let row = format::encode(&row);
+                    portal.finished_bytes += row.capacity();
+                    finished.push_back(row);
+                    if held_bytes + portal.finished_bytes > FINISHED_BYTES_MAX {
+                        let message =
+                            "too many rows wait in open cursors for this statement to write";
+                        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                            .with_hint(
+                                "Close the cursors first, or write on another connection.",
+                            ));
+                    }
+                }
+                portal.finished = Some(finished);
+            }
+            held_bytes += portal.finished_bytes;
+            self.open.portals.insert(id, portal);
+        }
+        Ok(())
+    }
+}
+
+/// DataRow.
+fn write_row(
+    out: &mut Vec<u8>,
+    row: &[Value],
+    columns: &[Column],
+    formats: &Formats,
+    settings: &value::Settings,
+) -> Result<()> {
+    let row_start = out.len();
+    let frame = wire::open_frame(out, b'D');
+    out.put_u16(columns.len() as u16);
+    for (index, (value, column)) in row.iter().zip(columns).enumerate() {
+        out.put_i32(-1);
+        let start = out.len();
+        match value {
+            Value::Null => continue,
+            _ if formats.is_binary(index) => value::binary::write(value, column.ty, out),
+            _ => value::text::write(value, column.ty, settings, out),
+        }
+        check_size(out, row_start)?;
+        let length = (out.len() - start) as u32;
+        out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+    wire::close_frame(out, frame);
+    Ok(())
+}
+
+fn check_size(out: &mut Vec<u8>, row_start: usize) -> Result<()> {
+    if out.len() - row_start > ROW_BYTES_MAX {
+        out.truncate(row_start);
+        let message = format!("a row of the result takes more than {ROW_BYTES_MAX} bytes");
+        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}

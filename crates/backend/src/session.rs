@@ -1,0 +1,156 @@
+//! The session as SQL sees it during one step, read in place from the request.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use rookery_runtime::Env;
+use rookery_sql::Drawn;
+use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
+
+use crate::protocol::{Change, Effects, SessionView};
+use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
+
+/// A statement that has more to remark than this is no longer being read.
+const NOTICES_MAX: usize = 1000;
+
+static PUBLIC: LazyLock<Arc<[String]>> = LazyLock::new(|| Arc::new(["public".to_owned()]));
+
+pub(crate) struct Session<'a> {
+    env: &'a dyn Env,
+    view: SessionView<'a>,
+    /// The settings, if `set_config` has changed them.
+    changed: Option<Settings>,
+    search_path: Option<Arc<[String]>>,
+    drew: bool,
+    pub for_values: value::Settings,
+    /// To be claimed before the step ends.
+    pub idempotency_key: Option<String>,
+    pub effects: Effects,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(env: &'a dyn Env, view: SessionView<'a>) -> Result<Session<'a>> {
+        Ok(Session {
+            for_values: view
+                .settings
+                .for_values(Timestamp::from_unix_micros(view.transaction_start.0))?,
+            search_path: view.settings.explicit("search_path").map(|path| schemas(path, view.user)),
+            changed: None,
+            drew: false,
+            idempotency_key: None,
+            effects: Effects::default(),
+            env,
+            view,
+        })
+    }
+
+    pub fn settings(&self) -> Settings<&str> {
+        self.changed.as_ref().map_or(self.view.settings, Settings::borrowed)
+    }
+
+    pub fn into_effects(self) -> Effects {
+        Effects { drawn: self.drew.then_some(self.view.drawn), ..self.effects }
+    }
+}
+
+/// The names in a `search_path`, which are quoted as identifiers are.
+fn schemas(path: &str, user: &str) -> Arc<[String]> {
+    let mut quoted = false;
+    let names = path.split(|character| {
+        quoted ^= character == '"';
+        character == ',' && !quoted
+    });
+    let unquote = |name: &str| match name.strip_prefix('"').and_then(|name| name.strip_suffix('"'))
+    {
+        Some(name) => name.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    };
+    let names = names.map(|name| unquote(name.trim())).filter(|name| !name.is_empty());
+    names.map(|name| if name == "$user" { user.to_owned() } else { name }).collect()
+}
+
+impl rookery_sql::Session for Session<'_> {
+    fn search_path(&self) -> &Arc<[String]> {
+        self.search_path.as_ref().unwrap_or(&PUBLIC)
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.view.settings.is_read_only()
+    }
+
+    fn in_block(&self) -> bool {
+        self.view.in_block
+    }
+
+    fn notify(&mut self, notice: Notice) {
+        if self.effects.notices.len() < NOTICES_MAX {
+            self.effects.notices.push(notice);
+        }
+    }
+
+    fn drawn(&mut self) -> &mut Drawn {
+        self.drew = true;
+        &mut self.view.drawn
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.env.sleep(duration)
+    }
+}
+
+impl rookery_function::Context for Session<'_> {
+    fn settings(&self) -> &value::Settings {
+        &self.for_values
+    }
+
+    fn statement_start(&self) -> Timestamp {
+        Timestamp::from_unix_micros(self.view.statement_start.0)
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        Timestamp::from_unix_micros(self.env.wall_clock().0)
+    }
+
+    fn fill_random(&mut self, bytes: &mut [u8]) {
+        self.env.fill_random(bytes);
+    }
+
+    fn database(&self) -> &str {
+        self.view.database
+    }
+
+    fn user(&self) -> &str {
+        self.view.user
+    }
+
+    fn backend_pid(&self) -> i32 {
+        self.view.pid
+    }
+
+    fn setting(&self, name: &str) -> Option<String> {
+        self.settings().get(name).map(String::from)
+    }
+
+    fn set_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<String> {
+        if settings::is_transaction_mode(name) {
+            let message = format!("{name} must be set before any query");
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        if name == IDEMPOTENCY_KEY {
+            let key = settings::check_idempotency_key(value, local)?;
+            if self.idempotency_key.replace(key.to_owned()).is_some_and(|other| other != key) {
+                return Err(Error::unsupported("setting two idempotency keys in one statement"));
+            }
+        }
+        let value = settings::check(name, value)?;
+        let changed = self.settings().with(name, value.as_deref())?;
+        let shown = changed.get(name).unwrap_or_default().to_owned();
+        self.for_values = changed.for_values(self.for_values.now)?;
+        self.changed = Some(changed);
+        // Only the last change of each kind counts, which bounds them as the settings are bounded.
+        self.effects.settings.retain(|change| change.name != name || change.local != local);
+        self.effects.settings.push(Change { name: name.to_owned(), value, local });
+        Ok(shown)
+    }
+}

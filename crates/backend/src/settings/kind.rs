@@ -1,0 +1,109 @@
+//! Checking a setting's value, and spelling it as `SHOW` does.
+
+use std::time::Duration;
+
+use rookery_value::{Error, Result, SqlState, TimeZone, Type, Value, text};
+
+use super::table::Definition;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// Cannot be set.
+    Fixed,
+    Text,
+    /// A list of identifiers.
+    Names,
+    Flag,
+    /// A flag that Rookery can honour only at its default.
+    Always,
+    /// Within these bounds.
+    Integer(i32, i32),
+    Milliseconds,
+    OneOf(&'static [&'static str]),
+    /// The part of PostgreSQL's values that Rookery can honour.
+    Only(&'static [&'static str]),
+    Zone,
+    Encoding,
+    DateStyle,
+}
+
+const UNITS_IN_MILLISECONDS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
+    let Definition { name, default, kind } = *definition;
+    let invalid = || {
+        let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
+        Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+    };
+    let unsupported = || Error::unsupported(format_args!("{name} = '{value}'"));
+    let among = |all: &[&str]| {
+        all.iter().find(|one| one.eq_ignore_ascii_case(value)).map(|one| one.to_string())
+    };
+    match kind {
+        Kind::Fixed => {
+            let message = format!("parameter \"{name}\" cannot be changed");
+            Err(Error::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message))
+        }
+        Kind::Text | Kind::Names => Ok(value.to_owned()),
+        Kind::Flag => flag(value).map(String::from).ok_or_else(invalid),
+        Kind::Always if flag(value).ok_or_else(invalid)? == default => Ok(default.to_owned()),
+        Kind::Integer(least, most) => {
+            let number = value.trim().parse().ok().filter(|number| (least..=most).contains(number));
+            number.map(|number: i32| number.to_string()).ok_or_else(invalid)
+        }
+        Kind::Milliseconds => duration(value).map(show_duration).ok_or_else(invalid),
+        Kind::OneOf(all) => among(all).ok_or_else(invalid),
+        Kind::Only(all) => among(all).ok_or_else(unsupported),
+        Kind::Zone => Ok(zone(value).ok_or_else(invalid)?.name().to_owned()),
+        Kind::Encoding => match value.replace(['-', '_', '\''], "").to_ascii_uppercase().as_str() {
+            "UTF8" | "UNICODE" => Ok("UTF8".to_owned()),
+            // It asks for no conversion, and is what psql sends in the C locale.
+            "SQLASCII" => Ok("SQL_ASCII".to_owned()),
+            _ => Err(unsupported()),
+        },
+        Kind::DateStyle if value.split(',').all(is_default_date_style) => Ok(default.to_owned()),
+        Kind::Always | Kind::DateStyle => Err(unsupported()),
+    }
+}
+
+fn is_default_date_style(word: &str) -> bool {
+    ["iso", "mdy", "us", "default"].iter().any(|known| known.eq_ignore_ascii_case(word.trim()))
+}
+
+fn flag(value: &str) -> Option<&'static str> {
+    let parsed = text::parse(value, Type::Bool, &Default::default()).ok()?;
+    Some(if parsed == Value::Bool(true) { "on" } else { "off" })
+}
+
+fn zone(value: &str) -> Option<TimeZone> {
+    let Some(quoted) = value.strip_prefix("INTERVAL ") else { return TimeZone::named(value).ok() };
+    match text::parse(quoted.trim_matches('\''), Type::Interval, &Default::default()).ok()? {
+        Value::Interval(offset) if offset.months == 0 && offset.days == 0 => {
+            Some(TimeZone::fixed((offset.micros / 1_000_000).try_into().ok()?))
+        }
+        _ => None,
+    }
+}
+
+/// Reads `250`, `1.5s` or `2 min`.
+pub fn duration(value: &str) -> Option<Duration> {
+    let number = value.trim().trim_end_matches(char::is_alphabetic);
+    let scale = match &value.trim()[number.len()..] {
+        "" => 1.0,
+        "us" => 0.001,
+        unit => UNITS_IN_MILLISECONDS.iter().find(|(name, _)| *name == unit)?.1 as f64,
+    };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * scale).round();
+    let fits = (0.0..=f64::from(i32::MAX)).contains(&milliseconds);
+    fits.then(|| Duration::from_millis(milliseconds as u64))
+}
+
+fn show_duration(duration: Duration) -> String {
+    let milliseconds = duration.as_millis() as u64;
+    let divides = |size: u64| milliseconds > 0 && milliseconds.is_multiple_of(size);
+    match UNITS_IN_MILLISECONDS.iter().find(|(_, size)| divides(*size)) {
+        Some((unit, size)) => format!("{}{unit}", milliseconds / size),
+        None => "0".to_owned(),
+    }
+}

@@ -1,0 +1,181 @@
+//! A session's settings at one instant. When changes take and lose effect is the gateway's business.
+//!
+//! Settings travel with every statement, so they are kept in the form that they travel in: one
+//! string that holds those which were set, as `name\0value\0`. It is rarely longer than a hundred
+//! bytes, the leader reads it where it lies, and a savepoint shares it. Names are in lower case.
+
+mod kind;
+mod table;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_value::{Error, Result, SqlState, TimeZone, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use kind::Kind;
+pub use table::REPORTED;
+
+pub const IDEMPOTENCY_KEY: &str = "rookery.idempotency_key";
+const BYTES_MAX: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings<T = Arc<str>>(T);
+
+impl<T: AsRef<str>> Settings<T> {
+    pub fn borrowed(&self) -> Settings<&str> {
+        Settings(self.0.as_ref())
+    }
+
+    fn pairs(&self) -> impl Iterator<Item = (&str, &str)> {
+        let mut parts = self.0.as_ref().split('\0');
+        std::iter::from_fn(move || parts.next().zip(parts.next()))
+    }
+
+    /// The value that was set, if any was.
+    pub fn explicit(&self, name: &str) -> Option<&str> {
+        self.pairs().find(|pair| pair.0 == name).map(|pair| pair.1)
+    }
+
+    /// What `SHOW` says, or `None` if there is no such setting.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.explicit(name).or_else(|| match is_transaction_mode(name) {
+            true => self.get(&format!("default_{name}")),
+            false => table::find(name).map(|definition| definition.default),
+        })
+    }
+
+    /// Every setting in the table, by the name that `SHOW` gives it.
+    pub fn all(&self) -> Vec<(&'static str, &str)> {
+        let value = |name: &str| self.get(&name.to_ascii_lowercase()).unwrap_or_default();
+        let mut all: Vec<_> = table::TABLE.iter().map(|one| (one.name, value(one.name))).collect();
+        all.sort_by_key(|(name, _)| name.to_ascii_lowercase());
+        all
+    }
+
+    /// Sets a value that has passed [`check`], or returns to the default.
+    pub fn with(&self, name: &str, value: Option<&str>) -> Result<Settings> {
+        // A setting of the application's own, once it exists, is emptied but never forgotten.
+        let value = value.or_else(|| table::find(name).is_none().then_some(""));
+        let kept = self.pairs().filter(|pair| pair.0 != name);
+        let pairs = kept.chain(value.map(|value| (name, value)));
+        let text: String = pairs.flat_map(|(name, value)| [name, "\0", value, "\0"]).collect();
+        if text.len() > BYTES_MAX {
+            let message = format!("a session's settings may take at most {BYTES_MAX} bytes");
+            return Err(Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message));
+        }
+        Ok(Settings(text.into()))
+    }
+
+    /// One of the timeouts, all of which are off by default.
+    pub fn timeout(&self, name: &str) -> Option<Duration> {
+        self.explicit(name).and_then(kind::duration).filter(|limit| !limit.is_zero())
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        let explicit = self.explicit("transaction_read_only");
+        explicit.or_else(|| self.explicit("default_transaction_read_only")) == Some("on")
+    }
+
+    /// The settings that decide how values are read and written.
+    pub fn for_values(&self, now: Timestamp) -> Result<rookery_value::Settings> {
+        let mut settings = rookery_value::Settings { now, ..Default::default() };
+        for (name, value) in self.pairs() {
+            match name {
+                "timezone" if value != "UTC" => settings.zone = TimeZone::named(value)?,
+                "extra_float_digits" => settings.extra_float_digits = value.parse().unwrap_or(1),
+                _ => {}
+            }
+        }
+        Ok(settings)
+    }
+}
+
+/// Whether the setting lasts for one transaction, and starts from its `default_` twin.
+pub fn is_transaction_mode(name: &str) -> bool {
+    matches!(name, "transaction_isolation" | "transaction_read_only" | "transaction_deferrable")
+}
+
+/// How `SHOW` and ParameterStatus spell a name.
+pub fn spelling(name: &str) -> &str {
+    table::find(name).map_or(name, |definition| definition.name)
+}
+
+/// Refuses what cannot be set, and returns the value as it will be shown. `None` is a reset.
+pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
+    match (table::find(name), value) {
+        (Some(_), None) if name == "session_authorization" => Ok(None),
+        (Some(definition), None) => kind::canonical(definition, definition.default).map(|_| None),
+        (Some(definition), Some(value)) => kind::canonical(definition, value).map(Some),
+        (None, _) if name.contains('.') && !name.starts_with("rookery.") => {
+            Ok(value.map(String::from))
+        }
+        (None, _) => Err(unrecognized(name)),
+    }
+}
+
+/// The one value that `SET name TO a, b` means.
+pub fn join(name: &str, values: &[String]) -> Result<String> {
+    match (table::find(name).map(|definition| definition.kind), values) {
+        (Some(Kind::Names), _) => {
+            let quoted = values.iter().map(|value| rookery_function::quote_identifier(value));
+            Ok(quoted.collect::<Vec<_>>().join(", "))
+        }
+        (Some(Kind::DateStyle), _) | (_, [_]) => Ok(values.join(", ")),
+        _ => {
+            let message = format!("SET {name} takes only one argument");
+            Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
+        }
+    }
+}
+
+pub fn unrecognized(name: &str) -> Error {
+    let message = format!("unrecognized configuration parameter \"{name}\"");
+    Error::new(SqlState::UNDEFINED_OBJECT, message)
+}
+
+/// A key that outlived its transaction would make the next one fail as a repeat.
+pub fn check_idempotency_key(key: Option<&str>, local: bool) -> Result<&str> {
+    key.filter(|key| local && !key.is_empty()).ok_or_else(|| {
+        let message = format!("{IDEMPOTENCY_KEY} takes a non-empty value, for one transaction");
+        Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            .with_hint(format!("Use SET LOCAL {IDEMPOTENCY_KEY} = '...' after BEGIN."))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shown(name: &str, value: &str) -> String {
+        check(name, Some(value)).map_or_else(|error| error.state.to_string(), Option::unwrap)
+    }
+
+    #[test]
+    fn values_are_spelled_as_postgresql_shows_them() {
+        assert_eq!(shown("statement_timeout", "60000"), "1min");
+        assert_eq!(shown("lock_timeout", " 1.5 s"), "1500ms");
+        assert_eq!(shown("default_transaction_read_only", "TRUE"), "on");
+        assert_eq!(shown("datestyle", "iso"), "ISO, MDY");
+        assert_eq!(shown("timezone", "europe/oslo"), "Europe/Oslo");
+        assert_eq!(shown("client_encoding", "'utf-8'"), "UTF8");
+    }
+
+    #[test]
+    fn what_cannot_be_honoured_is_refused() {
+        assert_eq!(shown("datestyle", "German"), "0A000");
+        assert_eq!(shown("standard_conforming_strings", "off"), "0A000");
+        assert_eq!(shown("statement_timeout", "-1"), "22023");
+        assert_eq!(shown("statement_timeout", "1e99d"), "22023");
+        assert_eq!(shown("server_version", "16"), "55P02");
+        assert_eq!(shown("rookery.idempotency_kye", "typo"), "42704");
+    }
+
+    #[test]
+    fn a_transaction_mode_follows_its_default_until_it_is_set() {
+        let defaults: Settings = Settings::default();
+        let settings = defaults.with("default_transaction_read_only", Some("on")).unwrap();
+        assert_eq!(settings.get("transaction_read_only"), Some("on"));
+        assert!(!settings.with("transaction_read_only", Some("off")).unwrap().is_read_only());
+    }
+}

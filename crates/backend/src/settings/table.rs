@@ -1,0 +1,133 @@
+//! Every setting, and the values that it takes. A new setting is one line here.
+
+use super::IDEMPOTENCY_KEY;
+use super::kind::Kind::{self, *};
+
+pub struct Definition {
+    /// As `SHOW` spells it.
+    pub name: &'static str,
+    pub default: &'static str,
+    pub kind: Kind,
+}
+
+/// The settings that a client is told of whenever they change.
+pub const REPORTED: [&str; 13] = [
+    "application_name",
+    "client_encoding",
+    "datestyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
+    "integer_datetimes",
+    "intervalstyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "timezone",
+];
+
+const LEVELS: Kind =
+    OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
+const SEVERITIES: Kind = OneOf(&[
+    "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
+    "error",
+]);
+const PLAIN_LOCALE: Kind = Only(&["C", "POSIX", "C.UTF-8", "C.utf8", "en_US.UTF-8", "en_US.utf8"]);
+const COUNT: Kind = Integer(0, i32::MAX);
+
+const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
+    Definition { name, default, kind }
+}
+
+pub const TABLE: &[Definition] = &[
+    // What Rookery acts on.
+    setting("application_name", "", Text),
+    setting("client_min_messages", "notice", SEVERITIES),
+    setting("default_transaction_read_only", "off", Flag),
+    setting("extra_float_digits", "1", Integer(-15, 3)),
+    setting("idle_in_transaction_session_timeout", "0", Milliseconds),
+    setting("idle_session_timeout", "0", Milliseconds),
+    setting("lock_timeout", "0", Milliseconds),
+    setting(IDEMPOTENCY_KEY, "", Text),
+    setting("search_path", "\"$user\", public", Names),
+    setting("statement_timeout", "0", Milliseconds),
+    setting("TimeZone", "UTC", Zone),
+    setting("transaction_read_only", "off", Flag),
+    // Whatever these ask for, a transaction is serializable and a commit is durable.
+    setting("default_transaction_deferrable", "off", Flag),
+    setting("default_transaction_isolation", "read committed", LEVELS),
+    setting("transaction_deferrable", "off", Flag),
+    setting("transaction_isolation", "read committed", LEVELS),
+    setting(
+        "synchronous_commit",
+        "on",
+        OneOf(&["on", "off", "local", "remote_write", "remote_apply", "true", "false"]),
+    ),
+    // Where another value would change answers, it is refused.
+    setting("array_nulls", "on", Always),
+    setting("backslash_quote", "safe_encoding", Only(&["safe_encoding", "on"])),
+    setting("bytea_output", "hex", Only(&["hex"])),
+    setting("client_encoding", "UTF8", Encoding),
+    setting("DateStyle", "ISO, MDY", DateStyle),
+    setting("default_table_access_method", "heap", Only(&["heap"])),
+    setting("default_tablespace", "", Only(&["", "pg_default"])),
+    setting("default_with_oids", "off", Always),
+    setting("IntervalStyle", "postgres", Only(&["postgres"])),
+    setting("lc_messages", "C", PLAIN_LOCALE),
+    setting("lc_monetary", "C", PLAIN_LOCALE),
+    setting("lc_numeric", "C", PLAIN_LOCALE),
+    setting("lc_time", "C", PLAIN_LOCALE),
+    setting("password_encryption", "scram-sha-256", Only(&["scram-sha-256"])),
+    setting("quote_all_identifiers", "off", Always),
+    setting("role", "none", Only(&["none"])),
+    setting("session_replication_role", "origin", Only(&["origin"])),
+    setting("standard_conforming_strings", "on", Always),
+    setting("transform_null_equals", "off", Always),
+    // Advice that no answer depends on.
+    setting("check_function_bodies", "on", Flag),
+    setting("deadlock_timeout", "1s", Milliseconds),
+    setting("effective_cache_size", "4GB", Text),
+    setting("enable_bitmapscan", "on", Flag),
+    setting("enable_hashagg", "on", Flag),
+    setting("enable_hashjoin", "on", Flag),
+    setting("enable_indexonlyscan", "on", Flag),
+    setting("enable_indexscan", "on", Flag),
+    setting("enable_material", "on", Flag),
+    setting("enable_mergejoin", "on", Flag),
+    setting("enable_nestloop", "on", Flag),
+    setting("enable_seqscan", "on", Flag),
+    setting("enable_sort", "on", Flag),
+    setting("escape_string_warning", "on", Flag),
+    setting("from_collapse_limit", "8", COUNT),
+    setting("geqo", "on", Flag),
+    setting("jit", "off", Flag),
+    setting("join_collapse_limit", "8", COUNT),
+    setting("maintenance_work_mem", "64MB", Text),
+    setting("max_parallel_workers_per_gather", "0", COUNT),
+    setting("plan_cache_mode", "auto", OneOf(&["auto", "force_generic_plan", "force_custom_plan"])),
+    setting("random_page_cost", "4", Text),
+    setting("row_security", "on", Flag),
+    setting("synchronize_seqscans", "on", Flag),
+    setting("work_mem", "4MB", Text),
+    setting("xmloption", "content", OneOf(&["content", "document"])),
+    // Facts.
+    setting("block_size", "8192", Fixed),
+    setting("in_hot_standby", "off", Fixed),
+    setting("integer_datetimes", "on", Fixed),
+    setting("is_superuser", "off", Fixed),
+    setting("lc_collate", "C", Fixed),
+    setting("lc_ctype", "C", Fixed),
+    setting("max_connections", "5000", Fixed),
+    setting("max_identifier_length", "63", Fixed),
+    setting("max_index_keys", "32", Fixed),
+    setting("max_prepared_transactions", "0", Fixed),
+    setting("server_encoding", "UTF8", Fixed),
+    setting("server_version", "15.8 (Rookery)", Fixed),
+    setting("server_version_num", "150008", Fixed),
+    setting("session_authorization", "", Fixed),
+];
+
+pub fn find(name: &str) -> Option<&'static Definition> {
+    TABLE.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+}

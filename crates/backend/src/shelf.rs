@@ -1,0 +1,101 @@
+//! Transactions between their steps, and steps that can be cancelled.
+//!
+//! A waiting transaction has no task or timer of its own. One sweeper, which runs only while the
+//! shelf holds something, drops those that nobody will come back for.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rookery_runtime::SharedEnv;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use crate::protocol::StepId;
+use crate::step::Open;
+
+const SHARDS: usize = 32;
+/// For a whole node. Each belongs to a client's connection somewhere.
+const OPEN_MAX: usize = 128 << 10;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Shelf {
+    env: SharedEnv,
+    shards: [Mutex<Shard>; SHARDS],
+    sweeping: AtomicBool,
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Shard {
+    open: FxHashMap<StepId, Box<Open>>,
+    /// Dropping a sender cancels its step.
+    running: FxHashMap<StepId, oneshot::Sender<()>>,
+}
+
+impl Shelf {
+    pub fn new(env: SharedEnv) -> Arc<Shelf> {
+        Arc::new(Shelf { env, shards: Default::default(), sweeping: AtomicBool::new(false) })
+    }
+
+    fn shard(&self, id: StepId) -> &Mutex<Shard> {
+        &self.shards[id.session as usize % SHARDS]
+    }
+
+    pub fn take(&self, transaction: StepId) -> Option<Box<Open>> {
+        self.shard(transaction).lock().open.remove(&transaction)
+    }
+
+    pub fn is_full(&self, transaction: StepId) -> bool {
+        self.shard(transaction).lock().open.len() >= OPEN_MAX / SHARDS
+    }
+
+    pub fn put(self: &Arc<Self>, transaction: StepId, open: Box<Open>) {
+        self.shard(transaction).lock().open.insert(transaction, open);
+        if !self.sweeping.load(Ordering::SeqCst) && !self.sweeping.swap(true, Ordering::SeqCst) {
+            self.env.spawn(self.clone().sweep());
+        }
+    }
+
+    async fn sweep(self: Arc<Self>) {
+        loop {
+            self.env.sleep(SWEEP_INTERVAL).await;
+            // Cleared before looking, so that whatever is put behind our back starts a new sweeper.
+            self.sweeping.store(false, Ordering::SeqCst);
+            let mut remaining = 0;
+            for shard in &self.shards {
+                let mut shard = shard.lock();
+                let is_orphan = |open: &Open| {
+                    open.link.is_broken() || open.leader.deposed().now_or_never().is_some()
+                };
+                let orphans: Vec<_> = shard.open.extract_if(|_, open| is_orphan(open)).collect();
+                remaining += shard.open.len();
+                drop(shard);
+                drop(orphans);
+            }
+            if remaining == 0 || self.sweeping.swap(true, Ordering::SeqCst) {
+                return;
+            }
+        }
+    }
+
+    /// Resolves once the step is cancelled. A step that never waits need never call this.
+    pub async fn cancelled(&self, step: StepId) {
+        struct Listed<'a>(&'a Shelf, StepId);
+        impl Drop for Listed<'_> {
+            fn drop(&mut self) {
+                self.0.cancel(self.1);
+            }
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.shard(step).lock().running.insert(step, sender);
+        let _listed = Listed(self, step);
+        let _ = receiver.await;
+    }
+
+    pub fn cancel(&self, step: StepId) {
+        self.shard(step).lock().running.remove(&step);
+    }
+}

@@ -1,0 +1,164 @@
+//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B4 are kept here.
+
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use rookery_kv::{self as kv};
+use rookery_layout::Account;
+use rookery_runtime::Link;
+use rookery_sql::{self as sql, kv_error};
+use rookery_transaction::{Leader, LocalTransaction, NOTE_BYTES_MAX, Receipt, Ticket};
+use rookery_value::{Error, Result, SqlState};
+
+use crate::Backend;
+use crate::protocol::{Fate, PortalId, Progress, Reply, Step, Then};
+use crate::rows::{Portal, Stream};
+use crate::session::Session;
+use crate::work::Worker;
+
+/// Enough for most replies, so that they are allocated once.
+const REPLY_BYTES: usize = 256;
+
+pub(crate) struct Open {
+    pub leader: Arc<Leader>,
+    pub link: Link,
+    pub kv: LocalTransaction,
+    pub cache: Arc<sql::Cache>,
+    pub state: sql::TransactionState,
+    pub savepoints: Vec<sql::Savepoint>,
+    /// The gateway bounds their number.
+    pub portals: BTreeMap<PortalId, Portal>,
+    /// The statement that is midway, if one is.
+    pub stream: Option<Stream>,
+}
+
+impl Backend {
+    pub(crate) async fn step(
+        &self,
+        leader: Arc<Leader>,
+        link: Link,
+        account: Account,
+        step: Step<'_>,
+    ) -> Vec<u8> {
+        let mut wire = Vec::with_capacity(REPLY_BYTES);
+        let (transaction, then) = (step.transaction.unwrap_or(step.id), step.then);
+        let (mut open, mut reply) = match self.run(leader, link, account, step, &mut wire).await {
+            Ok(ran) => ran,
+            Err(error) => return failure(error),
+        };
+        if let (Then::Commit(ticket), Ok(Progress::Done { .. } | Progress::Suspended { .. })) =
+            (then, &reply.result)
+        {
+            let wire_bytes = wire.len();
+            reply.fate = Fate::Committed;
+            reply.append_to(&mut wire);
+            if !open.kv.has_writes() || wire.len() <= NOTE_BYTES_MAX {
+                return commit(*open, ticket, wire).await;
+            }
+            wire.truncate(wire_bytes);
+        }
+        if let Err(error) = open.kv.confirm().await {
+            return failure(kv_error(error));
+        }
+        let stays = match reply.result {
+            Ok(_) => !matches!(then, Then::Leave),
+            Err(_) => matches!(then, Then::Stay) && !open.savepoints.is_empty(),
+        };
+        reply.fate = if stays { Fate::Open } else { Fate::RolledBack };
+        if stays {
+            self.shelf.put(transaction, open);
+        }
+        reply.append_to(&mut wire);
+        wire
+    }
+
+    /// Does the step's work. An error here, unlike one in the reply, takes the transaction with it,
+    /// and says nothing about data.
+    async fn run(
+        &self,
+        leader: Arc<Leader>,
+        link: Link,
+        account: Account,
+        step: Step<'_>,
+        wire: &mut Vec<u8>,
+    ) -> Result<(Box<Open>, Reply)> {
+        let lost = || kv_error(kv::Error::LeaderLost);
+        let begins = step.transaction.is_none();
+        let mut open = match step.transaction {
+            Some(transaction) => self.shelf.take(transaction).ok_or_else(lost)?,
+            None => self.begin(&leader, &link, account, &step)?,
+        };
+        let mut session = Session::new(&*self.env, step.session)?;
+        let worker = Worker { open: &mut open, session: &mut session, wire, begins };
+        let work = AssertUnwindSafe(worker.work(step.backlog, step.work, step.then));
+        let result = tokio::select! {
+            biased;
+            result = work.catch_unwind() => result.map_err(|_| panicked())?,
+            () = self.shelf.cancelled(step.id) => {
+                Err(Error::new(SqlState::QUERY_CANCELED, "canceling statement"))
+            }
+            () = link.broken() => return Err(lost()),
+            () = leader.deposed() => return Err(lost()),
+        };
+        match result {
+            // These are cured only by starting over. A gateway does that itself at the first step.
+            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => Err(error),
+            Err(error) if error.state == SqlState::DEADLOCK_DETECTED && begins => Err(error),
+            result => {
+                if matches!(&result, Err(error) if error.state == SqlState::QUERY_CANCELED) {
+                    // The last message may be half written.
+                    wire.clear();
+                }
+                let (fate, effects) = (Fate::RolledBack, session.into_effects());
+                Ok((open, Reply { wire: Default::default(), result, fate, effects }))
+            }
+        }
+    }
+
+    fn begin(
+        &self,
+        leader: &Arc<Leader>,
+        link: &Link,
+        account: Account,
+        step: &Step,
+    ) -> Result<Box<Open>> {
+        if matches!(step.then, Then::Stay) && self.shelf.is_full(step.id) {
+            return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())));
+        }
+        Ok(Box::new(Open {
+            kv: leader.begin(Some(account)).map_err(kv_error)?,
+            cache: leader.attachment(),
+            leader: leader.clone(),
+            link: link.clone(),
+            state: sql::TransactionState::default(),
+            savepoints: Vec::new(),
+            portals: BTreeMap::new(),
+            stream: None,
+        }))
+    }
+}
+
+/// `reply` is what the gateway hears if the commit succeeds, from us or from the receipt.
+async fn commit(open: Open, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
+    let receipt = open.kv.has_writes().then(|| Receipt { ticket, note: reply.clone() });
+    if let Err(error) = open.kv.commit(receipt).await {
+        let fate =
+            if error == kv::Error::OutcomeUnknown { Fate::Unknown } else { Fate::RolledBack };
+        reply.clear();
+        Reply { fate, ..Reply::failure(kv_error(error)) }.append_to(&mut reply);
+    }
+    reply
+}
+
+fn failure(error: Error) -> Vec<u8> {
+    let mut reply = Vec::new();
+    Reply::failure(error).append_to(&mut reply);
+    reply
+}
+
+fn panicked() -> Error {
+    tracing::error!("a statement panicked, and its transaction was rolled back");
+    Error::internal("the statement met a bug in Rookery, and its transaction was rolled back")
+}

@@ -1,0 +1,215 @@
+//! What a step asks of SQL.
+
+use std::sync::Arc;
+
+use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
+use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
+
+use crate::protocol::{
+    self, Arguments, Backlog, Description, Encoded, Output, Progress, Query, Then, Work,
+};
+use crate::rows::{Portal, Stream};
+use crate::session::Session;
+use crate::step::Open;
+use crate::wire::{self, Column, Formats};
+
+pub(crate) struct Worker<'a, 's> {
+    pub open: &'a mut Open,
+    pub session: &'a mut Session<'s>,
+    pub wire: &'a mut Vec<u8>,
+    /// This is the transaction's first step.
+    pub begins: bool,
+}
+
+impl Worker<'_, '_> {
+    pub fn sql(&mut self) -> (sql::Context<'_>, &mut Vec<u8>) {
+        let Open { kv, cache, state, .. } = &mut *self.open;
+        (sql::Context { kv, cache, state, session: self.session }, self.wire)
+    }
+
+    pub async fn work(mut self, backlog: Backlog, work: Work<'_>, then: Then) -> Result<Progress> {
+        let commits = matches!(then, Then::Commit(_));
+        self.open.kv.set_lock_timeout(self.session.settings().timeout("lock_timeout"));
+        self.catch_up(backlog);
+        // Under a savepoint, READ ONLY could still be undone.
+        if self.begins && self.open.savepoints.is_empty() && self.session.settings().is_read_only()
+        {
+            self.open.kv.declare_read_only();
+        }
+        let midway = self.open.stream.take();
+        // Rare work is boxed, to keep the future of every step small.
+        let progress = match (work, midway) {
+            (Work::Nothing, _) => done(""),
+            (Work::Describe { text, declared }, _) => {
+                Progress::Described(Box::pin(self.describe(text, &declared)).await?)
+            }
+            (Work::Execute(query, output), _) => self.execute(query, output, commits).await?,
+            (Work::Fetch(output), _) => Box::pin(self.fetch(output)).await?,
+            (Work::Continue, Some(stream)) => Box::pin(self.pump(stream)).await?,
+            (Work::Copy { data, last }, Some(Stream::CopyIn(copy))) => {
+                Box::pin(self.copy(copy, data, last)).await?
+            }
+            (Work::ClaimIdempotencyKey(key), _) => {
+                self.session.idempotency_key = Some(key.to_owned());
+                done("")
+            }
+            (Work::Continue | Work::Copy { .. }, _) => {
+                return Err(Error::internal("there is no statement to go on with"));
+            }
+        };
+        if let Some(key) = self.session.idempotency_key.take() {
+            Box::pin(self.open.kv.claim_idempotency_key(&key)).await.map_err(kv_error)?;
+        }
+        if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
+            self.sql().0.before_commit().await?;
+        }
+        Ok(progress)
+    }
+
+    fn catch_up(&mut self, backlog: Backlog) {
+        for portal in backlog.closed {
+            self.open.portals.remove(&portal);
+        }
+        let mut savepoints = std::mem::take(&mut self.open.savepoints);
+        let (mut sql, _) = self.sql();
+        if let Some(depth) = backlog.rollback_to {
+            sql.rollback_to(&savepoints[depth]);
+            savepoints.truncate(depth + 1);
+        }
+        if let Some(released) = savepoints.get(backlog.savepoints_kept) {
+            sql.release(released);
+            savepoints.truncate(backlog.savepoints_kept);
+        }
+        savepoints.resize_with(backlog.savepoints, || sql.savepoint());
+        self.open.savepoints = savepoints;
+    }
+
+    async fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Arc<Prepared>> {
+        let statement = rookery_syntax::parse(text)?;
+        let prepared = self.sql().0.prepare(&statement, declared).await;
+        self.session.effects.rejected = prepared.is_err();
+        prepared
+    }
+
+    async fn describe(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Description> {
+        let prepared = self.prepare(text, declared).await?;
+        let columns = prepared.columns().map(<[_]>::to_vec);
+        Ok(Description { parameters: prepared.parameters().to_vec(), columns })
+    }
+
+    async fn execute(&mut self, query: Query<'_>, output: Output, lone: bool) -> Result<Progress> {
+        let (prepared, arguments) = self.bind(&query).await?;
+        if self.begins && lone && prepared.is_pure_read() {
+            self.open.kv.declare_read_only();
+        }
+        if !prepared.is_pure_read() && !self.open.portals.is_empty() {
+            Box::pin(self.finish_portals()).await?;
+        }
+        let outcome = self.sql().0.execute(&prepared, arguments).await?;
+        // Not the plan's columns: the schema may have changed while the statement waited for it.
+        let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
+        preface(self.wire, columns, query.shape, &output)?;
+        let stream = match outcome {
+            Outcome::Done(tag) => return Ok(done(tag)),
+            Outcome::Rows(rows) => Stream::Rows(Portal::new(rows), output, 0),
+            Outcome::CopyIn(copy) => {
+                wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
+                Stream::CopyIn(copy)
+            }
+            Outcome::CopyOut(copy) => {
+                wire::start_copy(self.wire, b'H', copy.is_binary(), copy.width());
+                Stream::CopyOut(copy)
+            }
+        };
+        self.pump(stream).await
+    }
+
+    async fn bind(&mut self, query: &Query<'_>) -> Result<(Arc<Prepared>, Vec<Value>)> {
+        let prepared = self.prepare(query.text, &query.declared).await;
+        match &query.arguments {
+            Arguments::Bound(encoded, formats) => self.decode(prepared?, encoded, formats),
+            Arguments::Lifted { literals, original } => {
+                match prepared.and_then(|plan| self.decode(plan, literals, &Formats::default())) {
+                    Ok(bound) => Ok(bound),
+                    Err(_) => Ok((Box::pin(self.prepare(original, &[])).await?, Vec::new())),
+                }
+            }
+            Arguments::Selected(text) => Ok((prepared?, Box::pin(self.select_row(text)).await?)),
+        }
+    }
+
+    fn decode(
+        &self,
+        prepared: Arc<Prepared>,
+        encoded: &Encoded,
+        formats: &Formats,
+    ) -> Result<(Arc<Prepared>, Vec<Value>)> {
+        if let Some(index) = (encoded.len()..prepared.parameters().len()).last() {
+            let message = format!("there is no parameter ${}", index + 1);
+            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, message));
+        }
+        let mut values = Vec::with_capacity(encoded.len());
+        for (index, (bytes, ty)) in encoded.iter().zip(prepared.parameters()).enumerate() {
+            let value = match bytes {
+                None => Ok(Value::Null),
+                Some(bytes) if formats.is_binary(index) => value::binary::parse(bytes, *ty),
+                Some(bytes) => value::text::utf8(bytes)
+                    .and_then(|text| value::text::parse(text, *ty, &self.session.for_values)),
+            };
+            values.push(
+                value.map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?,
+            );
+        }
+        Ok((prepared, values))
+    }
+
+    async fn select_row(&mut self, text: &str) -> Result<Vec<Value>> {
+        // The client never saw this text, so a position in it would mislead.
+        let prepared = self.prepare(text, &[]).await.map_err(|mut error| {
+            error.position = None;
+            error
+        })?;
+        let (mut sql, _) = self.sql();
+        let row = match sql.execute(&prepared, Vec::new()).await? {
+            Outcome::Rows(mut rows) => rows.next(&mut sql).await?,
+            _ => None,
+        };
+        row.ok_or_else(|| Error::unsupported("a set-returning function in an EXECUTE parameter"))
+    }
+
+    async fn copy(
+        &mut self,
+        mut copy: Box<sql::CopyIn>,
+        data: &[u8],
+        last: bool,
+    ) -> Result<Progress> {
+        let (mut sql, _) = self.sql();
+        copy.feed(&mut sql, data).await?;
+        if last {
+            return Ok(done(copy.finish(&mut sql).await?));
+        }
+        self.pump(Stream::CopyIn(copy)).await
+    }
+}
+
+/// Describes the rows to come, or checks that they are as they were described.
+fn preface(
+    wire: &mut Vec<u8>,
+    columns: Option<&[Column]>,
+    shape: Option<u64>,
+    output: &Output,
+) -> Result<()> {
+    if shape.is_some_and(|shape| shape != protocol::shape(columns.unwrap_or_default())) {
+        let message = "cached plan must not change result type";
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+    }
+    if let Some(columns) = columns {
+        output.formats.check(columns.len(), "columns")?;
+    }
+    wire::preface(wire, output.preface, columns, &output.formats);
+    Ok(())
+}
+
+pub(crate) fn done(tag: impl std::fmt::Display) -> Progress {
+    Progress::Done { tag: smol_str::format_smolstr!("{tag}"), rows: 0 }
+}

@@ -1,0 +1,259 @@
+//! Running one statement, however it arrived: here if it is about the session, else at the leader.
+
+use bytes::BytesMut;
+use futures::future::poll_fn;
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::EmptyQueryResponse;
+use rookery_backend::protocol::{
+    self, Arguments, Effects, PortalId, Progress, Query, SessionView, Work,
+};
+use rookery_backend::wire::{self, Column, Formats, Preface};
+use rookery_syntax::{Class, Discard, Piece};
+use rookery_value::{Error, Result, SqlState, Type};
+
+use crate::client::{Frame, violation};
+use crate::message::{self, Output};
+use crate::outcome::Ending;
+use crate::session::Session;
+use crate::watch::Watch;
+
+/// COPY data goes to the leader once this much has gathered.
+const COPY_BYTES: usize = 512 << 10;
+
+/// How the client wants a statement's rows.
+#[derive(Clone)]
+pub struct Wanted {
+    pub formats: Formats,
+    pub preface: Preface,
+    pub limit: Option<u64>,
+}
+
+impl Wanted {
+    pub fn from(self, portal: PortalId) -> protocol::Output {
+        let Wanted { formats, preface, limit } = self;
+        protocol::Output { portal, limit, formats, preface, skip: false }
+    }
+}
+
+/// Whether the leader runs it.
+pub fn is_remote(class: &Class) -> bool {
+    matches!(class, Class::Run | Class::CopyIn | Class::CopyOut)
+}
+
+pub fn lifted<'a>(piece: &'a Piece<'_>) -> Query<'a> {
+    let literals = piece.literals.iter();
+    let declared = literals.clone().map(|literal| Type::from_oid(literal.kind.oid())).collect();
+    let literals: protocol::Encoded =
+        literals.map(|literal| Some(serde_bytes::Bytes::new(literal.text.as_bytes()))).collect();
+    let arguments = match literals.is_empty() {
+        true => Arguments::Bound(literals, Formats::default()),
+        false => Arguments::Lifted { literals, original: piece.text },
+    };
+    Query { text: &piece.statement.text, declared, arguments, shape: None }
+}
+
+impl Session {
+    /// Runs a statement and answers the client. Returns the portal that holds any remaining rows.
+    /// Outside a block, the transaction commits along with its `last` statement.
+    pub async fn run(
+        &mut self,
+        class: &Class,
+        query: Query<'_>,
+        wanted: Wanted,
+        last: bool,
+    ) -> Result<Option<PortalId>> {
+        if is_remote(class) {
+            return self.run_at_leader(query, wanted, last).await;
+        }
+        match class {
+            Class::Transaction(control) => {
+                self.send_preface(None, &wanted);
+                let tag = self.control(control).await?;
+                self.client.output.complete(tag);
+                Ok(None)
+            }
+            Class::Execute { name, arguments } => {
+                Box::pin(self.execute_prepared(name, arguments, wanted, last)).await
+            }
+            _ => Box::pin(self.run_here(class, query, wanted, last)).await.map(|()| None),
+        }
+    }
+
+    async fn run_here(
+        &mut self,
+        class: &Class,
+        query: Query<'_>,
+        wanted: Wanted,
+        last: bool,
+    ) -> Result<()> {
+        self.send_preface(self.own_columns(class)?.as_deref(), &wanted);
+        let tag = match class {
+            Class::Set { setting, local } => self.set(setting, *local, last).await?,
+            Class::Show(name) => self.show(name.as_deref()),
+            Class::Discard(what) => self.discard(*what)?,
+            Class::Prepare { name, parameter_types, query } => {
+                self.prepare(name, parameter_types, query).await?
+            }
+            Class::Deallocate(name) => self.statements.deallocate(name.as_deref())?,
+            Class::DeclareCursor { scroll: true, .. } => return Err(Error::unsupported("SCROLL")),
+            Class::DeclareCursor { name, binary, hold, query: excerpt, .. } => {
+                if !hold {
+                    self.block.require_shared("DECLARE CURSOR")?;
+                }
+                self.declare(name, excerpt, query, *binary, *hold).await?
+            }
+            Class::Fetch { cursor, direction, count, returns_rows } => {
+                let formats = (wanted.preface != Preface::Description).then_some(wanted.formats);
+                let rows = self.fetch(cursor, *direction, *count, formats, !returns_rows).await?;
+                &format!("{} {rows}", if *returns_rows { "FETCH" } else { "MOVE" })
+            }
+            Class::CloseCursor(name) => self.close_cursor(name.as_deref())?,
+            Class::Unsupported(feature) => return Err(Error::unsupported(feature)),
+            _ => {
+                self.client.output.send(EmptyQueryResponse::new());
+                return Ok(());
+            }
+        };
+        self.client.output.complete(tag);
+        Ok(())
+    }
+
+    pub fn send_preface(&mut self, columns: Option<&[Column]>, wanted: &Wanted) {
+        wire::preface(&mut self.client.output, wanted.preface, columns, &wanted.formats);
+    }
+
+    fn discard(&mut self, what: Discard) -> Result<&'static str> {
+        Ok(match what {
+            Discard::All if self.block.is_shared() => {
+                let message = "DISCARD ALL cannot run inside a transaction block";
+                return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+            }
+            Discard::All => {
+                self.close_cursor(None)?;
+                self.statements.deallocate(None)?;
+                self.settings.reset_all()?;
+                self.drawn = Default::default();
+                "DISCARD ALL"
+            }
+            Discard::Sequences => {
+                self.drawn = Default::default();
+                "DISCARD SEQUENCES"
+            }
+            // Plans belong to the leader and are always current, and there are no temporary tables.
+            Discard::Plans => "DISCARD PLANS",
+            Discard::Temporary => "DISCARD TEMP",
+        })
+    }
+
+    pub async fn run_at_leader(
+        &mut self,
+        query: Query<'_>,
+        wanted: Wanted,
+        last: bool,
+    ) -> Result<Option<PortalId>> {
+        let portal = self.portals.new_id();
+        self.deliver(Work::Execute(query, wanted.from(portal)), portal, last).await
+    }
+
+    /// Does `work` to its end or its limit, commits if it is the last, and only then says so.
+    pub async fn deliver(
+        &mut self,
+        work: Work<'_>,
+        portal: PortalId,
+        last: bool,
+    ) -> Result<Option<PortalId>> {
+        let commits = last && !self.block.is_explicit();
+        let ending = if commits { Ending::Commit } else { Ending::Stay };
+        let mut progress = self.step(work, ending).await?;
+        if matches!(progress, Progress::BatchFull | Progress::AwaitsCopyData) {
+            progress = Box::pin(self.stream(progress, ending)).await?;
+        }
+        // The reply was too large for a receipt.
+        if commits && self.remote.is_begun() {
+            Box::pin(self.step(Work::Nothing, Ending::Commit)).await?;
+        }
+        if let Progress::Done { tag, .. } = progress {
+            self.client.output.complete(&tag);
+            return Ok(None);
+        }
+        self.client.output.send(PortalSuspended::new());
+        Ok(Some(portal))
+    }
+
+    /// Takes the further steps of a statement that sends or receives more than one batch.
+    pub async fn stream(&mut self, mut progress: Progress, ending: Ending) -> Result<Progress> {
+        while let Progress::BatchFull | Progress::AwaitsCopyData = progress {
+            self.client.flush().await?;
+            self.watch().check()?;
+            progress = if let Progress::BatchFull = progress {
+                self.step(Work::Continue, ending).await?
+            } else {
+                let (data, last) = self.gather_copy_data().await?;
+                self.step(Work::Copy { data: &data, last }, ending).await?
+            };
+        }
+        Ok(progress)
+    }
+
+    /// Returns some of the data, and whether it is the last.
+    async fn gather_copy_data(&mut self) -> Result<(BytesMut, bool)> {
+        let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
+        let watch = Watch { env, signal, deadline: self.statement_deadline };
+        let mut data = BytesMut::new();
+        while data.len() < COPY_BYTES {
+            let Frame { tag, body } = tokio::select! {
+                biased;
+                frame = poll_fn(|context| self.client.poll_frame(context)) => frame?,
+                error = watch.alarm() => return Err(error),
+            };
+            match tag {
+                b'd' => data.extend_from_slice(&body),
+                b'c' => return Ok((data, true)),
+                b'f' => {
+                    let message = format!("COPY from stdin failed: {}", message::string(&body)?.0);
+                    return Err(Error::new(SqlState::QUERY_CANCELED, message));
+                }
+                // Drivers send these without knowing that their statement was a COPY.
+                b'H' | b'S' => {}
+                _ => {
+                    return Err(violation(format!(
+                        "unexpected message type {tag:#04X} during COPY"
+                    )));
+                }
+            }
+        }
+        Ok((data, false))
+    }
+
+    /// One round trip to the leader. Its rows and notices go to the output.
+    pub async fn step(&mut self, work: Work<'_>, ending: Ending) -> Result<Progress> {
+        self.block.has_queried |= matches!(work, Work::Execute(..));
+        let view = SessionView {
+            database: &self.database,
+            user: &self.user,
+            pid: self.seat.pid,
+            settings: self.settings.current().borrowed(),
+            in_block: self.block.is_shared(),
+            drawn: self.drawn.clone(),
+            transaction_start: self.block.start.unwrap_or(self.statement_start),
+            statement_start: self.statement_start,
+        };
+        let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
+        let watch = Watch { env, signal, deadline: self.statement_deadline };
+        let reply = self.remote.step(view, work, ending, watch, &mut self.client).await?;
+        let Effects { rejected, notices, settings, drawn } = reply.effects;
+        if let Some(parse_complete) = self.unvouched_parse.take().filter(|_| rejected) {
+            self.client.output.truncate(parse_complete);
+            self.statements.remove("");
+        }
+        notices.iter().for_each(|notice| self.notice(notice));
+        self.client.output.extend_from_slice(&reply.wire);
+        if let Some(drawn) = drawn {
+            self.drawn = drawn;
+        }
+        if reply.result.is_ok() {
+            self.settings.adopt(settings);
+        }
+        reply.result
+    }
+}

@@ -1,0 +1,191 @@
+//! The extended protocol: Parse, Bind, Describe, Execute and Close.
+//!
+//! Drivers send a statement's messages together, so each handler looks at what has already arrived
+//! behind it. Parse and Describe leave their work to an Execute that follows, and an Execute that
+//! Sync follows commits as well. So the whole series costs one round trip to the leader.
+
+use bytes::BytesMut;
+use pgwire::messages::data::ParameterDescription;
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+    PortalSuspended,
+};
+use rookery_backend::protocol::Work;
+use rookery_backend::wire::{Formats, Preface};
+use rookery_syntax::Class;
+use rookery_value::{Error, Result, SqlState, Type};
+
+use crate::client::violation;
+use crate::command::{Wanted, is_remote};
+use crate::message::{self, Output};
+use crate::portal::{Portal, Rows, bound};
+use crate::prepared::Prepared;
+use crate::session::Session;
+
+const UNKNOWN_OID: u32 = 705;
+
+impl Session {
+    pub async fn parse(&mut self, body: BytesMut) -> Result<()> {
+        message::string(message::string(&body)?.1)?;
+        let Parse { name, query, type_oids, .. } = message::decode(body)?;
+        let name = name.unwrap_or_default();
+        if name.is_empty() {
+            self.statements.remove("");
+        }
+        let statement = rookery_syntax::parse(&query)?;
+        self.block.admit(&statement.class)?;
+        let declared = type_oids.into_iter().map(declared_type).collect::<Result<_>>()?;
+        let prepared = Prepared::new(&statement, declared);
+        if name.is_empty() && is_remote(&prepared.class) && self.unnamed_runs_next() {
+            self.unvouched_parse = Some(self.client.output.len());
+        } else {
+            self.start_statement();
+            self.learn(&prepared).await?;
+        }
+        self.statements.insert(name, prepared)?;
+        self.client.output.send(ParseComplete::new());
+        Ok(())
+    }
+
+    /// Whether what has arrived binds the unnamed statement to the unnamed portal, and runs it.
+    fn unnamed_runs_next(&self) -> bool {
+        let mut ahead = self.client.ahead();
+        matches!(ahead.next(), Some((b'B', [0, 0, ..])))
+            && matches!(
+                (ahead.next(), ahead.next()),
+                (Some((b'E', [0, ..])), _) | (Some((b'D', b"P\0")), Some((b'E', [0, ..])))
+            )
+    }
+
+    pub fn bind(&mut self, body: BytesMut) -> Result<()> {
+        let bind: Bind = message::decode(body)?;
+        let statement = bind.statement_name.unwrap_or_default();
+        let prepared = self.statements.get(&statement)?.clone();
+        let (given, required) = (bind.parameters.len(), prepared.declared.len());
+        let argument_formats = Formats::new(&bind.parameter_format_codes)?;
+        argument_formats.check(given, "parameters")?;
+        if given != required {
+            return Err(violation(format!(
+                "bind message supplies {given} parameters, \
+                 but prepared statement \"{statement}\" requires {required}"
+            )));
+        }
+        self.block.admit(&prepared.class)?;
+        let formats = Formats::new(&bind.result_column_format_codes)?;
+        if let Some(columns) = prepared.columns() {
+            formats.check(columns.len(), "columns")?;
+        }
+        let name = bind.portal_name.unwrap_or_default();
+        if name.is_empty() {
+            self.close_portal("");
+        }
+        let rows = Rows::Bound(bind.parameters, argument_formats);
+        let depth = Some(self.block.depth());
+        self.portals
+            .insert(name, Portal { prepared, formats, rows, depth, owes_description: false })?;
+        self.client.output.send(BindComplete::new());
+        Ok(())
+    }
+
+    pub async fn describe(&mut self, body: BytesMut) -> Result<()> {
+        let Describe { target_type, name, .. } = message::decode(body)?;
+        let name = name.unwrap_or_default();
+        let (prepared, formats) = match target_type {
+            b'S' => (self.statements.get(&name)?.clone(), Formats::default()),
+            b'P' => {
+                let runs_next = matches!(self.client.ahead().next(), Some((b'E', body))
+                    if message::string(body).is_ok_and(|(next, _)| next == name));
+                let portal = self.portals.get_mut(&name)?;
+                if runs_next && portal.prepared.description().is_none() && portal.is_unrun() {
+                    portal.owes_description = true;
+                    return Ok(());
+                }
+                (portal.prepared.clone(), portal.formats.clone())
+            }
+            _ => return Err(violation(format!("invalid DESCRIBE message subtype {target_type}"))),
+        };
+        if prepared.description().is_none() {
+            self.block.admit(&prepared.class)?;
+            self.start_statement();
+        }
+        let description = self.learn(&prepared).await?;
+        let own_columns = self.own_columns(&prepared.class)?;
+        if target_type == b'S' {
+            let oids = description.parameters.iter().map(|ty| ty.oid()).collect();
+            self.client.output.send(ParameterDescription::new(oids));
+        }
+        let wanted = Wanted { formats, preface: Preface::DescriptionOrNoData, limit: None };
+        self.send_preface(prepared.columns().or(own_columns.as_deref()), &wanted);
+        Ok(())
+    }
+
+    pub async fn execute(&mut self, body: BytesMut) -> Result<()> {
+        let Execute { name, max_rows, .. } = message::decode(body)?;
+        let name = name.unwrap_or_default();
+        let limit = u64::try_from(max_rows).ok().filter(|limit| *limit > 0);
+        self.start_statement();
+        let portal = self.portals.get_mut(&name)?;
+        let prepared = portal.prepared.clone();
+        self.block.admit(&prepared.class)?;
+        if matches!(portal.rows, Rows::Held(_) | Rows::Spent) {
+            return Box::pin(self.execute_again(&name, &prepared, limit)).await;
+        }
+        let owed = std::mem::take(&mut portal.owes_description);
+        let preface = if owed { Preface::DescriptionOrNoData } else { Preface::Nothing };
+        let wanted = Wanted { formats: portal.formats.clone(), preface, limit };
+        // A Sync that comes before the data of a COPY is ignored, and so ends nothing.
+        let syncs_next = matches!(self.client.ahead().next(), Some((b'S', _)));
+        let last = syncs_next && prepared.class != Class::CopyIn;
+        let suspended = match std::mem::replace(&mut portal.rows, Rows::Spent) {
+            Rows::Bound(arguments, formats) => {
+                let query = prepared.query(bound(&arguments, formats));
+                self.run(&prepared.class, query, wanted, last).await?
+            }
+            Rows::AtLeader(id) => {
+                Box::pin(self.deliver(Work::Fetch(wanted.from(id)), id, last)).await?
+            }
+            Rows::Held(_) | Rows::Spent => None,
+        };
+        if let Some(id) = suspended {
+            self.portals.get_mut(&name)?.rows = Rows::AtLeader(id);
+        }
+        Ok(())
+    }
+
+    /// Executes a portal that has nothing left at the leader.
+    async fn execute_again(
+        &mut self,
+        name: &str,
+        prepared: &Prepared,
+        limit: Option<u64>,
+    ) -> Result<()> {
+        if self.learn(prepared).await?.columns.is_none() {
+            let message = format!("portal \"{name}\" cannot be run");
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
+        match self.advance(name, limit, None, false).await? {
+            rows if Some(rows) == limit => self.client.output.send(PortalSuspended::new()),
+            rows => self.client.output.complete(&format!("SELECT {rows}")),
+        }
+        Ok(())
+    }
+
+    pub fn close(&mut self, body: BytesMut) -> Result<()> {
+        let Close { target_type, name, .. } = message::decode(body)?;
+        match target_type {
+            b'S' => self.statements.remove(&name.unwrap_or_default()),
+            b'P' => self.close_portal(&name.unwrap_or_default()),
+            _ => return Err(violation(format!("invalid CLOSE message subtype {target_type}"))),
+        }
+        self.client.output.send(CloseComplete::new());
+        Ok(())
+    }
+}
+
+fn declared_type(oid: u32) -> Result<Option<Type>> {
+    if oid == 0 || oid == UNKNOWN_OID {
+        return Ok(None);
+    }
+    let unsupported = || Error::unsupported(format_args!("the type with OID {oid}"));
+    Type::from_oid(oid).map(Some).ok_or_else(unsupported)
+}

@@ -1,0 +1,109 @@
+//! PostgreSQL connections: any node serves any tenant.
+//!
+//! A connection is admitted (`startup`, `scram`) and becomes a `session`, which is one task. The
+//! session reads simple and `extended` queries, and answers by itself whatever is about the session
+//! (`command`): transaction `block`s, `settings`, `prepared` statements and `portal`s. Everything
+//! else goes to the leader of the tenant's partition in one round trip, and `outcome` sees to it
+//! that the client is told the truth about it, whatever fails meanwhile.
+//!
+//! All of a session's state is here, so it survives the death of any other node. This crate knows
+//! nothing of how rows are stored, nor of sockets: it is handed a stream.
+
+mod block;
+mod client;
+mod command;
+mod extended;
+mod lanes;
+mod message;
+mod outcome;
+mod portal;
+mod prepared;
+mod roster;
+mod scram;
+mod session;
+mod settings;
+mod startup;
+mod watch;
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use rookery_cluster::Cluster;
+use rookery_control::Tenants;
+use rookery_runtime::{ServiceId, SharedEnv};
+use rookery_value::{Error, SqlState};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsAcceptor;
+
+use client::Client;
+use lanes::Lanes;
+use roster::Roster;
+use session::Session;
+
+/// For a whole node, those that have yet to authenticate included.
+const CONNECTIONS_MAX: usize = 20_000;
+/// From a connection's first byte until it is authenticated.
+const STARTUP_LIMIT: Duration = Duration::from_secs(30);
+/// How long a shutdown waits for open transactions.
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(5);
+
+pub struct Gateway {
+    env: SharedEnv,
+    cluster: Arc<Cluster>,
+    tenants: Arc<Tenants>,
+    tls: Option<TlsAcceptor>,
+    connections: Semaphore,
+    roster: Arc<Roster>,
+    lanes: Lanes,
+}
+
+impl Gateway {
+    /// Serves [`ServiceId::Gateway`]. Without `tls`, a client that asks for it is told no.
+    pub fn start(
+        cluster: Arc<Cluster>,
+        tenants: Arc<Tenants>,
+        tls: Option<Arc<rustls::ServerConfig>>,
+    ) -> Arc<Gateway> {
+        let env = cluster.env().clone();
+        let roster = Arc::new(Roster::new(cluster.network().me()));
+        cluster.network().serve(ServiceId::Gateway, roster.clone());
+        Arc::new(Gateway {
+            tls: tls.map(TlsAcceptor::from),
+            connections: Semaphore::new(CONNECTIONS_MAX),
+            lanes: Lanes::new(env.random_u64()),
+            env,
+            cluster,
+            tenants,
+            roster,
+        })
+    }
+
+    /// Serves one connection to its end.
+    pub async fn serve(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) {
+        let mut client = Client::new(Box::new(stream));
+        let Ok(_permit) = self.connections.try_acquire() else {
+            let error =
+                Error::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+            return client.part(&*self.env, Some(error)).await;
+        };
+        let admission = self.env.timeout(STARTUP_LIMIT, Box::pin(startup::admit(&self, client)));
+        let Ok(Some((client, admission))) = admission.await else { return };
+        let mut session = Session::new(self.clone(), client, admission);
+        let ending = AssertUnwindSafe(session.converse()).catch_unwind().await;
+        let bug = || Some(Error::internal("the session met a bug in Rookery"));
+        session.end(ending.map_or_else(|_| bug(), Result::err)).await;
+    }
+
+    /// Refuses new sessions, ends each of the others with 57P01 as soon as it is between
+    /// transactions, and returns when none is left or a few seconds have passed.
+    pub async fn shut_down(&self) {
+        self.roster.close();
+        let _ = self.env.timeout(SHUTDOWN_LIMIT, self.roster.emptied()).await;
+    }
+}

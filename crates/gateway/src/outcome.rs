@@ -1,0 +1,272 @@
+//! Taking a step at the leader, and telling the truth about it (R4).
+//!
+//! O1. Every step that may commit carries a ticket.
+//! O2. If such a step's reply is lost, the ticket is resolved at whoever leads next. That yields
+//!     the lost reply, or bars the commit for good, and only then is the client told to retry.
+//! O3. If no leader can be asked for half a minute, the client is told that the outcome is unknown,
+//!     and the ticket's lane is never used again.
+//! O4. A step without a ticket cannot have committed, so losing it is always a retryable error.
+//! O5. The gateway retries only a transaction's first step. The client has then seen nothing of
+//!     the transaction, so nothing that it has seen can change.
+//! O6. A request is never abandoned. To stop a step, the leader is asked to, and its answer awaited.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rookery_backend::protocol::{
+    Action, Backlog, Fate, Reply, Request, SessionView, Step, StepId, Then, Verdict, Work,
+};
+use rookery_cluster::RouteError;
+use rookery_control::Tenant;
+use rookery_runtime::{NodeId, ServiceId, format};
+use rookery_transaction::Ticket;
+use rookery_value::{Error, Result, SqlState};
+
+use crate::Gateway;
+use crate::client::Client;
+use crate::watch::Watch;
+
+/// How long a first step is tried again, from its first failure.
+const RETRY_LIMIT: Duration = Duration::from_secs(10);
+const RESOLVE_LIMIT: Duration = Duration::from_secs(30);
+/// One search for a leader. Between searches, a statement can be cancelled.
+const SEARCH_LIMIT: Duration = Duration::from_secs(1);
+/// The longest wait before anything is tried again.
+const PAUSE_MAX: Duration = Duration::from_millis(50);
+
+/// A session's transaction at the leader.
+pub struct Remote {
+    gateway: Arc<Gateway>,
+    tenant: Tenant,
+    /// Of the tenant list, when `tenant` was last compared with it.
+    generation: Option<u64>,
+    last_step: StepId,
+    state: State,
+    pub backlog: Backlog,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Unbegun,
+    Open {
+        node: NodeId,
+        transaction: StepId,
+    },
+    /// It was rolled back at the leader, and the client has yet to end it.
+    Lost,
+}
+
+/// What is to become of the transaction if a step succeeds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Stay,
+    /// Stay if it was begun already, because the step only reads the catalog.
+    AsFound,
+    Commit,
+}
+
+impl Remote {
+    pub fn new(gateway: Arc<Gateway>, tenant: Tenant) -> Remote {
+        let last_step = StepId { session: gateway.env.random_u64(), number: 0 };
+        let (state, backlog) = (State::Unbegun, Backlog::default());
+        Remote { gateway, tenant, generation: None, last_step, state, backlog }
+    }
+
+    pub fn is_begun(&self) -> bool {
+        self.state != State::Unbegun
+    }
+
+    pub fn check_not_lost(&self) -> Result<()> {
+        if self.state == State::Lost {
+            Err(retryable("the transaction was aborted"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub async fn step(
+        &mut self,
+        session: SessionView<'_>,
+        work: Work<'_>,
+        ending: Ending,
+        watch: Watch<'_>,
+        client: &mut Client,
+    ) -> Result<Reply> {
+        let transaction = match self.state {
+            State::Open { transaction, .. } => Some(transaction),
+            _ => self.check_not_lost().map(|()| None)?,
+        };
+        let leaves = ending == Ending::AsFound && transaction.is_none();
+        let then = if leaves { Then::Leave } else { Then::Stay };
+        let backlog = self.backlog.clone();
+        let mut step = Step { id: self.last_step, transaction, session, backlog, work, then };
+        let (mut give_up, mut pause) = (None, Duration::ZERO);
+        loop {
+            self.follow_tenant()?;
+            let reply = self.attempt(&mut step, ending, watch, client).await;
+            if transaction.is_some() || !reply.result.as_ref().is_err_and(is_retryable) {
+                return Ok(reply);
+            }
+            let now = self.gateway.env.now();
+            if now >= *give_up.get_or_insert(now + RETRY_LIMIT) {
+                return Ok(reply);
+            }
+            self.gateway.env.sleep(pause).await;
+            pause = (pause * 2).clamp(Duration::from_millis(1), PAUSE_MAX);
+            watch.check()?;
+        }
+    }
+
+    async fn attempt(
+        &mut self,
+        step: &mut Step<'_>,
+        ending: Ending,
+        watch: Watch<'_>,
+        client: &mut Client,
+    ) -> Reply {
+        self.last_step.number += 1;
+        step.id = self.last_step;
+        let lanes = &self.gateway.lanes;
+        let ticket = (ending == Ending::Commit).then(|| lanes.issue(step.session.statement_start));
+        step.then = ticket.map_or(step.then, Then::Commit);
+
+        let mut alarm = None;
+        let answer = tokio::select! {
+            biased;
+            answer = self.call(Action::Step(step)) => answer,
+            never = async {
+                alarm = Some(watch.alarm_or_hang_up(client).await);
+                Box::pin(self.keep_cancelling()).await
+            } => match never {},
+        };
+        let (node, mut reply) = match answer {
+            Ok((node, bytes)) => (Some(node), Reply::decode(bytes).unwrap_or_else(|_| unknown())),
+            Err(RouteError::Lost) => (None, unknown()),
+            Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),
+            Err(RouteError::Unavailable) if self.is_begun() => (None, failed_over()),
+            Err(RouteError::Unavailable) => {
+                (None, Reply::failure(retryable("the database has no leader just now")))
+            }
+        };
+        if reply.fate == Fate::Unknown {
+            reply = match ticket {
+                Some(ticket) => Box::pin(self.resolve(ticket)).await,
+                None => failed_over(),
+            };
+        }
+        if let Some(ticket) = ticket.filter(|_| reply.fate != Fate::Unknown) {
+            lanes.settle(ticket);
+        }
+        if let (Some(alarm), Err(error)) = (alarm, &mut reply.result)
+            && (error.state == SqlState::QUERY_CANCELED || is_retryable(error))
+        {
+            *error = alarm;
+        }
+        self.state = match (reply.fate, node) {
+            (Fate::Open, Some(node)) => {
+                let Backlog { savepoints, .. } = self.backlog;
+                self.backlog =
+                    Backlog { savepoints, savepoints_kept: savepoints, ..Backlog::default() };
+                State::Open { node, transaction: step.transaction.unwrap_or(step.id) }
+            }
+            (Fate::RolledBack, _) if self.is_begun() => State::Lost,
+            _ => State::Unbegun,
+        };
+        reply
+    }
+
+    async fn keep_cancelling(&self) -> Infallible {
+        loop {
+            let _ = self.call(Action::Cancel(self.last_step)).await;
+            self.gateway.env.sleep(PAUSE_MAX).await;
+        }
+    }
+
+    async fn resolve(&self, ticket: Ticket) -> Reply {
+        let ask = async {
+            loop {
+                match self.call_leader(Action::Resolve(ticket)).await {
+                    Ok((_, bytes)) => match format::decode::<rookery_kv::Result<_>>(&bytes) {
+                        Ok(Ok(Verdict::Committed(note))) => return Reply::decode(note).ok(),
+                        Ok(Ok(Verdict::Aborted)) => return Some(failed_over()),
+                        Ok(Ok(Verdict::Expired)) => return None,
+                        Ok(Err(_)) | Err(_) => {}
+                    },
+                    Err(RouteError::Gone) => return Some(Reply::failure(self.dropped())),
+                    Err(RouteError::Lost | RouteError::Unavailable) => {}
+                }
+                self.gateway.env.sleep(PAUSE_MAX).await;
+            }
+        };
+        self.gateway.env.timeout(RESOLVE_LIMIT, ask).await.ok().flatten().unwrap_or_else(unknown)
+    }
+
+    /// Rolls back whatever is open, and makes ready for the next transaction.
+    pub async fn reset(&mut self) {
+        if let State::Open { transaction, .. } = self.state {
+            // If this fails, the link or the leader is gone, and has taken the transaction along.
+            let _ = Box::pin(self.call(Action::Rollback(transaction))).await;
+        }
+        self.state = State::Unbegun;
+        self.backlog = Backlog::default();
+    }
+
+    /// Calls the node that holds the transaction, or the leader if none does.
+    async fn call(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
+        let State::Open { node, .. } = self.state else { return self.call_leader(action).await };
+        let (home, request) = (self.tenant.layout.home, self.encode(action));
+        Ok((node, self.gateway.cluster.call_at(node, home, ServiceId::Backend, request).await?))
+    }
+
+    async fn call_leader(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
+        let Tenant { layout, replicas, .. } = &self.tenant;
+        let request = self.encode(action);
+        self.gateway
+            .cluster
+            .call(layout.home, replicas, ServiceId::Backend, request, SEARCH_LIMIT)
+            .await
+    }
+
+    fn encode(&self, action: Action<&Step<'_>>) -> Bytes {
+        format::encode(&Request { account: self.tenant.account, action }).into()
+    }
+
+    /// Takes up a new size, rate or layout, and notices that the database was dropped.
+    fn follow_tenant(&mut self) -> Result<()> {
+        let generation = Some(self.gateway.tenants.generation());
+        if generation != self.generation {
+            let tenant = self.gateway.tenants.get(&self.tenant.name);
+            let same = tenant.filter(|tenant| tenant.account.tenant == self.tenant.account.tenant);
+            self.tenant = same.ok_or_else(|| self.dropped())?;
+            self.generation = generation;
+        }
+        Ok(())
+    }
+
+    fn dropped(&self) -> Error {
+        let message = format!("database \"{}\" has been dropped", self.tenant.name);
+        Error::new(SqlState::DATABASE_DROPPED, message)
+    }
+}
+
+fn is_retryable(error: &Error) -> bool {
+    [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED].contains(&error.state)
+}
+
+fn retryable(message: &str) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_hint("The transaction might succeed if retried.")
+}
+
+fn failed_over() -> Reply {
+    Reply::failure(retryable("the transaction was lost in a failover"))
+}
+
+fn unknown() -> Reply {
+    let message = "the leader was lost during the commit, and its outcome is not yet known";
+    let error = Error::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
+        .with_hint("Ask pg_xact_status(), or retry under the same rookery.idempotency_key.");
+    Reply { fate: Fate::Unknown, ..Reply::failure(error) }
+}

@@ -1,0 +1,266 @@
+//! Portals and cursors, which are one thing with two ways in.
+//!
+//! A portal's rows wait at the leader, inside the transaction. A cursor WITH HOLD outlives that, so
+//! its rows are brought here when it is declared. Cursors go forward only.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes, BytesMut};
+use rookery_backend::protocol::{self, Arguments, PortalId, Progress, Query, Work};
+use rookery_backend::wire::{Formats, Preface};
+use rookery_syntax::{Direction, Excerpt};
+use rookery_value::{Error, Result, SqlState};
+use rustc_hash::FxHashMap;
+
+use crate::command::{Wanted, is_remote};
+use crate::outcome::Ending;
+use crate::prepared::Prepared;
+use crate::session::Session;
+
+const PORTALS_MAX: usize = 4096;
+/// What one session's portals may hold: their statements, arguments and held rows.
+const PORTALS_BYTES_MAX: usize = 512 << 20;
+
+pub struct Portal {
+    pub prepared: Arc<Prepared>,
+    pub formats: Formats,
+    pub rows: Rows,
+    /// How many savepoints there were when it was opened. `None` once its transaction has committed.
+    pub depth: Option<usize>,
+    /// A Describe message is to be answered when the portal runs.
+    pub owes_description: bool,
+}
+
+pub enum Rows {
+    /// Not yet run, with its arguments.
+    Bound(Vec<Option<Bytes>>, Formats),
+    AtLeader(PortalId),
+    /// DataRow messages.
+    Held(BytesMut),
+    Spent,
+}
+
+impl Portal {
+    pub fn is_unrun(&self) -> bool {
+        matches!(self.rows, Rows::Bound(..))
+    }
+
+    fn bytes(&self) -> usize {
+        self.prepared.bytes()
+            + match &self.rows {
+                Rows::Bound(arguments, _) => arguments.iter().flatten().map(Bytes::len).sum(),
+                Rows::Held(rows) => rows.len(),
+                Rows::AtLeader(_) | Rows::Spent => 0,
+            }
+    }
+}
+
+pub fn bound<'a>(arguments: &'a [Option<Bytes>], formats: Formats) -> Arguments<'a> {
+    let encoded = arguments.iter().map(|bytes| bytes.as_deref().map(serde_bytes::Bytes::new));
+    Arguments::Bound(encoded.collect(), formats)
+}
+
+#[derive(Default)]
+pub struct Portals {
+    by_name: FxHashMap<String, Portal>,
+    ids_given: u64,
+}
+
+impl Portals {
+    pub fn new_id(&mut self) -> PortalId {
+        self.ids_given += 1;
+        PortalId(self.ids_given)
+    }
+
+    pub fn get(&self, name: &str) -> Result<&Portal> {
+        self.by_name.get(name).ok_or_else(|| missing(name))
+    }
+
+    pub fn get_mut(&mut self, name: &str) -> Result<&mut Portal> {
+        self.by_name.get_mut(name).ok_or_else(|| missing(name))
+    }
+
+    /// Refuses a new portal whose name is taken, or that with `bytes` would be one too many.
+    fn check_room(&self, name: &str, bytes: usize) -> Result<()> {
+        if self.by_name.contains_key(name) {
+            let message = format!("cursor \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
+        }
+        let bytes = bytes + self.by_name.values().map(Portal::bytes).sum::<usize>();
+        if self.by_name.len() == PORTALS_MAX || bytes > PORTALS_BYTES_MAX {
+            let message = "this session's open cursors are too many, or hold too many rows";
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        Ok(())
+    }
+
+    pub fn insert(&mut self, name: String, portal: Portal) -> Result<()> {
+        self.check_room(&name, portal.bytes())?;
+        self.by_name.insert(name, portal);
+        Ok(())
+    }
+
+    /// What was opened under a released savepoint now belongs to the one before it.
+    pub fn release(&mut self, depth: usize) {
+        for portal in self.by_name.values_mut() {
+            portal.depth = portal.depth.min(Some(depth));
+        }
+    }
+
+    pub fn end_transaction(&mut self, committed: bool) {
+        self.by_name.retain(|_, portal| {
+            let is_new = portal.depth.take().is_some();
+            matches!(portal.rows, Rows::Held(_)) && (committed || !is_new)
+        });
+    }
+}
+
+fn missing(name: &str) -> Error {
+    Error::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{name}\" does not exist"))
+}
+
+impl Session {
+    pub fn close_portal(&mut self, name: &str) {
+        if let Some(Portal { rows: Rows::AtLeader(id), .. }) = self.portals.by_name.remove(name) {
+            self.remote.backlog.closed.push(id);
+        }
+    }
+
+    pub fn close_portals(&mut self, closes: impl Fn(&Portal) -> bool) {
+        for (_, portal) in self.portals.by_name.extract_if(|_, portal| closes(portal)) {
+            if let Rows::AtLeader(id) = portal.rows {
+                self.remote.backlog.closed.push(id);
+            }
+        }
+    }
+
+    /// CLOSE. Returns its tag.
+    pub fn close_cursor(&mut self, name: Option<&str>) -> Result<&'static str> {
+        let Some(name) = name else {
+            self.close_portals(|_| true);
+            return Ok("CLOSE CURSOR ALL");
+        };
+        self.portals.get(name)?;
+        self.close_portal(name);
+        Ok("CLOSE CURSOR")
+    }
+
+    /// DECLARE, whose own parameters in `outer` are those of the query inside. Returns its tag.
+    pub async fn declare(
+        &mut self,
+        name: &str,
+        excerpt: &Excerpt,
+        outer: Query<'_>,
+        binary: bool,
+        hold: bool,
+    ) -> Result<&'static str> {
+        self.portals.check_room(name, 0)?;
+        let prepared = self.prepare_excerpt(excerpt, outer.declared.to_vec()).await?;
+        let (id, formats) = (self.portals.new_id(), Formats::new(&[binary.into()])?);
+        let limit = (!hold).then_some(0);
+        let wanted = Wanted { formats: formats.clone(), preface: Preface::Nothing, limit };
+        let mut work = Work::Execute(prepared.query(outer.arguments), wanted.from(id));
+        let mut held = BytesMut::new();
+        loop {
+            let start = self.client.output.len();
+            let progress = self.step(work, Ending::Stay).await;
+            let mut messages = self.client.output.split_off(start);
+            while let Some(message) = next_message(&mut messages) {
+                let to =
+                    if message.starts_with(b"D") { &mut held } else { &mut self.client.output };
+                to.extend_from_slice(&message);
+            }
+            if !matches!(progress?, Progress::BatchFull) {
+                break;
+            }
+            self.portals.check_room(name, held.len())?;
+            self.watch().check()?;
+            work = Work::Continue;
+        }
+        let rows = if hold { Rows::Held(held) } else { Rows::AtLeader(id) };
+        let depth = Some(self.block.depth());
+        let portal = Portal { prepared, formats, rows, depth, owes_description: false };
+        self.portals.insert(name.to_owned(), portal).map(|()| "DECLARE CURSOR")
+    }
+
+    /// FETCH or MOVE, in `formats` or else the cursor's own. Returns the number of rows.
+    pub async fn fetch(
+        &mut self,
+        name: &str,
+        direction: Direction,
+        count: i64,
+        formats: Option<Formats>,
+        skip: bool,
+    ) -> Result<u64> {
+        match (direction, count) {
+            (Direction::Forward, 1..) | (Direction::Backward, ..0) => {
+                self.advance(name, Some(count.unsigned_abs()), formats, skip).await
+            }
+            (Direction::Relative, 1..) => {
+                self.advance(name, Some(count.unsigned_abs() - 1), None, true).await?;
+                self.advance(name, Some(1), formats, skip).await
+            }
+            (Direction::Absolute, _) => Err(Error::unsupported("FETCH or MOVE ABSOLUTE")),
+            _ => {
+                self.portals.get(name)?;
+                let message = "cursor can only scan forward";
+                Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+            }
+        }
+    }
+
+    /// Sends or skips up to `limit` of a portal's rows, and returns how many there were.
+    pub async fn advance(
+        &mut self,
+        name: &str,
+        limit: Option<u64>,
+        formats: Option<Formats>,
+        skip: bool,
+    ) -> Result<u64> {
+        let new_id = self.portals.new_id();
+        let portal = self.portals.get_mut(name)?;
+        let formats = formats.unwrap_or_else(|| portal.formats.clone());
+        if let Rows::Held(held) = &mut portal.rows {
+            let width = portal.prepared.columns().map_or(0, <[_]>::len);
+            if !skip && (0..width).any(|at| formats.is_binary(at) != portal.formats.is_binary(at)) {
+                return Err(Error::unsupported("changing the format of a cursor WITH HOLD"));
+            }
+            let rows = (0..limit.unwrap_or(u64::MAX)).map_while(|_| next_message(held));
+            let send =
+                |row: &BytesMut| self.client.output.extend_from_slice(if skip { &[] } else { row });
+            return Ok(rows.inspect(send).count() as u64);
+        }
+        let prepared = portal.prepared.clone();
+        if !is_remote(&prepared.class) {
+            return Err(Error::unsupported("FETCH from the portal of a session command"));
+        }
+        let output =
+            |portal| protocol::Output { portal, limit, formats, preface: Preface::Nothing, skip };
+        let rows = std::mem::replace(&mut portal.rows, Rows::Spent);
+        let (id, work) = match &rows {
+            Rows::Bound(arguments, formats) => {
+                let query = prepared.query(bound(arguments, formats.clone()));
+                (new_id, Work::Execute(query, output(new_id)))
+            }
+            Rows::AtLeader(id) => (*id, Work::Fetch(output(*id))),
+            Rows::Held(_) | Rows::Spent => return Ok(0),
+        };
+        // If this fails, so does any later attempt: the leader has dropped the portal.
+        self.portals.get_mut(name)?.rows = Rows::AtLeader(id);
+        let progress = self.step(work, Ending::Stay).await?;
+        match self.stream(progress, Ending::Stay).await? {
+            Progress::Suspended { rows } => Ok(rows),
+            Progress::Done { rows, .. } => {
+                self.portals.get_mut(name)?.rows = Rows::Spent;
+                Ok(rows)
+            }
+            _ => Err(Error::internal("the leader did not finish the fetch")),
+        }
+    }
+}
+
+/// Splits the first off a series of our own whole messages.
+fn next_message(messages: &mut BytesMut) -> Option<BytesMut> {
+    let length = messages.get(1..5)?.get_u32() as usize;
+    Some(messages.split_to(1 + length))
+}

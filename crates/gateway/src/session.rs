@@ -1,0 +1,219 @@
+//! One client's conversation: reading its messages in turn, and simple queries.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use futures::future::poll_fn;
+use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery};
+use pgwire::messages::startup::{BackendKeyData, SecretKey};
+use rookery_backend::protocol::Drawn;
+use rookery_backend::wire::{Formats, Preface};
+use rookery_runtime::{Moment, UnixMicros};
+use rookery_syntax::Piece;
+use rookery_value::{Error, Notice, Result, Severity, SqlState};
+
+use crate::Gateway;
+use crate::block::Block;
+use crate::client::{Client, Frame, violation};
+use crate::command::{Wanted, lifted};
+use crate::message::{self, Output};
+use crate::outcome::Remote;
+use crate::portal::Portals;
+use crate::prepared::Statements;
+use crate::roster::Seat;
+use crate::settings::Layers;
+use crate::startup::Admission;
+use crate::watch::Watch;
+
+/// Replies are written once this many have gathered, even if the client has not asked for them.
+const OUTPUT_BYTES_MAX: usize = 64 << 10;
+
+pub struct Session {
+    pub gateway: Arc<Gateway>,
+    pub client: Client,
+    pub seat: Seat,
+    pub database: String,
+    pub user: String,
+    pub remote: Remote,
+    pub block: Block,
+    pub settings: Layers,
+    pub drawn: Drawn,
+    pub statements: Statements,
+    pub portals: Portals,
+    pub statement_start: UnixMicros,
+    pub statement_deadline: Option<Moment>,
+    /// Where in the output stands a ParseComplete that the leader has yet to vouch for.
+    pub unvouched_parse: Option<usize>,
+}
+
+impl Session {
+    pub fn new(gateway: Arc<Gateway>, client: Client, admission: Admission) -> Session {
+        let Admission { tenant, settings, seat } = admission;
+        Session {
+            database: tenant.name.clone(),
+            user: tenant.user.clone(),
+            remote: Remote::new(gateway.clone(), tenant),
+            block: Block::default(),
+            settings: Layers::new(settings),
+            drawn: Drawn::default(),
+            statements: Statements::default(),
+            portals: Portals::default(),
+            statement_start: UnixMicros::default(),
+            statement_deadline: None,
+            unvouched_parse: None,
+            gateway,
+            client,
+            seat,
+        }
+    }
+
+    /// Returns when the client says goodbye, or with the error that ends the connection.
+    pub async fn converse(&mut self) -> Result<()> {
+        self.settings.report(&mut self.client.output);
+        let secret = SecretKey::I32(self.seat.secret);
+        self.client.output.send(BackendKeyData::new(self.seat.pid, secret));
+        self.ready().await?;
+        // After an error in the extended protocol, everything up to the next Sync is skipped.
+        let mut skipping = false;
+        loop {
+            let Frame { tag, body } = self.next_frame().await?;
+            let result = match tag {
+                b'X' => return Ok(()),
+                b'S' => self.end_implicit().await,
+                // COPY data may still be on its way when the COPY fails.
+                _ if skipping || matches!(tag, b'd' | b'c' | b'f') => continue,
+                b'Q' => self.query(body).await,
+                b'P' => self.parse(body).await,
+                b'B' => self.bind(body),
+                b'D' => self.describe(body).await,
+                b'E' => self.execute(body).await,
+                b'C' => self.close(body),
+                b'H' => self.client.flush().await,
+                b'F' => Err(Error::unsupported("the fast-path function call")),
+                _ => return Err(violation(format!("invalid frontend message type {tag}"))),
+            };
+            skipping = result.is_err();
+            if let Err(error) = result {
+                Box::pin(self.fail(error)).await?;
+            }
+            if matches!(tag, b'S' | b'Q' | b'F') {
+                skipping = false;
+                self.ready().await?;
+            } else if skipping && !self.client.ahead().any(|(tag, _)| tag == b'S') {
+                self.client.flush().await?;
+            } else {
+                self.flush_if_full().await?;
+            }
+        }
+    }
+
+    pub async fn end(mut self, reason: Option<Error>) {
+        self.remote.reset().await;
+        self.client.part(&*self.gateway.env, reason).await;
+    }
+
+    async fn next_frame(&mut self) -> Result<Frame> {
+        let (setting, state, idle) = match self.block.is_under_way() {
+            true => (
+                "idle_in_transaction_session_timeout",
+                SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                "idle-in-transaction",
+            ),
+            false => ("idle_session_timeout", SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
+        };
+        let frame = poll_fn(|context| {
+            if !self.block.is_under_way() && self.seat.signal.poll_closed(context).is_ready() {
+                let message = "terminating connection because this node is shutting down";
+                return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message)).into();
+            }
+            self.client.poll_frame(context)
+        });
+        let Some(limit) = self.settings.current().timeout(setting) else { return frame.await };
+        let elapsed =
+            |_| Error::new(state, format!("terminating connection due to {idle} timeout"));
+        self.gateway.env.timeout(limit, frame).await.map_err(elapsed)?
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        self.settings.report(&mut self.client.output);
+        self.client.output.send(ReadyForQuery::new(self.block.status()));
+        self.client.flush().await?;
+        self.client.shrink();
+        Ok(())
+    }
+
+    async fn flush_if_full(&mut self) -> Result<()> {
+        if self.client.output.len() < OUTPUT_BYTES_MAX || self.unvouched_parse.is_some() {
+            return Ok(());
+        }
+        self.client.flush().await
+    }
+
+    /// Reports an error and fails the transaction, or passes on one that ends the connection.
+    async fn fail(&mut self, error: Error) -> Result<()> {
+        if [SqlState::CONNECTION_FAILURE, SqlState::DATABASE_DROPPED].contains(&error.state) {
+            return Err(error);
+        }
+        self.unvouched_parse = None;
+        self.client.output.error("ERROR", &error);
+        self.abort().await;
+        Ok(())
+    }
+
+    pub fn notice(&mut self, notice: &Notice) {
+        let wanted = match self.settings.current().explicit("client_min_messages") {
+            Some("error") => false,
+            Some("warning") => notice.severity == Severity::Warning,
+            _ => true,
+        };
+        if wanted {
+            self.client.output.notice(notice);
+        }
+    }
+
+    /// Starts the statement's clocks, and the transaction's if it is the first.
+    pub fn start_statement(&mut self) {
+        let env = &self.gateway.env;
+        self.seat.signal.forget_cancel();
+        self.statement_start = env.wall_clock();
+        self.block.start.get_or_insert(self.statement_start);
+        let limit = self.settings.current().timeout("statement_timeout");
+        self.statement_deadline = limit.map(|limit| env.now() + limit);
+    }
+
+    pub fn watch(&self) -> Watch<'_> {
+        let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
+        Watch { env, signal, deadline: self.statement_deadline }
+    }
+
+    async fn query(&mut self, body: BytesMut) -> Result<()> {
+        let (script, []) = message::string(&body)? else {
+            return Err(violation("invalid message format"));
+        };
+        self.statements.remove("");
+        self.close_portal("");
+        let pieces = rookery_syntax::parse_script(script)?;
+        if pieces.is_empty() {
+            self.client.output.send(EmptyQueryResponse::new());
+        }
+        for (index, piece) in pieces.iter().enumerate() {
+            let last = index + 1 == pieces.len();
+            self.block.in_script = pieces.len() > 1;
+            self.run_piece(piece, last).await.map_err(|error| piece.locate(error))?;
+            if !last {
+                self.watch().check()?;
+                self.flush_if_full().await?;
+            }
+        }
+        self.end_implicit().await
+    }
+
+    async fn run_piece(&mut self, piece: &Piece<'_>, last: bool) -> Result<()> {
+        let class = &piece.statement.class;
+        self.block.admit(class)?;
+        self.start_statement();
+        let wanted =
+            Wanted { formats: Formats::default(), preface: Preface::Description, limit: None };
+        self.run(class, lifted(piece), wanted, last).await.map(drop)
+    }
+}

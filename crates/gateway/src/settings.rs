@@ -1,0 +1,206 @@
+//! SET, RESET and SHOW, and how long a change lasts.
+
+use bytes::BytesMut;
+use pgwire::messages::startup::ParameterStatus;
+use rookery_backend::protocol::{Change, Work};
+use rookery_backend::settings::{self, IDEMPOTENCY_KEY, REPORTED, Settings};
+use rookery_backend::wire::Column;
+use rookery_syntax::{Setting, TransactionModes};
+use rookery_value::{Error, Notice, Result, SqlState, Type, Typmod};
+
+use crate::message::Output;
+use crate::outcome::Ending;
+use crate::session::Session;
+
+const MODES: [&str; 3] =
+    ["transaction_isolation", "transaction_read_only", "transaction_deferrable"];
+
+pub struct Layers {
+    /// What RESET returns to.
+    initial: Settings,
+    /// What a rollback returns to.
+    committed: Settings,
+    now: Snapshot,
+    /// What the client was last told.
+    reported: Option<Settings>,
+}
+
+#[derive(Clone)]
+pub struct Snapshot {
+    /// What remains if the transaction commits.
+    lasting: Settings,
+    /// That, and what SET LOCAL has added.
+    current: Settings,
+}
+
+impl Layers {
+    pub fn new(initial: Settings) -> Layers {
+        let now = Snapshot { lasting: initial.clone(), current: initial.clone() };
+        Layers { committed: initial.clone(), initial, now, reported: None }
+    }
+
+    pub fn current(&self) -> &Settings {
+        &self.now.current
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        self.now.clone()
+    }
+
+    pub fn restore(&mut self, snapshot: &Snapshot) {
+        self.now = snapshot.clone();
+    }
+
+    pub fn end_transaction(&mut self, committed: bool) {
+        if self.now.current == self.committed && self.now.lasting == self.committed {
+            return;
+        }
+        if committed {
+            self.committed = self.now.lasting.clone();
+        }
+        self.now = Snapshot { lasting: self.committed.clone(), current: self.committed.clone() };
+    }
+
+    /// `value` has been checked. `None` is a reset.
+    fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        // A new default is for later transactions.
+        if name.strip_prefix("default_").is_some_and(settings::is_transaction_mode) {
+            self.keep_modes(&self.now.current.clone())?;
+        }
+        let value = value.or_else(|| self.initial.explicit(name));
+        self.now.current = self.now.current.with(name, value)?;
+        if !local && !settings::is_transaction_mode(name) {
+            self.now.lasting = self.now.lasting.with(name, value)?;
+        }
+        Ok(())
+    }
+
+    /// Takes up the changes that a statement made at the leader, which has checked them.
+    pub fn adopt(&mut self, changes: Vec<Change>) {
+        for Change { name, value, local } in changes {
+            // The statement may have committed, so it is too late to fail. Only a change that would
+            // overflow the settings, and that the leader could not foresee, is lost.
+            let _ = self.set(&name, value.as_deref(), local);
+        }
+    }
+
+    /// Gives the transaction the modes that it has in `other`.
+    pub fn keep_modes(&mut self, other: &Settings) -> Result<()> {
+        MODES.iter().try_for_each(|mode| self.set(mode, other.get(mode), true))
+    }
+
+    pub fn reset_all(&mut self) -> Result<()> {
+        let before = self.now.current.clone();
+        self.now = Snapshot { lasting: self.initial.clone(), current: self.initial.clone() };
+        self.keep_modes(&before)
+    }
+
+    /// Tells the client of the settings that drivers follow, if they have changed.
+    pub fn report(&mut self, output: &mut BytesMut) {
+        let current = &self.now.current;
+        if self.reported.as_ref() == Some(current) {
+            return;
+        }
+        for name in REPORTED {
+            let explicit = current.explicit(name);
+            if self.reported.as_ref().is_none_or(|reported| reported.explicit(name) != explicit) {
+                let value = current.get(name).unwrap_or_default();
+                output.send(ParameterStatus::new(settings::spelling(name).into(), value.into()));
+            }
+        }
+        self.reported = Some(current.clone());
+    }
+
+    pub fn show_columns(&self, name: Option<&str>) -> Result<Vec<Column>> {
+        let names = match name {
+            Some(name) if self.current().get(name).is_none() => {
+                return Err(settings::unrecognized(name));
+            }
+            Some(name) => &[settings::spelling(name)][..],
+            None => &["name", "setting", "description"],
+        };
+        let (ty, typmod) = (Type::Text, Typmod::NONE);
+        let column =
+            |name: &&str| Column { name: name.to_string(), ty, typmod, table: 0, attribute: 0 };
+        Ok(names.iter().map(column).collect())
+    }
+}
+
+impl Session {
+    /// Returns the command's tag.
+    pub async fn set(
+        &mut self,
+        setting: &Setting,
+        local: bool,
+        last: bool,
+    ) -> Result<&'static str> {
+        let is_brief = local || matches!(setting, Setting::Transaction(_));
+        let what = if local { "SET LOCAL" } else { "SET TRANSACTION" };
+        if is_brief && let Err(error) = self.block.require_shared(what) {
+            self.notice(&Notice::warning(error.state, &error.message));
+        }
+        match setting {
+            Setting::Values { name, values } => {
+                let value = settings::join(name, values)?;
+                self.assign(name, Some(&value), local)?;
+                if name == IDEMPOTENCY_KEY {
+                    // All alone, the key would be used up by a transaction that does nothing.
+                    if last {
+                        self.block.require_shared(&format!("SET LOCAL {name}"))?;
+                    }
+                    self.step(Work::ClaimIdempotencyKey(&value), Ending::Stay).await?;
+                }
+            }
+            Setting::Default(name) | Setting::Reset(Some(name)) => {
+                self.assign(name, None, local)?
+            }
+            Setting::Reset(None) => self.settings.reset_all()?,
+            Setting::Transaction(modes) => self.set_modes(*modes, "transaction", true)?,
+            Setting::SessionCharacteristics(modes) => {
+                self.set_modes(*modes, "default_transaction", local)?;
+            }
+        }
+        Ok(if matches!(setting, Setting::Reset(_)) { "RESET" } else { "SET" })
+    }
+
+    pub fn set_modes(&mut self, modes: TransactionModes, prefix: &str, local: bool) -> Result<()> {
+        let flag = |on| if on { "on" } else { "off" };
+        let values = [
+            ("isolation", modes.isolation.map(|level| level.name())),
+            ("read_only", modes.read_only.map(flag)),
+            ("deferrable", modes.deferrable.map(flag)),
+        ];
+        let mut given = values.into_iter().filter(|(_, value)| value.is_some());
+        given.try_for_each(|(mode, value)| self.assign(&format!("{prefix}_{mode}"), value, local))
+    }
+
+    fn assign(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        if name == IDEMPOTENCY_KEY {
+            settings::check_idempotency_key(value, local)?;
+        }
+        let value = settings::check(name, value)?;
+        let is_late = self.block.has_queried || self.block.depth() > 0;
+        let tightens = name == "transaction_read_only" && value.as_deref() == Some("on");
+        if is_late
+            && settings::is_transaction_mode(name)
+            && !tightens
+            && value.as_deref() != self.settings.current().get(name)
+        {
+            let message = format!("{name} must be set before any query or savepoint");
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.settings.set(name, value.as_deref(), local)
+    }
+
+    /// Sends the rows of SHOW, and returns its tag.
+    pub fn show(&mut self, name: Option<&str>) -> &'static str {
+        let (current, output) = (self.settings.current(), &mut self.client.output);
+        match name {
+            Some(name) => output.text_row(&[current.get(name).unwrap_or_default()]),
+            None => {
+                current.all().iter().for_each(|(name, value)| output.text_row(&[name, value, ""]))
+            }
+        }
+        "SHOW"
+    }
+}

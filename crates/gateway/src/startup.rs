@@ -1,0 +1,192 @@
+//! From a connection's first byte to an authenticated client.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, BufMut, BytesMut};
+use pgwire::messages::startup::{
+    Authentication, NegotiateProtocolVersion, SASLInitialResponse, Startup,
+};
+use rookery_backend::settings::{self, Settings};
+use rookery_control::Tenant;
+use rookery_value::{Error, Result, SqlState};
+
+use crate::Gateway;
+use crate::client::{Client, violation};
+use crate::message::{self, Output};
+use crate::roster::{self, Seat};
+use crate::scram::{self, Refusal, Verifier};
+
+const CANCEL_REQUEST: u32 = 80_877_102;
+const SSL_REQUEST: u32 = 80_877_103;
+const GSSENC_REQUEST: u32 = 80_877_104;
+const PROTOCOL_3_0: i32 = 3 << 16;
+
+pub struct Admission {
+    pub tenant: Tenant,
+    pub settings: Settings,
+    pub seat: Seat,
+}
+
+/// `None` if the connection is over, because it was refused or was only a cancel request.
+pub async fn admit(gateway: &Gateway, mut client: Client) -> Option<(Client, Admission)> {
+    let (mut asked_tls, mut asked_gss) = (false, false);
+    let refusal = loop {
+        let mut packet = match client.opening().await {
+            Ok(packet) => packet,
+            Err(error) => break Some(error),
+        };
+        match (&packet[..]).get_u32() {
+            SSL_REQUEST if !std::mem::replace(&mut asked_tls, true) => {
+                client.output.put_u8(if gateway.tls.is_some() { b'S' } else { b'N' });
+                client.flush().await.ok()?;
+                if let Some(tls) = &gateway.tls {
+                    client = Client::new(Box::new(tls.accept(client.into_stream()?).await.ok()?));
+                }
+            }
+            GSSENC_REQUEST if !std::mem::replace(&mut asked_gss, true) => {
+                client.output.put_u8(b'N');
+                client.flush().await.ok()?;
+            }
+            CANCEL_REQUEST => {
+                packet.advance(4);
+                let (pid, secret) = (packet.try_get_i32().ok()?, packet.try_get_i32().ok()?);
+                roster::cancel(&**gateway.cluster.network(), pid, secret).await;
+                break None;
+            }
+            _ => match start(gateway, &mut client, packet).await {
+                Ok(admission) => return Some((client, admission)),
+                Err(error) => break Some(error),
+            },
+        }
+    };
+    client.part(&*gateway.env, refusal).await;
+    None
+}
+
+async fn start(gateway: &Gateway, client: &mut Client, packet: BytesMut) -> Result<Admission> {
+    let mut parameters = negotiate(client, packet)?;
+    let user = parameters.remove("user").filter(|user| !user.is_empty()).ok_or_else(|| {
+        let message = "no PostgreSQL user name specified in startup packet";
+        Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+    })?;
+    let database = parameters.remove("database").filter(|name| !name.is_empty());
+    let database = database.unwrap_or_else(|| user.clone());
+    let tenant = find(gateway, &database, &user).await?;
+    authenticate(gateway, client, &tenant, &user).await?;
+    let settings = initial_settings(parameters)?.with("session_authorization", Some(&user))?;
+    let seat = gateway.roster.seat(tenant.account.tenant, gateway.env.random_u64() as i32)?;
+    Ok(Admission { tenant, settings, seat })
+}
+
+/// Reads the startup message, and tells a client that asked for more that it gets protocol 3.0.
+fn negotiate(client: &mut Client, packet: BytesMut) -> Result<BTreeMap<String, String>> {
+    let mut version = &packet[..];
+    let (major, minor) = (version.get_u16(), version.get_u16());
+    if major != 3 {
+        return Err(Error::unsupported(format_args!("frontend protocol {major}.{minor}")));
+    }
+    let Startup { mut parameters, .. } = message::decode(packet)?;
+    let extensions = parameters.extract_if(.., |name, _| name.starts_with("_pq_."));
+    let extensions: Vec<_> = extensions.map(|(name, _)| name).collect();
+    if minor > 0 || !extensions.is_empty() {
+        client.output.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions));
+    }
+    Ok(parameters)
+}
+
+async fn find(gateway: &Gateway, database: &str, user: &str) -> Result<Tenant> {
+    let unavailable = |error| {
+        let message = format!("cannot look up database \"{database}\" just now: {error}");
+        Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+    };
+    if let Some(tenant) = gateway.tenants.lookup(database, user).await.map_err(unavailable)? {
+        return Ok(tenant);
+    }
+    // If the database exists, it is someone else's: that is a failed login, not a missing name.
+    gateway.tenants.get(database).ok_or_else(|| {
+        Error::new(
+            SqlState::INVALID_CATALOG_NAME,
+            format!("database \"{database}\" does not exist"),
+        )
+    })
+}
+
+async fn authenticate(
+    gateway: &Gateway,
+    client: &mut Client,
+    tenant: &Tenant,
+    user: &str,
+) -> Result<()> {
+    let refuse = |refusal| match refusal {
+        Refusal::Malformed => violation("malformed SCRAM message"),
+        Refusal::WrongPassword => {
+            let message = format!("password authentication failed for user \"{user}\"");
+            Error::new(SqlState::INVALID_PASSWORD, message)
+        }
+    };
+    let verifier = Verifier::parse(&tenant.verifier);
+    let verifier = verifier.ok_or_else(|| Error::internal("the stored password is damaged"))?;
+    client.output.send(Authentication::SASL(vec![scram::MECHANISM.to_owned()]));
+    client.flush().await?;
+
+    let first: SASLInitialResponse = message::decode(client.password().await?)?;
+    if first.auth_method != scram::MECHANISM {
+        return Err(violation("client selected an invalid SASL authentication mechanism"));
+    }
+    let mut entropy = [0; 18];
+    gateway.env.fill_random(&mut entropy);
+    let challenge =
+        verifier.challenge(&first.data.unwrap_or_default(), &entropy).map_err(refuse)?;
+    client.output.send(Authentication::SASLContinue(challenge.server_first.clone().into()));
+    client.flush().await?;
+
+    let server_final = challenge.verify(&client.password().await?).map_err(refuse)?;
+    if user != tenant.user {
+        return Err(refuse(Refusal::WrongPassword));
+    }
+    client.output.send(Authentication::SASLFinal(server_final.into()));
+    client.output.send(Authentication::Ok);
+    Ok(())
+}
+
+/// What the startup message asks for, which is also what RESET returns to.
+fn initial_settings(mut parameters: BTreeMap<String, String>) -> Result<Settings> {
+    let replication = parameters.remove("replication");
+    if replication.is_some_and(|mode| !["false", "off", "no", "0"].contains(&mode.as_str())) {
+        return Err(Error::unsupported("replication"));
+    }
+    let options = parse_options(&parameters.remove("options").unwrap_or_default())?;
+    let mut initial: Settings = Settings::default();
+    for (name, value) in options.into_iter().chain(parameters) {
+        let name = name.to_ascii_lowercase();
+        if name == settings::IDEMPOTENCY_KEY {
+            settings::check_idempotency_key(Some(&value), false)?;
+        }
+        initial = initial.with(&name, settings::check(&name, Some(&value))?.as_deref())?;
+    }
+    Ok(initial)
+}
+
+/// Reads `-c name=value` and `--name=value`. A backslash makes the next character plain.
+fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
+    let mut words = Vec::new();
+    let mut word = String::new();
+    let mut characters = options.chars().chain([' ']);
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if !character.is_ascii_whitespace() => word.push(character),
+            _ if word.is_empty() || word == "-c" => {}
+            _ => words.push(std::mem::take(&mut word)),
+        }
+    }
+    let parse = |word: &String| {
+        let assignment = word.strip_prefix("-c").or_else(|| word.strip_prefix("--"));
+        let (name, value) = assignment.and_then(|text| text.split_once('=')).ok_or_else(|| {
+            let message = format!("invalid command-line argument for server process: {word}");
+            Error::new(SqlState::SYNTAX_ERROR, message)
+        })?;
+        Ok((name.replace('-', "_"), value.to_owned()))
+    };
+    words.iter().map(parse).collect()
+}

@@ -1,0 +1,102 @@
+//! The reasons to stop a statement: a cancel request, its time limit, or a client that has left.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::{pending, poll_fn};
+use futures::task::AtomicWaker;
+use rookery_runtime::{Env, Moment};
+use rookery_value::{Error, Result, SqlState};
+
+use crate::client::{self, Client};
+
+/// A client may send its last statements and leave without waiting, and still expect them to run.
+const HANG_UP_GRACE: Duration = Duration::from_millis(250);
+
+/// How other tasks reach a session.
+#[derive(Default)]
+pub struct Signal {
+    cancelled: AtomicBool,
+    closed: AtomicBool,
+    waker: AtomicWaker,
+}
+
+impl Signal {
+    pub fn cancel(&self) {
+        self.cancelled.store(true, Ordering::Release);
+        self.waker.wake();
+    }
+
+    /// A cancel request that found no statement running has no effect.
+    pub fn forget_cancel(&self) {
+        self.cancelled.store(false, Ordering::Release);
+    }
+
+    pub fn close(&self) {
+        self.closed.store(true, Ordering::Release);
+        self.waker.wake();
+    }
+
+    pub fn poll_closed(&self, context: &Context<'_>) -> Poll<()> {
+        self.poll(&self.closed, context)
+    }
+
+    fn poll(&self, flag: &AtomicBool, context: &Context<'_>) -> Poll<()> {
+        self.waker.register(context.waker());
+        if flag.load(Ordering::Acquire) { Poll::Ready(()) } else { Poll::Pending }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Watch<'a> {
+    pub env: &'a dyn Env,
+    pub signal: &'a Signal,
+    pub deadline: Option<Moment>,
+}
+
+impl Watch<'_> {
+    pub fn check(self) -> Result<()> {
+        if self.signal.cancelled.load(Ordering::Acquire) {
+            return Err(cancelled("user request"));
+        }
+        if self.deadline.is_some_and(|deadline| self.env.now() >= deadline) {
+            return Err(cancelled("statement timeout"));
+        }
+        Ok(())
+    }
+
+    /// Resolves when the statement must stop, to the error that says why.
+    pub async fn alarm(self) -> Error {
+        let deadline = async {
+            match self.deadline {
+                Some(deadline) => self.env.sleep(deadline - self.env.now()).await,
+                None => pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = poll_fn(|context| self.signal.poll(&self.signal.cancelled, context)) => {
+                cancelled("user request")
+            }
+            () = deadline => cancelled("statement timeout"),
+        }
+    }
+
+    /// The same, while nothing else reads from `client`.
+    pub async fn alarm_or_hang_up(self, client: &mut Client) -> Error {
+        let left = async {
+            poll_fn(|context| client.poll_hung_up(context)).await;
+            self.env.sleep(HANG_UP_GRACE).await;
+        };
+        tokio::select! {
+            biased;
+            error = self.alarm() => error,
+            () = left => client::gone(),
+        }
+    }
+}
+
+fn cancelled(cause: &str) -> Error {
+    Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
+}

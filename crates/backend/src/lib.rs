@@ -11,6 +11,7 @@
 //!
 //! This crate knows nothing of connections, and keeps nothing of a session between transactions.
 
+pub mod parsing;
 pub mod protocol;
 mod rows;
 mod session;

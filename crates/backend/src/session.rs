@@ -17,7 +17,7 @@ const NOTICES_MAX: usize = 1000;
 static PUBLIC: LazyLock<Arc<[String]>> = LazyLock::new(|| Arc::new(["public".to_owned()]));
 
 pub(crate) struct Session<'a> {
-    env: &'a dyn Env,
+    pub env: &'a dyn Env,
     view: SessionView<'a>,
     /// The settings, if `set_config` has changed them.
     changed: Option<Settings>,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
+use crate::parsing;
 use crate::protocol::{
     self, Arguments, Backlog, Description, Encoded, Output, Progress, Query, Then, Work,
 };
@@ -85,7 +86,7 @@ impl Worker<'_, '_> {
     }
 
     async fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Arc<Prepared>> {
-        let statement = rookery_syntax::parse(text)?;
+        let statement = parsing::statement(self.session.env, text).await?;
         let prepared = self.sql().0.prepare(&statement, declared).await;
         self.session.effects.rejected = prepared.is_err();
         prepared

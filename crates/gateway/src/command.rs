@@ -47,7 +47,7 @@ pub fn lifted<'a>(piece: &'a Piece<'_>) -> Query<'a> {
         literals.map(|literal| Some(serde_bytes::Bytes::new(literal.text.as_bytes()))).collect();
     let arguments = match literals.is_empty() {
         true => Arguments::Bound(literals, Formats::default()),
-        false => Arguments::Lifted { literals, original: piece.text },
+        false => Arguments::Lifted { literals, original: &piece.text },
     };
     Query { text: &piece.statement.text, declared, arguments, shape: None }
 }

@@ -10,6 +10,7 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     PortalSuspended,
 };
+use rookery_backend::parsing;
 use rookery_backend::protocol::Work;
 use rookery_backend::wire::{Formats, Preface};
 use rookery_syntax::Class;
@@ -32,7 +33,7 @@ impl Session {
         if name.is_empty() {
             self.statements.remove("");
         }
-        let statement = rookery_syntax::parse(&query)?;
+        let statement = parsing::statement(&*self.gateway.env, &query).await?;
         self.block.admit(&statement.class)?;
         let declared = type_oids.into_iter().map(declared_type).collect::<Result<_>>()?;
         let prepared = Prepared::new(&statement, declared);

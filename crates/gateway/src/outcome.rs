@@ -129,7 +129,7 @@ impl Remote {
         self.last_step.number += 1;
         step.id = self.last_step;
         let lanes = &self.gateway.lanes;
-        let ticket = (ending == Ending::Commit).then(|| lanes.issue(step.session.statement_start));
+        let ticket = (ending == Ending::Commit).then(|| lanes.issue(watch.env.wall_clock()));
         step.then = ticket.map_or(step.then, Then::Commit);
 
         let mut alarm = None;

@@ -5,8 +5,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use rookery_backend::protocol::PortalId;
-use rookery_backend::protocol::{self, Arguments, Description, Progress, Query, Work};
+use rookery_backend::parsing;
+use rookery_backend::protocol::{self, Arguments, Description, PortalId, Progress, Query, Work};
 use rookery_backend::wire::Column;
 use rookery_syntax::{Class, Excerpt, Statement};
 use rookery_value::{Error, Result, SqlState, Type};
@@ -169,7 +169,8 @@ impl Session {
         excerpt: &Excerpt,
         declared: Vec<Option<Type>>,
     ) -> Result<Arc<Prepared>> {
-        let prepared = Prepared::new(&*rookery_syntax::parse(&excerpt.text)?, declared);
+        let statement = parsing::statement(&*self.gateway.env, &excerpt.text).await?;
+        let prepared = Prepared::new(&statement, declared);
         self.learn(&prepared).await.map_err(|error| locate(error, excerpt))?;
         Ok(prepared)
     }

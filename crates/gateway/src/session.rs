@@ -6,6 +6,7 @@ use bytes::BytesMut;
 use futures::future::poll_fn;
 use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
+use rookery_backend::parsing;
 use rookery_backend::protocol::Drawn;
 use rookery_backend::wire::{Formats, Preface};
 use rookery_runtime::{Moment, UnixMicros};
@@ -192,14 +193,14 @@ impl Session {
         };
         self.statements.remove("");
         self.close_portal("");
-        let pieces = rookery_syntax::parse_script(script)?;
+        let pieces = parsing::script(&*self.gateway.env, script).await?;
         if pieces.is_empty() {
             self.client.output.send(EmptyQueryResponse::new());
         }
         for (index, piece) in pieces.iter().enumerate() {
             let last = index + 1 == pieces.len();
             self.block.in_script = pieces.len() > 1;
-            self.run_piece(piece, last).await.map_err(|error| piece.locate(error))?;
+            self.run_piece(piece, last).await.map_err(|error| piece.locate(script, error))?;
             if !last {
                 self.watch().check()?;
                 self.flush_if_full().await?;

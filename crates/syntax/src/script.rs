@@ -1,5 +1,6 @@
 //! A simple query: any number of statements, all of which are parsed before any runs.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -18,21 +19,32 @@ const SCRIPT_BYTES_MAX: usize = 512 << 20;
 #[derive(Debug)]
 pub struct Piece<'a> {
     /// The statement as the client wrote it.
-    pub text: &'a str,
+    pub text: Cow<'a, str>,
     /// The statement to run, in which `$1`, `$2`... stand for `literals`.
     ///
     /// If there are literals, and it fails to bind or a literal is not valid for the type that its
     /// parameter was given, run `text` instead. That either works, or fails as the client expects.
     pub statement: Arc<Statement>,
     pub literals: Vec<Literal<'a>>,
-    /// The script up to `text`.
-    before: &'a str,
+    /// Where `text` starts in the script, in bytes.
+    start: usize,
 }
 
 impl Piece<'_> {
-    /// Turns an error's position in [`Piece::text`] into its position in the script.
-    pub fn locate(&self, error: Error) -> Error {
-        locate(self.before, error)
+    /// Turns an error's position in [`Piece::text`] into its position in `script`.
+    pub fn locate(&self, script: &str, error: Error) -> Error {
+        locate(&script[..self.start], error)
+    }
+
+    pub fn into_owned(self) -> Piece<'static> {
+        let own = |Literal { kind, text }| Literal { kind, text: text.into_owned().into() };
+        let literals = self.literals.into_iter().map(own).collect();
+        Piece {
+            text: self.text.into_owned().into(),
+            literals,
+            statement: self.statement,
+            start: self.start,
+        }
     }
 }
 
@@ -65,7 +77,7 @@ pub fn parse_script(script: &str) -> Result<Vec<Piece<'_>>> {
             Some(lifted) => lifted,
             None => (parse(text).map_err(|error| locate(before, error))?, Vec::new()),
         };
-        pieces.push(Piece { text, statement, literals, before });
+        pieces.push(Piece { text: text.into(), statement, literals, start: span.start });
     }
     Ok(pieces)
 }

@@ -17,6 +17,7 @@ mod copy;
 mod ddl;
 mod error;
 mod execute;
+mod explain;
 mod expr;
 mod outcome;
 mod plan;

@@ -88,6 +88,6 @@ impl Portal {
     }
 
     pub fn tag(&self, rows_sent: u64) -> Tag {
-        Tag::counted(self.command, rows_sent)
+        Tag { command: self.command, rows: (self.command != "EXPLAIN").then_some(rows_sent) }
     }
 }

@@ -13,6 +13,7 @@ use crate::bind::{Binder, Bound};
 use crate::catalog::{Catalog, Entry};
 use crate::error::KvResult;
 use crate::execute::Frame;
+use crate::explain::Explain;
 use crate::plan::{Output, Query};
 use crate::write::{self, Write};
 use crate::{Context, Outcome, Portal, Tag, copy, ddl, tree};
@@ -42,6 +43,7 @@ enum Action {
     Write(Write),
     CopyIn(Arc<copy::Load>),
     CopyOut(copy::Dump),
+    Explain(Box<Explain>),
     /// Bound as it runs, once it holds the catalog still.
     Utility,
 }
@@ -85,6 +87,8 @@ impl Prepared {
             Action::Write(write) => Some(write.command()),
             Action::CopyIn(_) => Some("COPY FROM"),
             Action::CopyOut(dump) => dump.write().map(Write::command),
+            Action::Explain(explain) if !explain.analyze => return None,
+            Action::Explain(explain) => explain.write().map(Write::command),
             Action::Query(_) | Action::Utility => None,
         };
         own.or(self.bound.writes.then_some("SELECT FOR UPDATE"))
@@ -141,8 +145,12 @@ impl Context<'_> {
             return done.map(Outcome::Done).map_err(|error| locate(error, prepared.text()));
         }
         let mut frame = Frame::new(&prepared.bound.shape, parameters);
-        prepared.bound.shape.begin(self, &mut frame).await?;
         let columns = || prepared.columns.clone().unwrap_or_default();
+        if let Action::Explain(explain) = &prepared.action {
+            let lines = Box::pin(explain.run(self, &prepared.bound.shape, frame)).await?;
+            return Ok(Outcome::Rows(Portal::ready("EXPLAIN", columns(), lines)));
+        }
+        prepared.bound.shape.begin(self, &mut frame).await?;
         Ok(match &prepared.action {
             Action::Query(query) => {
                 Outcome::Rows(Portal::running(columns(), query.clone(), frame))
@@ -160,7 +168,7 @@ impl Context<'_> {
             Action::CopyOut(dump) => {
                 Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?)
             }
-            Action::Utility => unreachable!("it was run above"),
+            Action::Explain(_) | Action::Utility => unreachable!("it was run above"),
         })
     }
 
@@ -202,6 +210,7 @@ impl Context<'_> {
                 Action::CopyIn(Arc::new(copy::Load::bind(&mut binder, copy)?))
             }
             NodeEnum::CopyStmt(copy) => Action::CopyOut(copy::Dump::bind(&mut binder, copy)?),
+            NodeEnum::ExplainStmt(explain) => Action::Explain(Box::new(Explain::bind(&mut binder, explain)?)),
             tree => {
                 if statement.parameter_count > 0 {
                     ddl::type_parameters(&mut binder, tree)?;
@@ -213,6 +222,7 @@ impl Context<'_> {
         let columns = match &action {
             Action::Query(query) => Some(describe(&query.outputs)),
             Action::Write(write) if !write.outputs().is_empty() => Some(describe(write.outputs())),
+            Action::Explain(_) => Some(describe(&[Explain::output()])),
             _ => None,
         };
         let sizes = bound.relations.iter().filter_map(|&oid| match catalog.entry(oid)? {

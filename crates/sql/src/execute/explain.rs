@@ -6,20 +6,20 @@ use rookery_kv::Direction;
 
 use super::Frame;
 use crate::expr::{Expr, Op};
-use crate::plan::{Choice, Plan, Query, Scan, Span, Step};
+use crate::plan::{Choice, Output, Plan, Query, Scan, Span, Step};
 
-/// With the `frame` of a run that counted, each step also shows the rows that it gave in all.
-pub fn describe(plan: &Plan, outputs: &[&Expr], costs: bool, frame: Option<&Frame>) -> Vec<String> {
-    let mut printer = Printer { lines: Vec::new(), costs, frame };
-    printer.plan(plan, 0);
-    outputs.iter().for_each(|expr| printer.subqueries(expr, 1));
+/// If `frame` has counted a run, each step also shows the rows that it gave in all.
+pub fn describe(title: Option<&str>, plan: Option<&Plan>, outputs: &[Output], costs: bool, frame: &Frame) -> Vec<String> {
+    let mut printer = Printer { lines: title.into_iter().map(str::to_owned).collect(), costs, frame };
+    plan.into_iter().for_each(|plan| printer.plan(plan, usize::from(title.is_some())));
+    outputs.iter().for_each(|output| printer.subqueries(&output.expr, 1));
     printer.lines
 }
 
 struct Printer<'a> {
     lines: Vec<String>,
     costs: bool,
-    frame: Option<&'a Frame>,
+    frame: &'a Frame,
 }
 
 impl Printer<'_> {
@@ -35,7 +35,7 @@ impl Printer<'_> {
         if self.costs {
             let _ = write!(title, "  (rows={:.0})", plan.rows);
         }
-        if let Some(counts) = self.frame.and_then(|frame| frame.counts.as_ref()) {
+        if let Some(counts) = &self.frame.counts {
             let rows = counts.get(&std::ptr::from_ref(plan).addr()).unwrap_or(&0);
             let _ = write!(title, " (actual rows={rows})");
         }

@@ -17,9 +17,9 @@ use crate::tree::{self, each};
 pub struct Insert {
     writer: TableWriter,
     /// The frame holds each new row here.
-    target: TableRow,
+    pub(super) target: TableRow,
     /// With a query, `rows` has one row, which is evaluated for each of the query's.
-    query: Option<Plan>,
+    pub(super) query: Option<Plan>,
     /// The values for the columns that were listed. `None` is DEFAULT.
     rows: Vec<Vec<Option<Expr>>>,
     /// For each column of the table: its place in a row of `rows`, and its default if that is used.

@@ -34,7 +34,7 @@ use crate::bind::{Binder, Clause};
 use crate::catalog::Table;
 use crate::execute::Frame;
 use crate::expr::SlotSet;
-use crate::plan::{Output, TableRow};
+use crate::plan::{Output, Plan, TableRow};
 use insert::Insert;
 use modify::Modify;
 
@@ -61,6 +61,14 @@ impl Write {
         match self {
             Write::Insert(_) => "INSERT",
             Write::Modify(modify) => modify.command(),
+        }
+    }
+
+    /// The table that it writes, and the plan of the rows that it takes, if they come from one.
+    pub fn source(&self) -> (&Table, Option<&Plan>) {
+        match self {
+            Write::Insert(insert) => (&insert.target.table, insert.query.as_ref()),
+            Write::Modify(modify) => (&modify.target.table, Some(&modify.plan)),
         }
     }
 

@@ -16,8 +16,8 @@ use crate::tree;
 
 pub struct Modify {
     writer: TableWriter,
-    target: TableRow,
-    plan: Plan,
+    pub(super) target: TableRow,
+    pub(super) plan: Plan,
     /// `None` deletes.
     assignments: Option<Assignments>,
     pub(super) returning: Vec<Output>,

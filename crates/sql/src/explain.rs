@@ -1,0 +1,103 @@
+//! EXPLAIN: the plan as text, and with ANALYZE the rows that each step gave when it was run.
+
+use rookery_syntax::ast::{ExplainStmt, NodeEnum};
+use rookery_value::{Error, Result, SqlState, Type, Value};
+
+use crate::bind::Binder;
+use crate::execute::{Frame, Shape, describe};
+use crate::expr::Expr;
+use crate::plan::{Output, Query};
+use crate::write::{self, Write};
+use crate::{Context, tree};
+
+pub struct Explain {
+    subject: Subject,
+    pub analyze: bool,
+    costs: bool,
+    summary: bool,
+}
+
+enum Subject {
+    Query(Query),
+    Write(Write),
+}
+
+impl Explain {
+    pub fn bind(binder: &mut Binder<'_>, statement: &ExplainStmt) -> Result<Explain> {
+        let (mut analyze, mut costs, mut summary) = (false, true, None);
+        for option in tree::each!(DefElem in statement.options) {
+            match option.defname.as_str() {
+                "analyze" => analyze = tree::option_flag(option)?,
+                "costs" => costs = tree::option_flag(option)?,
+                "summary" => summary = Some(tree::option_flag(option)?),
+                // These ask for more detail, and there is none to give.
+                "verbose" | "buffers" | "timing" | "settings" | "wal" => {
+                    tree::option_flag(option)?;
+                }
+                "format" => match tree::option_text(option).unwrap_or_default().as_str() {
+                    "text" => {}
+                    format => return Err(Error::unsupported(format!("EXPLAIN in format {format}"))),
+                },
+                name => {
+                    let message = format!("unrecognized EXPLAIN option \"{name}\"");
+                    return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+                }
+            }
+        }
+        let subject = match tree::given(tree::inner(&statement.query))? {
+            NodeEnum::SelectStmt(select) if crate::ddl::destination(select).is_none() => {
+                Subject::Query(binder.query(select, &[])?)
+            }
+            tree @ (NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_)) => {
+                Subject::Write(write::bind(binder, tree)?)
+            }
+            _ => return Err(Error::unsupported("EXPLAIN of this kind of statement")),
+        };
+        Ok(Explain { subject, analyze, costs, summary: summary.unwrap_or(analyze) })
+    }
+
+    pub fn output() -> Output {
+        Output { name: "QUERY PLAN".to_owned(), expr: Expr::null(Type::Text), origin: None }
+    }
+
+    pub fn write(&self) -> Option<&Write> {
+        if let Subject::Write(write) = &self.subject { Some(write) } else { None }
+    }
+
+    pub async fn run(&self, context: &mut Context<'_>, shape: &Shape, mut frame: Frame) -> Result<Vec<Vec<Value>>> {
+        let start = context.functions().wall_clock();
+        if self.analyze {
+            frame.start_counting();
+            shape.begin(context, &mut frame).await?;
+            self.run_subject(context, &mut frame).await?;
+            context.settle().await?;
+        }
+        let mut lines = match &self.subject {
+            Subject::Query(query) => describe(None, Some(&query.plan), &query.outputs, self.costs, &frame),
+            Subject::Write(write) => {
+                let (table, plan) = write.source();
+                let (initial, rest) = write.command().split_at(1);
+                let title = format!("{initial}{} on {}", rest.to_lowercase(), table.name);
+                describe(Some(&title), plan, write.outputs(), self.costs, &frame)
+            }
+        };
+        if self.analyze && self.summary {
+            let micros = context.functions().wall_clock().0.saturating_sub(start.0).max(0);
+            lines.push(format!("Execution Time: {:.3} ms", micros as f64 / 1000.0));
+        }
+        Ok(lines.into_iter().map(|line| vec![line.into()]).collect())
+    }
+
+    async fn run_subject(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        match &self.subject {
+            Subject::Write(write) => write.run(context, frame, &mut Vec::new()).await.map(drop),
+            Subject::Query(query) => {
+                let mut cursor = query.plan.open();
+                while cursor.next(context, frame).await? {
+                    query.row(context, frame, &mut Vec::new()).await?;
+                }
+                Ok(())
+            }
+        }
+    }
+}

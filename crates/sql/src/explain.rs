@@ -36,7 +36,9 @@ impl Explain {
                 }
                 "format" => match tree::option_text(option).unwrap_or_default().as_str() {
                     "text" => {}
-                    format => return Err(Error::unsupported(format!("EXPLAIN in format {format}"))),
+                    format => {
+                        return Err(Error::unsupported(format!("EXPLAIN in format {format}")));
+                    }
                 },
                 name => {
                     let message = format!("unrecognized EXPLAIN option \"{name}\"");
@@ -48,7 +50,8 @@ impl Explain {
             NodeEnum::SelectStmt(select) if crate::ddl::destination(select).is_none() => {
                 Subject::Query(binder.query(select, &[])?)
             }
-            tree @ (NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_)) => {
+            tree
+            @ (NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_)) => {
                 Subject::Write(write::bind(binder, tree)?)
             }
             _ => return Err(Error::unsupported("EXPLAIN of this kind of statement")),
@@ -64,7 +67,12 @@ impl Explain {
         if let Subject::Write(write) = &self.subject { Some(write) } else { None }
     }
 
-    pub async fn run(&self, context: &mut Context<'_>, shape: &Shape, mut frame: Frame) -> Result<Vec<Vec<Value>>> {
+    pub async fn run(
+        &self,
+        context: &mut Context<'_>,
+        shape: &Shape,
+        mut frame: Frame,
+    ) -> Result<Vec<Vec<Value>>> {
         let start = context.functions().wall_clock();
         if self.analyze {
             frame.start_counting();
@@ -73,7 +81,9 @@ impl Explain {
             context.settle().await?;
         }
         let mut lines = match &self.subject {
-            Subject::Query(query) => describe(None, Some(&query.plan), &query.outputs, self.costs, &frame),
+            Subject::Query(query) => {
+                describe(None, Some(&query.plan), &query.outputs, self.costs, &frame)
+            }
             Subject::Write(write) => {
                 let (table, plan) = write.source();
                 let (initial, rest) = write.command().split_at(1);

@@ -40,7 +40,8 @@ impl Binder<'_> {
             self.volatiles += usize::from(!choice.overload.is_pure());
             return Ok(Expr::apply(Op::Effect(choice.overload), arguments, choice.result));
         }
-        let function = match (resolve_named(name, &types, names), Type::from_name(name), &types[..]) {
+        let function = match (resolve_named(name, &types, names), Type::from_name(name), &types[..])
+        {
             (Err(_), Some(to), &[from]) if cast::allowed(from, to, CastContext::Explicit) => {
                 return self.coerce(arguments.remove(0), to, CastContext::Explicit);
             }
@@ -56,7 +57,11 @@ impl Binder<'_> {
     }
 
     /// The function that `node` names, for `arguments` in place of its own.
-    pub(super) fn resolve(&mut self, node: &FuncCall, arguments: &[Node]) -> Result<(Call, Vec<Expr>)> {
+    pub(super) fn resolve(
+        &mut self,
+        node: &FuncCall,
+        arguments: &[Node],
+    ) -> Result<(Call, Vec<Expr>)> {
         let (arguments, names) = self.arguments(arguments)?;
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         let function = resolve_named(function_name(node)?, &types, &names).at(node.location)?;
@@ -84,7 +89,13 @@ impl Binder<'_> {
                     self.child(&named.arg)?
                 }
                 _ if names.is_empty() => self.bind(node)?,
-                _ => return fault(SqlState::SYNTAX_ERROR, -1, "positional argument cannot follow named argument"),
+                _ => {
+                    return fault(
+                        SqlState::SYNTAX_ERROR,
+                        -1,
+                        "positional argument cannot follow named argument",
+                    );
+                }
             });
         }
         Ok((arguments, names))
@@ -133,9 +144,10 @@ impl Binder<'_> {
             _ if call.exprs().any(|expr| scope.reads_aggregate(expr)) => {
                 (SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested".into())
             }
-            _ if call.exprs().any(|expr| self.scope().reads_window(expr)) => {
-                (SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls".into())
-            }
+            _ if call.exprs().any(|expr| self.scope().reads_window(expr)) => (
+                SqlState::GROUPING_ERROR,
+                "aggregate function calls cannot contain window function calls".into(),
+            ),
             _ if call.exprs().any(|expr| self.scope().reads_set(expr)) => (
                 SqlState::FEATURE_NOT_SUPPORTED,
                 "aggregate function calls cannot contain set-returning function calls".into(),
@@ -151,7 +163,10 @@ impl Binder<'_> {
                 self.scopes[level].aggregates.push((slot, call));
                 return Ok(Expr::slot(slot, ty));
             }
-            clause => (SqlState::GROUPING_ERROR, format!("aggregate functions are not allowed in {}", clause.name())),
+            clause => (
+                SqlState::GROUPING_ERROR,
+                format!("aggregate functions are not allowed in {}", clause.name()),
+            ),
         };
         Err(Error::new(state, message))
     }
@@ -169,10 +184,17 @@ impl Binder<'_> {
     pub(super) fn aggregate_call(&mut self, node: &FuncCall) -> Result<AggregateCall> {
         let (aggregate, arguments) = self.resolve(node, &node.args)?;
         if arguments.is_empty() && !node.agg_star {
-            let message = format!("{}(*) must be used to call a parameterless aggregate function", aggregate.name());
+            let message = format!(
+                "{}(*) must be used to call a parameterless aggregate function",
+                aggregate.name()
+            );
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
-        let filter = node.agg_filter.as_deref().map(|node| self.condition(node, Clause::Filter)).transpose()?;
+        let filter = node
+            .agg_filter
+            .as_deref()
+            .map(|node| self.condition(node, Clause::Filter))
+            .transpose()?;
         let mut order = Vec::new();
         for sort in each!(SortBy in node.agg_order) {
             let key = sort_key(self.typed(tree::given(sort.node.as_deref())?)?, sort)?;
@@ -198,7 +220,11 @@ fn function_name(node: &FuncCall) -> Result<&str> {
     }
     match tree::names(&node.funcname)[..] {
         [name] | ["pg_catalog", name] => Ok(name),
-        ref names => fault(SqlState::UNDEFINED_FUNCTION, -1, format!("function {} does not exist", names.join("."))),
+        ref names => fault(
+            SqlState::UNDEFINED_FUNCTION,
+            -1,
+            format!("function {} does not exist", names.join(".")),
+        ),
     }
 }
 
@@ -218,7 +244,8 @@ pub(super) fn refuse_aggregate_syntax(name: &str, node: &FuncCall) -> Result<()>
 pub(super) fn expand(mut relation: Relation, mut sets: Vec<SetCall>) -> Relation {
     while !sets.is_empty() {
         let unfilled: SlotSet = sets.iter().flat_map(|set| &set.slots).copied().collect();
-        let is_ready = |set: &mut SetCall| !set.arguments.iter().any(|expr| expr.reads_any(&unfilled));
+        let is_ready =
+            |set: &mut SetCall| !set.arguments.iter().any(|expr| expr.reads_any(&unfilled));
         let calls = sets.extract_if(.., is_ready).collect();
         relation = relation.then(Stage::Expand(Expansion { calls, ordinality: None }));
     }

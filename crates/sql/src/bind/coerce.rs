@@ -33,7 +33,9 @@ impl Binder<'_> {
             }
         };
         let argument = |node: &ast::Node| match &node.node {
-            Some(NodeEnum::AConst(ast::AConst { val: Some(a_const::Val::Ival(int)), .. })) => Ok(int.ival),
+            Some(NodeEnum::AConst(ast::AConst { val: Some(a_const::Val::Ival(int)), .. })) => {
+                Ok(int.ival)
+            }
             _ => fault(SqlState::SYNTAX_ERROR, name.location, "type modifiers must be integers"),
         };
         let arguments = name.typmods.iter().map(argument).collect::<Result<Vec<_>>>()?;
@@ -44,13 +46,17 @@ impl Binder<'_> {
         let (ty, typmod) = self.type_name(tree::given(cast.type_name.as_ref())?)?;
         let node = tree::given(cast.arg.as_deref())?;
         let expr = match (&node.node, ty.element()) {
-            (Some(NodeEnum::AArrayExpr(array)), Some(element)) => self.array(array, Some(element))?,
+            (Some(NodeEnum::AArrayExpr(array)), Some(element)) => {
+                self.array(array, Some(element))?
+            }
             _ => self.bind(node)?,
         };
         let location = expr.location;
         let expr = match &expr.kind {
             // `INTERVAL '2' DAY` cannot be read without its fields.
-            Kind::Constant(Value::Text(text)) if (expr.ty, ty) == (Type::Unknown, Type::Interval) => {
+            Kind::Constant(Value::Text(text))
+                if (expr.ty, ty) == (Type::Unknown, Type::Interval) =>
+            {
                 Expr::constant(Interval::parse(text, typmod).at(location)?.into(), ty)
             }
             _ if cast::allowed(expr.ty, ty, CastContext::Explicit) => self.convert(expr, ty)?,
@@ -72,9 +78,11 @@ impl Binder<'_> {
         let expr = self.learnt(expr);
         if !cast::allowed(expr.ty, column.ty, CastContext::Assignment) {
             let (name, wanted, given) = (&column.name, column.ty, expr.ty);
-            let message = format!("column \"{name}\" is of type {wanted} but expression is of type {given}");
+            let message =
+                format!("column \"{name}\" is of type {wanted} but expression is of type {given}");
             let error = Error::new(SqlState::DATATYPE_MISMATCH, message);
-            return Err(error.with_hint("You will need to rewrite or cast the expression.")).at(expr.location);
+            return Err(error.with_hint("You will need to rewrite or cast the expression."))
+                .at(expr.location);
         }
         Ok(fit(self.convert(expr, column.ty)?, column.typmod, CastContext::Assignment))
     }
@@ -83,7 +91,8 @@ impl Binder<'_> {
     pub(super) fn demand(&mut self, expr: Expr, ty: Type, construct: &str) -> Result<Expr> {
         let expr = self.learnt(expr);
         if !cast::allowed(expr.ty, ty, CastContext::Assignment) {
-            let message = format!("argument of {construct} must be type {ty}, not type {}", expr.ty);
+            let message =
+                format!("argument of {construct} must be type {ty}, not type {}", expr.ty);
             return fault(SqlState::DATATYPE_MISMATCH, expr.location, message);
         }
         self.convert(expr, ty)
@@ -98,12 +107,13 @@ impl Binder<'_> {
     /// Converts the branches of `construct` to one type.
     pub(super) fn unify(&mut self, construct: &str, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
         let exprs: Vec<_> = exprs.into_iter().map(|expr| self.learnt(expr)).collect();
-        let ty = cast::common_type(construct, exprs.iter().map(|expr| expr.ty)).or_else(|error| {
-            let mut typed = exprs.iter().filter(|expr| expr.ty != Type::Unknown);
-            let first = typed.next().map(|expr| expr.ty.category());
-            let odd = typed.find(|expr| Some(expr.ty.category()) != first);
-            Err(error).at(odd.map_or(-1, |expr| expr.location))
-        })?;
+        let ty =
+            cast::common_type(construct, exprs.iter().map(|expr| expr.ty)).or_else(|error| {
+                let mut typed = exprs.iter().filter(|expr| expr.ty != Type::Unknown);
+                let first = typed.next().map(|expr| expr.ty.category());
+                let odd = typed.find(|expr| Some(expr.ty.category()) != first);
+                Err(error).at(odd.map_or(-1, |expr| expr.location))
+            })?;
         exprs.into_iter().map(|expr| self.convert(expr, ty)).collect()
     }
 
@@ -145,7 +155,8 @@ impl Binder<'_> {
             }
             Kind::Constant(value)
                 if cast::is_immutable(from, to)
-                    && let Ok(value) = cast::cast(value.clone(), from, to, &Settings::default()) =>
+                    && let Ok(value) =
+                        cast::cast(value.clone(), from, to, &Settings::default()) =>
             {
                 Expr::constant(value, to)
             }
@@ -166,7 +177,8 @@ impl Binder<'_> {
         let value = text::parse(literal, to, &Settings::default())?;
         if !cast::is_immutable(Type::Unknown, to) {
             let (zone, now) = (TimeZone::fixed(3600), Timestamp(1_234_567_890_123_456));
-            let elsewhere = text::parse(literal, to, &Settings { zone, now, ..Settings::default() });
+            let elsewhere =
+                text::parse(literal, to, &Settings { zone, now, ..Settings::default() });
             if elsewhere.ok().as_ref() != Some(&value) {
                 let literal = Expr::constant(Value::text(literal), Type::Unknown);
                 return Ok(Expr::apply(Op::Cast { from: Type::Unknown, to }, vec![literal], to));
@@ -187,7 +199,9 @@ pub(super) fn fit(expr: Expr, typmod: Typmod, context: CastContext) -> Expr {
     let (ty, location) = (expr.ty, expr.location);
     let fitted = match &expr.kind {
         Kind::Constant(Value::Null) => expr,
-        Kind::Constant(value) if let Ok(value) = cast::apply_typmod(value.clone(), ty, typmod, context) => {
+        Kind::Constant(value)
+            if let Ok(value) = cast::apply_typmod(value.clone(), ty, typmod, context) =>
+        {
             Expr::constant(value, ty)
         }
         _ => Expr::apply(Op::Fit { ty, typmod, context }, vec![expr], ty),

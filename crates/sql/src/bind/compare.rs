@@ -35,26 +35,44 @@ impl Binder<'_> {
             AExprKind::AexprIn => Ok(self.in_list(left, items(right))?.negated_if(symbol == "<>")),
             AExprKind::AexprBetween => self.between(left, items(right), false),
             AExprKind::AexprBetweenSym => self.between(left, items(right), true),
-            AExprKind::AexprNotBetween => Ok(self.between(left, items(right), false)?.negated_if(true)),
-            AExprKind::AexprNotBetweenSym => Ok(self.between(left, items(right), true)?.negated_if(true)),
+            AExprKind::AexprNotBetween => {
+                Ok(self.between(left, items(right), false)?.negated_if(true))
+            }
+            AExprKind::AexprNotBetweenSym => {
+                Ok(self.between(left, items(right), true)?.negated_if(true))
+            }
             _ => self.binary(symbol, left, right),
         }
     }
 
-    pub(super) fn operator(&mut self, symbol: &str, operands: Vec<Expr>, location: i32) -> Result<Expr> {
-        let types: Vec<_> = operands.iter().map(|operand| self.learnt(operand.clone()).ty).collect();
+    pub(super) fn operator(
+        &mut self,
+        symbol: &str,
+        operands: Vec<Expr>,
+        location: i32,
+    ) -> Result<Expr> {
+        let types: Vec<_> =
+            operands.iter().map(|operand| self.learnt(operand.clone()).ty).collect();
         let call = resolve_operator(symbol, &types).at(location)?;
         let (operands, ty) = (self.convert_all(operands, &call.arguments)?, call.result);
         Ok(Expr::apply(call.into(), operands, ty))
     }
 
     /// An operator that gives a boolean, apart from its operands.
-    pub(super) fn test(&mut self, symbol: &str, left: Expr, right: Expr) -> Result<(Op, [Expr; 2])> {
+    pub(super) fn test(
+        &mut self,
+        symbol: &str,
+        left: Expr,
+        right: Expr,
+    ) -> Result<(Op, [Expr; 2])> {
         let applied = self.operator(symbol, vec![left, right], -1)?;
         match applied.as_apply() {
-            Some((op, [left, right])) if applied.ty == Type::Bool => Ok((op.clone(), [left.clone(), right.clone()])),
+            Some((op, [left, right])) if applied.ty == Type::Bool => {
+                Ok((op.clone(), [left.clone(), right.clone()]))
+            }
             _ => {
-                let message = format!("operator {symbol} must yield type boolean, not type {}", applied.ty);
+                let message =
+                    format!("operator {symbol} must yield type boolean, not type {}", applied.ty);
                 Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
             }
         }
@@ -82,7 +100,8 @@ impl Binder<'_> {
         let mut compare = |symbol, pair: &[Expr; 2]| self.operator(symbol, pair.to_vec(), -1);
         let strictly = match symbol {
             "=" | "<>" => {
-                let terms = pairs.iter().map(|pair| compare(symbol, pair)).collect::<Result<_>>()?;
+                let terms =
+                    pairs.iter().map(|pair| compare(symbol, pair)).collect::<Result<_>>()?;
                 return Ok(Expr::junction(if symbol == "=" { Op::And } else { Op::Or }, terms));
             }
             _ if pairs.len() > ORDERED_FIELDS_MAX => {
@@ -94,7 +113,8 @@ impl Binder<'_> {
         };
         let (mut arms, mut equal) = (Vec::new(), Vec::new());
         for (position, pair) in pairs.iter().enumerate() {
-            let decisive = compare(if position + 1 == pairs.len() { symbol } else { strictly }, pair)?;
+            let decisive =
+                compare(if position + 1 == pairs.len() { symbol } else { strictly }, pair)?;
             arms.push(Expr::junction(Op::And, [&equal[..], &[decisive]].concat()));
             equal.push(compare("=", pair)?);
         }
@@ -128,9 +148,13 @@ impl Binder<'_> {
         let types = std::iter::once(&tested).chain(&list).map(|expr| expr.ty);
         let common = cast::common_type("IN", types).ok();
         let equal = common.and_then(|common| resolve_operator("=", &[tested.ty, common]).ok());
-        let (Some(common), Some(equal)) = (common, equal.filter(|call| call.comparison().is_some())) else {
+        let (Some(common), Some(equal)) =
+            (common, equal.filter(|call| call.comparison().is_some()))
+        else {
             return self.computed_once(tested, |binder, tested| {
-                let arms = list.into_iter().map(|item| binder.operator("=", vec![tested.clone(), item], -1));
+                let arms = list
+                    .into_iter()
+                    .map(|item| binder.operator("=", vec![tested.clone(), item], -1));
                 Ok(Expr::junction(Op::Or, arms.collect::<Result<_>>()?))
             });
         };
@@ -139,7 +163,9 @@ impl Binder<'_> {
             let item = self.coerce(item, common, CastContext::Implicit)?;
             operands.push(self.coerce(item, equal.arguments[1], CastContext::Implicit)?);
         }
-        let constant = |item: &Expr| if let Kind::Constant(value) = &item.kind { Some(value.clone()) } else { None };
+        let constant = |item: &Expr| {
+            if let Kind::Constant(value) = &item.kind { Some(value.clone()) } else { None }
+        };
         let Some(mut set) = operands[1..].iter().map(constant).collect::<Option<Vec<_>>>() else {
             return Ok(Expr::apply(Op::In, operands, Type::Bool));
         };
@@ -163,7 +189,11 @@ impl Binder<'_> {
                 Ok(Expr::junction(Op::And, vec![above, below]))
             };
             let forward = within(&low, &high);
-            if symmetric { Ok(Expr::junction(Op::Or, vec![forward?, within(&high, &low)?])) } else { forward }
+            if symmetric {
+                Ok(Expr::junction(Op::Or, vec![forward?, within(&high, &low)?]))
+            } else {
+                forward
+            }
         })
     }
 
@@ -173,7 +203,13 @@ impl Binder<'_> {
         let element = match array.ty.element() {
             Some(element) => element,
             None if array.ty == Type::Unknown => Type::Unknown,
-            None => return fault(SqlState::WRONG_OBJECT_TYPE, -1, "op ANY/ALL (array) requires array on right side"),
+            None => {
+                return fault(
+                    SqlState::WRONG_OBJECT_TYPE,
+                    -1,
+                    "op ANY/ALL (array) requires array on right side",
+                );
+            }
         };
         let (test, [left, item]) = self.test(symbol, left, Expr::null(element))?;
         let array = match element != Type::Unknown && cast::is_relabel(element, item.ty) {

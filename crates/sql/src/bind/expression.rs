@@ -52,7 +52,8 @@ impl Binder<'_> {
         for node in nodes {
             match &node.node {
                 Some(NodeEnum::ColumnRef(reference)) if is_star(reference) => {
-                    let columns = self.star(&tree::names(&reference.fields)).at(reference.location)?;
+                    let columns =
+                        self.star(&tree::names(&reference.fields)).at(reference.location)?;
                     exprs.extend(columns.into_iter().map(|column| column.expr));
                     refuse_if_too_wide(exprs.len())?;
                 }
@@ -69,7 +70,9 @@ impl Binder<'_> {
     fn dispatch(&mut self, node: &NodeEnum) -> Result<Expr> {
         let (expr, location) = match node {
             NodeEnum::AConst(node) => (constant(node), node.location),
-            NodeEnum::ColumnRef(node) => (self.column(node).map(|column| column.expr), node.location),
+            NodeEnum::ColumnRef(node) => {
+                (self.column(node).map(|column| column.expr), node.location)
+            }
             NodeEnum::ParamRef(node) => (self.parameter(node.number), node.location),
             NodeEnum::TypeCast(node) => (self.type_cast(node), node.location),
             NodeEnum::AExpr(node) => (self.operation(node), node.location),
@@ -80,10 +83,13 @@ impl Binder<'_> {
             NodeEnum::SqlvalueFunction(node) => (self.keyword_function(node), node.location),
             NodeEnum::SubLink(node) => (self.sublink(node), node.location),
             NodeEnum::CaseExpr(node) => (self.case(node), node.location),
-            NodeEnum::CoalesceExpr(node) => (self.pick(Op::Coalesce, "COALESCE", &node.args), node.location),
-            NodeEnum::MinMaxExpr(node) if node.op() == MinMaxOp::IsGreatest => {
-                (self.pick(Op::Greatest, "GREATEST", &node.args).and_then(comparable), node.location)
+            NodeEnum::CoalesceExpr(node) => {
+                (self.pick(Op::Coalesce, "COALESCE", &node.args), node.location)
             }
+            NodeEnum::MinMaxExpr(node) if node.op() == MinMaxOp::IsGreatest => (
+                self.pick(Op::Greatest, "GREATEST", &node.args).and_then(comparable),
+                node.location,
+            ),
             NodeEnum::MinMaxExpr(node) => {
                 (self.pick(Op::Least, "LEAST", &node.args).and_then(comparable), node.location)
             }
@@ -92,11 +98,17 @@ impl Binder<'_> {
             NodeEnum::AIndirection(node) => (self.indirection(node), -1),
             NodeEnum::CollateClause(node) => (self.collate(node), node.location),
             NodeEnum::SetToDefault(node) => {
-                return fault(SqlState::SYNTAX_ERROR, node.location, "DEFAULT is not allowed in this context");
+                return fault(
+                    SqlState::SYNTAX_ERROR,
+                    node.location,
+                    "DEFAULT is not allowed in this context",
+                );
             }
             NodeEnum::GroupingFunc(_) => return Err(Error::unsupported("GROUPING")),
             NodeEnum::CurrentOfExpr(_) => return Err(Error::unsupported("WHERE CURRENT OF")),
-            NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) => return Err(Error::unsupported("XML")),
+            NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) => {
+                return Err(Error::unsupported("XML"));
+            }
             _ => return Err(Error::unsupported("SQL/JSON syntax")),
         };
         // An expression is pointed at by its leftmost token, and an error in it by its operator.
@@ -109,7 +121,10 @@ impl Binder<'_> {
     fn parameter(&mut self, number: i32) -> Result<Expr> {
         let number = usize::try_from(number).unwrap_or(0);
         if !(1..=PARAMETERS_MAX).contains(&number) || self.scope().clause.is_stored() {
-            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${number}")));
+            return Err(Error::new(
+                SqlState::UNDEFINED_PARAMETER,
+                format!("there is no parameter ${number}"),
+            ));
         }
         self.parameters.resize(self.parameters.len().max(number), None);
         Ok(self.learnt(Expr::new(Kind::Parameter(number - 1), Type::Unknown)))
@@ -153,7 +168,8 @@ impl Binder<'_> {
             _ => ("IS NOT UNKNOWN", None, true),
         };
         let tested = self.child(&test.arg)?;
-        let sides = vec![self.demand(tested, Type::Bool, title)?, Expr::constant(truth.into(), Type::Bool)];
+        let sides =
+            vec![self.demand(tested, Type::Bool, title)?, Expr::constant(truth.into(), Type::Bool)];
         let distinct = Op::Distinct(Box::new(Op::Compare(Comparison::Equal)));
         Ok(Expr::apply(distinct, sides, Type::Bool).negated_if(!negated))
     }
@@ -166,7 +182,8 @@ impl Binder<'_> {
             for arm in each!(CaseWhen in case.args) {
                 let mut condition = binder.child(&arm.expr)?;
                 if let Some(subject) = &subject {
-                    condition = binder.operator("=", vec![subject.clone(), condition], arm.location)?;
+                    condition =
+                        binder.operator("=", vec![subject.clone(), condition], arm.location)?;
                 }
                 conditions.push(binder.demand(condition, Type::Bool, "CASE/WHEN")?);
                 results.push(binder.child(&arm.result)?);
@@ -177,10 +194,13 @@ impl Binder<'_> {
             let mut results = binder.unify("CASE", results)?;
             let (like, otherwise) = (Expr::null_like(&results), results.remove(0));
             let arms = conditions.into_iter().zip(results).flat_map(<[Expr; 2]>::from);
-            Ok(Expr::apply(Op::Case, arms.chain([otherwise]).collect(), like.ty).with_typmod(like.typmod))
+            Ok(Expr::apply(Op::Case, arms.chain([otherwise]).collect(), like.ty)
+                .with_typmod(like.typmod))
         };
         let expr = match subject {
-            Some(subject) => self.computed_once(subject, |binder, subject| bind(binder, Some(subject)))?,
+            Some(subject) => {
+                self.computed_once(subject, |binder, subject| bind(binder, Some(subject)))?
+            }
             None => bind(self, None)?,
         };
         self.refuse_sets(expr, "CASE")
@@ -219,13 +239,22 @@ impl Binder<'_> {
 
     /// `element` is given if the array is about to be cast.
     pub(super) fn array(&mut self, array: &ast::AArrayExpr, element: Option<Type>) -> Result<Expr> {
-        let items = array.elements.iter().map(|node| self.bind(node)).collect::<Result<Vec<_>>>()?;
-        items.iter().filter(|item| item.ty.is_array()).try_for_each(|item| array_of(item.ty).map(drop))?;
+        let items =
+            array.elements.iter().map(|node| self.bind(node)).collect::<Result<Vec<_>>>()?;
+        items
+            .iter()
+            .filter(|item| item.ty.is_array())
+            .try_for_each(|item| array_of(item.ty).map(drop))?;
         let items = match element {
             Some(element) => self.convert_all(items, &vec![element; array.elements.len()])?,
             None if items.is_empty() => {
-                let error = Error::new(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array");
-                return Err(error.with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."));
+                let error = Error::new(
+                    SqlState::INDETERMINATE_DATATYPE,
+                    "cannot determine type of empty array",
+                );
+                return Err(error.with_hint(
+                    "Explicitly cast to the desired type, for example ARRAY[]::integer[].",
+                ));
             }
             None => self.unify("ARRAY", items)?,
         };
@@ -260,7 +289,8 @@ impl Binder<'_> {
                 let key = self.typed(tree::given(indices.uidx.as_deref())?)?;
                 return self.operator("->", vec![container, key], location);
             }
-            let message = format!("cannot subscript type {ty} because it does not support subscripting");
+            let message =
+                format!("cannot subscript type {ty} because it does not support subscripting");
             return fault(SqlState::DATATYPE_MISMATCH, location, message);
         };
         let mut bound = |node: &Option<Box<Node>>, otherwise: i32| match node {
@@ -268,16 +298,21 @@ impl Binder<'_> {
             Some(node) => {
                 let expr = self.bind(node)?;
                 let location = expr.location;
-                self.coerce(expr, Type::Int4, CastContext::Assignment).or_else(|error| match error.state {
-                    SqlState::CANNOT_COERCE => {
-                        fault(SqlState::DATATYPE_MISMATCH, location, "array subscript must have type integer")
-                    }
+                self.coerce(expr, Type::Int4, CastContext::Assignment).or_else(|error| match error
+                    .state
+                {
+                    SqlState::CANNOT_COERCE => fault(
+                        SqlState::DATATYPE_MISMATCH,
+                        location,
+                        "array subscript must have type integer",
+                    ),
                     _ => Err(error),
                 })
             }
         };
         let expr = if indices.is_slice {
-            let operands = vec![container, bound(&indices.lidx, i32::MIN)?, bound(&indices.uidx, i32::MAX)?];
+            let operands =
+                vec![container, bound(&indices.lidx, i32::MIN)?, bound(&indices.uidx, i32::MAX)?];
             Expr::apply(Op::Slice, operands, array_of(element)?)
         } else {
             Expr::apply(Op::Subscript, vec![container, bound(&indices.uidx, 0)?], element)
@@ -288,7 +323,9 @@ impl Binder<'_> {
     /// Text is always compared by its bytes.
     fn collate(&mut self, collate: &ast::CollateClause) -> Result<Expr> {
         match tree::names(&collate.collname).pop().unwrap_or_default() {
-            "default" | "C" | "POSIX" | "ucs_basic" | "C.UTF-8" | "C.utf8" => self.child(&collate.arg),
+            "default" | "C" | "POSIX" | "ucs_basic" | "C.UTF-8" | "C.utf8" => {
+                self.child(&collate.arg)
+            }
             name => Err(Error::unsupported(format!("the collation \"{name}\""))),
         }
     }

@@ -42,7 +42,8 @@ impl Binder<'_> {
                 (self.derived(select)?, String::new(), &range.alias)
             }
             NodeEnum::RangeFunction(range) => {
-                let (relation, item) = self.in_clause(Clause::FromFunction, |b| b.functions(range))?;
+                let (relation, item) =
+                    self.in_clause(Clause::FromFunction, |b| b.functions(range))?;
                 let name = item.name.clone();
                 ((relation, item), name, &range.alias)
             }
@@ -86,7 +87,9 @@ impl Binder<'_> {
         let sides = [middle, end].map(|end| self.scope().items[end - 1].columns.clone());
         let (columns, mut on, merged) = self.merge(join, sides)?;
         if let Some(node) = &join.quals {
-            on = self.seeing_from(first, |binder| binder.condition(node, Clause::JoinOn))?.conjuncts();
+            on = self
+                .seeing_from(first, |binder| binder.condition(node, Clause::JoinOn))?
+                .conjuncts();
         }
         let padded = match kind {
             JoinType::JoinLeft => middle..end,
@@ -99,8 +102,11 @@ impl Binder<'_> {
             if join.alias.is_some() {
                 item.name.clear();
             }
-            if padded.contains(&position) && !matches!(&item.lockable, Lockable::Tables(t) if t.is_empty()) {
-                item.lockable = Lockable::Refused("cannot be applied to the nullable side of an outer join");
+            if padded.contains(&position)
+                && !matches!(&item.lockable, Lockable::Tables(t) if t.is_empty())
+            {
+                item.lockable =
+                    Lockable::Refused("cannot be applied to the nullable side of an outer join");
             }
         }
         if let Some(alias) = &join.join_using_alias {
@@ -129,9 +135,11 @@ impl Binder<'_> {
         }
         let (mut columns, mut on) = (Vec::<Output>::new(), Vec::new());
         for name in &names {
-            let (a, b) = (shared_column(&left, name, "left")?, shared_column(&right, name, "right")?);
+            let (a, b) =
+                (shared_column(&left, name, "left")?, shared_column(&right, name, "right")?);
             if columns.iter().any(|column| column.name == *name) {
-                let message = format!("column name \"{name}\" appears more than once in USING clause");
+                let message =
+                    format!("column name \"{name}\" appears more than once in USING clause");
                 return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
             }
             self.note_use(a.origin);
@@ -146,13 +154,15 @@ impl Binder<'_> {
                 _ => Output { expr: both.remove(0), ..a.clone() },
             });
         }
-        let rest = left.iter().chain(&right).filter(|column| !names.contains(&column.name.as_str()));
+        let rest =
+            left.iter().chain(&right).filter(|column| !names.contains(&column.name.as_str()));
         columns.extend(rest.cloned());
         Ok((columns, on, names.len()))
     }
 
     fn functions(&mut self, range: &RangeFunction) -> Result<(Relation, Item)> {
-        let nodes: Vec<_> = each!(List in range.functions).filter_map(|list| list.items.first()).collect();
+        let nodes: Vec<_> =
+            each!(List in range.functions).filter_map(|list| list.items.first()).collect();
         let declares_columns = |list: &ast::List| each!(List in list.items).next().is_some();
         if !range.coldeflist.is_empty() || each!(List in range.functions).any(declares_columns) {
             return Err(Error::unsupported("a column definition list"));
@@ -174,7 +184,9 @@ impl Binder<'_> {
             }
         }
         let ordinality = range.ordinality.then(|| self.new_slot());
-        columns.extend(ordinality.map(|slot| named_column("ordinality", Expr::slot(slot, Type::Int8))));
+        columns.extend(
+            ordinality.map(|slot| named_column("ordinality", Expr::slot(slot, Type::Int8))),
+        );
         let relation = if calls.is_empty() {
             computed.extend(ordinality.map(|slot| (slot, Expr::constant(1.into(), Type::Int8))));
             Relation::unit().compute(computed)
@@ -199,7 +211,9 @@ impl Binder<'_> {
             let name = alias.filter(|_| !is_split).map_or(function.name(), String::as_str);
             let lone = [(name, function.result)];
             let mut slots = Vec::new();
-            for &(name, ty) in if function.columns().is_empty() { &lone } else { function.columns() } {
+            for &(name, ty) in
+                if function.columns().is_empty() { &lone } else { function.columns() }
+            {
                 let slot = self.new_slot();
                 slots.push(slot);
                 columns.push(named_column(name, Expr::slot(slot, ty)));
@@ -216,7 +230,8 @@ fn named_column(name: &str, expr: Expr) -> Output {
 
 fn shared_column<'a>(columns: &'a [Output], name: &str, side: &str) -> Result<&'a Output> {
     let found = only(columns.iter(), name).map_err(|error| {
-        let message = format!("common column name \"{name}\" appears more than once in {side} table");
+        let message =
+            format!("common column name \"{name}\" appears more than once in {side} table");
         Error::new(error.state, message)
     })?;
     found.ok_or_else(|| {
@@ -235,7 +250,12 @@ fn aliased(mut item: Item, alias: Option<&Alias>) -> Result<Item> {
 }
 
 /// Gives the first columns other names.
-pub(super) fn rename(columns: &mut [Output], names: &[Node], kind: &str, owner: &str) -> Result<()> {
+pub(super) fn rename(
+    columns: &mut [Output],
+    names: &[Node],
+    kind: &str,
+    owner: &str,
+) -> Result<()> {
     let (available, specified) = (columns.len(), names.len());
     if specified > available {
         let message = format!(

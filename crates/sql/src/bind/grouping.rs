@@ -11,17 +11,25 @@ use crate::expr::{Expr, Op, Slot, SlotSet};
 use crate::plan::{Grouping, Output, Relation, Stage, Window};
 
 impl Binder<'_> {
-    pub(super) fn group_keys(&mut self, nodes: &[Node], outputs: &mut [Output]) -> Result<Vec<Expr>> {
+    pub(super) fn group_keys(
+        &mut self,
+        nodes: &[Node],
+        outputs: &mut [Output],
+    ) -> Result<Vec<Expr>> {
         let mut keys = Vec::new();
         for node in nodes {
             match &node.node {
                 Some(NodeEnum::GroupingSet(_)) => {
                     return Err(Error::unsupported("GROUPING SETS, ROLLUP or CUBE"));
                 }
-                Some(NodeEnum::RowExpr(row)) if row.row_format() == CoercionForm::CoerceImplicitCast => {
+                Some(NodeEnum::RowExpr(row))
+                    if row.row_format() == CoercionForm::CoerceImplicitCast =>
+                {
                     keys.extend(self.group_keys(&row.args, outputs)?);
                 }
-                _ => keys.push(comparable(self.key(node, Clause::GroupBy, "GROUP BY", outputs)?)?),
+                _ => {
+                    keys.push(comparable(self.key(node, Clause::GroupBy, "GROUP BY", outputs)?)?)
+                }
             }
         }
         if let Some(key) = keys.iter().find(|key| self.scope().reads_aggregate(key)) {
@@ -58,7 +66,8 @@ impl Binder<'_> {
         let is_key = |slot: Slot| keys.iter().any(|key| key.as_slot() == Some(slot));
         for row in scope.items.iter().filter_map(|item| item.table.as_ref()) {
             let key = row.table.clustered().and_then(|index| index.plain_columns());
-            if key.is_some_and(|key| key.iter().all(|&id| is_key(row.slot(row.table.position(id))))) {
+            if key.is_some_and(|key| key.iter().all(|&id| is_key(row.slot(row.table.position(id)))))
+            {
                 ungrouped = &ungrouped - &row.slots();
             }
         }
@@ -115,13 +124,16 @@ impl Check<'_> {
                 self.scope.name_of(slot)
             ),
             (_, Some((Op::Subquery(subquery), _))) => {
-                let Some(&slot) = subquery.free.iter().find(|slot| self.ungrouped.contains(slot)) else {
+                let Some(&slot) = subquery.free.iter().find(|slot| self.ungrouped.contains(slot))
+                else {
                     return Ok(());
                 };
                 let name = self.scope.name_of(slot);
                 format!("subquery uses ungrouped column \"{name}\" from outer query")
             }
-            (_, Some((_, operands))) => return operands.iter().try_for_each(|operand| self.expr(operand)),
+            (_, Some((_, operands))) => {
+                return operands.iter().try_for_each(|operand| self.expr(operand));
+            }
             (_, None) => return Ok(()),
         };
         fault(SqlState::GROUPING_ERROR, expr.location, message)

@@ -12,7 +12,11 @@ use crate::tree::each;
 
 impl Binder<'_> {
     /// Why the rows of the present SELECT are not those of its tables, if they are not.
-    pub(super) fn locking_refusal(&self, select: &SelectStmt, is_grouped: bool) -> Option<&'static str> {
+    pub(super) fn locking_refusal(
+        &self,
+        select: &SelectStmt,
+        is_grouped: bool,
+    ) -> Option<&'static str> {
         let reasons = [
             (!select.distinct_clause.is_empty(), "is not allowed with DISTINCT clause"),
             (!select.group_clause.is_empty(), "is not allowed with GROUP BY clause"),
@@ -32,7 +36,11 @@ impl Binder<'_> {
         lockable(&self.scope().items)
     }
 
-    pub(super) fn claims(&mut self, nodes: &[Node], refusal: Option<&'static str>) -> Result<Vec<Claim>> {
+    pub(super) fn claims(
+        &mut self,
+        nodes: &[Node],
+        refusal: Option<&'static str>,
+    ) -> Result<Vec<Claim>> {
         let mut claims = Vec::<Claim>::new();
         for clause in each!(LockingClause in nodes) {
             let (strength, items) = (clause.strength(), &self.scope().items);
@@ -40,7 +48,9 @@ impl Binder<'_> {
             for name in each!(RangeVar in clause.locked_rels) {
                 let Some(item) = items.iter().find(|item| item.name == name.relname) else {
                     let (relation, title) = (&name.relname, title(strength));
-                    let message = format!("relation \"{relation}\" in {title} clause not found in FROM clause");
+                    let message = format!(
+                        "relation \"{relation}\" in {title} clause not found in FROM clause"
+                    );
                     return fault(SqlState::UNDEFINED_TABLE, name.location, message);
                 };
                 named.push(item);
@@ -105,7 +115,10 @@ fn access(strength: LockClauseStrength, table: &Table) -> Access {
         LockClauseStrength::LcsFornokeyupdate => {
             // The id that the next column would get stands in, where every column is a key.
             let ids = table.columns.iter().map(|column| column.id).chain([table.next_column]);
-            Access::new(ColumnSet::ALL, ids.filter(|&id| !keys.overlaps(ColumnSet::of(id))).collect())
+            Access::new(
+                ColumnSet::ALL,
+                ids.filter(|&id| !keys.overlaps(ColumnSet::of(id))).collect(),
+            )
         }
         _ => Access::EXCLUSIVE,
     }

@@ -177,7 +177,8 @@ impl<'a> Binder<'a> {
     pub fn finish(self) -> Result<Bound> {
         let typed = |(position, ty): (usize, &Option<Type>)| {
             ty.ok_or_else(|| {
-                let message = format!("could not determine data type of parameter ${}", position + 1);
+                let message =
+                    format!("could not determine data type of parameter ${}", position + 1);
                 Error::new(SqlState::INDETERMINATE_DATATYPE, message)
             })
         };

@@ -30,7 +30,8 @@ impl Binder<'_> {
             match &node.node {
                 Some(NodeEnum::ColumnRef(reference)) if is_star(reference) => {
                     let columns = self.star(&tree::names(&reference.fields)).at(target.location)?;
-                    let placed = |column: Output| Output { expr: column.expr.at(target.location), ..column };
+                    let placed =
+                        |column: Output| Output { expr: column.expr.at(target.location), ..column };
                     outputs.extend(columns.into_iter().map(placed));
                 }
                 Some(NodeEnum::ColumnRef(reference)) => {

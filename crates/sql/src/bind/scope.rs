@@ -131,7 +131,10 @@ impl Binder<'_> {
         self.scopes.last_mut().expect("the statement's own scope is never left")
     }
 
-    pub(super) fn in_new_scope<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub(super) fn in_new_scope<T>(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         self.scopes.push(Scope::default());
         let bound = bind(self);
         self.scopes.pop();
@@ -181,7 +184,8 @@ impl Binder<'_> {
         let found = match (&names[..], is_star(reference)) {
             (_, true) => return self.whole_row(&names).at(location),
             ([name], false) => {
-                let mut found = self.scopes.iter().rev().map(|scope| only(scope.all_columns(), name));
+                let mut found =
+                    self.scopes.iter().rev().map(|scope| only(scope.all_columns(), name));
                 found.find_map(Result::transpose).transpose().at(location)?
             }
             ([qualifier @ .., name], false) => {
@@ -195,8 +199,16 @@ impl Binder<'_> {
                 [.., "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid"] => {
                     Err(Error::unsupported(format!("the system column {}", names.join("."))))
                 }
-                [name] => fault(SqlState::UNDEFINED_COLUMN, -1, format!("column \"{name}\" does not exist")),
-                _ => fault(SqlState::UNDEFINED_COLUMN, -1, format!("column {} does not exist", names.join("."))),
+                [name] => fault(
+                    SqlState::UNDEFINED_COLUMN,
+                    -1,
+                    format!("column \"{name}\" does not exist"),
+                ),
+                _ => fault(
+                    SqlState::UNDEFINED_COLUMN,
+                    -1,
+                    format!("column {} does not exist", names.join(".")),
+                ),
             }
             .at(location);
         };
@@ -242,7 +254,8 @@ impl Binder<'_> {
         };
         let is_meant = |item: &&Item| {
             let own_schema = item.table.as_ref().map(|row| row.table.schema);
-            item.name == name && schema.is_none_or(|schema| own_schema.is_none() || schema == own_schema)
+            item.name == name
+                && schema.is_none_or(|schema| own_schema.is_none() || schema == own_schema)
         };
         for scope in self.scopes.iter().rev() {
             let mut meant = scope.visible().iter().filter(is_meant);

@@ -53,7 +53,8 @@ impl Binder<'_> {
     /// Gives the slots of outer queries that it reads too.
     pub(super) fn plan_select(&mut self, select: Select) -> (Query, SlotSet) {
         let Select { relation, outputs, .. } = select;
-        let (plan, free) = self.plan_for(relation, outputs.iter().map(|output| &output.expr), false);
+        let (plan, free) =
+            self.plan_for(relation, outputs.iter().map(|output| &output.expr), false);
         (Query { plan, outputs }, free)
     }
 
@@ -63,7 +64,10 @@ impl Binder<'_> {
             SetOperation::SetopNone | SetOperation::Undefined if select.values_lists.is_empty() => {
                 let relation = self.bind_from_list(&select.from_clause)?;
                 self.name_windows(&select.window_clause)?;
-                return Ok((relation.unwrap_or_else(Relation::unit), self.select_list(&select.target_list)?));
+                return Ok((
+                    relation.unwrap_or_else(Relation::unit),
+                    self.select_list(&select.target_list)?,
+                ));
             }
             SetOperation::SetopNone | SetOperation::Undefined => {
                 (self.values(&select.values_lists)?, "*VALUES*", "cannot be applied to VALUES")
@@ -77,7 +81,12 @@ impl Binder<'_> {
         Ok((body.relation, body.outputs))
     }
 
-    fn clauses(&mut self, select: &SelectStmt, from: Relation, outputs: Vec<Output>) -> Result<Select> {
+    fn clauses(
+        &mut self,
+        select: &SelectStmt,
+        from: Relation,
+        outputs: Vec<Output>,
+    ) -> Result<Select> {
         let filter = self.optional_condition(select.where_clause.as_deref(), Clause::Where)?;
         let having = self.optional_condition(select.having_clause.as_deref(), Clause::Having)?;
         let mut projection = Projection { outputs, ..Projection::default() };
@@ -90,7 +99,8 @@ impl Binder<'_> {
         let is_distinct = !select.distinct_clause.is_empty();
         self.distinct(&select.distinct_clause, &mut projection)?;
 
-        let is_grouped = !keys.is_empty() || having.is_some() || !self.scope().aggregates.is_empty();
+        let is_grouped =
+            !keys.is_empty() || having.is_some() || !self.scope().aggregates.is_empty();
         let refusal = self.locking_refusal(select, is_grouped);
         let mut relation = from.filter(filter);
         if is_grouped {
@@ -108,7 +118,8 @@ impl Binder<'_> {
         let offset = self.row_count(select.limit_offset.as_deref(), Clause::Offset, &relation)?;
         let count = self.row_count(select.limit_count.as_deref(), Clause::Limit, &relation)?;
         if offset.is_some() || count.is_some() {
-            let ties = if select.limit_option() == LimitOption::WithTies { ties } else { Vec::new() };
+            let ties =
+                if select.limit_option() == LimitOption::WithTies { ties } else { Vec::new() };
             relation = relation.then(Stage::Limit(Box::new(Limit { offset, count, ties })));
         }
         Ok(Select { relation, outputs: projection.outputs, lockable })
@@ -148,7 +159,9 @@ impl Binder<'_> {
             }
             _ => None,
         };
-        let Some(position) = position else { return self.in_clause(clause, |binder| binder.typed(node)) };
+        let Some(position) = position else {
+            return self.in_clause(clause, |binder| binder.typed(node));
+        };
         outputs[position].expr = self.known(outputs[position].expr.clone())?;
         Ok(outputs[position].expr.clone())
     }
@@ -156,7 +169,12 @@ impl Binder<'_> {
     fn distinct(&mut self, nodes: &[Node], projection: &mut Projection) -> Result<()> {
         let Projection { outputs, order, distinct_on } = projection;
         for node in nodes.iter().filter(|node| node.node.is_some()) {
-            distinct_on.push(comparable(self.key(node, Clause::OrderBy, "DISTINCT ON", outputs)?)?);
+            distinct_on.push(comparable(self.key(
+                node,
+                Clause::OrderBy,
+                "DISTINCT ON",
+                outputs,
+            )?)?);
         }
         if nodes.is_empty() {
             return Ok(());
@@ -175,7 +193,8 @@ impl Binder<'_> {
                 continue;
             }
             if order.iter().skip(leading).any(|key| !distinct_on.contains(&key.expr)) {
-                let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
+                let message =
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
                 return fault(SqlState::INVALID_COLUMN_REFERENCE, expr.location, message);
             }
             order.push(SortKey { expr: expr.clone(), order: Order::ASCENDING });
@@ -213,7 +232,11 @@ impl Binder<'_> {
 
     /// Keys are computed wherever they are used, except those that would cost much or come out
     /// differently. This moves those to slots, and gives what to fill the slots with.
-    pub(super) fn pin(&mut self, keys: &mut [Expr], projection: &mut Projection) -> Vec<(Slot, Expr)> {
+    pub(super) fn pin(
+        &mut self,
+        keys: &mut [Expr],
+        projection: &mut Projection,
+    ) -> Vec<(Slot, Expr)> {
         let mut pinned = Vec::new();
         for position in 0..keys.len() {
             let key = keys[position].clone();
@@ -227,7 +250,12 @@ impl Binder<'_> {
         pinned
     }
 
-    fn row_count(&mut self, node: Option<&Node>, clause: Clause, rows: &Relation) -> Result<Option<Expr>> {
+    fn row_count(
+        &mut self,
+        node: Option<&Node>,
+        clause: Clause,
+        rows: &Relation,
+    ) -> Result<Option<Expr>> {
         let Some(node) = node else { return Ok(None) };
         let expr = self.expr(node, clause)?;
         if expr.reads_any(&rows.defines()) {
@@ -246,9 +274,14 @@ impl Projection {
 }
 
 fn output_named(outputs: &[Output], name: &str, title: &str) -> Result<Option<usize>> {
-    let Some(first) = outputs.iter().position(|output| output.name == name) else { return Ok(None) };
+    let Some(first) = outputs.iter().position(|output| output.name == name) else {
+        return Ok(None);
+    };
     if outputs.iter().any(|other| other.name == name && other.expr != outputs[first].expr) {
-        return Err(Error::new(SqlState::AMBIGUOUS_COLUMN, format!("{title} \"{name}\" is ambiguous")));
+        return Err(Error::new(
+            SqlState::AMBIGUOUS_COLUMN,
+            format!("{title} \"{name}\" is ambiguous"),
+        ));
     }
     Ok(Some(first))
 }

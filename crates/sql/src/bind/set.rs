@@ -15,13 +15,18 @@ use crate::tree::{self, each};
 
 impl Binder<'_> {
     pub(super) fn values(&mut self, lists: &[Node]) -> Result<Select> {
-        let (mut columns, mut free, volatiles) = (Vec::<Vec<Expr>>::new(), SlotSet::new(), self.volatiles);
+        let (mut columns, mut free, volatiles) =
+            (Vec::<Vec<Expr>>::new(), SlotSet::new(), self.volatiles);
         for list in each!(List in lists) {
             refuse_if_too_wide(list.items.len())?;
             let row = self.in_clause(Clause::Values, |binder| binder.bind_all(&list.items))?;
             if !columns.is_empty() && columns.len() != row.len() {
                 let location = row.first().map_or(-1, |expr| expr.location);
-                return fault(SqlState::SYNTAX_ERROR, location, "VALUES lists must all be the same length");
+                return fault(
+                    SqlState::SYNTAX_ERROR,
+                    location,
+                    "VALUES lists must all be the same length",
+                );
             }
             columns.resize(row.len(), Vec::new());
             row.iter().for_each(|expr| expr.add_slots(&mut free));
@@ -45,7 +50,8 @@ impl Binder<'_> {
             SetOperation::SetopExcept => "EXCEPT",
             _ => "UNION",
         };
-        let mut arms = arms(select)?.into_iter().map(|arm| self.select(arm)).collect::<Result<Vec<_>>>()?;
+        let mut arms =
+            arms(select)?.into_iter().map(|arm| self.select(arm)).collect::<Result<Vec<_>>>()?;
         let outputs = self.unify_arms(title, &mut arms)?;
         if !all || op != SetOperation::SetopUnion {
             outputs.iter().try_for_each(|output| comparable(output.expr.clone()).map(drop))?;
@@ -88,7 +94,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn plan_arms(&mut self, arms: Vec<Select>) -> (Vec<Query>, SlotSet) {
-        let (queries, frees): (_, Vec<_>) = arms.into_iter().map(|arm| self.plan_select(arm)).unzip();
+        let (queries, frees): (_, Vec<_>) =
+            arms.into_iter().map(|arm| self.plan_select(arm)).unzip();
         (queries, frees.into_iter().flatten().collect())
     }
 
@@ -102,10 +109,17 @@ impl Binder<'_> {
         step: impl FnOnce(Vec<Slot>) -> Step,
     ) -> Select {
         let slots: Vec<_> = outputs.iter().map(|_| self.new_slot()).collect();
-        outputs.iter_mut().zip(&slots).for_each(|(output, &slot)| output.expr = output.expr.in_slot(slot));
+        outputs
+            .iter_mut()
+            .zip(&slots)
+            .for_each(|(output, &slot)| output.expr = output.expr.in_slot(slot));
         let defines = slots.iter().copied().collect();
         let source = Source { plan: Plan { step: step(slots), rows }, defines, free, volatile };
-        Select { relation: Relation::Source(Arc::new(source)), outputs, lockable: Lockable::default() }
+        Select {
+            relation: Relation::Source(Arc::new(source)),
+            outputs,
+            lockable: Lockable::default(),
+        }
     }
 }
 

@@ -12,6 +12,9 @@ use crate::expr::{Comparison, Expr, Op, Slot, SlotSet, Subquery, Yield};
 use crate::plan::{Plan, Relation};
 use crate::tree;
 
+/// What must be put in a slot first, if anything, and then the values of a row.
+type Fields = (Option<(Slot, Expr)>, Vec<Expr>);
+
 /// A subquery whose outputs have yet to be made into one value.
 struct Inner {
     relation: Relation,
@@ -24,12 +27,20 @@ impl Binder<'_> {
         let mut inner = self.inner(link, &[])?;
         let kind = link.sub_link_type();
         match kind {
-            SubLinkType::ExistsSublink => return Ok(self.subquery(inner, Yield::Exists, Type::Bool)),
-            SubLinkType::AnySublink | SubLinkType::AllSublink => return self.quantified(link, inner),
+            SubLinkType::ExistsSublink => {
+                return Ok(self.subquery(inner, Yield::Exists, Type::Bool));
+            }
+            SubLinkType::AnySublink | SubLinkType::AllSublink => {
+                return self.quantified(link, inner);
+            }
             _ => {}
         }
         let Ok([output]) = <[Expr; 1]>::try_from(std::mem::take(&mut inner.outputs)) else {
-            return fault(SqlState::SYNTAX_ERROR, link.location, "subquery must return only one column");
+            return fault(
+                SqlState::SYNTAX_ERROR,
+                link.location,
+                "subquery must return only one column",
+            );
         };
         let (ty, typmod) = (output.ty, output.typmod);
         let expr = match kind {
@@ -39,13 +50,12 @@ impl Binder<'_> {
         Ok(expr.with_typmod(typmod))
     }
 
-    /// The values of `(a, b)` or of `(SELECT a, b ...)`. If an expression comes with them, it must
-    /// be put in its slot before they are computed.
-    pub fn row(&mut self, node: &Node, hints: &[Type]) -> Result<(Option<(Slot, Expr)>, Vec<Expr>)> {
+    /// The values of `(a, b)` or of `(SELECT a, b ...)`.
+    pub fn row(&mut self, node: &Node, hints: &[Type]) -> Result<Fields> {
         self.in_clause(Clause::Set, |binder| binder.fields(node, hints))
     }
 
-    pub(super) fn fields(&mut self, node: &Node, hints: &[Type]) -> Result<(Option<(Slot, Expr)>, Vec<Expr>)> {
+    pub(super) fn fields(&mut self, node: &Node, hints: &[Type]) -> Result<Fields> {
         match &node.node {
             Some(NodeEnum::RowExpr(row)) => Ok((None, self.bind_all(&row.args)?)),
             Some(NodeEnum::SubLink(link)) if link.sub_link_type() == SubLinkType::ExprSublink => {
@@ -58,7 +68,9 @@ impl Binder<'_> {
                 let row = Yield::Scalar(Expr::row(inner.outputs.clone()));
                 Ok((Some((slot, self.subquery(inner, row, Type::Record))), fields))
             }
-            _ => Err(Error::unsupported("a source of several values other than ROW() or a subquery")),
+            _ => {
+                Err(Error::unsupported("a source of several values other than ROW() or a subquery"))
+            }
         }
     }
 
@@ -109,7 +121,11 @@ impl Binder<'_> {
         };
         if tested.len() != inner.outputs.len() || tested.is_empty() {
             let amount = if tested.len() < inner.outputs.len() { "many" } else { "few" };
-            return fault(SqlState::SYNTAX_ERROR, link.location, format!("subquery has too {amount} columns"));
+            return fault(
+                SqlState::SYNTAX_ERROR,
+                link.location,
+                format!("subquery has too {amount} columns"),
+            );
         }
         let symbol = tree::names(&link.oper_name).pop().unwrap_or("=");
         let all = link.sub_link_type() == SubLinkType::AllSublink;
@@ -122,10 +138,13 @@ impl Binder<'_> {
         }
         let searching = Op::Compare(if all { Comparison::NotEqual } else { Comparison::Equal });
         let row = tests.len() > 1;
-        let [left, right] = [lefts, rights].map(|mut side| if row { Expr::row(side) } else { side.remove(0) });
+        let [left, right] =
+            [lefts, rights].map(|mut side| if row { Expr::row(side) } else { side.remove(0) });
         if tests.iter().all(|test| *test == searching) {
             let set = self.subquery(inner, Yield::Set(right), Type::Unknown);
-            return Ok(Expr::apply(Op::InSorted { row }, vec![left, set], Type::Bool).negated_if(all));
+            return Ok(
+                Expr::apply(Op::InSorted { row }, vec![left, set], Type::Bool).negated_if(all)
+            );
         }
         if row {
             return Err(Error::unsupported(format!("comparing rows by {symbol} with ANY or ALL")));

@@ -25,7 +25,9 @@ impl Binder<'_> {
     pub fn table(&mut self, name: &RangeVar) -> Result<Arc<Table>> {
         match self.entry(name)? {
             Entry::Table(table) => Ok(table),
-            Entry::View(view) => Err(Error::unsupported(format!("writing to view \"{}\"", view.name))),
+            Entry::View(view) => {
+                Err(Error::unsupported(format!("writing to view \"{}\"", view.name)))
+            }
             _ => {
                 let message = format!("cannot change sequence \"{}\"", name.relname);
                 Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
@@ -62,7 +64,11 @@ impl Binder<'_> {
                 self.derived(select)
             }
             Entry::Sequence(sequence) => {
-                let columns = [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+                let columns = [
+                    ("last_value", Type::Int8),
+                    ("log_cnt", Type::Int8),
+                    ("is_called", Type::Bool),
+                ];
                 let select = self.computed(sequence, &columns);
                 self.derived(select)
             }
@@ -72,7 +78,8 @@ impl Binder<'_> {
 
     fn entry(&mut self, name: &RangeVar) -> Result<Entry> {
         let (catalog, search_path) = self.names();
-        let relation = catalog.resolve(search_path, &name.schemaname, &name.relname).at(name.location)?;
+        let relation =
+            catalog.resolve(search_path, &name.schemaname, &name.relname).at(name.location)?;
         let entry = match relation {
             catalog::Relation::Table(table) => Entry::Table(table.clone()),
             catalog::Relation::View(view) => Entry::View(view.clone()),
@@ -97,12 +104,19 @@ impl Binder<'_> {
         Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))
     }
 
-    fn index_shape(&mut self, row: &TableRow, position: usize, index: &Index) -> Result<IndexShape> {
+    fn index_shape(
+        &mut self,
+        row: &TableRow,
+        position: usize,
+        index: &Index,
+    ) -> Result<IndexShape> {
         let mut parts = Vec::new();
         for part in &index.parts {
             parts.push(match &part.source {
                 PartSource::Column(id) => column_expr(row, row.table.position(*id)),
-                PartSource::Expression(formula) => self.formula(&formula.sql, row, Clause::Index)?,
+                PartSource::Expression(formula) => {
+                    self.formula(&formula.sql, row, Clause::Index)?
+                }
             });
         }
         let predicate = match &index.predicate {

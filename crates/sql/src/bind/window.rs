@@ -11,7 +11,9 @@ use super::call::refuse_aggregate_syntax;
 use super::select::{comparable, sort_key};
 use super::{Binder, Clause, fault};
 use crate::expr::Expr;
-use crate::plan::{FrameEdge, FrameUnit, Relation, SortKey, Stage, Window, WindowCall, WindowFunction};
+use crate::plan::{
+    FrameEdge, FrameUnit, Relation, SortKey, Stage, Window, WindowCall, WindowFunction,
+};
 use crate::tree::{self, each};
 
 /// The bits of `WindowDef::frame_options`. Each bit for a frame's end follows that for its start.
@@ -82,7 +84,12 @@ impl Binder<'_> {
         Ok(())
     }
 
-    pub(super) fn window_call(&mut self, name: &str, node: &FuncCall, over: &WindowDef) -> Result<Expr> {
+    pub(super) fn window_call(
+        &mut self,
+        name: &str,
+        node: &FuncCall,
+        over: &WindowDef,
+    ) -> Result<Expr> {
         let clause = self.scope().clause;
         if !matches!(clause, Clause::Select | Clause::OrderBy) {
             let message = format!("window functions are not allowed in {}", clause.name());
@@ -109,7 +116,8 @@ impl Binder<'_> {
             windows.push(window);
             return Ok(Expr::slot(slot, ty));
         };
-        let is_same = |other: &&WindowCall| WindowCall { slot: other.slot, ..call.clone() } == **other;
+        let is_same =
+            |other: &&WindowCall| WindowCall { slot: other.slot, ..call.clone() } == **other;
         match same.calls.iter().find(is_same) {
             Some(other) => call.slot = other.slot,
             None => same.calls.push(call.clone()),
@@ -125,24 +133,32 @@ impl Binder<'_> {
                 return Err(Error::unsupported("DISTINCT or ORDER BY within a window function"));
             }
             let (ty, function) = (call.aggregate.result, WindowFunction::Aggregate(call.aggregate));
-            return Ok((WindowCall { function, arguments: call.arguments, filter: call.filter, slot }, ty));
+            return Ok((
+                WindowCall { function, arguments: call.arguments, filter: call.filter, slot },
+                ty,
+            ));
         }
         if overloads(name).next().is_none() {
             self.resolve(node, &node.args)?;
-            let message = format!("OVER specified, but {name} is not a window function nor an aggregate function");
+            let message = format!(
+                "OVER specified, but {name} is not a window function nor an aggregate function"
+            );
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
         refuse_aggregate_syntax(name, node)?;
         let arguments = self.bind_all(&node.args)?;
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         let choice = choose(name, overloads(name), &types)?;
-        let (function, arguments) = (choice.overload.1.clone(), self.convert_all(arguments, &choice.arguments)?);
+        let (function, arguments) =
+            (choice.overload.1.clone(), self.convert_all(arguments, &choice.arguments)?);
         Ok((WindowCall { function, arguments, filter: None, slot }, choice.result))
     }
 
     fn named_window(&self, name: &str) -> Result<&WindowDef> {
         let found = self.scope().named_windows.iter().find(|window| window.name == name);
-        found.ok_or_else(|| Error::new(SqlState::UNDEFINED_OBJECT, format!("window \"{name}\" does not exist")))
+        found.ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_OBJECT, format!("window \"{name}\" does not exist"))
+        })
     }
 
     /// Fills in what a definition takes from the window that it names.
@@ -181,7 +197,11 @@ impl Binder<'_> {
         let unit = match options & (option::ROWS | option::GROUPS) {
             option::ROWS => FrameUnit::Rows,
             option::GROUPS if order.is_empty() => {
-                return fault(SqlState::WINDOWING_ERROR, -1, "GROUPS mode requires an ORDER BY clause");
+                return fault(
+                    SqlState::WINDOWING_ERROR,
+                    -1,
+                    "GROUPS mode requires an ORDER BY clause",
+                );
             }
             option::GROUPS => FrameUnit::Groups,
             _ => FrameUnit::Range,
@@ -207,7 +227,11 @@ impl Binder<'_> {
         order: &[SortKey],
     ) -> Result<FrameEdge> {
         if options & (option::PRECEDING | option::FOLLOWING) == 0 {
-            return Ok(if options & option::CURRENT_ROW == 0 { FrameEdge::Unbounded } else { FrameEdge::Current });
+            return Ok(if options & option::CURRENT_ROW == 0 {
+                FrameEdge::Unbounded
+            } else {
+                FrameEdge::Current
+            });
         }
         let (offset, precedes) = (self.child(offset)?, options & option::PRECEDING != 0);
         if self.scope().all_columns().any(|column| column.expr.reads_any(&offset.slots())) {
@@ -215,11 +239,20 @@ impl Binder<'_> {
             return fault(SqlState::INVALID_COLUMN_REFERENCE, offset.location, message);
         }
         if unit != FrameUnit::Range {
-            let offset = self.demand(offset, Type::Int8, if unit == FrameUnit::Rows { "ROWS" } else { "GROUPS" })?;
-            return Ok(if precedes { FrameEdge::Preceding(offset) } else { FrameEdge::Following(offset) });
+            let offset = self.demand(
+                offset,
+                Type::Int8,
+                if unit == FrameUnit::Rows { "ROWS" } else { "GROUPS" },
+            )?;
+            return Ok(if precedes {
+                FrameEdge::Preceding(offset)
+            } else {
+                FrameEdge::Following(offset)
+            });
         }
         let [key] = order else {
-            let message = "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column";
+            let message =
+                "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column";
             return fault(SqlState::WINDOWING_ERROR, -1, message);
         };
         self.range_edge(key, offset, precedes)
@@ -231,10 +264,20 @@ impl Binder<'_> {
             ty if ty.is_float() => Type::Float8,
             Type::Numeric => Type::Numeric,
             Type::Timestamp | Type::Timestamptz | Type::Interval => Type::Interval,
-            ty => return Err(Error::unsupported(format!("RANGE with an offset for column type {ty}"))),
+            ty => {
+                return Err(Error::unsupported(format!(
+                    "RANGE with an offset for column type {ty}"
+                )));
+            }
         };
-        if offset_type == Type::Int8 && offset.ty.category() == Category::Numeric && !offset.ty.is_integer() {
-            return Err(Error::unsupported(format!("RANGE over integers with an offset of type {}", offset.ty)));
+        if offset_type == Type::Int8
+            && offset.ty.category() == Category::Numeric
+            && !offset.ty.is_integer()
+        {
+            return Err(Error::unsupported(format!(
+                "RANGE over integers with an offset of type {}",
+                offset.ty
+            )));
         }
         let offset = self.demand(offset, offset_type, "RANGE")?;
         let symbol = if precedes == key.order.descending { "+" } else { "-" };
@@ -245,14 +288,16 @@ impl Binder<'_> {
     pub(super) fn apply_windows(&mut self, mut relation: Relation) -> Relation {
         for mut window in std::mem::take(&mut self.scope_mut().windows) {
             // A key is computed once to sort by and once to find peers by, and must come out alike.
-            let keys = window.partition.iter_mut().chain(window.order.iter_mut().map(|key| &mut key.expr));
+            let keys =
+                window.partition.iter_mut().chain(window.order.iter_mut().map(|key| &mut key.expr));
             let pin = |key: &mut Expr| {
                 let slot = self.new_slot();
                 (slot, std::mem::replace(key, key.in_slot(slot)))
             };
             relation = relation.compute(keys.filter(|key| key.is_volatile()).map(pin).collect());
             let ascending = |expr: &Expr| SortKey { expr: expr.clone(), order: Order::ASCENDING };
-            let order: Vec<_> = window.partition.iter().map(ascending).chain(window.order.clone()).collect();
+            let order: Vec<_> =
+                window.partition.iter().map(ascending).chain(window.order.clone()).collect();
             if !order.is_empty() {
                 relation = relation.then(Stage::Sort(order));
             }

@@ -38,10 +38,22 @@ enum State {
     /// Its own text is being bound, and may not mention it here.
     Open,
     /// `select` is there until its first mention takes it.
-    Inlined { select: Option<Box<Select>>, text: Box<SelectStmt> },
-    Shared { shared: Arc<Shared>, cache: CacheId, volatile: bool, is_unread: bool },
+    Inlined {
+        select: Option<Box<Select>>,
+        text: Box<SelectStmt>,
+    },
+    Shared {
+        shared: Arc<Shared>,
+        cache: CacheId,
+        volatile: bool,
+        is_unread: bool,
+    },
     /// Within its recursive arm, it stands for the rows of the last round.
-    Work { cache: CacheId, round: Slot, is_unread: bool },
+    Work {
+        cache: CacheId,
+        round: Slot,
+        is_unread: bool,
+    },
     Written(CacheId),
 }
 
@@ -79,11 +91,17 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn define(&mut self, cte: &CommonTableExpr, recursive: bool, is_top: bool) -> Result<(Vec<Output>, State)> {
+    fn define(
+        &mut self,
+        cte: &CommonTableExpr,
+        recursive: bool,
+        is_top: bool,
+    ) -> Result<(Vec<Output>, State)> {
         let text = match tree::given(tree::inner(&cte.ctequery))? {
             NodeEnum::SelectStmt(text) => text,
             _ if !is_top => {
-                let message = "WITH clause containing a data-modifying statement must be at the top level";
+                let message =
+                    "WITH clause containing a data-modifying statement must be at the top level";
                 return fault(SqlState::FEATURE_NOT_SUPPORTED, cte.location, message);
             }
             statement => {
@@ -116,8 +134,14 @@ impl Binder<'_> {
     }
 
     /// Binds a union whose second arm may mention it. Gives nothing if it turns out not to.
-    fn recursion(&mut self, cte: &CommonTableExpr, text: &SelectStmt, volatiles: usize) -> Result<Option<Select>> {
-        let (level, work, round) = (self.scopes.len() - 1, self.planner.new_cache(), self.new_slot());
+    fn recursion(
+        &mut self,
+        cte: &CommonTableExpr,
+        text: &SelectStmt,
+        volatiles: usize,
+    ) -> Result<Option<Select>> {
+        let (level, work, round) =
+            (self.scopes.len() - 1, self.planner.new_cache(), self.new_slot());
         let mut arms = self.in_new_scope(|binder| {
             binder.with_queries(text.with_clause.as_ref(), false)?;
             let mut initial = binder.select(tree::given(text.larg.as_deref())?)?;
@@ -129,16 +153,20 @@ impl Binder<'_> {
             Ok(vec![initial, binder.select(tree::given(text.rarg.as_deref())?)?])
         })?;
         let own = tree::given(self.scopes[level].ctes.last_mut())?;
-        if let State::Work { is_unread: true, .. } = std::mem::replace(&mut own.state, State::Open) {
+        if let State::Work { is_unread: true, .. } = std::mem::replace(&mut own.state, State::Open)
+        {
             return Ok(None);
         }
         if has_own_clauses(text) {
-            return Err(Error::unsupported("ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query"));
+            return Err(Error::unsupported(
+                "ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query",
+            ));
         }
         let initial = arms[0].outputs.clone();
         let outputs = self.unify_arms("UNION", &mut arms)?;
         for ((first, overall), number) in initial.iter().zip(&outputs).zip(1..) {
-            let [first_type, overall_type] = [first, overall].map(|o| o.expr.ty.format(o.expr.typmod));
+            let [first_type, overall_type] =
+                [first, overall].map(|o| o.expr.ty.format(o.expr.typmod));
             if first_type != overall_type {
                 let message = format!(
                     "recursive query \"{}\" column {number} has type {first_type} in non-recursive \
@@ -154,7 +182,9 @@ impl Binder<'_> {
         let (mut arms, mut free) = self.plan_arms(arms);
         free.remove(&round);
         let (step, initial, distinct) = (arms.remove(1), arms.remove(0), !text.all);
-        let step = |slots| Step::Recursion(Arc::new(Recursion { initial, step, distinct, work, round, slots }));
+        let step = |slots| {
+            Step::Recursion(Arc::new(Recursion { initial, step, distinct, work, round, slots }))
+        };
         Ok(Some(self.source(outputs, UNKNOWN_ROWS, free, self.volatiles > volatiles, step)))
     }
 
@@ -170,8 +200,13 @@ impl Binder<'_> {
         }
         let cte = &mut self.scopes[level].ctes[position];
         let columns = cte.columns.clone();
-        let mut replay =
-            Replay { name: name.to_owned(), cache: CacheId(0), shared: None, is_first: false, slots: Vec::new() };
+        let mut replay = Replay {
+            name: name.to_owned(),
+            cache: CacheId(0),
+            shared: None,
+            is_first: false,
+            slots: Vec::new(),
+        };
         let (rows, free, volatile) = match &mut cte.state {
             State::Inlined { select, .. } => {
                 return Ok(select.take().map(|select| Select { outputs: columns, ..*select }));
@@ -205,7 +240,8 @@ impl Binder<'_> {
         };
         let state = select.and_then(|mut select| {
             for (output, column) in select.outputs.iter_mut().zip(&hidden[0].columns) {
-                output.expr = self.coerce(output.expr.clone(), column.expr.ty, CastContext::Implicit)?;
+                output.expr =
+                    self.coerce(output.expr.clone(), column.expr.ty, CastContext::Implicit)?;
             }
             Ok(self.share(select, false))
         });
@@ -224,9 +260,10 @@ impl State {
                 let message = format!("WITH query \"{name}\" does not have a RETURNING clause");
                 Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
             }
-            State::Work { .. } => {
-                Error::new(SqlState::INVALID_RECURSION, format!("{reference} not appear more than once"))
-            }
+            State::Work { .. } => Error::new(
+                SqlState::INVALID_RECURSION,
+                format!("{reference} not appear more than once"),
+            ),
             _ => {
                 let message = format!("{reference} appear only after UNION, in its recursive term");
                 Error::new(SqlState::INVALID_RECURSION, message)

@@ -9,8 +9,15 @@ use crate::expr::{Expr, Op};
 use crate::plan::{Choice, Output, Plan, Query, Scan, Span, Step};
 
 /// If `frame` has counted a run, each step also shows the rows that it gave in all.
-pub fn describe(title: Option<&str>, plan: Option<&Plan>, outputs: &[Output], costs: bool, frame: &Frame) -> Vec<String> {
-    let mut printer = Printer { lines: title.into_iter().map(str::to_owned).collect(), costs, frame };
+pub fn describe(
+    title: Option<&str>,
+    plan: Option<&Plan>,
+    outputs: &[Output],
+    costs: bool,
+    frame: &Frame,
+) -> Vec<String> {
+    let mut printer =
+        Printer { lines: title.into_iter().map(str::to_owned).collect(), costs, frame };
     plan.into_iter().for_each(|plan| printer.plan(plan, usize::from(title.is_some())));
     outputs.iter().for_each(|output| printer.subqueries(&output.expr, 1));
     printer.lines
@@ -72,7 +79,9 @@ fn parts(step: &Step) -> (String, Vec<&Plan>, Vec<&Expr>) {
             });
             return (scan_title(scan), Vec::new(), keys.chain(&scan.filter).collect());
         }
-        Step::Filter(over) => return ("Filter".into(), vec![&over.input], over.task.iter().collect()),
+        Step::Filter(over) => {
+            return ("Filter".into(), vec![&over.input], over.task.iter().collect());
+        }
         Step::Compute(over) => {
             let exprs = over.task.iter().map(|(_, expr)| expr).collect();
             return ("Compute".into(), vec![&over.input], exprs);

@@ -158,7 +158,8 @@ impl Frame {
 
     pub(super) fn recall<T: Any>(&mut self, cache: CacheId, free: &[Slot]) -> Option<&mut T> {
         let cached = self.caches.get_mut(&cache)?;
-        let is_unchanged = |(slot, then): (&Slot, _)| is_identical(&self.slots[slot.0 as usize], then);
+        let is_unchanged =
+            |(slot, then): (&Slot, _)| is_identical(&self.slots[slot.0 as usize], then);
         let is_fresh = free.iter().zip(&cached.basis).all(is_unchanged);
         cached.content.downcast_mut().filter(|_| is_fresh)
     }
@@ -199,7 +200,10 @@ impl Charge {
         frame: &mut Frame,
         row: impl IntoIterator<Item = &'a Value>,
     ) -> Result<()> {
-        self.add(frame, ROW_OVERHEAD_BYTES + row.into_iter().map(Value::memory_bytes).sum::<usize>())
+        self.add(
+            frame,
+            ROW_OVERHEAD_BYTES + row.into_iter().map(Value::memory_bytes).sum::<usize>(),
+        )
     }
 }
 

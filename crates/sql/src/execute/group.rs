@@ -48,7 +48,12 @@ impl Grouper {
         Grouper { plan: plan.clone(), input: Some(plan.input.open()), groups, charge }
     }
 
-    async fn gather(&mut self, mut input: Cursor, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+    async fn gather(
+        &mut self,
+        mut input: Cursor,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
         let plan = self.plan.clone();
         let Grouping { keys, calls } = &plan.task;
         let mut positions = FxHashMap::<Vec<Value>, usize>::default();

@@ -94,7 +94,11 @@ impl Probing {
     }
 
     /// Restores the next row that matches, and returns its position in the table.
-    async fn advance(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<usize>> {
+    async fn advance(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Option<usize>> {
         let table = match &self.table {
             Some(table) => table,
             None => {

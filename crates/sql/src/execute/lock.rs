@@ -26,7 +26,12 @@ pub(super) struct Locking {
 impl Locking {
     pub fn new(plan: &Arc<Over<Locks>>, appetite: Appetite) -> Locking {
         let input = plan.input.open_for(appetite.loosened());
-        Locking { plan: plan.clone(), input, given: FxHashSet::default(), charge: Charge::default() }
+        Locking {
+            plan: plan.clone(),
+            input,
+            given: FxHashSet::default(),
+            charge: Charge::default(),
+        }
     }
 }
 
@@ -64,7 +69,8 @@ async fn claim(lock: &RowLock, context: &mut Context<'_>, frame: &mut Frame) -> 
         let skip = lock.contention == Contention::Skip;
         return if skip { Ok(false) } else { Err(row_is_locked(table)) };
     }
-    let found = context.kv.get(table.rows, key, lock.access, Sees::EarlierStatements).await.sql()?;
+    let found =
+        context.kv.get(table.rows, key, lock.access, Sees::EarlierStatements).await.sql()?;
     let Some(stored) = found else { return Ok(false) };
     row::decode(table, &stored, lock.decoded, frame.row_mut(&lock.row))?;
     if lock.once {

@@ -141,7 +141,11 @@ impl Query {
     }
 }
 
-async fn values(exprs: &[Expr], context: &mut Context<'_>, frame: &mut Frame) -> Result<Vec<Value>> {
+async fn values(
+    exprs: &[Expr],
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<Vec<Value>> {
     let mut values = Vec::with_capacity(exprs.len());
     for expr in exprs {
         values.push(expr.value(context, frame).await?);

@@ -58,11 +58,13 @@ async fn add_span(
         let key = if list.is_none() { &mut head } else { &mut tail };
         match choice {
             Choice::Null => push_part(key, part, &Value::Null),
-            Choice::One(expr) | Choice::Any(expr) => match (choice, expr.value(context, frame).await?) {
-                (_, Value::Null) => return Ok(()),
-                (Choice::Any(_), Value::Array(array)) => list = Some((part, array)),
-                (_, value) => push_part(key, part, &value),
-            },
+            Choice::One(expr) | Choice::Any(expr) => {
+                match (choice, expr.value(context, frame).await?) {
+                    (_, Value::Null) => return Ok(()),
+                    (Choice::Any(_), Value::Array(array)) => list = Some((part, array)),
+                    (_, value) => push_part(key, part, &value),
+                }
+            }
         }
     }
     let lower = edge(span.lower.as_ref(), context, frame).await?;
@@ -95,13 +97,22 @@ async fn add_span(
 /// A value, and whether it is included.
 type Bound = (Value, bool);
 
-async fn edge(edge: Option<&Edge>, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<Bound>> {
+async fn edge(
+    edge: Option<&Edge>,
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<Option<Bound>> {
     let Some(edge) = edge else { return Ok(None) };
     Ok(Some((edge.value.value(context, frame).await?, edge.inclusive)))
 }
 
 /// The keys with this prefix whose next part lies between two bounds, and so is not NULL.
-fn between(prefix: &[u8], part: &IndexPart, lower: Option<&Bound>, upper: Option<&Bound>) -> KeyRange {
+fn between(
+    prefix: &[u8],
+    part: &IndexPart,
+    lower: Option<&Bound>,
+    upper: Option<&Bound>,
+) -> KeyRange {
     let keys_of = |value: &Value| {
         let mut key = prefix.to_vec();
         push_part(&mut key, part, value);

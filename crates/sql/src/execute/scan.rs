@@ -72,7 +72,8 @@ impl Scanning {
                 }
                 Some(Stretch::Range(range)) => {
                     let (direction, sees) = (self.plan.path.direction, Sees::EarlierStatements);
-                    self.open = Some(kv::Scan { index, range, direction, access, sees, limit: None });
+                    self.open =
+                        Some(kv::Scan { index, range, direction, access, sees, limit: None });
                 }
             }
         }

@@ -178,7 +178,9 @@ impl Operator for Limiting {
         let ties = &self.plan.task.ties;
         if self.to_give == 0 {
             let Some(last) = &self.last_ties else { return Ok(false) };
-            return Ok(input.next(context, frame).await? && values(ties, context, frame).await? == *last);
+            return Ok(
+                input.next(context, frame).await? && values(ties, context, frame).await? == *last
+            );
         }
         while self.to_skip > 0 && input.next(context, frame).await? {
             self.to_skip -= 1;

@@ -29,7 +29,12 @@ impl Subquery {
         Ok(value)
     }
 
-    async fn scalar(&self, expr: &Expr, context: &mut Context<'_>, frame: &mut Frame) -> Result<Value> {
+    async fn scalar(
+        &self,
+        expr: &Expr,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Value> {
         let mut cursor = self.plan.open();
         if !cursor.next(context, frame).await? {
             return Ok(Value::Null);

@@ -28,10 +28,13 @@ struct Partition {
     rows: Vec<Row>,
     /// Where each group of peers starts, and last where the partition ends.
     starts: Vec<usize>,
-    /// For each call, the rows that its aggregate has taken so far.
-    running: Vec<Option<(Box<dyn Accumulator>, Range<usize>)>>,
+    /// One for each call.
+    running: Vec<Option<Running>>,
     charge: Charge,
 }
+
+/// An aggregate, and the rows that it has taken so far.
+type Running = (Box<dyn Accumulator>, Range<usize>);
 
 struct Row {
     carried: Vec<Value>,
@@ -47,7 +50,11 @@ impl Windowing {
         Windowing { plan: plan.clone(), input, partition, ahead: None, position: 0 }
     }
 
-    async fn read(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Option<(Vec<Value>, Row)>> {
+    async fn read(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Option<(Vec<Value>, Row)>> {
         if !self.input.next(context, frame).await? {
             return Ok(None);
         }
@@ -174,7 +181,8 @@ impl Partition {
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<Value> {
-        let extends = |(_, taken): &(_, Range<usize>)| taken.start == rows.start && taken.end <= rows.end;
+        let extends =
+            |(_, taken): &(_, Range<usize>)| taken.start == rows.start && taken.end <= rows.end;
         let (mut accumulator, taken) = match self.running[number].take().filter(extends) {
             Some(running) => running,
             None => (call.accumulator()?, rows.start..rows.start),
@@ -190,7 +198,13 @@ impl Partition {
         result
     }
 
-    fn compute(&self, function: &WindowFunction, number: usize, at: usize, rows: Range<usize>) -> Result<Value> {
+    fn compute(
+        &self,
+        function: &WindowFunction,
+        number: usize,
+        at: usize,
+        rows: Range<usize>,
+    ) -> Result<Value> {
         let arguments = |at: usize| self.rows[at].arguments[number].as_deref().unwrap_or_default();
         let value_at = |at: Option<usize>| at.map(|at| arguments(at)[0].clone());
         let (total, peers) = (self.rows.len(), self.rows[at].peers);
@@ -201,7 +215,9 @@ impl Partition {
             (WindowFunction::PercentRank, _) => {
                 Value::Float(self.starts[peers] as f64 / (total - 1).max(1) as f64)
             }
-            (WindowFunction::CumeDist, _) => Value::Float(self.starts[peers + 1] as f64 / total as f64),
+            (WindowFunction::CumeDist, _) => {
+                Value::Float(self.starts[peers + 1] as f64 / total as f64)
+            }
             (WindowFunction::Ntile, [Value::Int(buckets)]) => {
                 let state = SqlState::INVALID_ARGUMENT_FOR_NTILE_FUNCTION;
                 Value::Int(bucket(at, total, positive(*buckets, "ntile", state)?) as i64 + 1)

@@ -112,7 +112,11 @@ impl Effect {
         }
     }
 
-    pub(super) async fn perform(&self, arguments: &[Value], context: &mut Context<'_>) -> Result<Value> {
+    pub(super) async fn perform(
+        &self,
+        arguments: &[Value],
+        context: &mut Context<'_>,
+    ) -> Result<Value> {
         match self.body {
             Body::Action(body) if !arguments.iter().any(Value::is_null) => {
                 body(arguments, context).await
@@ -170,7 +174,11 @@ async fn sleep(seconds: &Value, context: &mut Context<'_>) -> Value {
 /// The schemas of the search path that exist.
 fn schemas<'a>(context: &'a Context<'_>) -> impl Iterator<Item = Value> + 'a {
     let catalog = context.catalog();
-    context.search_path().iter().filter(|name| catalog.schema_named(name).is_some()).map(Value::text)
+    context
+        .search_path()
+        .iter()
+        .filter(|name| catalog.schema_named(name).is_some())
+        .map(Value::text)
 }
 
 /// Reads a `regclass`: a number, or a name as it would be written in SQL.

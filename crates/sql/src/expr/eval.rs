@@ -49,10 +49,16 @@ impl Expr {
 
 impl Op {
     /// Computes only as many of the operands as it needs.
-    fn compute(&self, operands: &[Expr], context: &mut Context<'_>, inputs: Inputs) -> Result<Value> {
+    fn compute(
+        &self,
+        operands: &[Expr],
+        context: &mut Context<'_>,
+        inputs: Inputs,
+    ) -> Result<Value> {
         match (self, operands) {
             (Op::Compare(comparison), [left, right])
-                if let (Some(left), Some(right)) = (left.at_hand(inputs), right.at_hand(inputs)) =>
+                if let (Some(left), Some(right)) =
+                    (left.at_hand(inputs), right.at_hand(inputs)) =>
             {
                 Ok(both(left, right).map(|()| comparison.holds(left.cmp(right))).into())
             }
@@ -66,7 +72,8 @@ impl Op {
                 decide(true, matches)
             }
             (Op::And | Op::Or, _) => {
-                let truths = operands.iter().map(|term| Ok(term.compute(context, inputs)?.as_bool()));
+                let truths =
+                    operands.iter().map(|term| Ok(term.compute(context, inputs)?.as_bool()));
                 decide(*self == Op::Or, truths)
             }
             (Op::Case, [arms @ .., otherwise]) => {
@@ -114,10 +121,13 @@ impl Op {
             (Op::Greatest, _) => present().rev().max().cloned().unwrap_or_default(),
             (Op::Least, _) => present().min().cloned().unwrap_or_default(),
             (Op::Array(element), _) => Value::array(*element, values.to_vec()),
-            (Op::Row { types, .. }, _) => Value::record(types.iter().copied().zip(values.iter().cloned()))?,
-            (Op::In, [tested, list @ ..]) => {
-                decide(true, list.iter().map(|item| Ok(both(tested, item).map(|()| tested == item))))?
+            (Op::Row { types, .. }, _) => {
+                Value::record(types.iter().copied().zip(values.iter().cloned()))?
             }
+            (Op::In, [tested, list @ ..]) => decide(
+                true,
+                list.iter().map(|item| Ok(both(tested, item).map(|()| tested == item))),
+            )?,
             (Op::Quantified { test, all }, [left, Value::Array(array)]) => {
                 let mut holds = |item: &Value| test.apply(&[left.clone(), item.clone()], context);
                 decide(!all, array.items.iter().map(|item| Ok(holds(item)?.as_bool())))?

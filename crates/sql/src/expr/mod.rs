@@ -189,9 +189,9 @@ impl Expr {
         match (&self.kind, self.as_apply()) {
             (Kind::Slot(slot), _) => test(*slot),
             (_, Some((Op::Subquery(subquery), _))) => subquery.free.iter().any(|&slot| test(slot)),
-            (_, Some((Op::Let(own), operands))) => {
-                operands.iter().any(|operand| operand.any_slot(&mut |slot| slot != *own && test(slot)))
-            }
+            (_, Some((Op::Let(own), operands))) => operands
+                .iter()
+                .any(|operand| operand.any_slot(&mut |slot| slot != *own && test(slot))),
             (_, Some((_, operands))) => operands.iter().any(|operand| operand.any_slot(test)),
             (_, None) => false,
         }

@@ -16,16 +16,25 @@ pub enum Op {
     Effect(&'static Effect),
     /// An operator that is the order of values itself, so that an index or a hash can answer it.
     Compare(Comparison),
-    Cast { from: Type, to: Type },
+    Cast {
+        from: Type,
+        to: Type,
+    },
     /// Fits a value to a length or a precision.
-    Fit { ty: Type, typmod: Typmod, context: CastContext },
+    Fit {
+        ty: Type,
+        typmod: Typmod,
+        context: CastContext,
+    },
     And,
     Or,
     Not,
     IsNull,
     IsNotNull,
     /// IS NULL or IS NOT NULL of a row, which asks it of every field.
-    FieldsAre { null: bool },
+    FieldsAre {
+        null: bool,
+    },
     /// IS DISTINCT FROM, by this equality.
     Distinct(Box<Op>),
     NullIf(Box<Op>),
@@ -37,16 +46,24 @@ pub enum Op {
     /// Whether the first operand equals any other.
     In,
     /// ANY or ALL of an array.
-    Quantified { test: Box<Op>, all: bool },
+    Quantified {
+        test: Box<Op>,
+        all: bool,
+    },
     /// Whether a value or a row is in an array that is sorted and has no duplicates.
-    InSorted { row: bool },
+    InSorted {
+        row: bool,
+    },
     /// An array of items of this type.
     Array(Type),
     Subscript,
     /// An array, a lower bound and an upper one.
     Slice,
     /// The whole row of something in FROM has its columns' names. `ROW(...)` has none.
-    Row { types: Vec<Type>, names: Vec<Text> },
+    Row {
+        types: Vec<Type>,
+        names: Vec<Text>,
+    },
     Field(usize),
     /// Puts the first operand in the slot, so that the second may use it twice and compute it once.
     Let(Slot),

@@ -60,7 +60,12 @@ impl Planner<'_> {
 
     /// One run of `relation` under `conditions`. It takes time in proportion to the relation's
     /// size, because joins within it are not ordered but judged by their cheapest side.
-    pub(super) fn estimate(&self, relation: &Relation, conditions: &[Expr], wish: Wish) -> Estimate {
+    pub(super) fn estimate(
+        &self,
+        relation: &Relation,
+        conditions: &[Expr],
+        wish: Wish,
+    ) -> Estimate {
         match relation {
             Relation::Table(source) => self.path(source, conditions, wish).estimate(conditions),
             Relation::Source(source) => {

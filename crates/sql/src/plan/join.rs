@@ -155,7 +155,12 @@ impl Planner<'_> {
     }
 
     /// The cost of all runs of `relation`, the rows of one run, and whether to hash it.
-    fn repeated(&self, relation: &Relation, conditions: &[Expr], repeat: &Repeat) -> (f64, f64, bool) {
+    fn repeated(
+        &self,
+        relation: &Relation,
+        conditions: &[Expr],
+        repeat: &Repeat,
+    ) -> (f64, f64, bool) {
         let each = self.estimate(relation, conditions, Wish::default());
         let looked_up = each.cost * repeat.runs;
         if repeat.runs <= 1.0 || !relation.free().is_disjoint(&repeat.varying) {
@@ -180,7 +185,8 @@ impl Planner<'_> {
     }
 
     pub(super) fn hash(&mut self, relation: Relation, mut demand: Demand) -> Planned {
-        let is_fixed = |test: &mut Expr| !test.is_volatile() && !test.reads_any(&demand.repeat.varying);
+        let is_fixed =
+            |test: &mut Expr| !test.is_volatile() && !test.reads_any(&demand.repeat.varying);
         let fixed = demand.conditions.extract_if(.., is_fixed).collect();
         let (hashed, rest) = self.hashed(relation, fixed, demand);
         let rows = match hashed.keys.is_empty() {
@@ -220,7 +226,13 @@ impl Planner<'_> {
         (Arc::new(Hashed { input: input.plan, keys, probes, carried, free, cache }), rest)
     }
 
-    fn left_join(&mut self, left: Relation, right: Relation, on: Vec<Expr>, above: Demand) -> Planned {
+    fn left_join(
+        &mut self,
+        left: Relation,
+        right: Relation,
+        on: Vec<Expr>,
+        above: Demand,
+    ) -> Planned {
         let (left_slots, right_slots) = (left.defines(), right.defines());
         let is_late = |test: &Expr| test.is_volatile() || test.reads_any(&right_slots);
         let (late, early): (Vec<_>, Vec<_>) = above.conditions.into_iter().partition(is_late);
@@ -240,12 +252,19 @@ impl Planner<'_> {
         };
         let Planned { plan: left, ordered } = self.meet(left, demand);
         let repeat = above.repeat.within(&left_slots, left.rows);
-        let right = self.meet(right, Demand { conditions: on, needed, repeat, ..Demand::default() });
+        let right =
+            self.meet(right, Demand { conditions: on, needed, repeat, ..Demand::default() });
         let plan = nest(left, right.plan, Some(padding)).filter(late);
         Planned { plan, ordered: ordered && wish.is_some() }
     }
 
-    fn full_join(&mut self, left: Relation, right: Relation, on: Vec<Expr>, above: Demand) -> Planned {
+    fn full_join(
+        &mut self,
+        left: Relation,
+        right: Relation,
+        on: Vec<Expr>,
+        above: Demand,
+    ) -> Planned {
         let varying = left.defines();
         let mut needed = above.needed;
         above.conditions.iter().for_each(|condition| condition.add_slots(&mut needed));

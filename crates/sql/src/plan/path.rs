@@ -168,7 +168,8 @@ impl Matcher<'_> {
         };
         let rows: f64 = spans.iter().map(rows_in).sum();
         let single = pointed && rows <= 1.0;
-        let direction = if single { Some(Direction::Forward) } else { self.direction(&spans, order) };
+        let direction =
+            if single { Some(Direction::Forward) } else { self.direction(&spans, order) };
         let clustered = index.entries == self.source.row.table.rows;
         let path = Path {
             index: Some(self.shape.position),
@@ -258,9 +259,8 @@ impl Matcher<'_> {
                 && spans.iter().all(|span| span.equal.get(part) == choice)
         };
         let parts = &self.shape.parts;
-        let is_constant = |key: &SortKey| {
-            (0..parts.len()).any(|part| parts[part] == key.expr && is_fixed(part))
-        };
+        let is_constant =
+            |key: &SortKey| (0..parts.len()).any(|part| parts[part] == key.expr && is_fixed(part));
         let mut varying = (0..parts.len()).filter(|&part| !is_fixed(part));
         let mut backward = None;
         for key in order.iter().filter(|key| !is_constant(key)) {

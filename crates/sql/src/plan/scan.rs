@@ -68,7 +68,12 @@ impl Planner<'_> {
         Planned { plan, ordered: candidate.ordered }
     }
 
-    pub(super) fn lock(&mut self, input: Relation, claims: &[Claim], mut demand: Demand) -> Planned {
+    pub(super) fn lock(
+        &mut self,
+        input: Relation,
+        claims: &[Claim],
+        mut demand: Demand,
+    ) -> Planned {
         let skipping = claims.iter().filter(|claim| claim.contention == Contention::Skip);
         let unlocked: SlotSet = skipping.flat_map(|claim| claim.row.slots()).collect();
         let mut recheck = demand.conditions.clone();
@@ -111,7 +116,8 @@ fn apply_claim(scan: &mut Scan, claim: &RowLock, exact: bool) -> bool {
         scan.entry_access = Access::EXCLUSIVE;
     }
     let reads = scan.access.reads();
-    scan.access = if exact { scan.access | claim.access } else { Access::new(reads, reads & writes) };
+    scan.access =
+        if exact { scan.access | claim.access } else { Access::new(reads, reads & writes) };
     exact
 }
 

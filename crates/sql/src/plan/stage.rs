@@ -83,7 +83,10 @@ pub enum FrameEdge {
     Preceding(Expr),
     Following(Expr),
     /// In a RANGE frame: the value of the sort key at the edge, and the offset that led there.
-    Key { edge: Expr, offset: Expr },
+    Key {
+        edge: Expr,
+        offset: Expr,
+    },
 }
 
 #[derive(Clone, PartialEq)]

@@ -10,8 +10,11 @@
 
 pub mod database;
 pub mod driver;
+pub mod failover;
 pub mod latency;
 pub mod local;
 pub mod pgbench;
 pub mod process;
 pub mod report;
+pub mod tenants;
+pub mod tpcc;

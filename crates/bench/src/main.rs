@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use rookery_bench::pgbench;
 use rookery_bench::report::Format;
+use rookery_bench::{failover, pgbench, tenants, tpcc};
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
 #[derive(Parser)]
@@ -22,6 +22,13 @@ struct Arguments {
 enum Command {
     /// Unmodified pgbench: its load, then its scripts in every protocol mode.
     Pgbench(pgbench::Options),
+    /// TPC-C, with interactive statements and no think time.
+    #[command(subcommand)]
+    Tpcc(Box<tpcc::Options>),
+    /// Thousands of small tenants on a local cluster: creating, keeping and waking them.
+    Tenants(tenants::Options),
+    /// Kill a local cluster's leader under load, and then all its nodes.
+    Failover(failover::Options),
 }
 
 #[tokio::main]
@@ -40,5 +47,8 @@ async fn main() -> ExitCode {
 async fn run(command: Command, format: Format) -> Result<()> {
     match command {
         Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
+        Command::Tpcc(options) => format.publish(&tpcc::run(*options).await?),
+        Command::Tenants(options) => format.publish(&tenants::run(options).await?),
+        Command::Failover(options) => format.publish(&failover::run(options).await?),
     }
 }

@@ -115,7 +115,10 @@ impl Context<'_> {
     pub(crate) async fn rely_on(&mut self, entries: &[Oid]) -> Result<()> {
         for &oid in entries {
             if let Err(place) = self.state.locked.binary_search(&oid) {
-                self.kv.lock(IndexId::CATALOG, &oid.key(), Access::EXISTS, Wait::Yes).await.sql()?;
+                self.kv
+                    .lock(IndexId::CATALOG, &oid.key(), Access::EXISTS, Wait::Yes)
+                    .await
+                    .sql()?;
                 self.state.locked.insert(place, oid);
             }
         }

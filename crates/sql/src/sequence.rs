@@ -36,7 +36,10 @@ impl Context<'_> {
             );
             return Err(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
         }
-        self.kv.sequence_set(*counter, SequenceState { last_value: value, is_called }).await.sql()?;
+        self.kv
+            .sequence_set(*counter, SequenceState { last_value: value, is_called })
+            .await
+            .sql()?;
         if is_called {
             self.session.drawn().values.insert(oid, value);
         }

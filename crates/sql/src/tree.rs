@@ -86,7 +86,8 @@ pub fn column_ref(name: &str) -> Node {
 /// `SELECT` of these expressions, from nothing.
 pub fn select_of(expressions: impl IntoIterator<Item = Node>) -> ast::SelectStmt {
     let target = |node| {
-        let target = ast::ResTarget { val: Some(Box::new(node)), location: -1, ..Default::default() };
+        let target =
+            ast::ResTarget { val: Some(Box::new(node)), location: -1, ..Default::default() };
         Node { node: Some(NodeEnum::ResTarget(Box::new(target))) }
     };
     ast::SelectStmt {
@@ -104,10 +105,16 @@ pub fn range_var(path: &[&str]) -> Result<ast::RangeVar> {
         [schema, name] => ["", schema, name],
         [database, schema, name] => [database, schema, name],
         _ => {
-            let message = format!("improper relation name (too many dotted names): {}", path.join("."));
+            let message =
+                format!("improper relation name (too many dotted names): {}", path.join("."));
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
     }
     .map(String::from);
-    Ok(ast::RangeVar { catalogname: database, schemaname: schema, relname: name, ..Default::default() })
+    Ok(ast::RangeVar {
+        catalogname: database,
+        schemaname: schema,
+        relname: name,
+        ..Default::default()
+    })
 }

@@ -174,7 +174,12 @@ impl Catalog {
     }
 
     /// [`Catalog::find`], or the error for a relation that is not there.
-    pub fn resolve(&self, search_path: &[String], schema: &str, name: &str) -> Result<Relation<'_>> {
+    pub fn resolve(
+        &self,
+        search_path: &[String],
+        schema: &str,
+        name: &str,
+    ) -> Result<Relation<'_>> {
         self.find(search_path, schema, name).ok_or_else(|| {
             let dot = if schema.is_empty() { "" } else { "." };
             let message = format!("relation \"{schema}{dot}{name}\" does not exist");

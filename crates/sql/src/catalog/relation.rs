@@ -94,9 +94,9 @@ impl ViewSource {
                 let mut table = Table { schema, name, ..Table::clone(table) };
                 table.columns.iter_mut().for_each(|column| column.name = name_then(column.id));
                 // Formulas speak of the present names, and a read can do without them.
-                table.indexes.retain(|index| {
-                    index.predicate.is_none() && index.plain_columns().is_some()
-                });
+                table
+                    .indexes
+                    .retain(|index| index.predicate.is_none() && index.plain_columns().is_some());
                 table.indexes.iter_mut().for_each(|index| index.name.clear());
                 Entry::Table(Arc::new(table))
             }

@@ -43,7 +43,10 @@ pub enum ColumnDefault {
     Expression(Formula),
     /// `nextval` of a sequence, as `serial` makes it.
     Sequence(Oid),
-    Identity { sequence: Oid, always: bool },
+    Identity {
+        sequence: Oid,
+        always: bool,
+    },
     /// Computed from the other columns whenever they are written.
     Generated(Formula),
 }

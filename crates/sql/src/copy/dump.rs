@@ -52,7 +52,9 @@ impl Dump {
             Some(NodeEnum::SelectStmt(select)) if ddl::destination(select).is_some() => {
                 return refused("COPY (SELECT INTO) is not supported");
             }
-            Some(NodeEnum::SelectStmt(select)) => Source::Query(Arc::new(binder.query(select, &[])?)),
+            Some(NodeEnum::SelectStmt(select)) => {
+                Source::Query(Arc::new(binder.query(select, &[])?))
+            }
             Some(statement) => Source::Write(write::bind(binder, statement)?),
         };
         let columns = describe(match &source {

@@ -90,7 +90,8 @@ impl Format {
     fn set(&mut self, option: &ast::DefElem, columns: &[&str]) -> Result<()> {
         let name = option.defname.as_str();
         let text = || {
-            let missing = || Error::new(SqlState::SYNTAX_ERROR, format!("{name} requires a parameter"));
+            let missing =
+                || Error::new(SqlState::SYNTAX_ERROR, format!("{name} requires a parameter"));
             tree::option_text(option).ok_or_else(missing)
         };
         let byte = || match text()?.as_bytes() {
@@ -159,9 +160,8 @@ impl Format {
         }
         let is_special = |&byte: &u8| [self.delimiter, self.quote, b'\n', b'\r'].contains(&byte);
         let is_end_marker = self.force_quote.len() == 1 && field == b"\\.";
-        if !(force_quote || is_end_marker || field == self.null.as_bytes())
-            && !field.iter().any(is_special)
-        {
+        let is_ambiguous = is_end_marker || field == self.null.as_bytes();
+        if !(force_quote || is_ambiguous || field.iter().any(is_special)) {
             return out.extend_from_slice(field);
         }
         out.push(self.quote);
@@ -189,7 +189,9 @@ fn chosen(option: &ast::DefElem, columns: &[&str]) -> Result<Vec<bool>> {
         Some(NodeEnum::List(list)) => tree::names(&list.items),
         _ => {
             let name = &option.defname;
-            return Err(invalid(format!("argument to option \"{name}\" must be a list of column names")));
+            return Err(invalid(format!(
+                "argument to option \"{name}\" must be a list of column names"
+            )));
         }
     };
     if let Some(stranger) = names.iter().find(|name| !columns.contains(name)) {

@@ -45,7 +45,8 @@ impl Load {
         let names: Vec<&str> = positions.iter().map(|&at| &*table.columns[at].name).collect();
         let target = binder.add_table(&table, None);
         let others = (0..table.columns.len()).filter(|position| !positions.contains(position));
-        let defaults = others.map(|position| Ok((position, default_of(binder, &target, position)?)));
+        let defaults =
+            others.map(|position| Ok((position, default_of(binder, &target, position)?)));
         let defaults = defaults.collect::<Result<_>>()?;
         let filter = copy.where_clause.as_ref().map(|node| binder.condition(node, Clause::Where));
         Ok(Load {
@@ -102,7 +103,10 @@ impl CopyIn {
             };
             loaded.map_err(|mut error| {
                 let (table, column) = (&self.load.target.table.name, error.context.take());
-                error.with_context(format!("COPY {table}, line {line}{}", column.unwrap_or_default()))
+                error.with_context(format!(
+                    "COPY {table}, line {line}{}",
+                    column.unwrap_or_default()
+                ))
             })?;
             self.lines = line;
             if line.is_multiple_of(ROWS_BETWEEN_YIELDS) {
@@ -115,11 +119,15 @@ impl CopyIn {
         self.check_width()?;
         let (load, frame) = (&*self.load, &mut self.frame);
         let values = frame.row_mut(&load.target);
-        for ((column, &position), field) in load.columns().zip(&load.positions).zip(self.reader.fields()) {
+        for ((column, &position), field) in
+            load.columns().zip(&load.positions).zip(self.reader.fields())
+        {
             values[position] = match field {
                 None => Value::Null,
-                Some(field) => parse(load.format.kind, field, column, context.session.settings())
-                    .map_err(|error| in_column(error, load.format.kind, column, field))?,
+                Some(field) => {
+                    parse(load.format.kind, field, column, context.session.settings())
+                        .map_err(|error| in_column(error, load.format.kind, column, field))?
+                }
             };
         }
         for (position, default) in &load.defaults {
@@ -155,12 +163,14 @@ impl CopyIn {
         }
         let (given, width) = (self.reader.fields().len(), self.width());
         if given != width {
-            let message = format!("wrong number of fields in header line: got {given}, expected {width}");
+            let message =
+                format!("wrong number of fields in header line: got {given}, expected {width}");
             return Err(malformed(message));
         }
         for (number, (field, column)) in (1..).zip(self.reader.fields().zip(self.load.columns())) {
             if field != Some(column.name.as_bytes()) {
-                let (got, name) = (String::from_utf8_lossy(field.unwrap_or_default()), &column.name);
+                let (got, name) =
+                    (String::from_utf8_lossy(field.unwrap_or_default()), &column.name);
                 return Err(malformed(format!(
                     "column name mismatch in header line field {number}: got \"{got}\", expected \
                      \"{name}\""

@@ -103,7 +103,8 @@ impl Reader {
     fn split_text(&mut self, format: &Format, mut line: &[u8]) -> Result<()> {
         while self.fields.len() < FIELDS_MAX {
             let (raw, start) = (line, self.bytes.len());
-            let is_special = |&byte: &u8| byte == format.delimiter || byte == b'\\' || byte == b'\r';
+            let is_special =
+                |&byte: &u8| byte == format.delimiter || byte == b'\\' || byte == b'\r';
             loop {
                 let plain = line.iter().position(is_special).unwrap_or(line.len());
                 self.bytes.extend_from_slice(&line[..plain]);
@@ -181,7 +182,8 @@ impl Reader {
             self.start = self.buffer.len() - rest.len();
         }
         let (record, incomplete) = (rest, !rest.is_empty() && is_last);
-        let wait = || if incomplete { Err(malformed("unexpected EOF in COPY data")) } else { Ok(false) };
+        let wait =
+            || if incomplete { Err(malformed("unexpected EOF in COPY data")) } else { Ok(false) };
         let Some(count) = take(&mut rest).map(i16::from_be_bytes) else { return wait() };
         self.ended = count == -1;
         for _ in 0..count {
@@ -239,4 +241,58 @@ fn unescape<'a>(text: &'a [u8], out: &mut Vec<u8>) -> &'a [u8] {
 
 pub fn malformed(message: impl Into<String>) -> Error {
     Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_syntax::ast::NodeEnum;
+
+    use super::*;
+
+    /// The records in `data`, which must not depend on the size of its chunks.
+    fn read(options: &str, data: &[u8]) -> Result<String> {
+        let statement = rookery_syntax::parse(&format!("COPY t FROM STDIN ({options})"))?;
+        let Some(NodeEnum::CopyStmt(copy)) = &statement.tree else { unreachable!() };
+        let format = Format::parse(copy, &["a", "b"])?;
+        let in_chunks_of = |size| {
+            let (mut reader, mut shown) = (Reader::default(), Vec::new());
+            for chunk in data.chunks(size).chain([&[][..]]) {
+                reader.push(chunk)?;
+                while reader.advance(&format, chunk.is_empty())? {
+                    let fields =
+                        reader.fields().map(|f| String::from_utf8_lossy(f.unwrap_or(b"-")));
+                    shown.push(fields.collect::<Vec<_>>().join("|"));
+                }
+            }
+            Ok(shown.join(";"))
+        };
+        let whole = in_chunks_of(data.len());
+        (1..data.len()).for_each(|size| assert_eq!(in_chunks_of(size), whole, "chunks of {size}"));
+        whole
+    }
+
+    #[test]
+    fn text_has_escapes_nulls_and_an_end_marker() {
+        let data = b"a\\tb\t\\N\r\n\\\\N\t\\101\\x42\\q\nx\\\ny\t\n\\.\nignored\n";
+        assert_eq!(read("FORMAT text", data).unwrap(), "a\tb|-;\\N|ABq;x\ny|");
+        assert_eq!(read("FORMAT text", b"no\tnewline").unwrap(), "no|newline");
+    }
+
+    #[test]
+    fn csv_has_quotes_that_span_lines() {
+        let data = b"\"a,\"\"b\"\"\n\",\n\"\",c\\\n";
+        assert_eq!(read("FORMAT csv", data).unwrap(), "a,\"b\"\n|-;|c\\");
+        let options = "FORMAT csv, ESCAPE '\\', FORCE_NULL (a), FORCE_NOT_NULL (b)";
+        assert_eq!(read(options, b"\"\\\"\n\\\\\",x\n\"\",\n").unwrap(), "\"\n\\|x;-|");
+        assert!(read("FORMAT csv", b"a,\"b\n").is_err());
+    }
+
+    #[test]
+    fn binary_has_lengths_and_may_not_stop_within_a_row() {
+        let row = b"\0\x02\0\0\0\x02hi\xff\xff\xff\xff";
+        let data = [BINARY_SIGNATURE, b"\0\0\0\0\0\0\0\x01?", row, row, b"\xff\xff"].concat();
+        assert_eq!(read("FORMAT binary", &data).unwrap(), "hi|-;hi|-");
+        assert!(read("FORMAT binary", &data[..data.len() - 4]).is_err());
+        assert!(read("FORMAT binary", &data[1..]).is_err());
+    }
 }

@@ -39,9 +39,19 @@ impl Editor<'_, '_> {
     /// Whether a command is one of those that change no answer.
     fn admit_tuning(&self, command: &ast::AlterTableCmd) -> Result<bool> {
         match (command.subtype(), tree::inner(&command.def)) {
-            (Kind::AtChangeOwner, _) => self.admit_owner(tree::given(command.newowner.as_ref())?)?,
-            (Kind::AtSetRelOptions, Some(NodeEnum::List(list))) => admit_storage_options(&list.items)?,
-            (Kind::AtResetRelOptions | Kind::AtSetLogged | Kind::AtSetUnLogged | Kind::AtDropOids, _) => {}
+            (Kind::AtChangeOwner, _) => {
+                self.admit_owner(tree::given(command.newowner.as_ref())?)?
+            }
+            (Kind::AtSetRelOptions, Some(NodeEnum::List(list))) => {
+                admit_storage_options(&list.items)?
+            }
+            (
+                Kind::AtResetRelOptions
+                | Kind::AtSetLogged
+                | Kind::AtSetUnLogged
+                | Kind::AtDropOids,
+                _,
+            ) => {}
             _ => return Ok(false),
         }
         Ok(true)
@@ -61,7 +71,9 @@ impl Editor<'_, '_> {
                 Ok(at) => self.remove(&[Object::Column(oid, table.columns[at].id)], cascade),
                 Err(error) => self.skip_if(command.missing_ok, error),
             },
-            (Kind::AtAddConstraint, Some(NodeEnum::Constraint(new))) => self.add_constraint(oid, new),
+            (Kind::AtAddConstraint, Some(NodeEnum::Constraint(new))) => {
+                self.add_constraint(oid, new)
+            }
             (Kind::AtDropConstraint, _) => match Object::constraint(&table, name) {
                 Some(constraint) => self.remove(&[constraint], cascade),
                 None => self.skip_if(command.missing_ok, no_such_constraint(&table, name)),
@@ -119,7 +131,8 @@ impl Editor<'_, '_> {
         if column.generation().is_some() || fill.expr.volatility() == Volatility::Volatile {
             self.rewrite(oid, Some(Box::new(fill)))?;
         } else {
-            let value = fill.expr.value(self.context, &mut Frame::new(&fill.shape, Vec::new())).await?;
+            let value =
+                fill.expr.value(self.context, &mut Frame::new(&fill.shape, Vec::new())).await?;
             if !value.is_null() {
                 let mut missing = Vec::new();
                 cell::encode(&value, &mut missing);
@@ -157,7 +170,8 @@ impl Editor<'_, '_> {
         {
             let mut binder = self.binder();
             let row = binder.add_table(self.catalog.table(oid), None);
-            default_of(&mut binder, &row, position).map_err(|e| uncastable(e, "default for ", &new))?;
+            default_of(&mut binder, &row, position)
+                .map_err(|e| uncastable(e, "default for ", &new))?;
         }
         if let Some(ColumnDefault::Identity { sequence, .. }) = new.default {
             self.change_sequence(sequence, |sequence| super::sequence::retype(sequence, ty));
@@ -185,7 +199,8 @@ impl Editor<'_, '_> {
                 _ => continue,
             };
             let message = format!("cannot alter type of a column used by {user}");
-            let detail = format!("{} depends on column \"{}\"", self.describe(dependent), column.name);
+            let detail =
+                format!("{} depends on column \"{}\"", self.describe(dependent), column.name);
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_detail(detail));
         }
         Ok(())
@@ -194,11 +209,13 @@ impl Editor<'_, '_> {
     /// Has the constraints on a column checked again, since its values have changed.
     fn recheck(&mut self, oid: Oid, column: &Column) -> Result<()> {
         let table = self.catalog.table(oid);
-        let checks = table.checks.iter().filter(|check| check.condition.columns.contains(&column.id));
+        let checks =
+            table.checks.iter().filter(|check| check.condition.columns.contains(&column.id));
         let checks = checks.filter(|check| check.validated);
         self.jobs.extend(checks.map(|check| Job { table: oid, task: Task::Check(check.oid) }));
         let own = table.foreign_keys.iter().filter(|key| key.columns.contains(&column.id));
-        let theirs = self.catalog.references_to(oid).filter(|r| r.1.parent_columns.contains(&column.id));
+        let theirs =
+            self.catalog.references_to(oid).filter(|r| r.1.parent_columns.contains(&column.id));
         for (child, key) in own.map(|key| (table, key)).chain(theirs) {
             admit_types(child, key, self.catalog.table(key.parent))?;
             let job = Job { table: child.oid, task: Task::ForeignKey(key.oid) };
@@ -207,10 +224,19 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn set_default(&mut self, table: &Table, position: usize, command: &ast::AlterTableCmd) -> Result<()> {
+    fn set_default(
+        &mut self,
+        table: &Table,
+        position: usize,
+        command: &ast::AlterTableCmd,
+    ) -> Result<()> {
         let default = match (&table.columns[position].default, &command.def) {
-            (Some(ColumnDefault::Identity { .. }), _) => return Err(computed(table, position, "an identity")),
-            (Some(ColumnDefault::Generated(_)), _) => return Err(computed(table, position, "a generated")),
+            (Some(ColumnDefault::Identity { .. }), _) => {
+                return Err(computed(table, position, "an identity"));
+            }
+            (Some(ColumnDefault::Generated(_)), _) => {
+                return Err(computed(table, position, "a generated"));
+            }
             (_, Some(node)) => self.default(table.oid, position, node)?,
             (_, None) => None,
         };
@@ -223,7 +249,9 @@ impl Editor<'_, '_> {
         if !not_null && matches!(column.default, Some(ColumnDefault::Identity { .. })) {
             return Err(computed(table, position, "an identity"));
         }
-        if !not_null && table.primary_key().is_some_and(|key| key.inputs().any(|id| id == column.id)) {
+        if !not_null
+            && table.primary_key().is_some_and(|key| key.inputs().any(|id| id == column.id))
+        {
             let message = format!("column \"{}\" is in a primary key", column.name);
             return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
@@ -234,13 +262,24 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    async fn alter_identity(&mut self, table: &Table, position: usize, command: &ast::AlterTableCmd) -> Result<()> {
+    async fn alter_identity(
+        &mut self,
+        table: &Table,
+        position: usize,
+        command: &ast::AlterTableCmd,
+    ) -> Result<()> {
         let column = &table.columns[position];
         let default = match (tree::inner(&command.def), &column.default) {
             (Some(NodeEnum::Constraint(_)), _) if !column.not_null => {
-                return Err(unfit(table, position, "must be declared NOT NULL before identity can be added"));
+                return Err(unfit(
+                    table,
+                    position,
+                    "must be declared NOT NULL before identity can be added",
+                ));
             }
-            (Some(NodeEnum::Constraint(clause)), None) => Some(self.identity(table.oid, position, clause)?),
+            (Some(NodeEnum::Constraint(clause)), None) => {
+                Some(self.identity(table.oid, position, clause)?)
+            }
             (Some(NodeEnum::Constraint(_)), Some(ColumnDefault::Identity { .. })) => {
                 return Err(unfit(table, position, "is already an identity column"));
             }
@@ -260,7 +299,12 @@ impl Editor<'_, '_> {
                 self.change_table(table.oid, |table| table.columns[position].default = None);
                 return self.remove(&[Object::Sequence(sequence)], false);
             }
-            _ => return self.skip_if(command.missing_ok, unfit(table, position, "is not an identity column")),
+            _ => {
+                return self.skip_if(
+                    command.missing_ok,
+                    unfit(table, position, "is not an identity column"),
+                );
+            }
         };
         self.change_table(table.oid, |table| table.columns[position].default = default);
         Ok(())

@@ -29,7 +29,11 @@ enum Source<'a> {
 }
 
 impl Editor<'_, '_> {
-    pub fn define_column<'d>(&mut self, table: Oid, definition: &'d ast::ColumnDef) -> Result<Rest<'d>> {
+    pub fn define_column<'d>(
+        &mut self,
+        table: Oid,
+        definition: &'d ast::ColumnDef,
+    ) -> Result<Rest<'d>> {
         let type_name = tree::given(definition.type_name.as_ref())?;
         let serial = serial_type(type_name)?;
         let (ty, typmod) = match serial {
@@ -37,9 +41,12 @@ impl Editor<'_, '_> {
             None => self.column_type(definition)?,
         };
         let position = self.change_table(table, |t| append(t, &definition.colname, ty, typmod))?;
-        let of_table = format!("column \"{}\" of table \"{}\"", definition.colname, self.table(table).name);
-        let conflict = |what: &str| Error::new(SqlState::SYNTAX_ERROR, format!("{what} for {of_table}"));
-        let mut rest = Rest { position, source: serial.map(|_| Source::Serial), constraints: vec![] };
+        let of_table =
+            format!("column \"{}\" of table \"{}\"", definition.colname, self.table(table).name);
+        let conflict =
+            |what: &str| Error::new(SqlState::SYNTAX_ERROR, format!("{what} for {of_table}"));
+        let mut rest =
+            Rest { position, source: serial.map(|_| Source::Serial), constraints: vec![] };
         let (mut null, mut not_null) = (false, serial.is_some());
         for clause in each!(Constraint in definition.constraints) {
             match clause.contype() {
@@ -73,7 +80,9 @@ impl Editor<'_, '_> {
         let position = rest.position;
         let default = match rest.source {
             None => return Ok(()),
-            Some(Source::Serial) => Some(ColumnDefault::Sequence(self.own_sequence(table, position, &[])?)),
+            Some(Source::Serial) => {
+                Some(ColumnDefault::Sequence(self.own_sequence(table, position, &[])?))
+            }
             Some(Source::Clause(clause)) => match clause.contype() {
                 ConstrType::ConstrIdentity => Some(self.identity(table, position, clause)?),
                 ConstrType::ConstrGenerated => Some(self.generation(table, position, clause)?),
@@ -84,7 +93,12 @@ impl Editor<'_, '_> {
         refuse_chained_generation(self.catalog.table(table))
     }
 
-    pub fn default(&self, table: Oid, position: usize, node: &Node) -> Result<Option<ColumnDefault>> {
+    pub fn default(
+        &self,
+        table: Oid,
+        position: usize,
+        node: &Node,
+    ) -> Result<Option<ColumnDefault>> {
         let table = self.table(table);
         let (formula, expr) = self.formula(&table, node, Clause::Default)?;
         if !formula.columns.is_empty() {
@@ -92,7 +106,8 @@ impl Editor<'_, '_> {
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
         let drawn = formula.sequences.iter().copied().find(|&oid| {
-            Expr::nextval(oid) == expr && matches!(self.catalog.entry(oid), Some(Entry::Sequence(_)))
+            Expr::nextval(oid) == expr
+                && matches!(self.catalog.entry(oid), Some(Entry::Sequence(_)))
         });
         self.binder().assign(expr, &table.columns[position]).map_err(of_default)?;
         Ok(match (&node.node, drawn) {
@@ -102,13 +117,23 @@ impl Editor<'_, '_> {
         })
     }
 
-    pub fn identity(&mut self, table: Oid, position: usize, clause: &ast::Constraint) -> Result<ColumnDefault> {
+    pub fn identity(
+        &mut self,
+        table: Oid,
+        position: usize,
+        clause: &ast::Constraint,
+    ) -> Result<ColumnDefault> {
         require_identity_type(self.table(table).columns[position].ty)?;
         let sequence = self.own_sequence(table, position, &clause.options)?;
         Ok(ColumnDefault::Identity { sequence, always: clause.generated_when == "a" })
     }
 
-    fn generation(&self, table: Oid, position: usize, clause: &ast::Constraint) -> Result<ColumnDefault> {
+    fn generation(
+        &self,
+        table: Oid,
+        position: usize,
+        clause: &ast::Constraint,
+    ) -> Result<ColumnDefault> {
         if clause.generated_kind == "v" {
             return Err(Error::unsupported("a generated column that is not STORED"));
         }
@@ -183,13 +208,20 @@ fn serial_type(name: &ast::TypeName) -> Result<Option<Type>> {
         _ => return Ok(None),
     };
     if !name.array_bounds.is_empty() {
-        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "array of serial is not implemented"));
+        return Err(Error::new(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "array of serial is not implemented",
+        ));
     }
     Ok(Some(ty))
 }
 
 /// Adds a column's constraint to the list, or applies an attribute to the one before it.
-fn gather(constraints: &mut Vec<ast::Constraint>, clause: &ast::Constraint, column: &str) -> Result<()> {
+fn gather(
+    constraints: &mut Vec<ast::Constraint>,
+    clause: &ast::Constraint,
+    column: &str,
+) -> Result<()> {
     let own = || vec![Node { node: Some(NodeEnum::String(ast::String { sval: column.into() })) }];
     let last = constraints.last_mut().filter(|last| last.contype() != ConstrType::ConstrCheck);
     match (clause.contype(), last) {
@@ -201,7 +233,9 @@ fn gather(constraints: &mut Vec<ast::Constraint>, clause: &ast::Constraint, colu
             constraints.push(ast::Constraint { fk_attrs: own(), ..clause.clone() });
         }
         (ConstrType::ConstrAttrDeferrable, Some(last)) => last.deferrable = true,
-        (ConstrType::ConstrAttrDeferred, Some(last)) => (last.deferrable, last.initdeferred) = (true, true),
+        (ConstrType::ConstrAttrDeferred, Some(last)) => {
+            (last.deferrable, last.initdeferred) = (true, true)
+        }
         (ConstrType::ConstrAttrNotDeferrable | ConstrType::ConstrAttrImmediate, Some(_)) => {}
         (ConstrType::ConstrAttrEnforced | ConstrType::ConstrAttrNotEnforced, _) => {
             return Err(Error::unsupported("ENFORCED or NOT ENFORCED"));
@@ -213,7 +247,8 @@ fn gather(constraints: &mut Vec<ast::Constraint>, clause: &ast::Constraint, colu
 
 fn refuse_chained_generation(table: &Table) -> Result<()> {
     let inputs = table.columns.iter().filter_map(Column::generation).flat_map(|f| &f.columns);
-    let Some(chained) = inputs.map(|&id| table.column(id)).find(|c| c.generation().is_some()) else {
+    let Some(chained) = inputs.map(|&id| table.column(id)).find(|c| c.generation().is_some())
+    else {
         return Ok(());
     };
     let name = &chained.name;

@@ -24,10 +24,14 @@ impl Editor<'_, '_> {
             (ObjectColumn, [_]) => {
                 return Err(Error::new(SqlState::SYNTAX_ERROR, "column name must be qualified"));
             }
-            (ObjectColumn, [relation @ .., name]) => self.comment_on_column(relation, name, comment)?,
+            (ObjectColumn, [relation @ .., name]) => {
+                self.comment_on_column(relation, name, comment)?
+            }
             (ObjectTabconstraint, [table @ .., name]) => {
                 let oid = self.find_table(&tree::range_var(table)?)?.oid;
-                self.change_table(oid, |table| constraint_comment(table, name).map(|old| *old = comment))?;
+                self.change_table(oid, |table| {
+                    constraint_comment(table, name).map(|old| *old = comment)
+                })?;
             }
             (kind @ (ObjectTable | ObjectIndex | ObjectSequence | ObjectView), path) => {
                 let relation = self.find(&tree::range_var(path)?)?;
@@ -35,7 +39,9 @@ impl Editor<'_, '_> {
                 let (oid, entry) = (relation.oid(), relation.entry());
                 match relation {
                     Relation::Table(_) => self.change_table(oid, |table| table.comment = comment),
-                    Relation::Index(..) => self.change_table(entry, |t| t.index_mut(oid).comment = comment),
+                    Relation::Index(..) => {
+                        self.change_table(entry, |t| t.index_mut(oid).comment = comment)
+                    }
                     Relation::Sequence(_) => self.change_sequence(oid, |s| s.comment = comment),
                     Relation::View(_) => self.change_view(oid, |view| view.comment = comment),
                 }
@@ -48,15 +54,22 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn comment_on_column(&mut self, relation: &[&str], name: &str, comment: Option<String>) -> Result<()> {
+    fn comment_on_column(
+        &mut self,
+        relation: &[&str],
+        name: &str,
+        comment: Option<String>,
+    ) -> Result<()> {
         match self.find(&tree::range_var(relation)?)? {
             Relation::Table(table) => {
                 let position = table.require(name)?;
                 self.change_table(table.oid, |table| table.columns[position].comment = comment);
             }
             Relation::View(view) => {
-                let Some(position) = view.columns.iter().position(|column| column.name == name) else {
-                    let message = format!("column \"{name}\" of relation \"{}\" does not exist", view.name);
+                let Some(position) = view.columns.iter().position(|column| column.name == name)
+                else {
+                    let message =
+                        format!("column \"{name}\" of relation \"{}\" does not exist", view.name);
                     return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
                 };
                 self.change_view(view.oid, |view| view.columns[position].comment = comment);

@@ -45,7 +45,8 @@ impl Editor<'_, '_> {
             validated: !constraint.skip_validation,
             comment: None,
         };
-        self.jobs.extend(check.validated.then_some(Job { table: oid, task: Task::Check(check.oid) }));
+        self.jobs
+            .extend(check.validated.then_some(Job { table: oid, task: Task::Check(check.oid) }));
         self.change_table(oid, |table| {
             table.checks.push(check);
             table.checks.sort_by(|a, b| a.name.cmp(&b.name));
@@ -64,11 +65,16 @@ impl Editor<'_, '_> {
         }
         let columns = columns_named(&table, &constraint.keys, "named in key")?;
         if let Some(id) = repeated(&columns) {
-            let (name, kind) = (&table.column(id).name, if primary { "primary key" } else { "unique" });
+            let (name, kind) =
+                (&table.column(id).name, if primary { "primary key" } else { "unique" });
             let message = format!("column \"{name}\" appears twice in {kind} constraint");
             return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
         }
-        let part = |id| IndexPart { source: PartSource::Column(id), descending: false, nulls_first: false };
+        let part = |id| IndexPart {
+            source: PartSource::Column(id),
+            descending: false,
+            nulls_first: false,
+        };
         let index = Index {
             include: columns_named(&table, &constraint.including, "named in key")?,
             unique: true,
@@ -131,7 +137,8 @@ impl Editor<'_, '_> {
         };
         admit_types(&table, &key, &parent)?;
         admit_actions(&table, &key)?;
-        self.jobs.extend(key.validated.then_some(Job { table: oid, task: Task::ForeignKey(key.oid) }));
+        self.jobs
+            .extend(key.validated.then_some(Job { table: oid, task: Task::ForeignKey(key.oid) }));
         self.change_table(oid, |table| table.foreign_keys.push(key));
         Ok(())
     }
@@ -152,7 +159,9 @@ impl Editor<'_, '_> {
 
     pub fn alter_constraint(&mut self, oid: Oid, alter: &ast::AtAlterConstraint) -> Result<()> {
         if alter.alter_enforceability || alter.alter_inheritability {
-            return Err(Error::unsupported("altering more of a constraint than when it is checked"));
+            return Err(Error::unsupported(
+                "altering more of a constraint than when it is checked",
+            ));
         }
         self.change_table(oid, |table| {
             let key = foreign_key_named(table, &alter.conname, "a foreign key constraint")?;
@@ -167,7 +176,11 @@ pub fn no_such_constraint(table: &Table, name: &str) -> Error {
     Error::new(SqlState::UNDEFINED_OBJECT, message)
 }
 
-fn foreign_key_named<'a>(table: &'a mut Table, name: &str, wanted: &str) -> Result<&'a mut ForeignKey> {
+fn foreign_key_named<'a>(
+    table: &'a mut Table,
+    name: &str,
+    wanted: &str,
+) -> Result<&'a mut ForeignKey> {
     if !table.constraint_names().any(|other| other == name) {
         return Err(no_such_constraint(table, name));
     }

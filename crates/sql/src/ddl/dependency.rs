@@ -57,12 +57,15 @@ impl Object {
             Object::Table(oid) => {
                 parts = parts_of(catalog, oid, None);
                 users.extend(views_on(catalog, oid, None));
-                users.extend(catalog.references_to(oid).map(|(t, key)| Object::ForeignKey(t.oid, key.oid)));
+                users.extend(
+                    catalog.references_to(oid).map(|(t, key)| Object::ForeignKey(t.oid, key.oid)),
+                );
             }
             Object::Column(oid, id) => {
                 parts = parts_of(catalog, oid, Some(id));
                 let columns = catalog.table(oid).columns.iter();
-                let computed = columns.filter(|c| c.generation().is_some_and(|f| f.columns.contains(&id)));
+                let computed =
+                    columns.filter(|c| c.generation().is_some_and(|f| f.columns.contains(&id)));
                 users.extend(computed.map(|column| Object::Column(oid, column.id)));
                 users.extend(views_on(catalog, oid, Some(id)));
             }
@@ -70,12 +73,14 @@ impl Object {
             Object::Sequence(oid) => {
                 users.extend(views_on(catalog, oid, None));
                 for table in catalog.tables() {
-                    let drawing = table.columns.iter().filter(|column| column.sequences().contains(&oid));
+                    let drawing =
+                        table.columns.iter().filter(|column| column.sequences().contains(&oid));
                     users.extend(drawing.map(|column| Object::Default(table.oid, column.id)));
                 }
             }
             Object::Index(table, oid) => {
-                let relying = catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
+                let relying =
+                    catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
                 users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
             }
             Object::Default(..) | Object::Check(..) | Object::ForeignKey(..) => {}
@@ -96,7 +101,8 @@ fn parts_of(catalog: &Catalog, oid: Oid, only: Option<ColumnId>) -> Vec<Object> 
     let indexes = indexes.filter(|index| index.inputs().any(is_meant) || any_meant(&index.include));
     let checks = table.checks.iter().filter(|check| any_meant(&check.condition.columns));
     let keys = table.foreign_keys.iter().filter(|key| any_meant(&key.columns));
-    let owned = catalog.sequences().filter(|s| s.owner.is_some_and(|o| o.0 == oid && is_meant(o.1)));
+    let owned =
+        catalog.sequences().filter(|s| s.owner.is_some_and(|o| o.0 == oid && is_meant(o.1)));
     (defaults.map(|column| Object::Default(oid, column.id)))
         .chain(indexes.map(|index| Object::Index(oid, index.oid)))
         .chain(checks.map(|check| Object::Check(oid, check.oid)))
@@ -117,11 +123,17 @@ impl Editor<'_, '_> {
     /// What PostgreSQL calls an object in a message.
     pub fn describe(&self, object: Object) -> String {
         let constraint = |table, name: Option<&String>| {
-            format!("constraint {} on {}", name.map_or("", |name| name), self.describe_relation(table))
+            format!(
+                "constraint {} on {}",
+                name.map_or("", |name| name),
+                self.describe_relation(table)
+            )
         };
         match object {
             Object::Schema(oid) => format!("schema {}", self.catalog.schema(oid).name),
-            Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) => self.describe_relation(oid),
+            Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) => {
+                self.describe_relation(oid)
+            }
             Object::Column(table, id) => {
                 let name = &self.catalog.table(table).column(id).name;
                 format!("column {name} of {}", self.describe_relation(table))
@@ -130,7 +142,9 @@ impl Editor<'_, '_> {
                 format!("default value for {}", self.describe(Object::Column(table, id)))
             }
             Object::Index(table, oid) => match self.relation(oid) {
-                Relation::Index(_, index) if index.constraint.is_some() => constraint(table, Some(&index.name)),
+                Relation::Index(_, index) if index.constraint.is_some() => {
+                    constraint(table, Some(&index.name))
+                }
                 _ => self.describe_relation(oid),
             },
             Object::Check(table, oid) => {

@@ -100,7 +100,9 @@ impl Editor<'_, '_> {
 
     fn obstructed(&self, targets: &[Object], users: &[(Object, Object)]) -> Error {
         let message = match targets {
-            [one] => format!("cannot drop {} because other objects depend on it", self.describe(*one)),
+            [one] => {
+                format!("cannot drop {} because other objects depend on it", self.describe(*one))
+            }
             _ => "cannot drop desired object(s) because other objects depend on them".into(),
         };
         let lines = users.iter().map(|&(user, used)| {
@@ -116,7 +118,8 @@ impl Editor<'_, '_> {
     }
 
     fn announce(&mut self, users: &[(Object, Object)]) {
-        let line = |&(user, _): &(Object, Object)| format!("drop cascades to {}", self.describe(user));
+        let line =
+            |&(user, _): &(Object, Object)| format!("drop cascades to {}", self.describe(user));
         let mut lines: Vec<String> = users.iter().map(line).collect();
         if lines.len() > 1 {
             let message = format!("drop cascades to {} other objects", lines.len());
@@ -131,11 +134,16 @@ impl Editor<'_, '_> {
         let mut tables = BTreeSet::<Oid>::new();
         for &object in doomed {
             match object {
-                Object::Schema(oid) | Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) => {
+                Object::Schema(oid)
+                | Object::Table(oid)
+                | Object::View(oid)
+                | Object::Sequence(oid) => {
                     self.catalog.remove(oid);
                 }
                 Object::Column(table, _) | Object::Default(table, _) => drop(tables.insert(table)),
-                Object::Index(table, _) | Object::Check(table, _) | Object::ForeignKey(table, _) => {
+                Object::Index(table, _)
+                | Object::Check(table, _)
+                | Object::ForeignKey(table, _) => {
                     tables.insert(table);
                 }
             }
@@ -145,7 +153,9 @@ impl Editor<'_, '_> {
                 let was_clustered = table.clustered().is_some();
                 table.indexes.retain(|index| !doomed.contains(&Object::Index(oid, index.oid)));
                 table.checks.retain(|check| !doomed.contains(&Object::Check(oid, check.oid)));
-                table.foreign_keys.retain(|key| !doomed.contains(&Object::ForeignKey(oid, key.oid)));
+                table
+                    .foreign_keys
+                    .retain(|key| !doomed.contains(&Object::ForeignKey(oid, key.oid)));
                 table.columns.retain(|column| !doomed.contains(&Object::Column(oid, column.id)));
                 for column in &mut table.columns {
                     column.default.take_if(|_| doomed.contains(&Object::Default(oid, column.id)));
@@ -174,5 +184,9 @@ fn with_article(noun: &str) -> String {
 }
 
 pub fn require_kind(relation: Relation<'_>, kind: ObjectType) -> Result<()> {
-    if relation.kind() == noun(kind) { Ok(()) } else { Err(relation.is_not(&with_article(noun(kind)))) }
+    if relation.kind() == noun(kind) {
+        Ok(())
+    } else {
+        Err(relation.is_not(&with_article(noun(kind))))
+    }
 }

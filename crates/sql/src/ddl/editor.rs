@@ -78,7 +78,8 @@ impl<'a, 'c> Editor<'a, 'c> {
         let waiting = changed.iter().find(|&&oid| self.context.state.duties.wait_on(oid));
         if let Some(&oid) = waiting.filter(|_| self.command != "COMMENT") {
             let (command, name) = (self.command, &before.table(oid).name);
-            let message = format!("cannot {command} \"{name}\" because it has pending trigger events");
+            let message =
+                format!("cannot {command} \"{name}\" because it has pending trigger events");
             return Err(Error::new(SqlState::OBJECT_IN_USE, message));
         }
         Ok(())
@@ -186,7 +187,12 @@ pub fn refuse_other_database(context: &Context<'_>, name: &ast::RangeVar) -> Res
 }
 
 pub async fn lock(context: &mut Context<'_>, oid: Oid) -> Result<()> {
-    context.kv.lock(IndexId::CATALOG, &oid.key(), Access::EXCLUSIVE, Wait::Yes).await.sql().map(drop)
+    context
+        .kv
+        .lock(IndexId::CATALOG, &oid.key(), Access::EXCLUSIVE, Wait::Yes)
+        .await
+        .sql()
+        .map(drop)
 }
 
 fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {

@@ -19,7 +19,12 @@ const PREFIX: &str = "SELECT ";
 
 impl Editor<'_, '_> {
     /// Checks an expression over a table's row, and gives it as text and bound.
-    pub fn formula(&self, table: &Arc<Table>, node: &Node, clause: Clause) -> Result<(Formula, Expr)> {
+    pub fn formula(
+        &self,
+        table: &Arc<Table>,
+        node: &Node,
+        clause: Clause,
+    ) -> Result<(Formula, Expr)> {
         let mut binder = self.binder();
         binder.add_table(table, None);
         let expr = match clause {
@@ -86,14 +91,17 @@ pub fn rename_column(table: &mut Table, position: usize, new: &str) -> Result<()
     let id = table.columns[position].id;
     let old = std::mem::replace(&mut table.columns[position].name, new.to_owned());
     for formula in formulas(table).filter(|formula| formula.columns.contains(&id)) {
-        formula.sql = rewrite_columns(&formula.sql, |name| if name == old { new } else { name }.into())?;
+        formula.sql =
+            rewrite_columns(&formula.sql, |name| if name == old { new } else { name }.into())?;
     }
     Ok(())
 }
 
 pub fn formulas(table: &mut Table) -> impl Iterator<Item = &mut Formula> {
     let defaults = table.columns.iter_mut().filter_map(|column| match &mut column.default {
-        Some(ColumnDefault::Expression(formula) | ColumnDefault::Generated(formula)) => Some(formula),
+        Some(ColumnDefault::Expression(formula) | ColumnDefault::Generated(formula)) => {
+            Some(formula)
+        }
         _ => None,
     });
     let indexed = table.indexes.iter_mut().flat_map(|index| {

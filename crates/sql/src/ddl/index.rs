@@ -30,7 +30,8 @@ impl Editor<'_, '_> {
         }
         admit_storage_options(&create.options)?;
         let table = self.find_table(tree::given(create.relation.as_ref())?)?;
-        let parts = each!(IndexElem in create.index_params).map(|element| self.part(&table, element));
+        let parts =
+            each!(IndexElem in create.index_params).map(|element| self.part(&table, element));
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
         for element in each!(IndexElem in create.index_including_params) {
@@ -93,7 +94,8 @@ impl Editor<'_, '_> {
         let mut plain = index.parts.iter().filter_map(IndexPart::column);
         plain.try_for_each(|id| require_ordered(table.column(id).ty))?;
         if index.is_primary() && table.primary_key().is_some() {
-            let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name);
+            let message =
+                format!("multiple primary keys for table \"{}\" are not allowed", table.name);
             return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
         if index.name.is_empty() {
@@ -128,7 +130,9 @@ impl Editor<'_, '_> {
         }
         let parts = index.parts.iter().map(|part| match &part.source {
             PartSource::Column(id) => table.column(*id).name.clone(),
-            PartSource::Expression(formula) => function_name(&formula.sql).unwrap_or("expr").to_lowercase(),
+            PartSource::Expression(formula) => {
+                function_name(&formula.sql).unwrap_or("expr").to_lowercase()
+            }
         });
         let mut names: Vec<String> = Vec::new();
         for base in parts.chain(index.include.iter().map(|&id| table.column(id).name.clone())) {
@@ -152,7 +156,8 @@ impl Editor<'_, '_> {
         let mut table = Table::clone(self.catalog.table(oid));
         table.rows = self.catalog.new_index_id()?;
         for index in &mut table.indexes {
-            index.entries = if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
+            index.entries =
+                if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
         }
         self.change_table(oid, |old| *old = table);
         Ok(())

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use rookery_kv::{Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Pair, Scan, Sees, cells};
+use rookery_kv::{
+    Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Pair, Scan, Sees, cells,
+};
 use rookery_value::{Error, Result, SqlState, Value};
 
 use crate::Context;
@@ -24,7 +26,10 @@ pub struct Job {
 
 pub enum Task {
     /// Copies the rows to the table's new `rows`, and builds its other indexes.
-    Rewrite { from: IndexId, fill: Option<Box<Fill>> },
+    Rewrite {
+        from: IndexId,
+        fill: Option<Box<Fill>>,
+    },
     Build(Oid),
     NotNull(ColumnId),
     Check(Oid),
@@ -146,7 +151,9 @@ async fn rewrite(
     let required: Vec<usize> = positions.filter(|&at| table.columns[at].not_null).collect();
     let mut rows = match (fill, &writer.clustered) {
         (Some(fill), _) => Rows::of(&fill.row.table, from, ColumnSet::ALL),
-        (None, key) => Rows::of(table, from, key.as_ref().map_or(ColumnSet::NONE, |key| key.inputs)),
+        (None, key) => {
+            Rows::of(table, from, key.as_ref().map_or(ColumnSet::NONE, |key| key.inputs))
+        }
     };
     let mut filling = fill.map(|fill| (fill, Frame::new(&fill.shape, Vec::new())));
     let mut fresh = Fresh::open(context, table.rows).await?;
@@ -211,7 +218,12 @@ async fn verify_check(context: &mut Context<'_>, table: &Arc<Table>, oid: Oid) -
     Ok(())
 }
 
-fn refuse_null(context: &Context<'_>, table: &Table, position: usize, values: &[Value]) -> Result<()> {
+fn refuse_null(
+    context: &Context<'_>,
+    table: &Table,
+    position: usize,
+    values: &[Value],
+) -> Result<()> {
     if !values[position].is_null() {
         return Ok(());
     }

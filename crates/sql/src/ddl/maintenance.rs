@@ -66,13 +66,18 @@ pub fn vacuum(context: &Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
     for target in each!(VacuumRelation in vacuum.rels) {
         let relation = find(context, context.catalog(), tree::given(target.relation.as_ref())?)?;
         if let Relation::Table(table) = relation {
-            tree::names(&target.va_cols).into_iter().try_for_each(|name| table.require(name).map(drop))?;
+            tree::names(&target.va_cols)
+                .into_iter()
+                .try_for_each(|name| table.require(name).map(drop))?;
         }
     }
     Ok(())
 }
 
-pub async fn set_constraints(context: &mut Context<'_>, set: &ast::ConstraintsSetStmt) -> Result<()> {
+pub async fn set_constraints(
+    context: &mut Context<'_>,
+    set: &ast::ConstraintsSetStmt,
+) -> Result<()> {
     if !context.session.in_block() {
         let message = "SET CONSTRAINTS can only be used in transaction blocks";
         context.session.notify(Notice::warning(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
@@ -101,10 +106,11 @@ fn constraints_named(context: &Context<'_>, name: &ast::RangeVar) -> Vec<(Oid, T
         "" => context.search_path(),
         _ => std::slice::from_ref(&name.schemaname),
     };
-    let mut by_schema = path.iter().filter_map(|schema| catalog.schema_named(schema)).map(|schema| {
-        let tables = catalog.tables().filter(|table| table.schema == schema);
-        tables.filter_map(|table| timing_of(table, &name.relname)).collect::<Vec<_>>()
-    });
+    let mut by_schema =
+        path.iter().filter_map(|schema| catalog.schema_named(schema)).map(|schema| {
+            let tables = catalog.tables().filter(|table| table.schema == schema);
+            tables.filter_map(|table| timing_of(table, &name.relname)).collect::<Vec<_>>()
+        });
     by_schema.find(|found| !found.is_empty()).unwrap_or_default()
 }
 

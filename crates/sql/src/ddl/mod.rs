@@ -90,7 +90,8 @@ async fn edit(
 ) -> Result<Option<u64>> {
     match statement {
         NodeEnum::CreateTableAsStmt(create) => {
-            let (into, query) = (tree::given(create.into.as_deref())?, tree::select(&create.query)?);
+            let (into, query) =
+                (tree::given(create.into.as_deref())?, tree::select(&create.query)?);
             return editor.create_table_as(into, query, create.if_not_exists, arguments).await;
         }
         NodeEnum::SelectStmt(select) => {
@@ -165,8 +166,17 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
 /// What to call a statement that is not supported, such as `CREATE MATERIALIZED VIEW`.
 fn leading_words(text: &str) -> String {
     const LEAD_ON: &[&str] = &[
-        "ALTER", "CONSTRAINT", "CREATE", "DEFAULT", "DROP", "EVENT", "FOREIGN", "MATERIALIZED",
-        "OR", "REFRESH", "REPLACE",
+        "ALTER",
+        "CONSTRAINT",
+        "CREATE",
+        "DEFAULT",
+        "DROP",
+        "EVENT",
+        "FOREIGN",
+        "MATERIALIZED",
+        "OR",
+        "REFRESH",
+        "REPLACE",
     ];
     let tokens = pg_query::scan_tokens(text).unwrap_or_default();
     let keywords = tokens.iter().filter(|token| token.keyword_kind != 0);

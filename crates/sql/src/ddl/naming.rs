@@ -116,13 +116,19 @@ impl Editor<'_, '_> {
 
 pub fn admit_constraint_name(table: &Table, name: &str) -> Result<()> {
     if table.constraint_names().any(|taken| taken == name) {
-        let message = format!("constraint \"{name}\" for relation \"{}\" already exists", table.name);
+        let message =
+            format!("constraint \"{name}\" for relation \"{}\" already exists", table.name);
         return Err(Error::new(SqlState::DUPLICATE_OBJECT, message));
     }
     Ok(())
 }
 
-fn first_free(table: &str, columns: &[&str], label: &str, is_taken: impl Fn(&str) -> bool) -> String {
+fn first_free(
+    table: &str,
+    columns: &[&str],
+    label: &str,
+    is_taken: impl Fn(&str) -> bool,
+) -> String {
     let columns = columns.join("_");
     let mut name = join_within_limit(table, &columns, label);
     let mut number = 0;

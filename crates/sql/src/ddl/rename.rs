@@ -28,9 +28,13 @@ impl Editor<'_, '_> {
         let Some(oid) = self.find_if(name, rename.missing_ok)? else { return Ok(()) };
         match rename.rename_type() {
             ObjectType::ObjectColumn => self.rename_column(oid, old, new),
-            ObjectType::ObjectTabconstraint => self.rename_constraint(self.find_table(name)?.oid, old, new),
+            ObjectType::ObjectTabconstraint => {
+                self.rename_constraint(self.find_table(name)?.oid, old, new)
+            }
             ObjectType::ObjectTable | ObjectType::ObjectIndex => self.rename_relation(oid, new),
-            kind => require_kind(self.relation(oid), kind).and_then(|()| self.rename_relation(oid, new)),
+            kind => {
+                require_kind(self.relation(oid), kind).and_then(|()| self.rename_relation(oid, new))
+            }
         }
     }
 
@@ -38,7 +42,9 @@ impl Editor<'_, '_> {
         self.admit_relation_name(self.relation(oid).schema(), new)?;
         match self.relation(oid) {
             Relation::Table(_) => self.change_table(oid, |table| table.name = new.into()),
-            Relation::Sequence(_) => self.change_sequence(oid, |sequence| sequence.name = new.into()),
+            Relation::Sequence(_) => {
+                self.change_sequence(oid, |sequence| sequence.name = new.into())
+            }
             Relation::View(_) => self.change_view(oid, |view| view.name = new.into()),
             Relation::Index(table, index) => {
                 if index.constraint.is_some() {
@@ -51,7 +57,8 @@ impl Editor<'_, '_> {
     }
 
     fn rename_column(&mut self, oid: Oid, old: &str, new: &str) -> Result<()> {
-        let missing = || Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{old}\" does not exist"));
+        let missing =
+            || Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{old}\" does not exist"));
         match self.relation(oid) {
             Relation::Table(table) => {
                 let position = table.position_of(old).ok_or_else(missing)?;
@@ -59,9 +66,11 @@ impl Editor<'_, '_> {
                 self.change_table(oid, |table| rename_column(table, position, new))
             }
             Relation::View(view) => {
-                let position = view.columns.iter().position(|c| c.name == old).ok_or_else(missing)?;
+                let position =
+                    view.columns.iter().position(|c| c.name == old).ok_or_else(missing)?;
                 if view.columns.iter().any(|column| column.name == new) {
-                    let message = format!("column \"{new}\" of relation \"{}\" already exists", view.name);
+                    let message =
+                        format!("column \"{new}\" of relation \"{}\" already exists", view.name);
                     return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
                 }
                 self.change_view(oid, |view| view.columns[position].name = new.into());
@@ -74,7 +83,8 @@ impl Editor<'_, '_> {
     fn rename_constraint(&mut self, oid: Oid, old: &str, new: &str) -> Result<()> {
         let table = self.table(oid);
         let Some(constraint) = Object::constraint(&table, old) else {
-            let message = format!("constraint \"{old}\" for table \"{}\" does not exist", table.name);
+            let message =
+                format!("constraint \"{old}\" for table \"{}\" does not exist", table.name);
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
         };
         if let Object::Index(_, index) = constraint {
@@ -97,14 +107,17 @@ impl Editor<'_, '_> {
         let schema = self.catalog.require_schema(&alter.newschema)?;
         match self.relation(oid) {
             relation if relation.schema() == schema => return Ok(()),
-            relation @ Relation::Index(..) => return Err(relation.is_not("a table, view or sequence")),
+            relation @ Relation::Index(..) => {
+                return Err(relation.is_not("a table, view or sequence"));
+            }
             Relation::Sequence(sequence) if sequence.owner.is_some() => {
                 let message = "cannot move an owned sequence into another schema";
                 return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
             }
             _ => {}
         }
-        let owned = self.catalog.sequences().filter(|s| s.owner.is_some_and(|owner| owner.0 == oid));
+        let owned =
+            self.catalog.sequences().filter(|s| s.owner.is_some_and(|owner| owner.0 == oid));
         for oid in [oid].into_iter().chain(owned.map(|sequence| sequence.oid)).collect::<Vec<_>>() {
             for relation in self.catalog.entry(oid).into_iter().flat_map(Entry::relations) {
                 self.admit_relation_name(schema, relation.name()).map_err(|mut error| {
@@ -113,7 +126,9 @@ impl Editor<'_, '_> {
                 })?;
             }
             match self.relation(oid) {
-                Relation::Sequence(_) => self.change_sequence(oid, |sequence| sequence.schema = schema),
+                Relation::Sequence(_) => {
+                    self.change_sequence(oid, |sequence| sequence.schema = schema)
+                }
                 Relation::View(_) => self.change_view(oid, |view| view.schema = schema),
                 _ => self.change_table(oid, |table| table.schema = schema),
             }

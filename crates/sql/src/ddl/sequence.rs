@@ -28,7 +28,9 @@ impl Editor<'_, '_> {
         let name = tree::given(alter.sequence.as_ref())?;
         let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
         match self.relation(oid) {
-            Relation::Sequence(_) => self.adjust_sequence(oid, &tree::distinct_options(&alter.options)?).await,
+            Relation::Sequence(_) => {
+                self.adjust_sequence(oid, &tree::distinct_options(&alter.options)?).await
+            }
             other => Err(other.is_not("a sequence")),
         }
     }
@@ -37,10 +39,12 @@ impl Editor<'_, '_> {
     pub fn own_sequence(&mut self, table: Oid, position: usize, options: &[Node]) -> Result<Oid> {
         let table = self.table(table);
         let column = &table.columns[position];
-        let (named, options): (Vec<_>, Vec<_>) =
-            tree::distinct_options(options)?.into_iter().partition(|o| o.defname == "sequence_name");
+        let (named, options): (Vec<_>, Vec<_>) = tree::distinct_options(options)?
+            .into_iter()
+            .partition(|o| o.defname == "sequence_name");
         let given = named.first().and_then(|option| tree::dotted(option.arg.as_deref()?).pop());
-        let name = given.map_or_else(|| self.relation_name(&table, &[&column.name], "seq"), String::from);
+        let name =
+            given.map_or_else(|| self.relation_name(&table, &[&column.name], "seq"), String::from);
         self.admit_relation_name(table.schema, &name)?;
         let oid = self.new_sequence(table.schema, name, column.ty, &options)?;
         self.change_sequence(oid, |sequence| sequence.owner = Some((table.oid, column.id)));
@@ -65,7 +69,9 @@ impl Editor<'_, '_> {
             let kv = &mut *self.context.kv;
             let state = match restart {
                 Some(option) => unused(number(option)?.unwrap_or(new.rule.start)),
-                None => kv.sequence_state(old.counter).await.sql()?.unwrap_or(unused(old.rule.start)),
+                None => {
+                    kv.sequence_state(old.counter).await.sql()?.unwrap_or(unused(old.rule.start))
+                }
             };
             require_within("RESTART", state.last_value, &new.rule)?;
             new.counter = SequenceId(kv.unique_id().sql()?);
@@ -75,7 +81,13 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn new_sequence(&mut self, schema: Oid, name: String, ty: Type, options: &[&DefElem]) -> Result<Oid> {
+    fn new_sequence(
+        &mut self,
+        schema: Oid,
+        name: String,
+        ty: Type,
+        options: &[&DefElem],
+    ) -> Result<Oid> {
         let oid = self.catalog.new_oid()?;
         let counter = SequenceId(self.context.kv.unique_id().sql()?);
         let rule = SequenceRule { start: 1, increment: 1, min: 1, max: limits(ty).1, cycle: false };
@@ -86,13 +98,22 @@ impl Editor<'_, '_> {
         Ok(oid)
     }
 
-    fn apply_options(&self, sequence: &mut Sequence, options: &[&DefElem], is_new: bool) -> Result<()> {
+    fn apply_options(
+        &self,
+        sequence: &mut Sequence,
+        options: &[&DefElem],
+        is_new: bool,
+    ) -> Result<()> {
         let (mut min, mut max, mut start) = (None, None, None);
         for option in options {
             match (option.defname.as_str(), tree::inner(&option.arg)) {
                 ("as", Some(NodeEnum::TypeName(name))) => match self.binder().type_name(name)?.0 {
                     ty if ty.is_integer() => retype(sequence, ty),
-                    _ => return Err(invalid("sequence type must be smallint, integer, or bigint".into())),
+                    _ => {
+                        return Err(invalid(
+                            "sequence type must be smallint, integer, or bigint".into(),
+                        ));
+                    }
                 },
                 ("owned_by", Some(NodeEnum::List(path))) => {
                     sequence.owner = self.owner_for(sequence, &tree::names(&path.items))?;
@@ -130,7 +151,9 @@ impl Editor<'_, '_> {
         }
         let (table, column) = match path {
             ["none"] => return Ok(None),
-            [table @ .., column] if !table.is_empty() => (self.find_table(&tree::range_var(table)?)?, column),
+            [table @ .., column] if !table.is_empty() => {
+                (self.find_table(&tree::range_var(table)?)?, column)
+            }
             _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "invalid OWNED BY option")),
         };
         if table.schema != sequence.schema {
@@ -158,7 +181,8 @@ fn limits(ty: Type) -> (i64, i64) {
 }
 
 fn validate(sequence: &Sequence) -> Result<()> {
-    let Sequence { ty, cache, rule: SequenceRule { min, max, increment, start, .. }, .. } = *sequence;
+    let Sequence { ty, cache, rule: SequenceRule { min, max, increment, start, .. }, .. } =
+        *sequence;
     let (lowest, highest) = limits(ty);
     Err(invalid(if increment == 0 {
         "INCREMENT must not be zero".into()

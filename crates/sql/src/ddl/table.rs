@@ -77,11 +77,13 @@ impl Editor<'_, '_> {
         let mut model = Table::clone(&*self.find_table(tree::given(like.relation.as_ref())?)?);
         let old_ids: Vec<ColumnId> = model.columns.iter().map(|column| column.id).collect();
         let first = self.table(oid).next_column.0;
-        let renumber = |id: &mut ColumnId| id.0 = first + old_ids.partition_point(|old| old < id) as u16;
+        let renumber =
+            |id: &mut ColumnId| id.0 = first + old_ids.partition_point(|old| old < id) as u16;
         formula::formulas(&mut model).flat_map(|formula| &mut formula.columns).for_each(renumber);
         for original in model.columns {
             let (ty, typmod) = (original.ty, original.typmod);
-            let position = self.change_table(oid, |t| column::append(t, &original.name, ty, typmod))?;
+            let position =
+                self.change_table(oid, |t| column::append(t, &original.name, ty, typmod))?;
             let default = match original.default {
                 Some(ColumnDefault::Identity { sequence, always }) if includes(LIKE_IDENTITY) => {
                     let rule = self.catalog.sequence(sequence).rule;
@@ -90,7 +92,9 @@ impl Editor<'_, '_> {
                     Some(ColumnDefault::Identity { sequence, always })
                 }
                 Some(ColumnDefault::Identity { .. }) => None,
-                Some(ColumnDefault::Generated(_)) => original.default.filter(|_| includes(LIKE_GENERATED)),
+                Some(ColumnDefault::Generated(_)) => {
+                    original.default.filter(|_| includes(LIKE_GENERATED))
+                }
                 other => other.filter(|_| includes(LIKE_DEFAULTS)),
             };
             self.change_table(oid, |table| {
@@ -100,7 +104,8 @@ impl Editor<'_, '_> {
             });
         }
         for check in model.checks.into_iter().filter(|_| includes(LIKE_CONSTRAINTS)) {
-            let check = Check { oid: self.catalog.new_oid()?, validated: true, comment: None, ..check };
+            let check =
+                Check { oid: self.catalog.new_oid()?, validated: true, comment: None, ..check };
             self.change_table(oid, |table| table.checks.push(check));
         }
         for mut index in model.indexes.into_iter().filter(|_| includes(LIKE_INDEXES)) {
@@ -138,7 +143,9 @@ impl Editor<'_, '_> {
         }
         for (place, output) in query.outputs.iter().enumerate() {
             let name = names.get(place).copied().unwrap_or(&output.name);
-            self.change_table(oid, |t| column::append(t, name, output.expr.ty, output.expr.typmod))?;
+            self.change_table(oid, |t| {
+                column::append(t, name, output.expr.ty, output.expr.typmod)
+            })?;
         }
         if into.skip_data {
             return Ok(None);
@@ -147,7 +154,8 @@ impl Editor<'_, '_> {
         let context = &mut *self.context;
         context.rely_on(&bound.relations).await?;
         let writer = context.generation().writer(oid)?;
-        let (mut cursor, mut frame) = (query.plan.open(), Frame::new(&bound.shape, arguments.values));
+        let (mut cursor, mut frame) =
+            (query.plan.open(), Frame::new(&bound.shape, arguments.values));
         bound.shape.begin(context, &mut frame).await?;
         let (mut row, mut buffers, mut count) = (Vec::new(), Buffers::default(), 0_u64);
         while cursor.next(context, &mut frame).await? {
@@ -164,7 +172,8 @@ impl Editor<'_, '_> {
     }
 
     pub fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<()> {
-        let named = each!(RangeVar in truncate.relations).map(|name| Ok(self.find_table(name)?.oid));
+        let named =
+            each!(RangeVar in truncate.relations).map(|name| Ok(self.find_table(name)?.oid));
         let mut tables: Vec<Oid> = named.collect::<Result<_>>()?;
         while let Some((child, parent)) = self.outside_reference(&tables) {
             if truncate.behavior() != DropBehavior::DropCascade {
@@ -183,7 +192,8 @@ impl Editor<'_, '_> {
         let is_restarted = |sequence: &&Arc<Sequence>| {
             truncate.restart_seqs && sequence.owner.is_some_and(|owner| tables.contains(&owner.0))
         };
-        for oid in self.catalog.sequences().filter(is_restarted).map(|s| s.oid).collect::<Vec<_>>() {
+        for oid in self.catalog.sequences().filter(is_restarted).map(|s| s.oid).collect::<Vec<_>>()
+        {
             let counter = SequenceId(self.context.kv.unique_id().sql()?);
             self.change_sequence(oid, |sequence| sequence.counter = counter);
         }
@@ -213,7 +223,8 @@ fn in_order(mut constraints: Vec<ast::Constraint>) -> Vec<ast::Constraint> {
             let key = |c: &ast::Constraint| (c.deferrable, c.initdeferred, c.nulls_not_distinct);
             next.contype() == ConstrType::ConstrUnique
                 && matches!(other.contype(), ConstrType::ConstrPrimary | ConstrType::ConstrUnique)
-                && (&next.keys, &next.including, key(&next)) == (&other.keys, &other.including, key(other))
+                && (&next.keys, &next.including, key(&next))
+                    == (&other.keys, &other.including, key(other))
         };
         match kept.iter_mut().find(is_same) {
             Some(other) if other.conname.is_empty() => other.conname = next.conname,

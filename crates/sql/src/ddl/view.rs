@@ -16,7 +16,9 @@ use crate::tree;
 
 impl Editor<'_, '_> {
     pub fn create_view(&mut self, create: &ast::ViewStmt) -> Result<()> {
-        if create.with_check_option() != ViewCheckOption::NoCheckOption || !create.options.is_empty() {
+        if create.with_check_option() != ViewCheckOption::NoCheckOption
+            || !create.options.is_empty()
+        {
             return Err(Error::unsupported("a view with options"));
         }
         let (name, select) = (tree::given(create.view.as_ref())?, tree::select(&create.query)?);
@@ -56,7 +58,9 @@ impl Editor<'_, '_> {
     }
 
     pub fn change_view(&mut self, oid: Oid, change: impl FnOnce(&mut View)) {
-        let Relation::View(view) = self.relation(oid) else { unreachable!("it was found as a view") };
+        let Relation::View(view) = self.relation(oid) else {
+            unreachable!("it was found as a view")
+        };
         let mut view = View::clone(view);
         change(&mut view);
         self.catalog.put(Entry::View(Arc::new(view)));
@@ -67,19 +71,23 @@ impl Editor<'_, '_> {
         let mut sources: Vec<ViewSource> = Vec::new();
         for (schema, name) in formula::relation_names(select)? {
             let found = self.catalog.find(self.context.search_path(), &schema, &name);
-            let Some(relation) = found.filter(|found| bound.relations.contains(&found.oid())) else {
+            let Some(relation) = found.filter(|found| bound.relations.contains(&found.oid()))
+            else {
                 continue;
             };
             let oid = relation.oid();
             let columns = match relation {
                 _ if sources.iter().any(|source| source.oid == oid) => continue,
-                Relation::Table(table) => table.columns.iter().map(|c| (c.id, c.name.clone())).collect(),
+                Relation::Table(table) => {
+                    table.columns.iter().map(|c| (c.id, c.name.clone())).collect()
+                }
                 Relation::View(view) => {
                     (1..).map(ColumnId).zip(view.columns.iter().map(|c| c.name.clone())).collect()
                 }
                 Relation::Index(..) | Relation::Sequence(_) => Vec::new(),
             };
-            let used = bound.columns.iter().filter(|used| used.0 == oid).map(|used| used.1).collect();
+            let used =
+                bound.columns.iter().filter(|used| used.0 == oid).map(|used| used.1).collect();
             let schema = self.catalog.schema(relation.schema()).name.clone();
             sources.push(ViewSource { oid, schema, name, columns, used });
         }
@@ -100,7 +108,12 @@ fn columns_of(outputs: &[Output], aliases: &[&str]) -> Result<Vec<ViewColumn>> {
             return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
         }
         admit_column_type(name, expr.ty)?;
-        columns.push(ViewColumn { name: name.into(), ty: expr.ty, typmod: expr.typmod, comment: None });
+        columns.push(ViewColumn {
+            name: name.into(),
+            ty: expr.ty,
+            typmod: expr.typmod,
+            comment: None,
+        });
     }
     Ok(columns)
 }
@@ -118,10 +131,15 @@ fn admit_replacement(old: &View, columns: &mut [ViewColumn], bound: &Bound) -> R
     for (old, new) in old.columns.iter().zip(columns) {
         let (name, from, to) = (&old.name, old.ty.format(old.typmod), new.ty.format(new.typmod));
         if old.name != new.name {
-            return invalid(format!("cannot change name of view column \"{name}\" to \"{}\"", new.name));
+            return invalid(format!(
+                "cannot change name of view column \"{name}\" to \"{}\"",
+                new.name
+            ));
         }
         if from != to {
-            return invalid(format!("cannot change data type of view column \"{name}\" from {from} to {to}"));
+            return invalid(format!(
+                "cannot change data type of view column \"{name}\" from {from} to {to}"
+            ));
         }
         new.comment.clone_from(&old.comment);
     }

@@ -104,7 +104,9 @@ fn source_of(target: &ast::ResTarget) -> Result<Source<'_>> {
     };
     let (place, width) = (multiple.colno as usize - 1, multiple.ncolumns as usize);
     match tree::inner(&multiple.source) {
-        Some(NodeEnum::RowExpr(row)) if row.args.len() == width => Ok(Source::Node(&row.args[place])),
+        Some(NodeEnum::RowExpr(row)) if row.args.len() == width => {
+            Ok(Source::Node(&row.args[place]))
+        }
         Some(NodeEnum::RowExpr(_)) => Err(wrong_width()),
         Some(NodeEnum::SubLink(_)) if place > 0 => Ok(Source::RestOfSubquery),
         Some(NodeEnum::SubLink(_)) => {

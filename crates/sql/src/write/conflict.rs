@@ -159,7 +159,8 @@ impl OnConflict {
             Some(upsert) if is_row => PROBE | upsert.access,
             _ => PROBE,
         };
-        let found = context.kv.get(index.index.entries, &key, access, Sees::Everything).await.sql()?;
+        let found =
+            context.kv.get(index.index.entries, &key, access, Sees::Everything).await.sql()?;
         Ok(found.map(|entry| if is_row { key } else { row::pointer(&entry).to_vec() }))
     }
 }

@@ -69,7 +69,11 @@ impl Context<'_> {
     }
 
     /// SET CONSTRAINTS, for some or for all.
-    pub(crate) async fn set_constraints(&mut self, some: Option<&[Oid]>, defer: bool) -> Result<()> {
+    pub(crate) async fn set_constraints(
+        &mut self,
+        some: Option<&[Oid]>,
+        defer: bool,
+    ) -> Result<()> {
         self.settle().await?;
         let duties = &mut self.state.duties;
         match some {
@@ -86,8 +90,9 @@ impl Context<'_> {
     /// A duty whose constraint has been dropped is dropped too.
     async fn discharge_next(&mut self) -> Result<()> {
         let Some(duty) = self.state.duties.due.pop::<Duty>(self.kv).await? else { return Ok(()) };
-        let (Duty::Orphan { table, .. } | Duty::Bereaved { table, .. } | Duty::Unique { table, .. }) =
-            duty;
+        let (Duty::Orphan { table, .. }
+        | Duty::Bereaved { table, .. }
+        | Duty::Unique { table, .. }) = duty;
         self.rely_on(&[table]).await?;
         if self.catalog().entry(table).is_none() {
             return Ok(());

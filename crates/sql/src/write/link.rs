@@ -153,7 +153,8 @@ impl Link {
         }
         // The child is almost always where it was written, which saves looking for it.
         let access = Access::read(self.child_columns);
-        let stored = context.kv.get(self.child.rows, row_key, access, Sees::Everything).await.sql()?;
+        let stored =
+            context.kv.get(self.child.rows, row_key, access, Sees::Everything).await.sql()?;
         let in_place = stored.map_or(Ok(false), |stored| self.refers(context, &stored, key))?;
         if in_place || self.has_children(context, key).await? {
             return Err(self.orphan_error(context, key));
@@ -240,7 +241,8 @@ impl Link {
         let (column, from) = (&self.child.columns[position], self.parent.columns[theirs].ty);
         match (self.action(new.is_some()), new) {
             (Action::Cascade, Some(new)) => {
-                let value = cast::cast(new[place].clone(), from, column.ty, context.session.settings())?;
+                let value =
+                    cast::cast(new[place].clone(), from, column.ty, context.session.settings())?;
                 cast::apply_typmod(value, column.ty, column.typmod, CastContext::Assignment)
             }
             (Action::SetDefault, _) => {
@@ -296,7 +298,8 @@ impl Link {
         buffer: &mut Vec<u8>,
     ) -> Result<bool> {
         self.to_parent.encode(key, buffer);
-        let found = context.kv.get(self.to_parent.entries, buffer, Access::EXISTS, Sees::Everything);
+        let found =
+            context.kv.get(self.to_parent.entries, buffer, Access::EXISTS, Sees::Everything);
         Ok(found.await.sql()?.is_some())
     }
 

@@ -133,7 +133,9 @@ fn bind_returning(
 ) -> Result<Vec<Output>> {
     match clause {
         None => Ok(Vec::new()),
-        Some(clause) if clause.options.is_empty() => binder.outputs(&clause.exprs, Clause::Returning),
+        Some(clause) if clause.options.is_empty() => {
+            binder.outputs(&clause.exprs, Clause::Returning)
+        }
         Some(_) => Err(Error::unsupported("RETURNING WITH")),
     }
 }

@@ -68,7 +68,8 @@ impl Modify {
         let writer = TableWriter::new(binder.catalog(), &table)?;
         let target = binder.add_table(&table, alias(name));
         let sources = binder.from(clauses.from)?;
-        let filter = clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;
+        let filter =
+            clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;
         let returning = bind_returning(binder, clauses.returning)?;
         let assignments = clauses.set.map(|list| Assignments::bind(binder, &writer, &target, list));
         let assignments = assignments.transpose()?;
@@ -107,7 +108,9 @@ impl Modify {
                 continue;
             };
             set.apply(context, frame, &self.target, &mut new).await?;
-            self.writer.update(context, &set.change, self.found(frame), &mut new, &mut buffers).await?;
+            self.writer
+                .update(context, &set.change, self.found(frame), &mut new, &mut buffers)
+                .await?;
             // RETURNING sees the new row, and then a join that is still at work sees the old again.
             frame.row_mut(&self.target).swap_with_slice(&mut new);
             tally.record(context, frame).await?;

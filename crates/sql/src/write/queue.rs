@@ -44,7 +44,10 @@ impl Queue {
         Ok(())
     }
 
-    pub async fn pop<T: DeserializeOwned>(&mut self, kv: &mut dyn Transaction) -> Result<Option<T>> {
+    pub async fn pop<T: DeserializeOwned>(
+        &mut self,
+        kv: &mut dyn Transaction,
+    ) -> Result<Option<T>> {
         if self.head.is_empty() {
             self.head = match self.spilled.pop_front().map(u64::to_be_bytes) {
                 None => self.take_tail(),

@@ -75,7 +75,8 @@ impl TableWriter {
         let mut checks = Vec::new();
         for check in &table.checks {
             let expr = binder.formula(&check.condition.sql, row, Clause::Check)?;
-            checks.push(Derived { expr, inputs: check.condition.columns.iter().copied().collect() });
+            checks
+                .push(Derived { expr, inputs: check.condition.columns.iter().copied().collect() });
         }
         let mut generated = Vec::new();
         for (position, column) in table.columns.iter().enumerate() {
@@ -155,7 +156,11 @@ impl TableWriter {
         if let Some(clustered) = &self.clustered {
             self.claim(context, clustered, row_key, values).await?;
         }
-        context.kv.insert(self.table.rows, row_key, encoder.row(&self.table, values)).await.sql()?;
+        context
+            .kv
+            .insert(self.table.rows, row_key, encoder.row(&self.table, values))
+            .await
+            .sql()?;
         for index in &self.secondary {
             if let Some(entry) = index.entry(context, values, row_key, key)? {
                 self.insert_entry(context, index, (key, entry), row_key, values).await?;

@@ -70,7 +70,9 @@ impl Prepared {
 
     /// Whether it neither writes, locks rows nor has effects, and so can run on a snapshot.
     pub fn is_pure_read(&self) -> bool {
-        self.writing_command().is_none() && !self.bound.effects && !matches!(self.action, Action::Utility)
+        self.writing_command().is_none()
+            && !self.bound.effects
+            && !matches!(self.action, Action::Utility)
     }
 
     pub(crate) fn text(&self) -> &Arc<str> {
@@ -98,7 +100,8 @@ impl Prepared {
         let uses = self.uses.fetch_add(1, Ordering::Relaxed);
         (uses < USES_BETWEEN_DRIFT_CHECKS || uses.is_multiple_of(USES_BETWEEN_DRIFT_CHECKS))
             && self.sizes.iter().any(|&(index, then)| {
-                let (then, now) = (then.max(DRIFT_ROWS_MIN), kv.size(index).rows.max(DRIFT_ROWS_MIN));
+                let (then, now) =
+                    (then.max(DRIFT_ROWS_MIN), kv.size(index).rows.max(DRIFT_ROWS_MIN));
                 then.max(now) / DRIFT_FACTOR >= then.min(now)
             })
     }
@@ -117,7 +120,9 @@ impl Context<'_> {
         if let Some(prepared) = cached.filter(|prepared| !prepared.has_drifted(self.kv)) {
             return Ok(prepared);
         }
-        let prepared = Arc::new(self.plan(statement, declared).map_err(|error| locate(error, &statement.text))?);
+        let prepared = Arc::new(
+            self.plan(statement, declared).map_err(|error| locate(error, &statement.text))?,
+        );
         if !matches!(prepared.action, Action::Utility) {
             self.generation().keep(&prepared);
         }
@@ -152,9 +157,7 @@ impl Context<'_> {
         }
         prepared.bound.shape.begin(self, &mut frame).await?;
         Ok(match &prepared.action {
-            Action::Query(query) => {
-                Outcome::Rows(Portal::running(columns(), query.clone(), frame))
-            }
+            Action::Query(query) => Outcome::Rows(Portal::running(columns(), query.clone(), frame)),
             Action::Write(write) => {
                 let mut returned = Vec::new();
                 let count = write.run(self, &mut frame, &mut returned).await?;
@@ -165,9 +168,7 @@ impl Context<'_> {
                 }
             }
             Action::CopyIn(load) => Outcome::CopyIn(load.start(frame)),
-            Action::CopyOut(dump) => {
-                Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?)
-            }
+            Action::CopyOut(dump) => Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?),
             Action::Explain(_) | Action::Utility => unreachable!("it was run above"),
         })
     }
@@ -203,14 +204,17 @@ impl Context<'_> {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 Action::Query(Arc::new(binder.query(select, &[])?))
             }
-            tree @ (NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_)) => {
+            tree
+            @ (NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_)) => {
                 Action::Write(write::bind(&mut binder, tree)?)
             }
             NodeEnum::CopyStmt(copy) if copy.is_from => {
                 Action::CopyIn(Arc::new(copy::Load::bind(&mut binder, copy)?))
             }
             NodeEnum::CopyStmt(copy) => Action::CopyOut(copy::Dump::bind(&mut binder, copy)?),
-            NodeEnum::ExplainStmt(explain) => Action::Explain(Box::new(Explain::bind(&mut binder, explain)?)),
+            NodeEnum::ExplainStmt(explain) => {
+                Action::Explain(Box::new(Explain::bind(&mut binder, explain)?))
+            }
             tree => {
                 if statement.parameter_count > 0 {
                     ddl::type_parameters(&mut binder, tree)?;
@@ -245,7 +249,8 @@ impl Context<'_> {
 
 /// The binder counts a position in bytes, and a client in characters.
 fn locate(mut error: Error, text: &str) -> Error {
-    let before = error.position.and_then(|position| text.get(..(position as usize).checked_sub(1)?));
+    let before =
+        error.position.and_then(|position| text.get(..(position as usize).checked_sub(1)?));
     error.position = before.map(|before| before.chars().count() as u32 + 1);
     error
 }

@@ -14,14 +14,16 @@ use crate::expr::Expr;
 use crate::plan::{Output, Plan, TableRow};
 use crate::tree::{self, each};
 
+/// The values for the columns that were listed. `None` is DEFAULT.
+type Row = Vec<Option<Expr>>;
+
 pub struct Insert {
     writer: TableWriter,
     /// The frame holds each new row here.
     pub(super) target: TableRow,
     /// With a query, `rows` has one row, which is evaluated for each of the query's.
     pub(super) query: Option<Plan>,
-    /// The values for the columns that were listed. `None` is DEFAULT.
-    rows: Vec<Vec<Option<Expr>>>,
+    rows: Vec<Row>,
     /// For each column of the table: its place in a row of `rows`, and its default if that is used.
     columns: Vec<(Option<usize>, Expr)>,
     on_conflict: Option<OnConflict>,
@@ -100,7 +102,8 @@ impl Insert {
                 }
                 Some(clause) => {
                     let (writer, target) = (&self.writer, &self.target);
-                    let upsert = clause.write(context, frame, writer, target, &mut touched, &mut buffers);
+                    let upsert =
+                        clause.write(context, frame, writer, target, &mut touched, &mut buffers);
                     Box::pin(upsert).await?
                 }
             };
@@ -116,7 +119,7 @@ impl Listed<'_> {
         &self,
         binder: &mut Binder<'_>,
         select: &ast::SelectStmt,
-    ) -> Result<(Option<Plan>, Vec<Vec<Option<Expr>>>)> {
+    ) -> Result<(Option<Plan>, Vec<Row>)> {
         let is_plain_list = !select.values_lists.is_empty()
             && select.sort_clause.is_empty()
             && select.locking_clause.is_empty()
@@ -124,7 +127,8 @@ impl Listed<'_> {
             && select.limit_offset.is_none()
             && select.with_clause.is_none();
         if !is_plain_list {
-            let hints: Vec<_> = self.positions.iter().map(|&at| self.table.columns[at].ty).collect();
+            let hints: Vec<_> =
+                self.positions.iter().map(|&at| self.table.columns[at].ty).collect();
             let query = binder.query(select, &hints)?;
             let row = query.outputs.into_iter().map(|output| Some(output.expr)).collect();
             return Ok((Some(query.plan), vec![self.fit(binder, row)?]));
@@ -143,7 +147,7 @@ impl Listed<'_> {
     }
 
     /// Converts a row's values to their columns' types.
-    fn fit(&self, binder: &mut Binder<'_>, mut row: Vec<Option<Expr>>) -> Result<Vec<Option<Expr>>> {
+    fn fit(&self, binder: &mut Binder<'_>, mut row: Row) -> Result<Row> {
         if row.len() > self.positions.len() {
             let message = "INSERT has more expressions than target columns";
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
@@ -163,7 +167,9 @@ impl Listed<'_> {
                 Error::new(SqlState::GENERATED_ALWAYS, message).with_detail(detail)
             };
             *value = match (&column.default, self.overriding) {
-                (Some(ColumnDefault::Generated(_)), _) => return Err(refusal("a generated column")),
+                (Some(ColumnDefault::Generated(_)), _) => {
+                    return Err(refusal("a generated column"));
+                }
                 (Some(ColumnDefault::Identity { .. }), OverridingKind::OverridingUserValue) => None,
                 (Some(ColumnDefault::Identity { always: true, .. }), how)
                     if how != OverridingKind::OverridingSystemValue =>

@@ -23,3 +23,6 @@ So the store cannot outrun the cap, and a commit waits for the pieces ahead of i
 **What is inexact.** A file is charged just after it is written rather than during. The few small files
 written at start are not charged. The seam is the wording of a log line, so a test fails if the store's
 bytes stop being charged.
+
+**Measured.** With `fsync=2ms,iops=500,mib=100`, a small write to the log took 2.13-2.18 ms at the median
+alone, and 2.62 ms while the store wrote incompressible rows as fast as it could (500 writes, two runs).

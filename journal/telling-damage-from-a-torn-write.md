@@ -29,3 +29,9 @@ their file is found when they are read.
 (88-96 us of CPU) into `fallocate`d space, and 156-165 us (63-69 us) into space already written with
 zeros. That is 26 us a flush, shared by a whole group commit, for twice the bytes on a disk whose bytes
 are capped. Recycling files would gain the same for nothing, but would leave old seals to be searched.
+
+**A wrong guess.** The first version deleted, on opening, the files that the newest seal no longer named.
+But the engine had just replayed them and relied on them again. They now stay until the next reclaim.
+
+**Memory.** 9,000 groups with a record and no entries cost 2.6 KB each. The engine shrinks a group's index
+only from 1,023 slots up, so a group that once held hundreds of entries keeps up to 48 KB until a restart.

@@ -1,0 +1,49 @@
+//! What an operator decides about a node.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use rookery_storage::DiskSpec;
+
+pub struct Config {
+    pub data_dir: PathBuf,
+    /// What operators call this machine. By default, its advertised address.
+    pub name: Option<String>,
+    pub zone: Option<String>,
+    /// The same on every node of a cluster. Whoever knows it is a node.
+    pub secret: Vec<u8>,
+    /// Where other nodes connect.
+    pub listen: SocketAddr,
+    /// `HOST` or `HOST:PORT`, as other nodes reach `listen`.
+    pub advertise: String,
+    /// Some nodes of the cluster, each `HOST` or `HOST:PORT`. The port defaults to `listen`'s.
+    pub join: Vec<String>,
+    pub sql_listen: SocketAddr,
+    pub api_listen: SocketAddr,
+    /// The `HOST:PORT` in customers' URLs. By default, the shared SQL port, or else this node's own.
+    pub public_address: Option<String>,
+    /// In a local cluster, the ports that every node listens on at once.
+    pub shared: Option<SharedPorts>,
+    /// Without one, SQL clients are shown a self-signed certificate kept in `data_dir`.
+    pub certificate: Option<CertificateFiles>,
+    /// The default simulates nothing.
+    pub disk: DiskSpec,
+    /// By default, all that the process may use.
+    pub cores: Option<NonZeroUsize>,
+    /// By default, all that the process may use, divided among the nodes of a local cluster.
+    pub memory_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SharedPorts {
+    pub sql: SocketAddr,
+    pub api: SocketAddr,
+}
+
+/// Both in PEM.
+#[derive(Clone, Debug)]
+pub struct CertificateFiles {
+    pub chain: PathBuf,
+    pub key: PathBuf,
+}

@@ -1,0 +1,253 @@
+//! A node's directory, and the identity that goes with it.
+//!
+//! ```text
+//! lock              held while a node runs here
+//! identity          who this is, and of which cluster
+//! log/, store/      what it has promised, and its rows
+//! peers             addresses at which it has met other nodes
+//! certificate.pem   for SQL clients, unless the operator gave one
+//! damaged           present if the last run found damage
+//! set-aside-N/      an earlier identity's files, kept for the operator
+//! ```
+//!
+//! I1. An identity is written only after its log and store are durable, and is never changed.
+//! I2. An identity whose log or store is not whole is never used again: it may have made promises
+//!     that it no longer remembers. The node starts over under a new one.
+//! I3. Nothing is deleted, and a directory that is refused is not changed.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use rookery_runtime::NodeId;
+use rookery_runtime::format::{self, FormatError};
+use rookery_storage::{Error, Storage, StorageOptions};
+use serde::{Deserialize, Serialize};
+
+use crate::secret::Fingerprint;
+
+const IDENTITY: &str = "identity";
+const DAMAGED: &str = "damaged";
+const PEERS: &str = "peers";
+/// The identity is first, so that a crash while they are being set aside leaves none.
+const PARTS: [&str; 4] = [IDENTITY, "log", "store", DAMAGED];
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    node: NodeId,
+    cluster: Fingerprint,
+    salt: [u8; 16],
+}
+
+pub struct DataDir {
+    path: PathBuf,
+    _lock: File,
+}
+
+pub struct Opened {
+    pub node: NodeId,
+    /// The identity was made just now.
+    pub newborn: bool,
+    pub storage: Storage,
+}
+
+impl DataDir {
+    pub fn lock(path: &Path) -> Result<DataDir> {
+        let lock = fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(path)
+            .and_then(|()| File::create(path.join("lock")))
+            .with_context(|| format!("cannot use the data directory {}", path.display()))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(DataDir { path: path.canonicalize()?, _lock: lock }),
+            Err(TryLockError::WouldBlock) => {
+                bail!("the data directory {} is in use by another node", path.display())
+            }
+            Err(error) => bail!("cannot lock the data directory {}: {error}", path.display()),
+        }
+    }
+
+    /// Opens what the directory holds, or starts afresh. `options` is given the identity's salt.
+    pub fn open(
+        &self,
+        cluster: Fingerprint,
+        options: impl Fn([u8; 16]) -> StorageOptions,
+    ) -> Result<Opened> {
+        let open_or_create = || {
+            let damage = match self.identity(cluster)? {
+                None => "its identity is missing or unreadable".to_owned(),
+                Some(identity) => match self.reopen(options(identity.salt)) {
+                    Ok(storage) => {
+                        return Ok(Opened { node: identity.node, newborn: false, storage });
+                    }
+                    Err(Error::Damaged(damage)) => damage,
+                    Err(error) => bail!(error),
+                },
+            };
+            self.set_aside(&damage)?; // I2
+            let node = NodeId(rand::random_range(1..=u64::MAX));
+            let identity = Identity { node, cluster, salt: rand::random() };
+            let storage = Storage::create(&self.path, options(identity.salt))?;
+            self.path.parent().map_or(Ok(()), sync_directory)?;
+            let mut bytes = format::encode(&identity);
+            bytes.extend(digest(&SHA256, &bytes).as_ref());
+            self.write(IDENTITY, &bytes)?; // I1
+            Ok(Opened { node, newborn: true, storage })
+        };
+        open_or_create()
+            .with_context(|| format!("cannot use the data directory {}", self.path.display()))
+    }
+
+    fn identity(&self, cluster: Fingerprint) -> Result<Option<Identity>> {
+        let Some(bytes) = self.read(IDENTITY)? else { return Ok(None) };
+        let (body, checksum) = bytes.split_at(bytes.len().saturating_sub(SHA256_OUTPUT_LEN));
+        match format::decode::<Identity>(&bytes) {
+            Err(newer @ FormatError::Newer(_)) => bail!(newer),
+            Ok(identity) if digest(&SHA256, body).as_ref() == checksum => {
+                if identity.cluster != cluster {
+                    bail!(
+                        "it belongs to another cluster; give that cluster's secret, or an empty directory"
+                    );
+                }
+                Ok(Some(identity))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn reopen(&self, options: StorageOptions) -> rookery_storage::Result<Storage> {
+        match self.read(DAMAGED)? {
+            Some(damage) => Err(Error::Damaged(String::from_utf8_lossy(&damage).into_owned())),
+            None => Storage::open(&self.path, options),
+        }
+    }
+
+    /// Keeps the next start from trusting storage that opened well and then proved damaged.
+    pub fn condemn(&self, damage: &str) -> io::Result<()> {
+        self.write(DAMAGED, damage.as_bytes())
+    }
+
+    fn set_aside(&self, damage: &str) -> io::Result<()> {
+        let parts: Vec<_> = PARTS.iter().filter(|part| self.path.join(part).exists()).collect();
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let mut names = (1..).map(|number| self.path.join(format!("set-aside-{number}")));
+        let aside = names.find(|name| !name.exists()).expect("numbers do not run out");
+        fs::create_dir(&aside)?;
+        for part in parts {
+            fs::rename(self.path.join(part), aside.join(part))?;
+            sync_directory(&aside)?;
+            sync_directory(&self.path)?;
+        }
+        tracing::warn!(
+            "starting as a new node, with the old files in {}: {damage}",
+            aside.display()
+        );
+        Ok(())
+    }
+
+    /// They are only hints, so a file that cannot be read holds none.
+    pub fn peers(&self) -> Vec<String> {
+        let bytes = self.read(PEERS).ok().flatten().unwrap_or_default();
+        format::decode(&bytes).unwrap_or_default()
+    }
+
+    pub fn remember_peers(&self, addresses: &[String]) -> io::Result<()> {
+        self.write(PEERS, &format::encode(addresses))
+    }
+
+    pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Replaces a file, durably and all at once.
+    pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = self.path.join(format!("{name}.new"));
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(name))?;
+        sync_directory(&self.path)
+    }
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Starts and stops a node of `cluster`, and gives its id and whether that is new.
+    fn start(path: &Path, cluster: u8) -> Result<(NodeId, bool)> {
+        let options = |salt| StorageOptions {
+            merge: rookery_kv::cells::merge,
+            salt,
+            disk: Default::default(),
+            memory_bytes: 64 << 20,
+            cores: 1,
+        };
+        let opened = DataDir::lock(path)?.open([cluster; 32], options)?;
+        Ok((opened.node, opened.newborn))
+    }
+
+    fn change_identity(path: &Path, at: usize) {
+        let mut bytes = fs::read(path.join(IDENTITY)).unwrap();
+        bytes[at] ^= 2;
+        fs::write(path.join(IDENTITY), bytes).unwrap();
+    }
+
+    #[test]
+    fn a_directory_that_is_busy_foreign_or_newer_is_refused_and_left_alone() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let refusal = |cluster| format!("{:#}", start(path, cluster).unwrap_err());
+        let (node, newborn) = start(path, 1).unwrap();
+        assert!(newborn);
+
+        let running = DataDir::lock(path).unwrap();
+        assert!(refusal(1).ends_with("is in use by another node"));
+        drop(running);
+        assert!(refusal(2).contains("belongs to another cluster"));
+        change_identity(path, 0);
+        assert!(refusal(1).ends_with("upgrade this node"));
+        change_identity(path, 0);
+
+        assert_eq!(start(path, 1).unwrap(), (node, false));
+        assert!(!path.join("set-aside-1").exists());
+    }
+
+    #[test]
+    fn a_directory_that_is_not_whole_is_set_aside_for_a_new_identity() {
+        let harms: [fn(&Path); 5] = [
+            |path| fs::remove_dir_all(path.join("store")).unwrap(),
+            |path| fs::remove_dir_all(path.join("log")).unwrap(),
+            |path| fs::remove_file(path.join(IDENTITY)).unwrap(),
+            |path| change_identity(path, 3),
+            |path| DataDir::lock(path).unwrap().condemn("a bad block").unwrap(),
+        ];
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let (mut old, _) = start(path, 1).unwrap();
+        for (number, harm) in (1..).zip(harms) {
+            harm(path);
+            let present = |path: &Path| PARTS.map(|part| path.join(part).exists());
+            let left = present(path);
+            let (new, newborn) = start(path, 1).unwrap();
+            assert!(newborn && new != old);
+            assert_eq!(present(&path.join(format!("set-aside-{number}"))), left);
+            assert_eq!(start(path, 1).unwrap(), (new, false));
+            old = new;
+        }
+    }
+}

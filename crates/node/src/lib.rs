@@ -1,0 +1,20 @@
+//! The shell that makes a server of the other crates: threads, sockets, timers and a directory.
+//!
+//! It takes no protocol decisions. [`run`] supplies a real `Env`, `Network`, log and store to
+//! [`Node::assemble`], and the simulator supplies its own to the same function.
+
+mod certificate;
+mod config;
+mod data_dir;
+mod env;
+mod network;
+mod node;
+mod port;
+mod process;
+mod secret;
+mod server;
+
+pub use config::{CertificateFiles, Config, SharedPorts};
+pub use node::{Node, Parts};
+pub use rookery_storage::DiskSpec;
+pub use server::run;

@@ -1,0 +1,193 @@
+//! How frames share a link.
+//!
+//! A link has three lanes, each first in, first out. A write takes a bounded turn from every lane,
+//! cutting a frame into pieces if need be, so a large frame delays only those behind it in its lane.
+//! One-way messages of all sizes share a lane, since consensus is quicker when they stay in order.
+//!
+//! A piece is a [`Header`] in `postcard`, and then its bytes. The handshake settles the version.
+
+use std::collections::VecDeque;
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use rookery_runtime::{MESSAGE_BYTES_MAX, ServiceId};
+use serde::{Deserialize, Serialize};
+
+pub const TURN_BYTES_MAX: usize = 64 << 10;
+const HEADER_BYTES_MAX: usize = 32;
+/// A lane that holds this much takes nothing more that can be refused.
+const LANE_BYTES_MAX: usize = 64 << 20;
+
+const MESSAGES: usize = 0;
+const SMALL_CALLS: usize = 1;
+const LARGE_CALLS: usize = 2;
+const LANES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Message(ServiceId),
+    Request(ServiceId, CallId),
+    Reply(CallId),
+    /// Nobody serves the request's service yet.
+    Unserved(CallId),
+    /// The reply was too large to send.
+    Unanswerable(CallId),
+    /// Where the sender's other peers listen.
+    Addresses,
+    Ping,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    lane: usize,
+    kind: Kind,
+    frame_bytes: usize,
+    piece_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    lanes: [Lane; LANES],
+}
+
+#[derive(Default)]
+struct Lane {
+    /// Each frame's kind, its length, and what is left of it to send.
+    frames: VecDeque<(Kind, usize, Bytes)>,
+    bytes: usize,
+}
+
+fn lane_for(kind: Kind, body: &[u8]) -> usize {
+    match kind {
+        Kind::Message(_) => MESSAGES,
+        _ if body.len() <= TURN_BYTES_MAX => SMALL_CALLS,
+        _ => LARGE_CALLS,
+    }
+}
+
+impl Outbox {
+    pub fn has_room_for(&self, kind: Kind, body: &[u8]) -> bool {
+        body.len() <= MESSAGE_BYTES_MAX && self.lanes[lane_for(kind, body)].bytes < LANE_BYTES_MAX
+    }
+
+    pub fn push(&mut self, kind: Kind, body: Bytes) {
+        let lane = &mut self.lanes[lane_for(kind, &body)];
+        lane.bytes += HEADER_BYTES_MAX + body.len();
+        lane.frames.push_back((kind, body.len(), body));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lanes.iter().all(|lane| lane.frames.is_empty())
+    }
+
+    /// Moves one turn of every lane to the end of `output`.
+    pub fn take_turn(&mut self, output: &mut Vec<u8>) {
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            let turn_end = output.len() + TURN_BYTES_MAX;
+            while output.len() < turn_end
+                && let Some(&mut (kind, frame_bytes, ref mut rest)) = lane.frames.front_mut()
+            {
+                let piece_bytes = rest.len().min(turn_end - output.len());
+                let header = Header { lane: index, kind, frame_bytes, piece_bytes };
+                let mut space = [0; HEADER_BYTES_MAX];
+                let header = postcard::to_slice(&header, &mut space).expect("a header fits");
+                output.extend_from_slice(header);
+                output.extend_from_slice(&rest[..piece_bytes]);
+                rest.advance(piece_bytes);
+                lane.bytes -= piece_bytes;
+                if rest.is_empty() {
+                    lane.frames.pop_front();
+                    lane.bytes -= HEADER_BYTES_MAX;
+                }
+            }
+        }
+    }
+}
+
+/// Puts frames together again.
+#[derive(Default)]
+pub struct Inbox {
+    partial: [Vec<u8>; LANES],
+}
+
+impl Inbox {
+    /// Consumes whole pieces of `input` until one ends a frame. Each frame is copied out, so that
+    /// keeping a small one does not pin the buffer that it was read into.
+    pub fn next(&mut self, input: &mut BytesMut) -> io::Result<Option<(Kind, Bytes)>> {
+        let malformed = || io::Error::other("the peer sent a malformed frame");
+        loop {
+            let (header, rest) = match postcard::take_from_bytes::<Header>(input) {
+                Err(postcard::Error::DeserializeUnexpectedEnd) => return Ok(None),
+                outcome => outcome.map_err(|_| malformed())?,
+            };
+            let frame = self.partial.get_mut(header.lane).ok_or_else(malformed)?;
+            if header.frame_bytes > MESSAGE_BYTES_MAX
+                || header.piece_bytes > TURN_BYTES_MAX
+                || frame.len() + header.piece_bytes > header.frame_bytes
+            {
+                return Err(malformed());
+            }
+            let Some((piece, rest)) = rest.split_at_checked(header.piece_bytes) else {
+                return Ok(None);
+            };
+            frame.reserve_exact(header.frame_bytes - frame.len());
+            frame.extend_from_slice(piece);
+            let consumed = input.len() - rest.len();
+            input.advance(consumed);
+            if frame.len() == header.frame_bytes {
+                return Ok(Some((header.kind, std::mem::take(frame).into())));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MESSAGE: Kind = Kind::Message(ServiceId::Replication);
+
+    #[test]
+    fn small_calls_pass_large_frames_and_messages_stay_in_order() {
+        let body = |length: usize| (0..length).map(|at| (at % 251) as u8).collect::<Bytes>();
+        let frames = [
+            (Kind::Reply(CallId(1)), body(900_000)),
+            (MESSAGE, body(300_000)),
+            (MESSAGE, body(0)),
+            (Kind::Request(ServiceId::Backend, CallId(u64::MAX)), body(10)),
+        ];
+        let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+        frames.iter().for_each(|(kind, body)| outbox.push(*kind, body.clone()));
+        while !outbox.is_empty() {
+            outbox.take_turn(&mut wire);
+        }
+        let (mut inbox, mut input, mut arrived) = (Inbox::default(), BytesMut::new(), Vec::new());
+        for byte in wire {
+            input.extend([byte]);
+            arrived.extend(inbox.next(&mut input).unwrap());
+        }
+        assert!(arrived == [3, 1, 2, 0].map(|index| frames[index].clone()));
+    }
+
+    #[test]
+    fn a_full_lane_refuses_until_it_drains_and_leaves_the_others_open() {
+        let mut outbox = Outbox::default();
+        outbox.push(MESSAGE, vec![0; LANE_BYTES_MAX].into());
+        assert!(!outbox.has_room_for(MESSAGE, b""));
+        assert!(outbox.has_room_for(Kind::Request(ServiceId::Backend, CallId(0)), b""));
+        outbox.take_turn(&mut Vec::new());
+        assert!(outbox.has_room_for(MESSAGE, b""));
+    }
+
+    #[test]
+    fn impossible_headers_are_refused() {
+        for (lane, frame_bytes, piece_bytes) in [(3, 0, 0), (0, usize::MAX, 0), (0, 1, 2)] {
+            let header = Header { lane, kind: Kind::Ping, frame_bytes, piece_bytes };
+            let mut input = BytesMut::from(&postcard::to_stdvec(&header).unwrap()[..]);
+            assert!(Inbox::default().next(&mut input).is_err());
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! One link, from its handshake to its end.
+//!
+//! One task reads, writes and watches for silence. Senders only queue, and the task sends all that
+//! has gathered in one write, so the busier a link is, the fewer system calls a frame costs.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use rookery_runtime::{CallError, Caller, Link, MESSAGE_BYTES_MAX, ServiceId, format};
+use rustc_hash::FxHashMap;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, oneshot};
+
+use super::TcpNetwork;
+use super::frame::{CallId, Inbox, Kind, Outbox, TURN_BYTES_MAX};
+use super::handshake::{Hello, Stream};
+
+const TICK: Duration = Duration::from_millis(200);
+/// Silence is counted in ticks that this node lived through, not read off a clock, so a node that
+/// was itself paused does not blame its peers.
+const SILENT_TICKS_MAX: u32 = 6;
+/// This also bounds the tasks and the replies that a peer's requests can cause.
+const OPEN_CALLS_MAX: usize = 1 << 16;
+
+type Outcome = Result<Bytes, CallError>;
+
+pub struct Peer {
+    pub hello: Hello,
+    pub link: Link,
+    state: Mutex<State>,
+    queued: Notify,
+    heard: AtomicBool,
+    spoke: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    outbox: Outbox,
+    open_calls: FxHashMap<CallId, oneshot::Sender<Outcome>>,
+    calls_made: u64,
+}
+
+impl Peer {
+    pub fn new(hello: Hello) -> Peer {
+        let (link, state, queued, heard, spoke) = Default::default();
+        Peer { hello, link, state, queued, heard, spoke }
+    }
+
+    pub fn send(&self, service: ServiceId, message: Bytes) {
+        let mut state = self.state.lock();
+        if state.outbox.has_room_for(Kind::Message(service), &message) {
+            self.push(&mut state, Kind::Message(service), message);
+        }
+    }
+
+    /// The receiver is closed if the link breaks before the reply.
+    pub fn call(
+        &self,
+        service: ServiceId,
+        request: Bytes,
+    ) -> Result<oneshot::Receiver<Outcome>, CallError> {
+        let (sender, receiver) = oneshot::channel();
+        let mut state = self.state.lock();
+        let id = CallId(state.calls_made);
+        let kind = Kind::Request(service, id);
+        if self.link.is_broken()
+            || state.open_calls.len() == OPEN_CALLS_MAX
+            || !state.outbox.has_room_for(kind, &request)
+        {
+            return Err(CallError::NotSent);
+        }
+        state.calls_made += 1;
+        state.open_calls.insert(id, sender);
+        self.push(&mut state, kind, request);
+        Ok(receiver)
+    }
+
+    /// Queues a frame that must not be refused.
+    pub fn tell(&self, kind: Kind, body: Bytes) {
+        self.push(&mut self.state.lock(), kind, body);
+    }
+
+    fn push(&self, state: &mut State, kind: Kind, body: Bytes) {
+        let was_idle = state.outbox.is_empty();
+        state.outbox.push(kind, body);
+        if was_idle {
+            self.queued.notify_one();
+        }
+    }
+
+    /// Carries frames until the link breaks, and says why it did.
+    pub async fn run(self: &Arc<Self>, network: &Arc<TcpNetwork>, stream: Stream) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream);
+        let Err(error) = tokio::select! {
+            biased;
+            () = self.link.broken() => Err(io::Error::other("it was severed")),
+            outcome = self.watch() => outcome,
+            outcome = self.write(writer) => outcome,
+            outcome = self.read(network, reader) => outcome,
+        };
+        error
+    }
+
+    /// Severing comes first, so that no call is opened after the others have been ended.
+    pub fn close(&self) {
+        self.link.sever();
+        let state = std::mem::take(&mut *self.state.lock());
+        drop(state);
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let mut output = Vec::new();
+        loop {
+            self.queued.notified().await;
+            // Whatever else is ready to run goes first, and may add to this write.
+            tokio::task::yield_now().await;
+            {
+                let outbox = &mut self.state.lock().outbox;
+                outbox.take_turn(&mut output);
+                if !outbox.is_empty() {
+                    self.queued.notify_one();
+                }
+            }
+            writer.write_all(&output).await?;
+            writer.flush().await?;
+            output.clear();
+            self.spoke.store(true, Ordering::Relaxed);
+        }
+    }
+
+    async fn read(
+        self: &Arc<Self>,
+        network: &Arc<TcpNetwork>,
+        mut reader: impl AsyncRead + Unpin,
+    ) -> io::Result<Infallible> {
+        let (mut inbox, mut input) = (Inbox::default(), BytesMut::new());
+        loop {
+            input.reserve(TURN_BYTES_MAX);
+            if reader.read_buf(&mut input).await? == 0 {
+                return Err(io::Error::other("the peer closed it"));
+            }
+            self.heard.store(true, Ordering::Relaxed);
+            while let Some((kind, body)) = inbox.next(&mut input)? {
+                self.deliver(network, kind, body);
+            }
+        }
+    }
+
+    async fn watch(&self) -> io::Result<Infallible> {
+        let mut silent_ticks = 0;
+        while silent_ticks < SILENT_TICKS_MAX {
+            tokio::time::sleep(TICK).await;
+            let heard = self.heard.swap(false, Ordering::Relaxed);
+            silent_ticks = if heard { 0 } else { silent_ticks + 1 };
+            if !self.spoke.swap(false, Ordering::Relaxed) {
+                self.tell(Kind::Ping, Bytes::new());
+            }
+        }
+        Err(io::Error::other("the peer fell silent"))
+    }
+
+    fn deliver(self: &Arc<Self>, network: &Arc<TcpNetwork>, kind: Kind, body: Bytes) {
+        match kind {
+            Kind::Message(service) => {
+                if let Some(service) = network.service(service) {
+                    service.receive(self.hello.info.id, body);
+                }
+            }
+            Kind::Request(service, id) => self.answer(network, service, id, body),
+            Kind::Reply(id) => self.finish(id, Ok(body)),
+            Kind::Unserved(id) => self.finish(id, Err(CallError::NotSent)),
+            Kind::Unanswerable(id) => self.finish(id, Err(CallError::Lost)),
+            Kind::Addresses => network.learn(format::decode(&body).unwrap_or_default()),
+            Kind::Ping => {}
+        }
+    }
+
+    fn answer(
+        self: &Arc<Self>,
+        network: &TcpNetwork,
+        service: ServiceId,
+        id: CallId,
+        request: Bytes,
+    ) {
+        let Some(service) = network.service(service) else {
+            return self.tell(Kind::Unserved(id), Bytes::new());
+        };
+        let peer = self.clone();
+        network.env.spawn(async move {
+            let caller = Caller { node: peer.hello.info.id, link: peer.link.clone() };
+            match service.answer(caller, request).await {
+                reply if reply.len() <= MESSAGE_BYTES_MAX => peer.tell(Kind::Reply(id), reply),
+                _ => peer.tell(Kind::Unanswerable(id), Bytes::new()),
+            }
+        });
+    }
+
+    fn finish(&self, id: CallId, outcome: Outcome) {
+        let caller = self.state.lock().open_calls.remove(&id);
+        if let Some(caller) = caller {
+            drop(caller.send(outcome));
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Real nodes on loopback, each with threads of its own so that it can be paused or killed.
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::executor::block_on;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rookery_runtime::ServiceId::{Agent, Backend};
+use rookery_runtime::{CallError, Caller, Link, Network, NodeId, NodeInfo, Service};
+use tokio::runtime::Runtime;
+use tokio::sync::Notify;
+
+use super::TcpNetwork;
+use crate::env::{TokioEnv, runtime};
+use crate::port::Port;
+use crate::secret::Credentials;
+
+struct Node {
+    network: Arc<TcpNetwork>,
+    echo: Arc<Echo>,
+    runtime: Runtime,
+}
+
+/// Echoes each request, but holds "wait" back until it is released.
+#[derive(Default)]
+struct Echo {
+    release: Notify,
+    waiting: Mutex<Option<Link>>,
+    finished: Mutex<Vec<Bytes>>,
+}
+
+#[async_trait]
+impl Service for Echo {
+    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
+        if request == "wait" {
+            *self.waiting.lock() = Some(caller.link);
+            self.release.notified().await;
+            self.finished.lock().push(request.clone());
+        }
+        request
+    }
+
+    fn receive(&self, _: NodeId, message: Bytes) {
+        self.finished.lock().push(message);
+    }
+}
+
+impl Node {
+    fn start(id: u64, seeds: &[&Node]) -> Node {
+        Node::start_at("127.0.0.1:0", id, "secret", seeds)
+    }
+
+    fn start_at(address: &str, id: u64, secret: &str, seeds: &[&Node]) -> Node {
+        let runtime = runtime(1).unwrap();
+        let _entered = runtime.enter();
+        let port = Port::claim("node", address.parse().unwrap()).unwrap();
+        let network = TcpNetwork::new(
+            Arc::new(TokioEnv::current()),
+            NodeInfo { id: NodeId(id), name: id.to_string(), zone: None },
+            port.address().to_string(),
+            Credentials::derive(secret.as_bytes()).unwrap(),
+            seeds.iter().map(|seed| seed.address()).collect(),
+        );
+        let echo = Arc::new(Echo::default());
+        network.serve(Backend, echo.clone());
+        network.connect(port.open().unwrap(), Vec::new());
+        Node { network, echo, runtime }
+    }
+
+    fn address(&self) -> String {
+        self.network.hello.address.clone()
+    }
+
+    fn await_links(&self, ids: &[u64]) {
+        eventually(|| self.network.linked().iter().map(|node| &node.id.0).eq(ids));
+    }
+
+    fn call(&self, to: u64, request: &'static str) -> Result<Bytes, CallError> {
+        block_on(self.network.call(NodeId(to), Backend, request.into()))
+    }
+
+    /// Blocks the node's only thread until the result is dropped.
+    fn pause(&self) -> mpsc::Sender<()> {
+        let (resume, resumed) = mpsc::channel();
+        let (pausing, paused) = mpsc::channel();
+        self.runtime.spawn(async move { (pausing.send(()), resumed.recv()) });
+        paused.recv().unwrap();
+        resume
+    }
+}
+
+#[track_caller]
+fn eventually(condition: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < Duration::from_secs(30), "it never happened");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn pair() -> (Node, Node) {
+    let one = Node::start(1, &[]);
+    let two = Node::start(2, &[&one]);
+    one.await_links(&[1, 2]);
+    two.await_links(&[1, 2]);
+    (one, two)
+}
+
+#[test]
+fn nodes_find_each_other_through_one_seed() {
+    let seed = Node::start(3, &[]);
+    let others = [1, 2, 4, 5].map(|id| Node::start(id, &[&seed]));
+    for node in others.iter().chain([&seed]) {
+        node.await_links(&[1, 2, 3, 4, 5]);
+        eventually(|| node.network.absent_seeds().is_empty());
+        (1..=5).for_each(|to| assert_eq!(node.call(to, "hello").unwrap(), "hello"));
+    }
+}
+
+#[test]
+fn calls_of_all_sizes_get_their_own_replies_and_messages_arrive() {
+    let (one, two) = pair();
+    let requests: Vec<Bytes> =
+        (0..400).map(|n: usize| vec![n as u8; n.pow(3) % 300_007].into()).collect();
+    let call = |request: &Bytes| one.network.call(NodeId(2), Backend, request.clone());
+    let replies = block_on(join_all(requests.iter().map(call)));
+    assert!(replies.into_iter().map(Result::unwrap).eq(requests));
+
+    for sender in [&one, &two] {
+        sender.network.send(NodeId(2), Backend, "note".into());
+    }
+    eventually(|| *two.echo.finished.lock() == ["note", "note"]);
+}
+
+#[test]
+fn a_call_that_nobody_could_have_received_is_not_sent() {
+    let (one, _two) = pair();
+    for (to, service) in [(1, Agent), (2, Agent), (9, Backend)] {
+        let outcome = block_on(one.network.call(NodeId(to), service, Bytes::new()));
+        assert_eq!(outcome, Err(CallError::NotSent));
+    }
+}
+
+#[test]
+fn an_abandoned_call_runs_to_its_end() {
+    let (one, two) = pair();
+    for to in [&one, &two] {
+        assert!(one.network.call(to.network.me(), Backend, "wait".into()).now_or_never().is_none());
+        to.echo.release.notify_one();
+        eventually(|| *to.echo.finished.lock() == ["wait"]);
+    }
+}
+
+#[test]
+fn a_killed_node_loses_its_calls_and_its_successor_is_found() {
+    let (one, two) = pair();
+    let mut call = two.network.call(NodeId(1), Backend, "wait".into());
+    assert!((&mut call).now_or_never().is_none());
+    eventually(|| one.echo.waiting.lock().is_some());
+    let address = one.address();
+    drop(one);
+    assert_eq!(block_on(call), Err(CallError::Lost));
+    assert_eq!(two.call(1, "hello"), Err(CallError::NotSent));
+    assert_eq!(two.network.absent_seeds(), std::slice::from_ref(&address));
+
+    let _successor = Node::start_at(&address, 7, "secret", &[]);
+    two.await_links(&[2, 7]);
+}
+
+#[test]
+fn a_paused_node_loses_its_link_and_gets_a_new_one() {
+    let (one, two) = pair();
+    assert!(one.network.call(NodeId(2), Backend, "wait".into()).now_or_never().is_none());
+    eventually(|| two.echo.waiting.lock().is_some());
+    let paused = two.pause();
+    assert_eq!(one.call(2, "hello"), Err(CallError::Lost));
+    drop(paused);
+    eventually(|| two.echo.waiting.lock().as_ref().is_some_and(Link::is_broken));
+    eventually(|| one.call(2, "hello").is_ok());
+}
+
+#[test]
+fn a_link_outlasts_idleness_and_a_pause_of_both_its_ends() {
+    let (one, two) = pair();
+    let link = one.network.peer(NodeId(2)).unwrap().link.clone();
+    let paused = [one.pause(), two.pause()];
+    std::thread::sleep(Duration::from_secs(2));
+    drop(paused);
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!link.is_broken());
+}
+
+#[test]
+fn a_node_with_another_secret_is_refused_in_both_directions() {
+    let (one, _two) = pair();
+    let stranger = Node::start_at("127.0.0.1:0", 3, "guess", &[]);
+    for (from, to) in [(&one, &stranger), (&stranger, &one)] {
+        let refusal = from.runtime.block_on(from.network.dial(&to.address())).unwrap_err();
+        assert_eq!(refusal.to_string(), "it does not have this cluster's secret");
+    }
+    // Trusting the node is not enough: a caller must show a certificate of its own.
+    let mut anonymous = (**one.network.credentials.connector.config()).clone();
+    let theirs = stranger.network.credentials.connector.config();
+    anonymous.client_auth_cert_resolver = theirs.client_auth_cert_resolver.clone();
+    let heard = stranger.runtime.block_on(async {
+        let connection = tokio::net::TcpStream::connect(one.address()).await?;
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(anonymous));
+        let mut stream =
+            connector.connect(one.network.credentials.name.clone(), connection).await?;
+        tokio::io::AsyncReadExt::read_u8(&mut stream).await
+    });
+    assert!(heard.is_err());
+    one.await_links(&[1, 2]);
+}

@@ -1,0 +1,47 @@
+//! How the layers of one node fit together, on a server and in the simulator alike.
+
+use std::sync::Arc;
+
+use rookery_backend::Backend;
+use rookery_cluster::Cluster;
+use rookery_control::{Control, Settings};
+use rookery_gateway::Gateway;
+use rookery_runtime::{SharedEnv, SharedNetwork};
+use rookery_storage::{Log, Store};
+
+/// Everything that a node knows of the world.
+pub struct Parts {
+    pub env: SharedEnv,
+    pub network: SharedNetwork,
+    pub log: Arc<dyn Log>,
+    /// Opened with `rookery_kv::cells::merge`.
+    pub store: Arc<dyn Store>,
+    /// This identity was made by this very process, and so has promised nothing.
+    pub newborn: bool,
+    pub settings: Settings,
+    /// Offered to SQL clients.
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+}
+
+pub struct Node {
+    pub cluster: Arc<Cluster>,
+    pub control: Arc<Control>,
+    pub gateway: Arc<Gateway>,
+}
+
+impl Node {
+    /// Starts every layer. It blocks while they read from the log and the store.
+    pub fn assemble(parts: Parts) -> rookery_storage::Result<Node> {
+        let Parts { env, network, log, store, newborn, settings, tls } = parts;
+        let cluster = Cluster::start(env, network, log, store.clone(), newborn);
+        Backend::start(&cluster);
+        let control = Control::start(cluster.clone(), store, settings)?;
+        let gateway = Gateway::start(cluster.clone(), control.tenants(), tls);
+        Ok(Node { cluster, control, gateway })
+    }
+
+    /// Lets open transactions finish, for a bounded time, and hands leaderships over.
+    pub async fn retire(&self) {
+        futures::join!(self.gateway.shut_down(), self.cluster.retire());
+    }
+}

@@ -1,0 +1,118 @@
+//! Addresses, and the ports that a node listens on.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+const BACKLOG_MAX: u32 = 4096;
+/// Out of descriptors, most likely: trying again at once would only spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// A client whose machine vanishes must not keep its locks for ever.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+
+/// A port that is ours, but refuses connections until it is opened.
+pub struct Port {
+    socket: TcpSocket,
+    purpose: &'static str,
+    address: SocketAddr,
+}
+
+impl Port {
+    pub fn claim(purpose: &'static str, address: SocketAddr) -> Result<Port> {
+        Port::bind(purpose, address, false)
+    }
+
+    /// The kernel deals connections out among the processes that have opened the port.
+    pub fn share(purpose: &'static str, address: SocketAddr) -> Result<Port> {
+        Port::bind(purpose, address, true)
+    }
+
+    fn bind(purpose: &'static str, address: SocketAddr, shared: bool) -> Result<Port> {
+        let bind = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.set_reuseport(shared)?;
+            // Accepted connections inherit these.
+            socket.set_nodelay(true)?;
+            SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+            socket.bind(address)?;
+            Ok(Port { address: socket.local_addr()?, socket, purpose })
+        };
+        bind().map_err(|error| refusal(purpose, address, error))
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn open(self) -> Result<TcpListener> {
+        self.socket.listen(BACKLOG_MAX).map_err(|error| refusal(self.purpose, self.address, error))
+    }
+}
+
+fn refusal(purpose: &str, address: SocketAddr, error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::AddrInUse => anyhow!("the {purpose} port {address} is in use; choose another"),
+        _ => anyhow!("cannot listen on the {purpose} port {address}: {error}"),
+    }
+}
+
+pub async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// Takes `HOST` or `HOST:PORT` apart. An IPv6 address needs brackets only before a port.
+pub fn split(address: &str) -> (&str, Option<u16>) {
+    let with_port = address.rsplit_once(':').filter(|_| address.parse::<IpAddr>().is_err());
+    let with_port = with_port.and_then(|(host, port)| Some((host, Some(port.parse().ok()?))));
+    let (host, port) = with_port.unwrap_or((address, None));
+    (host.trim_matches(['[', ']']), port)
+}
+
+/// Makes `HOST:PORT` of `HOST` or `HOST:PORT`.
+pub fn complete(address: &str, default_port: u16) -> String {
+    let (host, port) = split(address);
+    let port = port.unwrap_or(default_port);
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_gets_the_default_port_unless_it_has_one() {
+        let completed =
+            ["a", "a:1", "10.0.0.1", "::1", "[::1]", "[::1]:1"].map(|it| complete(it, 7));
+        assert_eq!(completed, ["a:7", "a:1", "10.0.0.1:7", "[::1]:7", "[::1]:7", "[::1]:1"]);
+    }
+
+    #[tokio::test]
+    async fn a_shared_port_sends_clients_only_to_those_who_have_opened_it() {
+        let closed = Port::share("SQL", "127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = closed.address();
+        let listener = Port::share("SQL", address).unwrap().open().unwrap();
+        for _ in 0..20 {
+            let _client = TcpStream::connect(address).await.unwrap();
+            assert!(accept(&listener).await.nodelay().unwrap());
+        }
+        let refusal = Port::claim("SQL", address).err().unwrap();
+        assert_eq!(
+            refusal.to_string(),
+            format!("the SQL port {address} is in use; choose another")
+        );
+    }
+}

@@ -1,0 +1,37 @@
+//! The process as a whole: its allocator, its limits and its end.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+
+/// It also stands in for `malloc`, so RocksDB uses it too. `.cargo/config.toml` tunes it to hand
+/// freed memory back within seconds.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Every client and every file of the store takes a descriptor.
+pub fn raise_open_file_limit() {
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}
+
+/// The machine's memory, or the container's if that is less.
+pub fn memory_bytes() -> Result<u64> {
+    let machine = fs::read_to_string("/proc/meminfo").ok().and_then(|text| {
+        let kibibytes = text.strip_prefix("MemTotal:")?.split_whitespace().next()?;
+        Some(kibibytes.parse::<u64>().ok()? << 10)
+    });
+    let container = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"]
+        .into_iter()
+        .filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok());
+    container
+        .chain(machine)
+        .min()
+        .context("cannot tell how much memory there is; give --node-memory")
+}
+
+/// Runs no destructors: RocksDB's would wait for its compactions, and nothing durable needs them.
+pub fn exit_at_once(status: i32) -> ! {
+    signal_hook::low_level::exit(status)
+}

@@ -1,0 +1,174 @@
+//! The directory of a local cluster, and the ports that go with it.
+//!
+//! ```text
+//! cluster.json   the options of `up`          port         SQL, on every node at once
+//! secret                                      port + 1     the API, on every node at once
+//! node-I/        node I's data, and no more   port + 5 + 3I   node I's peers,
+//! node-I.log                                     + 1          its own API,
+//! node-I.pid                                     + 2          and its own SQL
+//! ```
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU16, NonZeroUsize};
+use std::ops::Range;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rookery_control::operator_token;
+use serde::{Deserialize, Serialize};
+
+use crate::secret;
+
+const SHAPE_FILE: &str = "cluster.json";
+const SECRET_FILE: &str = "secret";
+const FIRST_NODE_PORT: u16 = 5;
+const PORTS_PER_NODE: u16 = 3;
+const NODES_MAX: u16 = 200;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Shape {
+    pub nodes: u16,
+    pub port: u16,
+    pub zones: Option<NonZeroU16>,
+    pub disk: Option<String>,
+    pub node_cores: Option<NonZeroUsize>,
+    pub node_memory_bytes: Option<u64>,
+}
+
+impl Default for Shape {
+    fn default() -> Shape {
+        let (zones, disk, node_cores, node_memory_bytes) = Default::default();
+        Shape { nodes: 3, port: 6543, zones, disk, node_cores, node_memory_bytes }
+    }
+}
+
+impl Shape {
+    pub fn check(&self) -> Result<()> {
+        ensure!(
+            (1..=NODES_MAX).contains(&self.nodes),
+            "a local cluster has 1 to {NODES_MAX} nodes"
+        );
+        let port_max = u16::MAX - FIRST_NODE_PORT - PORTS_PER_NODE * self.nodes;
+        ensure!((1..=port_max).contains(&self.port), "--port must be from 1 to {port_max}");
+        Ok(())
+    }
+
+    pub fn indexes(&self) -> Range<u16> {
+        0..self.nodes
+    }
+
+    pub fn shared_sql(&self) -> SocketAddr {
+        self.address(0)
+    }
+
+    pub fn shared_api(&self) -> SocketAddr {
+        self.address(1)
+    }
+
+    pub fn node(&self, index: u16) -> NodeAddresses {
+        let [peers, api, sql] =
+            [0, 1, 2].map(|port| self.address(FIRST_NODE_PORT + PORTS_PER_NODE * index + port));
+        NodeAddresses { peers, api, sql }
+    }
+
+    fn address(&self, above_port: u16) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.port + above_port).into()
+    }
+}
+
+pub struct NodeAddresses {
+    pub peers: SocketAddr,
+    pub api: SocketAddr,
+    pub sql: SocketAddr,
+}
+
+pub struct Home {
+    dir: PathBuf,
+    pub shape: Shape,
+    pub token: String,
+}
+
+impl Home {
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(SHAPE_FILE).exists()
+    }
+
+    pub fn open(dir: &Path) -> Result<Home> {
+        let path = dir.join(SHAPE_FILE);
+        let shape = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                bail!("{} holds no cluster; `rookery local up` makes one", dir.display())
+            }
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let shape: Shape = serde_json::from_slice(&shape)
+            .with_context(|| format!("{} is damaged", path.display()))?;
+        shape.check()?;
+        let token = operator_token(&secret::read(&dir.join(SECRET_FILE))?);
+        Ok(Home { dir: std::path::absolute(dir)?, shape, token })
+    }
+
+    pub fn create(dir: &Path, shape: Shape) -> Result<Home> {
+        let secret = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
+        let token = operator_token(secret.as_bytes());
+        let home = Home { dir: std::path::absolute(dir)?, shape, token };
+        let mut ours = home.shape.indexes().map(|index| home.data_dir(index));
+        if let Some(taken) = ours.find(|path| path.exists()) {
+            bail!("{} belongs to another cluster; choose another --dir", taken.display());
+        }
+        home.replace(SECRET_FILE, format!("{secret}\n").as_bytes())?;
+        home.save()?;
+        Ok(home)
+    }
+
+    pub fn save(&self) -> Result<()> {
+        self.replace(SHAPE_FILE, &serde_json::to_vec_pretty(&self.shape)?)
+    }
+
+    /// Removes a cluster that never served, as far as it can.
+    pub fn remove(self) {
+        self.shape.indexes().for_each(|index| self.remove_node(index));
+        _ = fs::remove_file(self.dir.join(SHAPE_FILE));
+        _ = fs::remove_file(self.secret_file());
+    }
+
+    fn remove_node(&self, index: u16) {
+        _ = fs::remove_dir_all(self.data_dir(index));
+        _ = fs::remove_file(self.log_file(index));
+        _ = fs::remove_file(self.pid_file(index));
+    }
+
+    pub fn secret_file(&self) -> PathBuf {
+        self.dir.join(SECRET_FILE)
+    }
+
+    pub fn data_dir(&self, index: u16) -> PathBuf {
+        self.dir.join(format!("node-{index}"))
+    }
+
+    pub fn log_file(&self, index: u16) -> PathBuf {
+        self.data_dir(index).with_extension("log")
+    }
+
+    pub fn pid_file(&self, index: u16) -> PathBuf {
+        self.data_dir(index).with_extension("pid")
+    }
+
+    /// Durably and whole, since no node starts without these files.
+    fn replace(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let (path, draft) = (self.dir.join(name), self.dir.join(format!("{name}.new")));
+        let write = || {
+            let mut options = File::options();
+            let mut file =
+                options.write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(&self.dir)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}

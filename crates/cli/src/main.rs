@@ -1,0 +1,98 @@
+//! The `rookery` command: runs a node, runs a cluster on this machine, or calls a cluster's API.
+//!
+//! Every command returns an [`Output`], printed as text or as JSON, or fails with one line.
+
+mod client;
+mod db;
+mod fleet;
+mod local;
+mod node;
+mod output;
+mod secret;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::error::ErrorKind;
+use clap::{Parser, Subcommand};
+
+use crate::client::Endpoint;
+use crate::output::Output;
+
+const EXIT_USAGE: u8 = 2;
+
+/// A hosted, replicated SQL database that speaks PostgreSQL.
+#[derive(Parser)]
+#[command(name = "rookery", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    endpoint: Endpoint,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create and manage databases
+    #[command(subcommand)]
+    Db(db::Command),
+    /// Look after a cluster's nodes
+    #[command(subcommand)]
+    Fleet(fleet::Command),
+    /// Run a cluster on this machine
+    #[command(subcommand)]
+    Local(local::Command),
+    /// Run one node of a cluster, until it is stopped
+    Node(Box<node::Options>),
+    /// Turn freshly started nodes into a cluster, once, and print the operator's token
+    Init(secret::SecretFile),
+    /// Print the operator's token again
+    Token(secret::SecretFile),
+}
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return refuse(&error),
+    };
+    let json = arguments.json;
+    match run(arguments) {
+        Ok(output) => {
+            // The work is done, and a reader that has gone away is no reason to say otherwise.
+            _ = io::stdout().write_all(output.render(json).as_bytes());
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("error: {}", one_line(&format!("{error:#}")));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(Arguments { command, endpoint, .. }: Arguments) -> Result<Output> {
+    match command {
+        Command::Db(command) => command.run(&endpoint.client()?),
+        Command::Fleet(command) => command.run(&endpoint.client()?),
+        Command::Local(command) => command.run(),
+        Command::Node(options) => options.run(),
+        Command::Init(secret) => secret.init(&endpoint),
+        Command::Token(secret) => secret.token(),
+    }
+}
+
+fn refuse(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    eprintln!("{}; see --help", one_line(text.split("\n\n").next().unwrap_or_default()));
+    ExitCode::from(EXIT_USAGE)
+}
+
+fn one_line(text: &str) -> String {
+    text.split_whitespace().collect::<Vec<_>>().join(" ")
+}

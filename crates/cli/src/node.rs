@@ -1,0 +1,112 @@
+//! `rookery node`: turns options into a node's configuration, and runs it.
+
+use std::io::{self, IsTerminal};
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use rookery_node::{CertificateFiles, Config, DiskSpec, SharedPorts};
+use serde_json::json;
+use tracing_subscriber::EnvFilter;
+
+use crate::db::parse_size;
+use crate::output::Output;
+use crate::secret::SecretFile;
+
+/// Overridden by `ROOKERY_LOG`, which is written like `RUST_LOG`.
+const LOG_FILTER: &str = "warn,rookery=info";
+
+#[derive(Args)]
+pub struct Options {
+    /// Where this node keeps its data. An empty directory makes a new node
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where other nodes connect
+    #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7000")]
+    listen: SocketAddr,
+    /// HOST or HOST:PORT, as other nodes reach this one
+    #[arg(long, value_name = "HOST")]
+    advertise: String,
+    /// Some of the cluster's nodes. All of them must run for `rookery init`
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    join: Vec<String>,
+    #[command(flatten)]
+    secret: SecretFile,
+    /// What fails together with this node, such as a rack. Replicas go to different zones
+    #[arg(long)]
+    zone: Option<String>,
+    /// What operators call this node [default: its advertised address]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where PostgreSQL clients connect [default: one port above --listen]
+    #[arg(long, value_name = "ADDRESS")]
+    sql_listen: Option<SocketAddr>,
+    /// Where the HTTP API is served [default: two ports above --listen]
+    #[arg(long, value_name = "ADDRESS")]
+    api_listen: Option<SocketAddr>,
+    /// The HOST:PORT in databases' URLs, such as a load balancer's [default: this node's]
+    #[arg(long, value_name = "ADDRESS")]
+    public_address: Option<String>,
+    /// The certificate chain that SQL clients are shown, in PEM [default: a self-signed one]
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_chain: Option<PathBuf>,
+    /// The private key of --tls-chain, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_chain")]
+    tls_key: Option<PathBuf>,
+    /// Simulate a slower disk, such as fsync=2ms,iops=500,mib=100
+    #[arg(long, value_name = "SPEC")]
+    disk: Option<DiskSpec>,
+    /// How many cores to use [default: all]
+    #[arg(long)]
+    cores: Option<NonZeroUsize>,
+    /// How much memory to use, such as 2GiB [default: all]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// For `rookery local`: the SQL and API addresses that all its nodes listen on
+    #[arg(long, hide = true, num_args = 2)]
+    shared: Option<Vec<SocketAddr>>,
+    /// For `rookery local`: leave the caller's session, so that its signals do not come here
+    #[arg(long, hide = true)]
+    detach: bool,
+}
+
+impl Options {
+    pub fn run(self) -> Result<Output> {
+        if self.detach {
+            rustix::process::setsid().context("cannot start a session")?;
+        }
+        let filter = EnvFilter::try_from_env("ROOKERY_LOG").unwrap_or(EnvFilter::new(LOG_FILTER));
+        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        log.with_ansi(io::stderr().is_terminal()).init();
+        rookery_node::run(self.config()?)?;
+        Ok(Output::new(&json!({ "stopped": true }), "stopped"))
+    }
+
+    fn config(self) -> Result<Config> {
+        let above_listen = |ports| {
+            let port =
+                self.listen.port().checked_add(ports).context("--listen's port is too high")?;
+            anyhow::Ok(SocketAddr::new(self.listen.ip(), port))
+        };
+        let certificate = self.tls_chain.zip(self.tls_key);
+        Ok(Config {
+            secret: self.secret.read()?,
+            sql_listen: self.sql_listen.map_or_else(|| above_listen(1), Ok)?,
+            api_listen: self.api_listen.map_or_else(|| above_listen(2), Ok)?,
+            shared: self.shared.map(|both| SharedPorts { sql: both[0], api: both[1] }),
+            certificate: certificate.map(|(chain, key)| CertificateFiles { chain, key }),
+            data_dir: self.data_dir,
+            name: self.name,
+            zone: self.zone,
+            listen: self.listen,
+            advertise: self.advertise,
+            join: self.join,
+            public_address: self.public_address,
+            disk: self.disk.unwrap_or_default(),
+            cores: self.cores,
+            memory_bytes: self.memory,
+        })
+    }
+}

@@ -1,0 +1,60 @@
+//! What a command prints: the same facts for people and for scripts.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressFinish};
+use serde::Serialize;
+
+const SPINNER_TICK: Duration = Duration::from_millis(100);
+
+pub struct Output {
+    json: serde_json::Value,
+    text: String,
+}
+
+impl Output {
+    pub fn new(facts: &impl Serialize, text: impl Into<String>) -> Output {
+        let json = serde_json::to_value(facts).expect("our own types are valid JSON");
+        Output { json, text: text.into() }
+    }
+
+    pub fn render(&self, as_json: bool) -> String {
+        if as_json { format!("{}\n", self.json) } else { format!("{}\n", self.text) }
+    }
+}
+
+pub fn table<const COLUMNS: usize>(
+    headings: [&str; COLUMNS],
+    rows: impl IntoIterator<Item = [String; COLUMNS]>,
+) -> String {
+    let rows: Vec<_> = [headings.map(str::to_owned)].into_iter().chain(rows).collect();
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let line = |row: &[String; COLUMNS]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}
+
+pub fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+pub fn list(items: &[impl Display]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}
+
+/// Drawn only on a terminal, and cleared when it is dropped.
+pub fn spinner(message: String) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    spinner.set_message(message);
+    spinner.enable_steady_tick(SPINNER_TICK);
+    spinner
+}

@@ -1,0 +1,170 @@
+//! What the control plane promises while nodes die, pause, and come back on the wrong disk.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::thread;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{Cluster, copy_dir, eventually, sql, text, try_sql};
+
+/// A database whose table `t` holds the one row 1.
+pub fn shop(cluster: &Cluster, name: &str) -> String {
+    let url = cluster.create(name);
+    sql(&url, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    url
+}
+
+pub fn rows(url: &str) -> String {
+    sql(url, "SELECT id FROM t ORDER BY id").replace('\n', " ")
+}
+
+#[test]
+fn everything_is_still_there_after_a_stop_and_after_every_node_is_killed() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    cluster.signal(1, Signal::STOP);
+    assert_eq!(cluster.node(1)["up"], false);
+    let stopped = cluster.json("local down");
+    assert!(stopped["nodes"].as_array().unwrap().iter().all(|node| node["pid"].is_null()));
+    cluster.run("local up");
+    sql(&url, "INSERT INTO t VALUES (2)");
+    let late = shop(&cluster, "late");
+
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.run("local up");
+    assert_eq!([rows(&url), rows(&late)], ["1 2", "1"]);
+    assert_eq!(cluster.json("db list").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_node_that_was_down_gains_the_new_databases_and_loses_the_dropped() {
+    let cluster = Cluster::start();
+    shop(&cluster, "old");
+    shop(&cluster, "older");
+    cluster.kill(0);
+    cluster.run("db drop old");
+    cluster.run("db drop older");
+    let url = shop(&cluster, "new");
+    assert_eq!(cluster.replicas("new"), [0, 1, 2]);
+
+    cluster.restart(0);
+    cluster.await_up(0);
+    cluster.kill(1);
+    sql(&url, "INSERT INTO t VALUES (2)");
+    assert_eq!(rows(&url), "1 2");
+    eventually("the dropped replicas to go", || (cluster.loads()[0] == 2).then_some(()));
+}
+
+#[test]
+fn commands_get_past_a_paused_node() {
+    let cluster = Cluster::start();
+    for node in 0..3 {
+        cluster.signal(node, Signal::STOP);
+        cluster.create(&format!("without_{node}"));
+        assert_eq!(cluster.json("fleet status")["nodes"][node]["up"], false);
+        cluster.signal(node, Signal::CONT);
+        (0..3).for_each(|node| cluster.await_up(node));
+    }
+}
+
+#[test]
+fn creations_that_race_with_crashes_all_succeed_once_and_leave_no_orphans() {
+    let cluster = Cluster::start_with("--disk fsync=2ms");
+    let urls: BTreeMap<String, String> = thread::scope(|scope| {
+        let crashes = scope.spawn(|| {
+            for node in 0..3 {
+                cluster.kill(node);
+                cluster.restart(node);
+                cluster.await_up(node);
+            }
+        });
+        let names = (0..).take_while(|_| !crashes.is_finished()).map(|each| format!("db{each}"));
+        names.map(|name| (name.clone(), cluster.create(&name))).collect()
+    });
+    let listed = cluster.json("db list");
+    let listed = listed.as_array().unwrap().iter().map(|database| text(&database["name"]));
+    assert!(listed.eq(urls.keys().cloned()));
+    urls.values().for_each(|url| assert_eq!(sql(url, "SELECT 1"), "1"));
+    let load = urls.len() as u64 + 1;
+    eventually("one replica of each", || (cluster.loads() == [load; 3]).then_some(()));
+}
+
+#[test]
+fn every_disk_is_replaced_by_an_empty_one_in_turn() {
+    let cluster = Cluster::start();
+    let urls: Vec<String> = (0..20).map(|each| shop(&cluster, &format!("db{each}"))).collect();
+    for node in 0..3 {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+        cluster.restart(node);
+        cluster.await_up(node);
+        assert_eq!(cluster.loads()[node], 21);
+    }
+    urls.iter().for_each(|url| assert_eq!(rows(url), "1"));
+    assert_eq!(cluster.replicas("db0"), [0, 1, 2]);
+}
+
+#[test]
+fn a_node_on_an_old_copy_of_its_disk_is_up_only_once_it_has_what_it_missed() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    let (disk, copy) = (cluster.data_dir(0), cluster.dir.path().join("copy"));
+    cluster.signal(0, Signal::STOP);
+    copy_dir(&disk, &copy);
+    cluster.signal(0, Signal::CONT);
+    sql(&url, "INSERT INTO t VALUES (2)");
+    let late = shop(&cluster, "late");
+
+    cluster.kill(0);
+    copy_dir(&copy, &disk);
+    cluster.restart(0);
+    cluster.await_up(0);
+    cluster.kill(1);
+    assert_eq!([rows(&cluster.url_at(&url, 0)), rows(&cluster.url_at(&late, 0))], ["1 2", "1"]);
+    assert_eq!(cluster.json("db list").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_restarted_node_waits_for_a_dead_one_until_that_is_forgotten() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    cluster.kill(2);
+    cluster.kill(1);
+    cluster.restart(1);
+    let shown = cluster.json("db show shop");
+    assert_eq!(shown["partitions"][0]["replicas"], json!([0, 1, 2]));
+    assert!(shown["used_bytes"].is_null(), "{shown}");
+    assert_eq!(cluster.node(1)["up"], false);
+
+    assert_eq!(cluster.json("fleet forget 2")["told"], json!([0, 1]));
+    cluster.await_up(1);
+    assert_eq!(rows(&url), "1");
+
+    // The word was kept on disk.
+    cluster.kill(1);
+    cluster.restart(1);
+    cluster.await_up(1);
+    cluster.run("local add --nodes 1");
+    eventually("repair", || (cluster.replicas("shop") == [0, 1, 3]).then_some(()));
+}
+
+#[test]
+fn databases_serve_new_connections_while_the_directory_is_down() {
+    let cluster = Cluster::start();
+    cluster.run("local add --nodes 3");
+    // The first three nodes hold the directory, so the database goes to the others.
+    let url = shop(&cluster, "shop");
+    assert_eq!(cluster.replicas("shop"), [3, 4, 5]);
+    // Every node's mirror is brought up to date by a resize.
+    cluster.run("db resize shop --tps 7");
+
+    (0..3).for_each(|node| cluster.kill(node));
+    for node in 3..6 {
+        sql(&cluster.url_at(&url, node), &format!("INSERT INTO t VALUES ({node})"));
+    }
+    assert_eq!(try_sql(&url, "SELECT count(*) FROM t").unwrap(), "4");
+    assert_eq!(cluster.json("db show shop")["tps"], 7);
+    assert_eq!(cluster.json("fleet status")["nodes"].as_array().unwrap().len(), 6);
+}

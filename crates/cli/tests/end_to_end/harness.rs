@@ -1,0 +1,229 @@
+//! A local cluster on free ports, which is killed and removed however the test ends.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use postgres::{NoTls, SimpleQueryMessage};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// How long anything that must happen may take. It guards against hangs, and measures nothing.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PORTS_PER_BLOCK: u16 = 50;
+
+pub struct Cluster {
+    pub dir: TempDir,
+    pub ports: Ports,
+    pub api: String,
+    pub token: String,
+}
+
+impl Cluster {
+    /// Three nodes.
+    pub fn start() -> Cluster {
+        Cluster::start_with("")
+    }
+
+    /// With more options for `rookery local up`, such as `--nodes 4 --disk fsync=2ms`.
+    pub fn start_with(options: &str) -> Cluster {
+        let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
+        let mut cluster = Cluster { dir, ports, api: String::new(), token: String::new() };
+        let port = cluster.ports.first;
+        let status = cluster.json(&format!("local up --port {port} --node-cores 2 {options}"));
+        (cluster.api, cluster.token) = (text(&status["api"]), text(&status["token"]));
+        cluster
+    }
+
+    /// `rookery` with these words, aimed at this cluster.
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = rookery(words);
+        if words.starts_with("local") {
+            command.arg("--dir").arg(self.dir.path());
+        }
+        command.env("ROOKERY_API", &self.api).env("ROOKERY_TOKEN", &self.token);
+        command
+    }
+
+    /// What a command that must succeed prints.
+    pub fn run(&self, words: &str) -> String {
+        success(&mut self.command(words))
+    }
+
+    pub fn json(&self, words: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{words} --json"))).unwrap()
+    }
+
+    /// Checks that a command fails with one line, which gives `reason`.
+    pub fn refuses(&self, words: &str, reason: &str) {
+        refusal(&mut self.command(words), reason);
+    }
+
+    /// Creates a database, and returns its URL.
+    pub fn create(&self, name: &str) -> String {
+        self.run(&format!("db create {name} --size 10GB --tps 200"))
+    }
+
+    /// A node's entry in `rookery local status`.
+    pub fn node(&self, index: usize) -> Value {
+        self.json("local status")["nodes"][index].take()
+    }
+
+    pub fn data_dir(&self, index: usize) -> PathBuf {
+        text(&self.node(index)["data_dir"]).into()
+    }
+
+    /// `url`, through one node's own address.
+    pub fn url_at(&self, url: &str, index: usize) -> String {
+        let status = self.json("local status");
+        url.replace(&text(&status["address"]), &text(&status["nodes"][index]["sql"]))
+    }
+
+    /// The nodes that hold a database, in order.
+    pub fn replicas(&self, name: &str) -> Vec<usize> {
+        let replicas = self.json(&format!("db show {name}"))["partitions"][0]["replicas"].take();
+        serde_json::from_value(replicas).unwrap()
+    }
+
+    pub fn leader(&self, name: &str) -> usize {
+        let leader = || self.json(&format!("db show {name}"))["partitions"][0]["leader"].as_u64();
+        eventually("a leader", leader) as usize
+    }
+
+    /// How many replicas each node holds, the directory's included.
+    pub fn loads(&self) -> Vec<u64> {
+        let fleet = self.json("fleet status");
+        let nodes = fleet["nodes"].as_array().unwrap();
+        nodes.iter().map(|node| node["replicas"].as_u64().unwrap()).collect()
+    }
+
+    pub fn signal(&self, index: usize, signal: Signal) {
+        kill_process(pid(&self.node(index)).expect("the node runs"), signal).unwrap();
+    }
+
+    /// `kill -9`. Returns once the process is gone.
+    pub fn kill(&self, index: usize) {
+        self.signal(index, Signal::KILL);
+        eventually("the node's death", || self.node(index)["pid"].is_null().then_some(()));
+    }
+
+    /// Returns once the process runs, which is before it is up.
+    pub fn restart(&self, index: usize) {
+        self.run(&format!("local start --node {index}"));
+    }
+
+    pub fn await_up(&self, index: usize) {
+        eventually(&format!("node {index} up"), || (self.node(index)["up"] == true).then_some(()));
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let Ok(status) = self.command("local status --json").output() else { return };
+        let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+        for node in status["nodes"].as_array().into_iter().flatten() {
+            if thread::panicking() {
+                let log = fs::read_to_string(text(&node["log"])).unwrap_or_default();
+                let tail: Vec<&str> = log.lines().rev().take(30).collect();
+                eprintln!("{node}");
+                tail.iter().rev().for_each(|line| eprintln!("    {line}"));
+            }
+            _ = pid(node).map(|pid| kill_process(pid, Signal::KILL));
+        }
+        _ = self.command("local down").output();
+    }
+}
+
+/// A block of ports that no other test, in this process or another, will take.
+pub struct Ports {
+    pub first: u16,
+    _claim: TcpListener,
+}
+
+impl Ports {
+    /// They lie below the ports that the kernel gives to outgoing connections.
+    pub fn claim() -> Ports {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let mut blocks = (10_000..20_000).step_by(PORTS_PER_BLOCK.into());
+        let free = blocks.find_map(|block: u16| {
+            let claim = bind(block)?;
+            let is_free = (block + 1..block + PORTS_PER_BLOCK).all(|port| bind(port).is_some());
+            is_free.then_some(Ports { first: block + 1, _claim: claim })
+        });
+        free.expect("a free block of ports")
+    }
+}
+
+pub fn rookery(words: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_rookery"));
+    command.args(words.split_whitespace()).env_remove("ROOKERY_API").env_remove("ROOKERY_TOKEN");
+    command
+}
+
+pub fn success(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    assert!(status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap().trim_end().to_owned()
+}
+
+pub fn refusal(command: &mut Command, reason: &str) {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let said = String::from_utf8(stderr).unwrap();
+    assert!(!status.success() && stdout.is_empty(), "{command:?} was not refused");
+    assert!(said.lines().count() == 1 && said.contains(reason), "{command:?} said {said:?}");
+}
+
+/// Asks until there is an answer.
+pub fn eventually<T>(what: &str, mut answer: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(answer) = answer() {
+            return answer;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        sleep(Duration::from_millis(50));
+    }
+}
+
+pub fn connect(url: &str) -> Result<postgres::Client, postgres::Error> {
+    postgres::Client::connect(url, NoTls)
+}
+
+/// Runs statements on a new connection, and returns the rows as lines of `a|b`.
+pub fn try_sql(url: &str, statements: &str) -> Result<String, postgres::Error> {
+    let messages = connect(url)?.simple_query(statements)?;
+    let rows = messages.iter().filter_map(|message| match message {
+        SimpleQueryMessage::Row(row) => {
+            let cells = (0..row.len()).map(|column| row.get(column).unwrap_or("NULL"));
+            Some(cells.collect::<Vec<_>>().join("|"))
+        }
+        _ => None,
+    });
+    Ok(rows.collect::<Vec<_>>().join("\n"))
+}
+
+/// [`try_sql`], repeated only after the error that says to retry.
+pub fn sql(url: &str, statements: &str) -> String {
+    eventually(statements, || match try_sql(url, statements) {
+        Err(error) if error.code().is_some_and(|state| state.code() == "40001") => None,
+        rows => Some(rows.unwrap_or_else(|error| panic!("{statements}: {error:?}"))),
+    })
+}
+
+/// Replaces the directory `to` with a copy of `from`.
+pub fn copy_dir(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    success(Command::new("cp").arg("-a").arg(from).arg(to));
+}
+
+pub fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_else(|| panic!("{value} is not text")).to_owned()
+}
+
+fn pid(node: &Value) -> Option<Pid> {
+    Pid::from_raw(node["pid"].as_i64()?.try_into().ok()?)
+}

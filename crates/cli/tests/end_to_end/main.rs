@@ -1,0 +1,7 @@
+//! The real binary, driven from outside. These are one test program so that it is linked once.
+
+mod commands;
+mod faults;
+mod founding;
+mod harness;
+mod moves;

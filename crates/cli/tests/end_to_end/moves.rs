@@ -1,0 +1,107 @@
+//! Replicas that move while their database is in use.
+
+use std::thread;
+
+use crate::faults::{rows, shop};
+use crate::harness::{Cluster, eventually, sql};
+
+fn move_command(cluster: &Cluster, name: &str, to: usize) -> String {
+    let partition = cluster.json(&format!("db show {name}"))["partitions"][0]["id"].take();
+    format!("db move {name} --partition {partition} --to {to}")
+}
+
+fn spare_node(cluster: &Cluster, name: &str) -> usize {
+    let replicas = cluster.replicas(name);
+    (0..).find(|node| !replicas.contains(node)).unwrap()
+}
+
+#[test]
+fn a_database_visits_every_node_and_keeps_each_write_once() {
+    let cluster = Cluster::start_with("--nodes 4");
+    let url = shop(&cluster, "shop");
+    let last = thread::scope(|scope| {
+        let tour = scope.spawn(|| {
+            for _ in 0..4 {
+                let to = spare_node(&cluster, "shop");
+                cluster.run(&(move_command(&cluster, "shop", to) + " --wait"));
+                assert_eq!((cluster.leader("shop"), cluster.replicas("shop").len()), (to, 3));
+            }
+        });
+        let ids = (2..).take_while(|_| !tour.is_finished());
+        ids.inspect(|id| drop(sql(&url, &format!("INSERT INTO t VALUES ({id})")))).max().unwrap()
+    });
+    assert_eq!(sql(&url, "SELECT count(*), max(id) FROM t"), format!("{last}|{last}"));
+    let shown = cluster.json("db show shop");
+    assert_eq!([&shown["moves_running"], &shown["moves_done"]], [0, 4]);
+    eventually("old replicas to go", || (cluster.loads().iter().sum::<u64>() == 6).then_some(()));
+}
+
+#[test]
+fn a_move_that_cannot_work_is_refused_and_one_that_is_interrupted_finishes() {
+    let cluster = Cluster::start_with("--nodes 4 --disk fsync=50ms");
+    let url = shop(&cluster, "shop");
+    let (before, spare) = (cluster.replicas("shop"), spare_node(&cluster, "shop"));
+    cluster.refuses("db move nothing --partition 1 --to 0", "no database");
+    cluster.refuses("db move shop --partition 999999 --to 0", "no partition");
+    cluster.refuses(&move_command(&cluster, "shop", 9), "no node");
+    let (to_spare, elsewhere) =
+        (move_command(&cluster, "shop", spare), move_command(&cluster, "shop", before[0]));
+    cluster.kill(spare);
+    cluster.refuses(&to_spare, "is down");
+    assert_eq!(cluster.replicas("shop"), before);
+    cluster.restart(spare);
+    cluster.await_up(spare);
+
+    cluster.run(&to_spare);
+    cluster.kill(spare);
+    cluster.refuses(&elsewhere, "already moving");
+    before.iter().for_each(|&node| cluster.kill(node));
+    cluster.run("local up");
+    eventually("the move", || (cluster.json("db show shop")["moves_done"] == 1).then_some(()));
+    assert!(cluster.replicas("shop").contains(&spare));
+    assert_eq!(rows(&url), "1");
+}
+
+#[test]
+fn a_database_that_is_dropped_mid_move_leaves_nothing_behind() {
+    let cluster = Cluster::start_with("--nodes 4 --disk fsync=20ms");
+    shop(&cluster, "shop");
+    cluster.run(&move_command(&cluster, "shop", spare_node(&cluster, "shop")));
+    cluster.run("db drop shop");
+    eventually("the directory alone", || (cluster.loads().iter().sum::<u64>() == 3).then_some(()));
+}
+
+#[test]
+fn the_founding_nodes_are_drained_and_switched_off() {
+    let cluster = Cluster::start_with("--zones 3");
+    let urls: Vec<String> = (0..8).map(|each| shop(&cluster, &format!("db{each}"))).collect();
+    cluster.run("local add --nodes 1");
+    cluster.refuses("fleet drain 1", "zones");
+    cluster.run("local add --nodes 2");
+    for node in 0..3 {
+        cluster.run(&format!("fleet drain {node}"));
+    }
+    cluster.create("new");
+    assert_eq!(cluster.loads(), [0, 0, 0, 10, 10, 10]);
+    assert_eq!(cluster.json("fleet status")["nodes_in_use"], 3);
+    cluster.refuses(&move_command(&cluster, "new", 0), "drained");
+    cluster.run("fleet drain 0 --undo");
+    cluster.run(&(move_command(&cluster, "new", 0) + " --wait"));
+    assert_eq!(cluster.replicas("new"), [0, 4, 5]);
+
+    (0..3).for_each(|node| cluster.kill(node));
+    urls.iter().for_each(|url| assert_eq!(rows(url), "1"));
+    cluster.run("db drop new");
+}
+
+#[test]
+fn a_cluster_of_one_node_grows_to_three_replicas() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let url = shop(&cluster, "shop");
+    cluster.run("local add --nodes 2");
+    eventually("three replicas", || {
+        let is_done = cluster.json("db show shop")["moves_running"] == 0;
+        (is_done && cluster.replicas("shop") == [0, 1, 2]).then_some(())
+    });
+    assert_eq!(rows(&url), "1");
+}

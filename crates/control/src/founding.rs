@@ -71,6 +71,7 @@ impl Agent {
     }
 
     pub async fn pledge(&self, voters: Vec<NodeId>) -> Result<()> {
+        self.await_contact(&voters).await?;
         let mut pledge = self.founder.pledge.lock().await;
         if pledge.as_ref().is_some_and(|pledged| *pledged != voters) {
             return Err(already_founded());
@@ -78,6 +79,20 @@ impl Agent {
         self.shelf.keep(Drawer::Pledge, &voters).await?;
         *pledge = Some(voters);
         Ok(())
+    }
+
+    /// A link is up a moment before replication uses it, and a founding is announced only once.
+    async fn await_contact(&self, nodes: &[NodeId]) -> Result<()> {
+        let env = self.cluster.env();
+        let is_in_contact = |alive: Vec<NodeId>| nodes.iter().all(|node| alive.contains(node));
+        let contact = async {
+            while !is_in_contact(self.cluster.status().await.alive) {
+                env.sleep(SEED_PAUSE).await;
+            }
+        };
+        env.timeout(STEP_PATIENCE / 2, contact).await.map_err(|_| {
+            Error::Unavailable(format!("node {} cannot reach all the others", self.me().name))
+        })
     }
 
     pub async fn found(&self) -> Result<()> {

@@ -59,6 +59,10 @@ impl Worker<'_, '_> {
             }
         };
         if let Some(key) = self.session.idempotency_key.take() {
+            if self.begins && commits && !self.open.kv.has_writes() {
+                let message = "an idempotency key can only be used in transaction blocks";
+                return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+            }
             Box::pin(self.open.kv.claim_idempotency_key(&key)).await.map_err(kv_error)?;
         }
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {

@@ -102,9 +102,9 @@ impl Layers {
             return;
         }
         for name in REPORTED {
-            let explicit = current.explicit(name);
-            if self.reported.as_ref().is_none_or(|reported| reported.explicit(name) != explicit) {
-                let value = current.get(name).unwrap_or_default();
+            let value = current.get(name);
+            if self.reported.as_ref().is_none_or(|reported| reported.get(name) != value) {
+                let value = value.unwrap_or_default();
                 output.send(ParameterStatus::new(settings::spelling(name).into(), value.into()));
             }
         }

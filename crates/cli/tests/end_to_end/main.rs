@@ -5,3 +5,5 @@ mod faults;
 mod founding;
 mod harness;
 mod moves;
+mod protocol;
+mod wire;

@@ -108,6 +108,8 @@ impl Session {
                 &format!("{} {rows}", if *returns_rows { "FETCH" } else { "MOVE" })
             }
             Class::CloseCursor(name) => self.close_cursor(name.as_deref())?,
+            // LISTEN is refused, so there is nothing to stop.
+            Class::Unlisten => "UNLISTEN",
             Class::Unsupported(feature) => return Err(Error::unsupported(feature)),
             _ => {
                 self.client.output.send(EmptyQueryResponse::new());

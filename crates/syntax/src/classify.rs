@@ -54,6 +54,7 @@ pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
             returns_rows: !fetch.ismove,
         },
         NodeEnum::ClosePortalStmt(close) => Class::CloseCursor(unless_all(&close.portalname)),
+        NodeEnum::UnlistenStmt(_) => Class::Unlisten,
         NodeEnum::CopyStmt(copy) if copy.is_program || !copy.filename.is_empty() => {
             Class::Unsupported("COPY with a file or program on the server")
         }

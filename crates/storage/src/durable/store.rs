@@ -262,29 +262,39 @@ impl Snapshot for DurableSnapshot {
             return Ok(());
         }
         let shared = self.borrow_owner();
-        let admitted = reach == Reach::Disk && shared.admission.lock().has_room();
-        let mut options = self.borrow_dependent().options(reach);
-        options.set_iterate_range(start..keys.end);
-        options.fill_cache(admitted);
-
-        let mut rows = shared.db.raw_iterator_opt(options);
+        let open = |fill_cache| {
+            let mut options = self.borrow_dependent().options(reach);
+            options.set_iterate_range(start..keys.end);
+            options.fill_cache(fill_cache);
+            shared.db.raw_iterator_opt(options)
+        };
+        let mut admitted = reach == Reach::Disk && shared.admission.lock().has_room();
+        let mut rows = open(admitted);
         match order {
             Order::Ascending => rows.seek(start),
             Order::Descending => rows.seek_to_last(),
         }
-        let mut bytes = 0;
+        let mut admitted_bytes = 0;
         while let Some((key, value)) = rows.item() {
-            bytes += key.len() + value.len();
             if visit(key, value).is_break() {
                 break;
+            }
+            if admitted {
+                admitted_bytes += key.len() + value.len();
+                if admitted_bytes >= SCAN_ADMISSION_BYTES {
+                    let mut rest = open(false);
+                    rest.seek(key);
+                    rest.status()?;
+                    (rows, admitted) = (rest, false);
+                }
             }
             match order {
                 Order::Ascending => rows.next(),
                 Order::Descending => rows.prev(),
             }
         }
-        if admitted {
-            shared.admission.lock().bytes += bytes;
+        if admitted_bytes > 0 {
+            shared.admission.lock().bytes += admitted_bytes;
         }
         Ok(rows.status()?) // S3
     }

@@ -158,3 +158,23 @@ fn a_read_limited_to_memory_is_right_or_says_that_it_needs_the_disk() {
     let [real, model] = [&*store, &model].map(|it| scan(&*it.snapshot(), b""..b"\xff", everything));
     assert_eq!(real, model);
 }
+
+#[test]
+fn a_long_scan_shows_every_row_and_caches_only_its_first() {
+    for order in [Order::Ascending, Order::Descending] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Storage::create(directory.path(), options()).unwrap().store;
+        let mut keys: Vec<_> = (0..3000_u16).map(u16::to_be_bytes).collect();
+        let puts: Vec<_> = keys.iter().map(|key| Put { key, value: &[7; 1000] }).collect();
+        write(&*store, &puts);
+        store.flush().unwrap();
+        if order == Order::Descending {
+            keys.reverse();
+        }
+        let snapshot = store.snapshot();
+        let (rows, outcome) = scan(&*snapshot, b""..b"\xff", (order, Reach::Disk, usize::MAX));
+        assert!(outcome.is_ok() && rows.iter().map(|(key, _)| key).eq(&keys));
+        assert!(snapshot.get(&keys[500], Reach::Memory).is_ok());
+        assert_eq!(snapshot.get(&keys[2000], Reach::Memory), Err(Error::NotInMemory));
+    }
+}

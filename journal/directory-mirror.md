@@ -21,5 +21,10 @@ inventory and there is no second mechanism. Removals are trimmed after an hour.
 stale, so "look again after a failed password" would cost the client its connection. Each tenant's
 user is its id instead, and the startup message alone shows that the mirror is behind.
 
-**Left open.** A change reaches the disk within five seconds. A node that is killed sooner, and comes
-back while the directory is down, does not know that tenant until the directory returns.
+**A wrong guess.** Changes reach the disk within five seconds, since flushing the store is dear, and I
+thought that enough. The first run of the fault tests killed a node sooner than that while the directory
+lacked a quorum, and the node came back not knowing a tenant. Now a mirror that cannot reach the
+directory copies a peer's that is further on, which serves empty and old disks too. The same test then
+failed again, with no survivor knowing the tenant: mirrors followed the feed 50 ms behind. So `create` now
+waits until a majority of the tenant's own nodes have it. What is left: if every node that knew of a
+tenant restarts within those five seconds, it is unknown until the directory returns.

@@ -17,7 +17,9 @@ use crate::directory::reply;
 use crate::founding::Founder;
 use crate::mirror::Mirror;
 use crate::placement::Health;
+use crate::record::Version;
 use crate::shelf::{Drawer, Shelf};
+use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 /// Each is answered with an encoded [`Result`] of the type that its comment names.
@@ -29,7 +31,9 @@ pub enum Request {
     Acquaintances,
     /// `()`, once this node will never again wait for those.
     Forget(Vec<NodeId>),
-    /// `()`, once this node has caught up with the directory and destroyed what that disowns.
+    /// `()`, once this node's mirror has caught up with the directory.
+    CatchUp,
+    /// `()`, once it has caught up and destroyed the replicas that the directory disowns.
     Sweep,
     /// `()`, once this node has founded the directory.
     Found,
@@ -37,6 +41,8 @@ pub enum Request {
     Canvass,
     /// `()`, once this node will agree to no directory but one that is founded on those.
     Pledge(Vec<NodeId>),
+    /// `Option<(Vec<Change>, Version)>`: this node's whole mirror, if it has come further.
+    Mirror { beyond: Version },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,6 +51,19 @@ pub struct Report {
     pub waiting_for: Option<String>,
     pub replicas: usize,
     pub leaders: usize,
+}
+
+pub async fn ask<T: DeserializeOwned>(
+    cluster: &Cluster,
+    node: &NodeInfo,
+    request: &Request,
+    patience: Duration,
+) -> Result<T> {
+    let call = cluster.network().call(node.id, ServiceId::Agent, format::encode(request).into());
+    match cluster.env().timeout(patience, call).await {
+        Ok(Ok(reply)) => format::decode(&reply)?,
+        _ => Err(Error::Unavailable(format!("node {} does not answer; try again", node.name))),
+    }
 }
 
 pub struct Agent {
@@ -65,9 +84,11 @@ impl Service for Agent {
             Ok(Request::Report) => reply(Ok(self.report().await)),
             Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
             Ok(Request::Forget(nodes)) => reply(self.forget(&nodes).await),
+            Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
             Ok(Request::Sweep) => reply(self.sweep().await),
             Ok(Request::Found) => reply(self.found().await),
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
+            Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
             Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
         }
     }
@@ -87,20 +108,6 @@ impl Agent {
         Ok(Arc::new(Agent { cluster, mirror, shelf, founder, forgotten, forgetting }))
     }
 
-    pub async fn ask<T: DeserializeOwned>(
-        &self,
-        node: &NodeInfo,
-        request: &Request,
-        patience: Duration,
-    ) -> Result<T> {
-        let request = format::encode(request).into();
-        let call = self.cluster.network().call(node.id, ServiceId::Agent, request);
-        match self.cluster.env().timeout(patience, call).await {
-            Ok(Ok(reply)) => format::decode(&reply)?,
-            _ => Err(Error::Unavailable(format!("node {} does not answer; try again", node.name))),
-        }
-    }
-
     /// Asks every linked node at once, this one too.
     pub async fn ask_all<T: DeserializeOwned>(
         &self,
@@ -108,7 +115,7 @@ impl Agent {
         patience: Duration,
     ) -> Vec<(NodeInfo, Result<T>)> {
         let asks = self.cluster.network().linked().into_iter().map(|node| async {
-            let answer = self.ask(&node, request, patience).await;
+            let answer = ask(&self.cluster, &node, request, patience).await;
             (node, answer)
         });
         join_all(asks).await

@@ -1,8 +1,10 @@
 //! The calls of customers, on any node.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use rookery_layout::Quota;
 use rookery_runtime::NodeId;
 
@@ -42,6 +44,7 @@ impl Control {
             env.offload(move || (password.text.clone(), password.verifier())).await;
         let request = Request::Create { name, quota: Quota { size_bytes, tps }, verifier };
         let record: TenantRecord = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
+        self.introduce(&record).await;
         let url =
             format!("postgres://{}:{text}@{}/{}", record.user(), self.public_address, record.name);
         Ok(CreatedDatabase { url, database: summary(&record) })
@@ -90,7 +93,7 @@ impl Control {
         check_name(name).map_err(|_| Error::no_database(name))?;
         let request = Request::Resize { name: name.to_owned(), resize };
         let record = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
-        self.spread_news().await;
+        self.tell_all(agent::Request::CatchUp).await;
         Ok(summary(&record))
     }
 
@@ -99,7 +102,7 @@ impl Control {
         let record = self.current(name).await?;
         let request = Request::Drop { name: name.to_owned(), id: record.id };
         directory::ask::<()>(&self.cluster, &request, CHANGE_PATIENCE).await?;
-        self.spread_news().await;
+        self.tell_all(agent::Request::Sweep).await;
         Ok(summary(&record))
     }
 
@@ -129,9 +132,21 @@ impl Control {
         directory::inspect(&self.cluster, record.layout.home, &hints, REPORT_PATIENCE).await
     }
 
+    /// Waits until most of a new tenant's own nodes know of it. So wherever it can be served, it
+    /// can also be found, even if the directory goes down the very next moment (R12).
+    async fn introduce(&self, record: &TenantRecord) {
+        let mut nodes = self.cluster.network().linked();
+        nodes.retain(|node| record.replicas.contains(&node.id));
+        let request = agent::Request::CatchUp;
+        let tell = |node| agent::ask::<()>(&self.cluster, node, &request, REPORT_PATIENCE);
+        let answers: FuturesUnordered<_> = nodes.iter().map(tell).collect();
+        let majority = record.replicas.len() / 2 + 1;
+        answers.filter(|answer| ready(answer.is_ok())).take(majority).count().await;
+    }
+
     /// Only hurries what the feed would do anyway, so failures do not matter.
-    async fn spread_news(&self) {
-        self.agent.ask_all::<()>(&agent::Request::Sweep, REPORT_PATIENCE).await;
+    async fn tell_all(&self, request: agent::Request) {
+        self.agent.ask_all::<()>(&request, REPORT_PATIENCE).await;
     }
 }
 

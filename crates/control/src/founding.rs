@@ -17,7 +17,7 @@ use rookery_runtime::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::agent::{Agent, Request};
+use crate::agent::{self, Agent, Request};
 use crate::placement::{Fleet, Health};
 use crate::record::Member;
 use crate::shelf::{Drawer, Shelf};
@@ -57,7 +57,7 @@ impl Control {
     /// Founds the directory on up to three nodes, and registers every node that is linked.
     pub async fn init(&self) -> Result<()> {
         let nodes = self.agent.assemble().await?;
-        self.agent.ask(&nodes[0], &Request::Found, FOUNDING_PATIENCE).await
+        agent::ask(&self.cluster, &nodes[0], &Request::Found, FOUNDING_PATIENCE).await
     }
 }
 
@@ -109,7 +109,8 @@ impl Agent {
             ));
         }
         for node in &nodes {
-            self.ask::<()>(node, &Request::Pledge(voters.clone()), STEP_PATIENCE).await?;
+            agent::ask::<()>(&self.cluster, node, &Request::Pledge(voters.clone()), STEP_PATIENCE)
+                .await?;
         }
         let created = self.cluster.create(PartitionId::DIRECTORY, &voters, STEP_PATIENCE).await;
         created.map_err(|_| {
@@ -149,7 +150,7 @@ impl Agent {
     async fn canvass(&self, nodes: &[NodeInfo]) -> Result<Option<Vec<NodeId>>> {
         let mut pledged = None;
         for node in nodes {
-            match self.ask(node, &Request::Canvass, STEP_PATIENCE).await? {
+            match agent::ask(&self.cluster, node, &Request::Canvass, STEP_PATIENCE).await? {
                 Knowledge::Nothing => {}
                 Knowledge::Pledged(voters) => pledged = pledged.or(Some(voters)),
                 Knowledge::Founded => return Err(already_founded()),

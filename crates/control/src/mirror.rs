@@ -3,6 +3,7 @@
 //! One task waits at the directory for news, so an idle fleet exchanges a message every few
 //! seconds. Another fetches changes, and it alone writes here. Whoever needs the present truth
 //! asks that task to catch up and then reads the mirror; concurrent askers share one round.
+//! While the directory is down, a mirror that is behind copies one that is further on.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::directory::{self, NEWS_WAIT, Page, Request};
 use crate::record::{Change, Member, Subject, TenantRecord, Version};
 use crate::shelf::{Drawer, Shelf, Writes};
-use crate::{Error, Result};
+use crate::{Error, Result, agent};
 
 /// Callers that can wait for one round. Further ones wait to get in.
 const WAITERS_MAX: usize = 1024;
@@ -108,6 +109,14 @@ impl Mirror {
         self.read().tenants.values().cloned().collect()
     }
 
+    /// Everything here and how far it reaches, if that is past `beyond`.
+    pub fn copy(&self, beyond: Version) -> Option<(Vec<Change>, Version)> {
+        let state = Some(self.read()).filter(|state| state.cursor > beyond)?;
+        let members = state.members.values().cloned().map(Change::Member);
+        let tenants = state.tenants.values().map(|record| Change::Tenant((**record).clone()));
+        Some((members.chain(tenants).collect(), state.cursor))
+    }
+
     /// Grows whenever anything in the mirror has changed.
     pub fn generation(&self) -> u64 {
         self.generation.load(Ordering::Acquire)
@@ -140,11 +149,11 @@ impl Mirror {
         loop {
             if news {
                 news = self.next_round().await.is_err();
+                self.cluster.env().sleep(FOLLOW_PAUSE).await;
             } else {
                 let request = Request::AwaitNews { after: self.read().cursor };
                 news = directory::ask(&self.cluster, &request, NEWS_WAIT * 2).await.unwrap_or(true);
             }
-            self.cluster.env().sleep(FOLLOW_PAUSE).await;
         }
     }
 
@@ -155,7 +164,10 @@ impl Mirror {
         let mut waiters = Vec::new();
         while queue.recv_many(&mut waiters, WAITERS_MAX).await > 0 {
             let outcome = self.fetch().await;
-            self.has_caught_up.fetch_or(outcome.is_ok(), Ordering::Release);
+            match outcome {
+                Ok(()) => self.has_caught_up.store(true, Ordering::Release),
+                Err(_) => self.copy_from_peers().await,
+            }
             waiters.drain(..).for_each(|waiter| drop(waiter.send(outcome.clone())));
         }
     }
@@ -186,6 +198,19 @@ impl Mirror {
             (all.through, all.is_last) = (page.through, page.is_last);
         }
         self.take(all.changes, all.through, Base::Discarded).await
+    }
+
+    /// A node that was killed has lost its latest changes, and one with a new disk has none.
+    async fn copy_from_peers(&self) {
+        for peer in self.cluster.network().linked() {
+            let request = agent::Request::Mirror { beyond: self.read().cursor };
+            let copy = agent::ask(&self.cluster, &peer, &request, FETCH_PATIENCE).await;
+            if let Ok(Some((all, cursor))) = copy
+                && let Err(error) = self.take(all, cursor, Base::Discarded).await
+            {
+                tracing::warn!("could not copy node {}'s mirror: {error}", peer.name);
+            }
+        }
     }
 
     async fn page(&self, after: Version) -> Result<Page> {

@@ -36,10 +36,12 @@ impl Tenants {
     /// The tenant called `name`, if `user` is its user. Only a miss asks the directory.
     pub async fn lookup(&self, name: &str, user: &str) -> Result<Option<Tenant>> {
         let is_theirs = |tenant: &Tenant| tenant.user == user;
-        match self.get(name).filter(is_theirs) {
-            Some(tenant) => Ok(Some(tenant)),
-            None => Ok(self.refresh(name).await?.filter(is_theirs)),
+        if let Some(tenant) = self.get(name).filter(is_theirs) {
+            return Ok(Some(tenant));
         }
+        // Even if the directory is down, a peer's mirror may have supplied the tenant meanwhile.
+        let caught_up = self.mirror.catch_up(DIRECTORY_PATIENCE).await;
+        self.get(name).filter(is_theirs).map_or(caught_up.map(|()| None), |tenant| Ok(Some(tenant)))
     }
 
     /// The tenant as the directory has it now, for when what was known proved stale.

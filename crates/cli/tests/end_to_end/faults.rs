@@ -165,6 +165,11 @@ fn databases_serve_new_connections_while_the_directory_is_down() {
         sql(&cluster.url_at(&url, node), &format!("INSERT INTO t VALUES ({node})"));
     }
     assert_eq!(try_sql(&url, "SELECT count(*) FROM t").unwrap(), "4");
+    // A node that forgets the database learns of it again from its peers.
+    cluster.kill(5);
+    fs::remove_dir_all(cluster.data_dir(5)).unwrap();
+    cluster.restart(5);
+    assert_eq!(rows(&cluster.url_at(&url, 5)), "1 3 4 5");
     assert_eq!(cluster.json("db show shop")["tps"], 7);
     assert_eq!(cluster.json("fleet status")["nodes"].as_array().unwrap().len(), 6);
 }

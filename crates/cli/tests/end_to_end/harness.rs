@@ -1,7 +1,7 @@
 //! A local cluster on free ports, which is killed and removed however the test ends.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::sync::mpsc;
@@ -148,11 +148,12 @@ pub struct Ports {
 impl Ports {
     /// They lie below the ports that the kernel gives to outgoing connections.
     pub fn claim() -> Ports {
-        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let mut blocks = (10_000..20_000).step_by(PORTS_PER_BLOCK.into());
         let free = blocks.find_map(|block: u16| {
-            let claim = bind(block)?;
-            let is_free = (block + 1..block + PORTS_PER_BLOCK).all(|port| bind(port).is_some());
+            let claim = TcpListener::bind(("127.0.0.1", block)).ok()?;
+            // Not tried by listening: a child that another test forks would keep the port a while.
+            let is_unused = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
+            let is_free = (block + 1..block + PORTS_PER_BLOCK).all(is_unused);
             is_free.then_some(Ports { first: block + 1, _claim: claim })
         });
         free.expect("a free block of ports")

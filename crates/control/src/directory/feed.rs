@@ -26,7 +26,7 @@ const REMOVAL_LIFETIME: Duration = Duration::from_secs(3600);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
     pub changes: Vec<Change>,
-    /// Where to read on from.
+    /// Where to read on from. It is the version of a change, so mirrors can compare their places.
     pub through: Version,
     /// Whether this reaches every change that was committed before it was asked for.
     pub is_last: bool,
@@ -83,7 +83,8 @@ impl Office {
         let floor = rows.floor().await?;
         let entries = rows.changes(after, Some(fence), PAGE_CHANGES_MAX).await?;
         let is_last = entries.len() < PAGE_CHANGES_MAX;
-        let through = entries.last().filter(|_| !is_last).map_or(fence, |entry| entry.0);
+        let last = entries.last().map_or(after, |entry| entry.0);
+        let through = if is_last { last.max(floor) } else { last };
         let changes = entries.into_iter().map(|(_, change)| change).collect();
         rows.conclude(Ok(Page { changes, through, is_last, floor })).await
     }

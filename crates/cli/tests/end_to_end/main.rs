@@ -7,4 +7,7 @@ mod founding;
 mod harness;
 mod moves;
 mod protocol;
+mod reference;
+mod script_client;
+mod scripts;
 mod wire;

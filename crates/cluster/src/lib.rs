@@ -97,6 +97,11 @@ impl Cluster {
         self.ask(|host| host.status()).await
     }
 
+    /// The partition's leader, if it is awake on this node. It may have been replaced unawares.
+    pub fn leader(&self, partition: PartitionId) -> Option<Arc<Leader>> {
+        self.leaders.read().get(&partition).cloned()
+    }
+
     pub async fn hosted(&self) -> Vec<PartitionId> {
         self.ask(|host| host.hosted().collect()).await
     }

@@ -36,7 +36,7 @@ pub(crate) enum Message {
         promises: Vec<(PartitionId, Promise)>,
         inventory: bool,
     },
-    /// From the first voter of a new partition to the others, once.
+    /// From the first voter of a new partition to the others.
     Create {
         partition: PartitionId,
         members: Members,

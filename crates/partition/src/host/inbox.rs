@@ -155,8 +155,8 @@ impl Host {
 
     pub(super) fn finish_recalls(&mut self) {
         for (partition, mut recollection) in self.recall.take_finished() {
-            let (term, last) = match self.slots.get(&partition).map(Slot::record) {
-                Some(record) => (record.term, record.last()),
+            let (term, last, known_since) = match self.slots.get(&partition).map(Slot::record) {
+                Some(record) => (record.term, record.last(), record.members.since),
                 None => Default::default(),
             };
             tracing::debug!(%partition, term, ?last, ?recollection, "a replica has recalled");
@@ -168,7 +168,8 @@ impl Host {
                     && !self.recall.forgotten.contains(&holder)
             });
             let news = recollection.term > term || !recollection.logs.is_empty() || in_debt;
-            if news && members.contains(self.out.me) {
+            // A list from before our removal comes with logs that may lack what we acknowledged.
+            if news && members.contains(self.out.me) && members.since >= known_since {
                 self.deliver(partition, Input::Recalled(recollection));
             }
             self.deliver(partition, Input::Members(members));

@@ -3,7 +3,7 @@
 mod inbox;
 mod slots;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use crate::recall::Recall;
 use crate::record::Standing;
 use crate::replica::Replica;
 use crate::{Done, Envelope, Job, State, Survey, View};
-use slots::{Input, Slot};
+use slots::{Founding, Input, Slot};
 
 /// How often the shell sends [`Event::Tick`].
 pub const TICK: Duration = Duration::from_millis(100);
@@ -147,7 +147,10 @@ pub struct Host {
     awake: BTreeSet<PartitionId>,
     /// The replicas with applied entries still in the log.
     untruncated: BTreeSet<PartitionId>,
+    foundings: Vec<Founding>,
     fetching: Vec<PartitionId>,
+    /// Replicas whose rows wait for the log write with this number.
+    erasing: VecDeque<(u64, PartitionId)>,
     flushing_store: bool,
     due: Deadlines,
 }
@@ -173,7 +176,9 @@ impl Host {
             touched: BTreeSet::new(),
             awake: BTreeSet::new(),
             untruncated: BTreeSet::new(),
+            foundings: Vec::new(),
             fetching: Vec::new(),
+            erasing: VecDeque::new(),
             flushing_store: false,
             due: Deadlines::default(),
         };
@@ -282,6 +287,10 @@ impl Host {
                 for partition in self.out.log.finish() {
                     self.with(partition, Replica::log_written);
                 }
+                let durable = self.out.log.durable;
+                while let Some((_, partition)) = self.erasing.pop_front_if(|it| it.0 <= durable) {
+                    self.out.run(Work::Erase(partition));
+                }
             }
             Outcome::StoreFlushed => {
                 self.flushing_store = false;
@@ -335,6 +344,7 @@ impl Host {
         if is_due(&mut self.due.comparison, now, COMPARISON_INTERVAL) {
             self.compare_notes();
         }
+        self.tick_foundings();
         self.awake.retain(|partition| {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) else { return false };
             self.touched.insert(*partition);

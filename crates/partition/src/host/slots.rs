@@ -7,13 +7,17 @@
 //!    +------------- a minute idle ----------+
 //! ```
 
+use std::time::Duration;
+
 use rookery_layout::PartitionId;
-use rookery_runtime::NodeId;
+use rookery_runtime::{Moment, NodeId};
 use rookery_storage::Entry;
 
 use super::Host;
 use crate::job::Work;
 use crate::message::{Message, ReplicaMessage};
+use crate::outside::Outside;
+use crate::peers::Incarnation;
 use crate::recall::Recollection;
 use crate::record::{Record, Standing};
 use crate::replica::Replica;
@@ -22,6 +26,7 @@ use crate::{Effect, Members, Position, State};
 
 /// Messages and requests beyond this are dropped while a replica loads. Their senders repeat them.
 const WAITING_INPUTS_MAX: usize = 64;
+const FOUNDING_MAX: Duration = Duration::from_secs(30);
 
 pub(super) enum Slot {
     Dormant(Box<Record>),
@@ -36,6 +41,28 @@ pub(super) enum Input {
     Recalled(Recollection),
     Members(Members),
     Drop,
+}
+
+/// A partition that this node has just created.
+pub(super) struct Founding {
+    partition: PartitionId,
+    members: Members,
+    /// Only a run of a node that is older than the partition can be sure that it promised nothing.
+    invited: Vec<(NodeId, Incarnation)>,
+    until: Moment,
+}
+
+impl Founding {
+    fn invite(&self, out: &mut Outside) {
+        for &(voter, incarnation) in &self.invited {
+            if incarnation == out.peers.incarnation(voter) {
+                out.send(
+                    voter,
+                    Message::Create { partition: self.partition, members: self.members.clone() },
+                );
+            }
+        }
+    }
 }
 
 impl Slot {
@@ -64,12 +91,22 @@ impl Host {
         let Position { term: since_term, index: since } = Position::BIRTH;
         let members = Members { voters, learners: Vec::new(), since, since_term };
         if self.create(partition, members.clone()) {
-            let me = self.out.me;
-            for voter in members.all().filter(|&voter| voter != me) {
-                self.out.send(voter, Message::Create { partition, members: members.clone() });
-            }
+            let others = members.all().filter(|&voter| voter != self.out.me);
+            let invited = others.map(|voter| (voter, self.out.peers.incarnation(voter))).collect();
+            let founding =
+                Founding { partition, members, invited, until: self.out.now + FOUNDING_MAX };
+            founding.invite(&mut self.out);
+            self.foundings.push(founding);
             self.with(partition, Replica::campaign_unopposed);
         }
+    }
+
+    /// Repeats the invitations to partitions that have yet to have a leader.
+    pub(super) fn tick_foundings(&mut self) {
+        self.foundings.retain(|it| {
+            self.out.now < it.until && self.slots[&it.partition].record().last() == Position::BIRTH
+        });
+        self.foundings.iter().for_each(|founding| founding.invite(&mut self.out));
     }
 
     /// Returns false if the node has held this partition before.
@@ -199,12 +236,12 @@ impl Host {
         }
     }
 
-    /// Puts the slot's tombstone in place of its log, and clears its rows.
+    /// Puts the slot's tombstone in place of its log, and has its rows cleared after that (D6).
     pub(super) fn erase(&mut self, partition: PartitionId) {
         let tombstone = self.slots[&partition].record().clone();
         tracing::debug!(%partition, standing = ?tombstone.standing, "a replica is erased");
-        self.out.log.push(partition, tombstone.rewrite(partition));
-        self.out.run(Work::Erase(partition));
+        let log_write = self.out.log.push(partition, tombstone.rewrite(partition));
+        self.erasing.push_back((log_write, partition));
         self.untruncated.remove(&partition);
         self.slots.insert(partition, Slot::Waiting(Box::new(tombstone), Vec::new()));
     }

@@ -133,9 +133,7 @@ impl Replica {
             self.send(holder, ReplicaMessage::Wake, out);
             return false;
         }
-        if self.record().is_blank() {
-            return false;
-        }
+        // A blank replica votes too, since a majority may need it. Its debt stands in for its log.
         if request.msg_type == MessageType::MsgRequestPreVote {
             if self.is_leader() {
                 // Either the candidate learns that we lead, or its reply shows that we do not.

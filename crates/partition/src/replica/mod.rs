@@ -6,6 +6,8 @@
 //! D3. The log is truncated only up to what the store has flushed.
 //! D4. A snapshot is acknowledged, and replaces the log, only after the store has flushed it.
 //! D5. At most one job writes a replica's rows at a time.
+//! D6. A replica's rows are erased only after its tombstone is durable. One with neither could not
+//!     vote, and could not say that it was removed.
 
 mod election;
 mod leading;

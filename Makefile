@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test demo prerequisites
+.PHONY: build test sim demo prerequisites
 
 build: prerequisites
 	cargo build --release --locked --workspace
@@ -10,6 +10,11 @@ test: build
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo test --release --locked --workspace
+
+# A long sweep of the simulator. For other seeds: make sim SIM="--from 5000 --seeds 100000"
+sim: build
+	target/release/rookery-sim --workload kv $(SIM)
+	target/release/rookery-sim --workload sql $(SIM)
 
 demo: build
 	@scripts/demo

@@ -1,0 +1,295 @@
+//! Clients: they make transactions up, run them, and write down all that they send and are told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tracing::debug;
+
+use crate::fleet::Fleet;
+use crate::history::{Answer, AttemptId, Counter, Failure, History, Key, LISTS, Mark, Step};
+use crate::scenario::Scenario;
+use crate::stack::Session;
+
+/// A client that has waited this long for an answer hangs up.
+const PATIENCE: Duration = Duration::from_secs(30);
+const STEPS_MAX: usize = 6;
+/// Long enough for a reader to give way, and for a fault to come and go.
+const IDLING: std::ops::Range<Duration> = Duration::from_millis(2)..Duration::from_secs(4);
+/// How many idempotency keys and transaction ids count as recent.
+const RECENT: usize = 4;
+/// Rows, and bytes in each, of a transaction that must spill.
+const BULK: (usize, usize) = (144, 64 << 10);
+
+/// What the clients of one run share.
+pub struct Crowd {
+    pub fleet: Arc<Fleet>,
+    pub scenario: Scenario,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub history: History,
+    pub mood: Mood,
+    /// For each tenant, who drew which transaction id.
+    pub ids: Vec<Vec<(AttemptId, u64)>>,
+    last_mark: Mark,
+    last_idempotency_key: u32,
+    bulk_loads: usize,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Mood {
+    #[default]
+    Busy,
+    /// No new transactions until then.
+    Resting(Duration),
+    Leaving,
+}
+
+/// How a transaction is to end, if it gets that far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Commit,
+    RollBack,
+}
+
+impl Crowd {
+    pub fn new(fleet: Arc<Fleet>, scenario: Scenario) -> Arc<Crowd> {
+        let mut ledger = Ledger { ids: vec![Vec::new(); scenario.tenants], ..Ledger::default() };
+        ledger.history.outcomes_may_expire = scenario.outcomes_may_expire();
+        Arc::new(Crowd { fleet, scenario, ledger: Mutex::new(ledger) })
+    }
+
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock()
+    }
+
+    pub fn mark(&self) -> Mark {
+        let mut ledger = self.ledger();
+        ledger.last_mark += 1;
+        ledger.last_mark
+    }
+
+    pub fn scan_all(&self) -> Step {
+        let last = self.scenario.keys - 1;
+        Step::Scan { first: 0, last, backward: false, limit: None, lists: [true; LISTS] }
+    }
+
+    /// One client's life.
+    pub async fn work(self: Arc<Self>) {
+        let (fleet, dice) = (&self.fleet, self.fleet.dice());
+        let tenants = 0..self.scenario.tenants;
+        let mut clients: Vec<Client> = tenants.map(|tenant| Client::new(&self, tenant)).collect();
+        loop {
+            fleet
+                .outside
+                .sleep(dice.spread(Duration::from_millis(1)..self.scenario.pause_max))
+                .await;
+            let mood = self.ledger().mood;
+            match mood {
+                Mood::Leaving => return,
+                Mood::Resting(until) => {
+                    fleet.outside.sleep(until.saturating_sub(fleet.world.now())).await
+                }
+                Mood::Busy => {}
+            }
+            let client = &mut clients[dice.below(self.scenario.tenants)];
+            if client.improvise().await.is_err() && dice.one_in(2) {
+                client.session.enter_by(fleet.any_machine());
+            }
+        }
+    }
+
+    fn any_key(&self) -> Key {
+        self.fleet.dice().below(self.scenario.keys.into()) as Key
+    }
+
+    fn any_read(&self) -> Step {
+        let dice = self.fleet.dice();
+        let lists = std::array::from_fn(|_| !dice.one_in(3));
+        let (key, other) = (self.any_key(), self.any_key());
+        if dice.one_in(2) {
+            return Step::Get { key, lists };
+        }
+        let (backward, limit) =
+            (dice.one_in(3), dice.pick(&[None, None, Some(1), Some(2), Some(3)]));
+        Step::Scan { first: key.min(other), last: key.max(other), backward, limit, lists }
+    }
+
+    fn any_append(&self) -> Step {
+        Step::Append {
+            key: self.any_key(),
+            list: self.fleet.dice().below(LISTS),
+            mark: self.mark(),
+        }
+    }
+
+    fn any_step(&self, earlier: &[Step]) -> Step {
+        let dice = self.fleet.dice();
+        match dice.below(20) {
+            0..6 => self.any_read(),
+            6..12 => self.any_append(),
+            12..15 => Step::Insert { key: self.any_key(), birth: self.mark() },
+            15 => Step::Delete { key: self.any_key() },
+            16..19 if earlier.contains(&Step::Savepoint) => Step::RollBack,
+            16..18 => Step::Savepoint,
+            _ => Step::Draw(dice.pick(&[Counter::Sequence, Counter::UniqueId])),
+        }
+    }
+
+    fn any_writing_steps(&self) -> Vec<Step> {
+        let dice = self.fleet.dice();
+        let mut steps = Vec::new();
+        if dice.one_in(8) {
+            let key = &mut self.ledger().last_idempotency_key;
+            *key += u32::from(dice.one_in(2));
+            steps.push(Step::ClaimIdempotencyKey(*key + dice.below(RECENT) as u32));
+        }
+        if dice.one_in(5) {
+            steps.push(Step::Draw(Counter::TransactionId));
+        }
+        for _ in 0..=dice.below(STEPS_MAX) {
+            steps.push(self.any_step(&steps));
+        }
+        steps
+    }
+}
+
+pub struct Client {
+    crowd: Arc<Crowd>,
+    tenant: usize,
+    pub session: Box<dyn Session>,
+    attempt: AttemptId,
+}
+
+impl Client {
+    pub fn new(crowd: &Arc<Crowd>, tenant: usize) -> Client {
+        let session = crowd.fleet.stack.session(&crowd.fleet, tenant);
+        Client { crowd: crowd.clone(), tenant, session, attempt: 0 }
+    }
+
+    async fn improvise(&mut self) -> Result<(), Failure> {
+        let crowd = self.crowd.clone();
+        let dice = crowd.fleet.dice();
+        let ending = if dice.one_in(8) { Ending::RollBack } else { Ending::Commit };
+        let ids = crowd.ledger().ids[self.tenant].last_chunk::<RECENT>().copied();
+        match (dice.below(16), ids) {
+            (0..2, _) => self.alone(crowd.any_append()).await.map(drop),
+            (2..4, _) => self.alone(crowd.any_read()).await.map(drop),
+            (4..7, _) => {
+                let steps = (0..=dice.below(STEPS_MAX)).map(|_| crowd.any_read()).collect();
+                self.begin(dice.one_in(2));
+                self.steps(steps).await?;
+                self.end(ending).await
+            }
+            (7, Some(ids)) => {
+                let (attempt, id) = dice.pick(&ids);
+                self.alone(Step::AskStatus { attempt, id }).await.map(drop)
+            }
+            _ => {
+                self.begin(false);
+                self.write(crowd.any_writing_steps()).await?;
+                self.end(ending).await
+            }
+        }
+    }
+
+    /// Runs `steps` and inserts the witnesses, after the last rollback to a savepoint.
+    async fn write(&mut self, mut steps: Vec<Step>) -> Result<(), Failure> {
+        let (dice, attempt) = (self.crowd.fleet.dice(), self.attempt);
+        let bulk =
+            dice.one_in(40) && self.crowd.ledger().bulk_loads < self.crowd.scenario.bulk_loads;
+        self.crowd.ledger().bulk_loads += usize::from(bulk);
+        let (rows, row_bytes) = if bulk { BULK } else { (1, 8) };
+        let earliest =
+            steps.iter().rposition(|step| *step == Step::RollBack).map_or(1, |at| at + 1);
+        let at = earliest + dice.below(steps.len() - earliest + 1);
+        steps.insert(at, Step::Witness { attempt, rows, row_bytes });
+        self.steps(steps).await
+    }
+
+    async fn steps(&mut self, steps: Vec<Step>) -> Result<(), Failure> {
+        let fleet = self.crowd.fleet.clone();
+        for step in steps {
+            self.step(step).await?;
+            if fleet.dice().one_in(30) {
+                fleet.outside.sleep(fleet.dice().spread(IDLING)).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn begin(&mut self, read_only: bool) -> AttemptId {
+        self.attempt = self.crowd.ledger().history.begin(self.tenant);
+        self.session.begin(read_only);
+        self.attempt
+    }
+
+    pub async fn step(&mut self, step: Step) -> Result<Answer, Failure> {
+        self.crowd.ledger().history.send(self.attempt, step.clone());
+        let answer = self.crowd.fleet.outside.timeout(PATIENCE, self.session.step(&step)).await;
+        match answer.unwrap_or(Err(Failure::Unknown)) {
+            Ok(answer) => Ok(self.note(step, answer)),
+            // No commit was sent, so nothing is in doubt.
+            Err(Failure::Unknown) => self.conclude(Err(Failure::Refused("no answer".into()))).await,
+            Err(failure) => self.conclude(Err(failure)).await,
+        }
+    }
+
+    pub async fn alone(&mut self, step: Step) -> Result<Answer, Failure> {
+        let crowd = self.crowd.clone();
+        self.attempt = crowd.ledger().history.begin(self.tenant);
+        crowd.ledger().history.send(self.attempt, step.clone());
+        crowd.ledger().history.send_commit(self.attempt);
+        let answer = crowd.fleet.outside.timeout(PATIENCE, self.session.step_alone(&step)).await;
+        let answer = answer.unwrap_or(Err(Failure::Unknown)).map(|answer| self.note(step, answer));
+        self.conclude(answer).await
+    }
+
+    pub async fn commit(&mut self) -> Result<(), Failure> {
+        self.crowd.ledger().history.send_commit(self.attempt);
+        let outcome = self.crowd.fleet.outside.timeout(PATIENCE, self.session.commit()).await;
+        self.conclude(outcome.unwrap_or(Err(Failure::Unknown))).await
+    }
+
+    async fn end(&mut self, ending: Ending) -> Result<(), Failure> {
+        if ending == Ending::Commit {
+            return self.commit().await;
+        }
+        self.conclude(Err(Failure::Refused("rolled back".into()))).await
+    }
+
+    fn note(&self, step: Step, answer: Answer) -> Answer {
+        debug!(attempt = self.attempt, ?step, ?answer, "a statement is answered");
+        let mut ledger = self.crowd.ledger();
+        if let (Step::Draw(Counter::TransactionId), Answer::Number(id)) = (step, &answer) {
+            ledger.ids[self.tenant].push((self.attempt, *id));
+        }
+        ledger.history.receive(self.attempt, answer.clone());
+        answer
+    }
+
+    async fn conclude<T>(&mut self, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        let (attempt, tenant) = (self.attempt, self.tenant);
+        self.crowd
+            .ledger()
+            .history
+            .end(attempt, outcome.as_ref().map(drop).map_err(Failure::clone));
+        match &outcome {
+            Ok(_) => debug!(attempt, tenant, "a transaction commits"),
+            Err(Failure::Unknown) => debug!(attempt, tenant, "an outcome stays unknown"),
+            Err(Failure::AlreadyCommitted) => {
+                debug!(attempt, tenant, "an idempotency key is taken")
+            }
+            Err(Failure::Refused(reason)) => {
+                debug!(attempt, tenant, reason, "a transaction aborts")
+            }
+        }
+        if outcome.is_err() {
+            self.session.abandon().await;
+        }
+        outcome
+    }
+}

@@ -1,0 +1,205 @@
+//! The machines: their disks, and the nodes that run on them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rookery_cluster::Cluster;
+use rookery_runtime::{NodeId, NodeInfo, SharedEnv};
+use rookery_storage::{MemoryLog, MemoryStore};
+use tracing::info;
+
+use crate::stack::{Hardware, Stack};
+use crate::world::{Dice, Process, Wires, World};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// With no fault left, anything that takes longer than this is stuck.
+pub const PROGRESS_MAX: Duration = Duration::from_secs(60);
+
+pub struct Fleet {
+    pub world: Arc<World>,
+    /// Where clients and operators live, and nothing ever fails.
+    pub outside: SharedEnv,
+    pub wires: Arc<Wires>,
+    pub stack: Box<dyn Stack>,
+    machines: Vec<Mutex<Machine>>,
+}
+
+struct Machine {
+    disk: Disk,
+    /// No node has run on the disk yet.
+    blank: bool,
+    clock_error_micros: i64,
+    node: Option<Node>,
+}
+
+#[derive(Clone)]
+pub struct Disk {
+    pub id: NodeId,
+    pub log: Arc<MemoryLog>,
+    pub store: Arc<MemoryStore>,
+}
+
+#[derive(Clone)]
+pub struct Node {
+    pub process: Arc<Process>,
+    pub cluster: Arc<Cluster>,
+    pub store: Arc<MemoryStore>,
+}
+
+impl Disk {
+    /// The id's last digit is the machine, for whoever reads a trace, and its order is random.
+    fn empty(machine: usize, dice: &Dice) -> Disk {
+        let id = NodeId((1 + dice.below(1 << 32) as u64) << 4 | machine as u64);
+        Disk { id, log: Arc::default(), store: MemoryStore::new(rookery_kv::cells::merge).into() }
+    }
+
+    /// What would be left if the power failed now.
+    fn image(&self, dice: &Dice) -> Disk {
+        let unflushed = self.store.unflushed_batches();
+        let kept = dice.pick(&[0, dice.below(unflushed + 1), unflushed]);
+        Disk {
+            id: self.id,
+            log: self.log.copy().into(),
+            store: self.store.after_power_loss(kept).into(),
+        }
+    }
+}
+
+impl Fleet {
+    pub fn new(outside: &Arc<Process>, machines: usize, stack: Box<dyn Stack>) -> Arc<Fleet> {
+        let world = outside.world.clone();
+        let machine = |index| {
+            let disk = Disk::empty(index, &world.dice);
+            Mutex::new(Machine { disk, blank: true, clock_error_micros: 0, node: None })
+        };
+        let machines = (0..machines).map(machine).collect();
+        Arc::new(Fleet {
+            wires: Wires::new(outside),
+            outside: outside.clone(),
+            world,
+            stack,
+            machines,
+        })
+    }
+
+    pub fn dice(&self) -> &Dice {
+        &self.world.dice
+    }
+
+    pub fn machines(&self) -> std::ops::Range<usize> {
+        0..self.machines.len()
+    }
+
+    pub fn any_machine(&self) -> usize {
+        self.dice().below(self.machines.len())
+    }
+
+    pub fn id(&self, machine: usize) -> NodeId {
+        self.machines[machine].lock().disk.id
+    }
+
+    /// Where the disk with that id is, or was.
+    pub fn machine_named_in(id: NodeId) -> usize {
+        (id.0 & 0xf) as usize
+    }
+
+    /// None if the disk with that id is gone.
+    pub fn machine_of(&self, id: NodeId) -> Option<usize> {
+        Some(Fleet::machine_named_in(id)).filter(|&machine| self.id(machine) == id)
+    }
+
+    pub fn node(&self, machine: usize) -> Option<Node> {
+        self.machines[machine].lock().node.clone()
+    }
+
+    /// Runs `work` as a task of the node on `machine`. None if that is down, or dies meanwhile.
+    pub async fn on<T, F>(&self, machine: usize, work: impl FnOnce(Node) -> F) -> Option<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let node = self.node(machine)?;
+        node.process.clone().run(work(node)).await.ok()
+    }
+
+    /// Does nothing if the node is running.
+    pub fn start(&self, index: usize) {
+        let mut machine = self.machines[index].lock();
+        if machine.node.is_some() {
+            return;
+        }
+        let Disk { id, log, store } = machine.disk.clone();
+        info!(machine = index, %id, "a node starts");
+        let process = Process::new(&self.world, format!("node {index}"));
+        process.set_wall_clock_error(machine.clock_error_micros);
+        let info = NodeInfo { id, name: index.to_string(), zone: None };
+        let network = self.wires.plug_in(index, info, process.clone());
+        let newborn = std::mem::take(&mut machine.blank);
+        let hardware =
+            Hardware { env: process.clone(), network, log, store: store.clone(), newborn };
+        let cluster = self.stack.assemble(index, hardware);
+        let watched = cluster.clone();
+        process
+            .run(async move { panic!("a node gave up on its disk: {}", watched.failed().await) });
+        machine.node = Some(Node { process, cluster, store });
+    }
+
+    /// Cuts the power. Half the time its peers are told at once, as when only the process dies.
+    pub fn crash(&self, index: usize) {
+        let mut machine = self.machines[index].lock();
+        let Some(node) = machine.node.take() else { return };
+        info!(machine = index, "a node crashes");
+        machine.disk = machine.disk.image(self.dice());
+        drop(machine);
+        node.process.kill();
+        if self.dice().one_in(2) {
+            self.machines().for_each(|other| self.wires.reset(index, other));
+        }
+        self.wires.unplug(index);
+    }
+
+    /// A copy of the disk, which may be taken while its node runs.
+    pub fn back_up(&self, machine: usize) -> Disk {
+        self.machines[machine].lock().disk.image(self.dice())
+    }
+
+    /// Crashes the node, and leaves `backup` in place of its disk.
+    pub fn restore(&self, machine: usize, backup: &Disk) {
+        self.crash(machine);
+        info!(machine, "a disk is replaced by an old copy");
+        self.machines[machine].lock().disk = backup.image(self.dice());
+    }
+
+    /// Crashes the node, and leaves it an empty disk. Returns the identity that is gone.
+    pub fn wipe(&self, index: usize) -> NodeId {
+        self.crash(index);
+        info!(machine = index, "a disk is replaced by an empty one");
+        let mut machine = self.machines[index].lock();
+        machine.blank = true;
+        std::mem::replace(&mut machine.disk, Disk::empty(index, self.dice())).id
+    }
+
+    pub fn set_clock_error(&self, machine: usize, micros: i64) {
+        let mut machine = self.machines[machine].lock();
+        machine.clock_error_micros = micros;
+        machine.node.iter().for_each(|node| node.process.set_wall_clock_error(micros));
+    }
+
+    /// Tries until `attempt` gives something. It is for a fleet with no fault left, where it must.
+    pub async fn insist<T, F>(&self, goal: &str, mut attempt: impl FnMut() -> F) -> T
+    where
+        F: Future<Output = Option<T>>,
+    {
+        let trying = async {
+            loop {
+                match attempt().await {
+                    Some(result) => return result,
+                    None => self.outside.sleep(RETRY_PAUSE).await,
+                }
+            }
+        };
+        let result = self.outside.timeout(PROGRESS_MAX, trying).await;
+        result.unwrap_or_else(|_| panic!("no progress: could not {goal}"))
+    }
+}

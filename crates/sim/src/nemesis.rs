@@ -1,0 +1,339 @@
+//! Faults. Each begins, lasts a while and is undone, and any number may overlap.
+//!
+//! The nemesis keeps one promise, without which no system could be right: between two full
+//! recoveries, only a minority of any partition's disks go back in time or are lost.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rookery_runtime::NodeId;
+use tracing::info;
+
+use crate::client::{Crowd, Mood};
+use crate::fleet::{Disk, Fleet};
+use crate::world::{Dice, Process, Weather};
+
+const SPELL: Range<Duration> = Duration::from_millis(20)..Duration::from_secs(12);
+/// A replica leaves memory after a minute idle.
+const LULL: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(120);
+/// A silent peer's log is kept for five minutes.
+const LONG_OUTAGE: Duration = Duration::from_secs(320);
+const SLOW_JOB: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(10);
+const BACKUPS_MAX: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Messages are lost, repeated and delayed.
+    Storm,
+    ConnectionReset,
+    Split,
+    OneWayCut,
+    /// Two machines lose each other, and both still reach the rest.
+    Bridge,
+    Pause,
+    SlowDisk,
+    /// Nothing is in the cache.
+    ColdStore,
+    Crash,
+    CrashMany,
+    /// What SIGTERM does.
+    Retire,
+    OldDisk,
+    /// H1: a replica returns on an old disk and finds only one that lags.
+    OldDiskMeetsLaggard,
+    EmptyDisk,
+    Move,
+    Handover,
+    ClockJump,
+    /// Clients rest, so that replicas sleep, are truncated and leave memory.
+    Lull,
+    LongOutage,
+}
+
+impl Fault {
+    pub const ALL: [Fault; 19] = {
+        use Fault::*;
+        [
+            Storm,
+            ConnectionReset,
+            Split,
+            OneWayCut,
+            Bridge,
+            Pause,
+            SlowDisk,
+            ColdStore,
+            Crash,
+            CrashMany,
+            Retire,
+            OldDisk,
+            OldDiskMeetsLaggard,
+            EmptyDisk,
+            Move,
+            Handover,
+            ClockJump,
+            Lull,
+            LongOutage,
+        ]
+    };
+}
+
+pub struct Nemesis {
+    crowd: Arc<Crowd>,
+    fleet: Arc<Fleet>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The disks that have lost promises since the last full recovery. One machine can lose two.
+    damaged: BTreeSet<NodeId>,
+    /// Identities that are gone, of which the fleet has yet to be told.
+    unforgotten: Vec<NodeId>,
+    backups: Vec<Disk>,
+    moving: BTreeSet<usize>,
+}
+
+impl Nemesis {
+    pub fn new(crowd: &Arc<Crowd>) -> Nemesis {
+        Nemesis { crowd: crowd.clone(), fleet: crowd.fleet.clone(), state: Mutex::default() }
+    }
+
+    fn dice(&self) -> &Dice {
+        self.fleet.dice()
+    }
+
+    async fn wait(&self, range: Range<Duration>) {
+        self.fleet.outside.sleep(self.dice().spread(range)).await;
+    }
+
+    /// Returns when every fault has been undone.
+    pub async fn round(&self) {
+        let scenario = &self.crowd.scenario;
+        let mut start = Duration::ZERO;
+        let faults = (0..scenario.faults_per_round).map(|_| {
+            start += self.dice().spread(scenario.fault_gap_max / 100..scenario.fault_gap_max);
+            async move {
+                self.fleet.outside.sleep(start).await;
+                self.back_up(self.fleet.any_machine());
+                self.inflict(self.dice().pick(&scenario.faults), self.fleet.any_machine()).await;
+            }
+        });
+        join_all(faults.collect::<Vec<_>>()).await;
+    }
+
+    /// Does what an operator would, and waits until every node has caught up.
+    pub async fn recover(&self) {
+        info!("the faults are over");
+        let fleet = &*self.fleet;
+        let unforgotten = std::mem::take(&mut self.state.lock().unforgotten);
+        for node in unforgotten {
+            fleet.insist("forget a node", || fleet.stack.forget(fleet, node)).await;
+        }
+        for tenant in 0..self.crowd.scenario.tenants {
+            fleet
+                .insist(&format!("repair tenant {tenant}"), || fleet.stack.repair(fleet, tenant))
+                .await;
+        }
+        for machine in fleet.machines() {
+            let ready = || async move {
+                let status =
+                    fleet.on(machine, |node| async move { node.cluster.status().await }).await?;
+                (status.caught_up && status.alive.len() == fleet.machines().len()).then_some(())
+            };
+            fleet.insist(&format!("catch up on machine {machine}"), ready).await;
+        }
+        self.state.lock().damaged.clear();
+    }
+
+    pub fn back_up(&self, machine: usize) -> Disk {
+        let backup = self.fleet.back_up(machine);
+        let backups = &mut self.state.lock().backups;
+        if backups.len() == BACKUPS_MAX {
+            backups.swap_remove(self.dice().below(BACKUPS_MAX));
+        }
+        backups.push(backup.clone());
+        backup
+    }
+
+    async fn inflict(&self, fault: Fault, machine: usize) {
+        info!(?fault, machine, "a fault begins");
+        let (fleet, dice) = (&self.fleet, self.dice());
+        let other = (machine + 1 + dice.below(fleet.machines().len() - 1)) % fleet.machines().len();
+        let some = dice.several(1 + dice.below(fleet.machines().len()), fleet.machines());
+        let tenant = dice.below(self.crowd.scenario.tenants);
+        match fault {
+            Fault::Storm => self.storm().await,
+            Fault::ConnectionReset => fleet.wires.reset(machine, other),
+            Fault::Split => self.cut(self.around(&some[..some.len().div_ceil(2)])).await,
+            Fault::OneWayCut => {
+                let outward = dice.one_in(2);
+                let mut cuts = self.around(&[machine]);
+                cuts.retain(|&(from, _)| (from == machine) == outward && !dice.one_in(4));
+                self.cut(cuts).await;
+            }
+            Fault::Bridge => self.cut(vec![(machine, other), (other, machine)]).await,
+            Fault::Pause | Fault::SlowDisk | Fault::ColdStore => self.hinder(machine, fault).await,
+            Fault::Crash => self.crash_at_a_bad_time(machine).await,
+            Fault::CrashMany => {
+                let victims = if dice.one_in(2) { some } else { fleet.machines().collect() };
+                victims.iter().for_each(|&victim| fleet.crash(victim));
+                join_all(victims.iter().map(|&victim| self.restart_later(victim))).await;
+            }
+            Fault::Retire => {
+                fleet.stack.retire(fleet, machine).await;
+                fleet.crash(machine);
+                self.restart_later(machine).await;
+            }
+            Fault::OldDisk => self.old_disk(machine).await,
+            Fault::OldDiskMeetsLaggard => drop(self.old_disk_meets_laggard(tenant).await),
+            Fault::EmptyDisk => self.empty_disk(machine).await,
+            Fault::Move | Fault::Handover => self.reshape(tenant, fault == Fault::Move).await,
+            Fault::ClockJump => {
+                let limit = self.crowd.scenario.clock_error_max.as_micros() as i64;
+                fleet.set_clock_error(machine, dice.below(2 * limit as usize) as i64 - limit);
+            }
+            Fault::Lull => self.lull(dice.spread(LULL)).await,
+            Fault::LongOutage => {
+                fleet.crash(machine);
+                self.wait(SPELL).await;
+                self.lull(LONG_OUTAGE).await;
+                self.restart_later(machine).await;
+            }
+        }
+        info!(?fault, machine, "a fault ends");
+    }
+
+    async fn storm(&self) {
+        let odds = || self.dice().pick(&[0, 3, 10, 50]);
+        self.fleet.wires.set_weather(Weather { loss: odds(), repeat: odds(), long_delay: odds() });
+        self.wait(SPELL.end / 8..SPELL.end).await;
+        self.fleet.wires.set_weather(Weather::default());
+    }
+
+    /// Every wire between `side` and the other machines.
+    fn around(&self, side: &[usize]) -> Vec<(usize, usize)> {
+        let others = self.fleet.machines().filter(|machine| !side.contains(machine));
+        others
+            .flat_map(|other| side.iter().flat_map(move |&one| [(one, other), (other, one)]))
+            .collect()
+    }
+
+    async fn cut(&self, wires: Vec<(usize, usize)>) {
+        info!(?wires, "wires are cut");
+        wires.iter().for_each(|&(from, to)| self.fleet.wires.cut(from, to));
+        self.wait(SPELL.end / 32..SPELL.end).await;
+        wires.iter().for_each(|&(from, to)| self.fleet.wires.mend(from, to));
+    }
+
+    async fn hinder(&self, machine: usize, fault: Fault) {
+        let Some(node) = self.fleet.node(machine) else { return };
+        let set = |hindered: bool| match fault {
+            Fault::Pause => node.process.set_paused(hindered),
+            Fault::ColdStore => node.store.set_cold(hindered),
+            _ if hindered => node.process.set_job_time_max(self.dice().spread(SLOW_JOB)),
+            _ => node.process.set_job_time_max(Process::JOB_TIME_USUAL),
+        };
+        set(true);
+        self.wait(SPELL.end / 32..SPELL.end).await;
+        set(false);
+    }
+
+    async fn crash_at_a_bad_time(&self, machine: usize) {
+        if let Some(node) = self.fleet.node(machine) {
+            let _ = self.fleet.outside.timeout(SPELL.end, node.process.next_job_finished()).await;
+        }
+        self.fleet.crash(machine);
+        self.restart_later(machine).await;
+    }
+
+    async fn restart_later(&self, machine: usize) {
+        self.wait(SPELL).await;
+        self.fleet.start(machine);
+    }
+
+    /// Whether the machine's disk may lose what it has promised.
+    fn may_damage(&self, machine: usize) -> bool {
+        let (disk, damaged) = (self.fleet.id(machine), &mut self.state.lock().damaged);
+        if damaged.len() < self.crowd.scenario.replicas / 2 {
+            damaged.insert(disk);
+        }
+        damaged.contains(&disk)
+    }
+
+    /// A copy made under a running node may catch its log and its store at different times.
+    async fn old_disk(&self, machine: usize) {
+        self.back_up(machine);
+        self.wait(SPELL).await;
+        let mut backups = self.state.lock().backups.clone();
+        backups.retain(|backup| backup.id == self.fleet.id(machine));
+        if backups.is_empty() || !self.may_damage(machine) {
+            return;
+        }
+        let mut backup = self.dice().pick(&backups);
+        if self.dice().one_in(3) {
+            backup.store = self.dice().pick(&backups).store;
+        }
+        self.fleet.restore(machine, &backup);
+        self.restart_later(machine).await;
+    }
+
+    async fn old_disk_meets_laggard(&self, tenant: usize) -> Option<()> {
+        let fleet = &self.fleet;
+        let voters = fleet.stack.voters(fleet, tenant).await?;
+        let voters = voters.into_iter().filter_map(|voter| fleet.machine_of(voter));
+        let [holder, forgetter, laggard] = self.dice().several(3, voters).try_into().ok()?;
+        let backup = self.back_up(forgetter);
+        self.cut(self.around(&[laggard])).await;
+        (backup.id == fleet.id(forgetter) && self.may_damage(forgetter)).then_some(())?;
+        fleet.restore(forgetter, &backup);
+        fleet.start(forgetter);
+        self.cut(self.around(&[holder])).await;
+        Some(())
+    }
+
+    async fn empty_disk(&self, machine: usize) {
+        if !self.may_damage(machine) {
+            return;
+        }
+        let (fleet, gone) = (&self.fleet, self.fleet.wipe(machine));
+        self.restart_later(machine).await;
+        if self.dice().one_in(2) || fleet.stack.forget(fleet, gone).await.is_none() {
+            self.state.lock().unforgotten.push(gone);
+        }
+    }
+
+    async fn reshape(&self, tenant: usize, moves: bool) {
+        if !self.state.lock().moving.insert(tenant) {
+            return;
+        }
+        let (fleet, dice) = (&self.fleet, self.dice());
+        let voters = match moves {
+            true => Some(
+                dice.several(self.crowd.scenario.replicas, fleet.machines().map(|it| fleet.id(it))),
+            ),
+            false => fleet.stack.voters(fleet, tenant).await,
+        };
+        if let Some(voters) = voters {
+            let lead = (!moves || dice.one_in(2)).then(|| dice.pick(&voters));
+            info!(tenant, ?voters, ?lead, "a partition is asked to change shape");
+            if fleet.stack.reshape(fleet, tenant, voters, lead).await.is_some() {
+                info!(tenant, "a partition has changed shape under faults");
+            }
+        }
+        self.state.lock().moving.remove(&tenant);
+    }
+
+    pub async fn lull(&self, duration: Duration) {
+        let resting = Mood::Resting(self.fleet.world.now() + duration);
+        self.crowd.ledger().mood = resting;
+        self.fleet.outside.sleep(duration).await;
+        let mood = &mut self.crowd.ledger().mood;
+        if *mood == resting {
+            *mood = Mood::Busy;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! One run, from its seed to its verdict.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tracing::info;
+
+use crate::client::{Client, Crowd, Mood};
+use crate::fleet::{Fleet, PROGRESS_MAX};
+use crate::history::{Answer, Status, Step};
+use crate::nemesis::Nemesis;
+use crate::scenario::{Scenario, Workload};
+use crate::world::{Process, Weather, World};
+use crate::{stack, trace};
+
+/// Nodes need a moment to find each other.
+const SETTLING: Duration = Duration::from_secs(2);
+/// How many of a tenant's latest transaction ids are asked about in the end.
+const IDS_AUDITED: usize = 30;
+
+pub struct Report {
+    /// What went wrong: an anomaly, a lack of progress, or a panic.
+    pub failure: Option<String>,
+    /// The same for every run of one seed, on one build.
+    pub fingerprint: u64,
+    pub simulated: Duration,
+    /// How often each thing that is logged happened.
+    pub counts: BTreeMap<String, u64>,
+    /// Empty unless it was asked for.
+    pub trace: String,
+}
+
+pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
+    let world = World::new(seed);
+    let (trace, _recording) = trace::record(&world, traced);
+    let (outside, crowd) = populate(&world, Scenario::draw(workload, &world.dice));
+    let verdict = catch_unwind(AssertUnwindSafe(|| {
+        world.block_on(&outside, live(crowd.clone()));
+        let history = &crowd.ledger().history;
+        history.check().map_err(|anomaly| history.explain(&anomaly))
+    }));
+    let failure = match verdict {
+        Ok(verdict) => verdict.err(),
+        Err(panic) => Some(match panic.downcast::<String>() {
+            Ok(message) => *message,
+            Err(panic) => panic.downcast_ref::<&str>().unwrap_or(&"a panic").to_string(),
+        }),
+    };
+    let (fingerprint, simulated) = (world.fingerprint(), world.now());
+    let trace = std::mem::take(&mut *trace.lock());
+    // After a panic, destructors may find their state half changed, and there is nothing more to learn.
+    let ended = catch_unwind(AssertUnwindSafe(|| end(&crowd.fleet)));
+    assert!(ended.is_ok() || failure.is_some(), "a destructor panicked");
+    let mut counts = BTreeMap::new();
+    trace
+        .counts
+        .into_values()
+        .for_each(|(message, count)| *counts.entry(message).or_default() += count);
+    Report { failure, fingerprint, simulated, counts, trace: trace.lines.unwrap_or_default() }
+}
+
+pub(crate) fn populate(world: &Arc<World>, scenario: Scenario) -> (Arc<Process>, Arc<Crowd>) {
+    info!(?scenario, "a run begins");
+    let outside = Process::new(world, String::new());
+    let fleet = Fleet::new(&outside, scenario.machines, stack::for_scenario(&scenario));
+    (outside, Crowd::new(fleet, scenario))
+}
+
+pub(crate) async fn start(fleet: &Fleet) {
+    fleet.machines().for_each(|machine| fleet.start(machine));
+    fleet.outside.sleep(SETTLING).await;
+}
+
+pub(crate) fn end(fleet: &Fleet) {
+    fleet.machines().for_each(|machine| fleet.crash(machine));
+    fleet.world.end();
+}
+
+async fn live(crowd: Arc<Crowd>) {
+    let (fleet, nemesis) = (&crowd.fleet, Nemesis::new(&crowd));
+    start(fleet).await;
+    // From before there were tenants, so that a node can return without a replica that it had.
+    nemesis.back_up(fleet.any_machine());
+    fleet.wires.set_weather(Weather { loss: fleet.dice().pick(&[0, 4]), ..Weather::default() });
+    fleet.stack.found(fleet).await;
+    fleet.wires.set_weather(Weather::default());
+    let faults = async {
+        for _ in 0..crowd.scenario.rounds {
+            nemesis.round().await;
+            // Traffic hides a replica that makes progress only when something else is written.
+            let quiet = fleet.dice().one_in(4).then_some(PROGRESS_MAX);
+            join(nemesis.recover(), nemesis.lull(quiet.unwrap_or_default())).await;
+            fleet.outside.sleep(SETTLING).await;
+        }
+        crowd.ledger().mood = Mood::Leaving;
+    };
+    join(faults, join_all((0..crowd.scenario.clients).map(|_| crowd.clone().work()))).await;
+    audit(&crowd).await;
+}
+
+/// Shows that each tenant still works, and reads the truth from every one of its replicas.
+pub(crate) async fn audit(crowd: &Arc<Crowd>) {
+    info!("the audit begins");
+    let fleet = &*crowd.fleet;
+    for tenant in 0..crowd.scenario.tenants {
+        fleet
+            .insist(&format!("write every row of tenant {tenant}"), || write_all(crowd, tenant))
+            .await;
+        let ids = crowd.ledger().ids[tenant].clone();
+        for &(attempt, id) in ids.iter().rev().take(IDS_AUDITED) {
+            let settled = || async move {
+                let status =
+                    Client::new(crowd, tenant).alone(Step::AskStatus { attempt, id }).await.ok()?;
+                (status != Answer::Status(Status::InProgress)).then_some(())
+            };
+            fleet.insist(&format!("learn the outcome of #{attempt}"), settled).await;
+        }
+        let voters = fleet.insist("list the voters", || fleet.stack.voters(fleet, tenant)).await;
+        let mut copies = Vec::new();
+        for &voter in &voters {
+            let hand_over = || fleet.stack.reshape(fleet, tenant, voters.clone(), Some(voter));
+            fleet.insist(&format!("have {voter} lead tenant {tenant}"), hand_over).await;
+            copies.push(fleet.insist("read every row", || read_all(crowd, tenant)).await);
+        }
+        assert!(copies.iter().all(|it| *it == copies[0]), "the replicas of tenant {tenant} differ");
+        fleet
+            .insist(&format!("erase the replicas that tenant {tenant} left"), || {
+                tidy(fleet, tenant)
+            })
+            .await;
+    }
+}
+
+/// Whether the tenant's replicas are on its voters and nowhere else.
+async fn tidy(fleet: &Fleet, tenant: usize) -> Option<()> {
+    let (voters, partition) =
+        (fleet.stack.voters(fleet, tenant).await?, fleet.stack.partition(tenant));
+    for machine in fleet.machines() {
+        let hosted = fleet.on(machine, |node| async move { node.cluster.hosted().await }).await?;
+        (hosted.contains(&partition) == voters.contains(&fleet.id(machine))).then_some(())?;
+    }
+    Some(())
+}
+
+/// It needs every lock, so it would find one that was never released.
+async fn write_all(crowd: &Arc<Crowd>, tenant: usize) -> Option<()> {
+    let mut client = Client::new(crowd, tenant);
+    let attempt = client.begin(false);
+    for key in 0..crowd.scenario.keys {
+        client.step(Step::Insert { key, birth: crowd.mark() }).await.ok()?;
+    }
+    client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.ok()?;
+    client.commit().await.ok()
+}
+
+async fn read_all(crowd: &Arc<Crowd>, tenant: usize) -> Option<[Answer; 2]> {
+    let mut client = Client::new(crowd, tenant);
+    client.begin(true);
+    let rows = client.step(crowd.scan_all()).await.ok()?;
+    let witnesses = client.step(Step::CountWitnesses).await.ok()?;
+    client.commit().await.ok()?;
+    Some([rows, witnesses])
+}

@@ -1,0 +1,72 @@
+//! What a seed decides before anything runs.
+//!
+//! Each run has only some kinds of fault, and its own sizes and pace. A rare bug needs a few things
+//! to happen often and the rest not to interfere, which a run that has everything never gives it.
+
+use std::time::Duration;
+
+use crate::history::Key;
+use crate::nemesis::Fault;
+use crate::world::Dice;
+
+/// Where clients enter the system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Workload {
+    /// At `kv::Transaction`, with replicas moved by hand.
+    Kv,
+    /// At the PostgreSQL protocol, on whole nodes, whose control plane moves the replicas.
+    Sql,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub workload: Workload,
+    pub machines: usize,
+    /// Of each tenant.
+    pub replicas: usize,
+    pub tenants: usize,
+    pub keys: Key,
+    pub clients: usize,
+    /// The longest that a client waits between transactions.
+    pub pause_max: Duration,
+    /// The odds that a client asks for an outcome while its commit is still on the way.
+    pub hasty_odds: u32,
+    /// How many transactions are large enough to spill.
+    pub bulk_loads: usize,
+    pub faults: Vec<Fault>,
+    /// The fleet recovers fully after each.
+    pub rounds: usize,
+    pub faults_per_round: usize,
+    /// The longest time between the starts of two faults.
+    pub fault_gap_max: Duration,
+    /// The furthest that a wall clock is ever from the truth.
+    pub clock_error_max: Duration,
+}
+
+impl Scenario {
+    pub fn draw(workload: Workload, dice: &Dice) -> Scenario {
+        let (machines, replicas) = dice.pick(&[(3, 3), (3, 3), (4, 3), (4, 3), (5, 3), (6, 5)]);
+        Scenario {
+            workload,
+            machines,
+            // The control plane always keeps three.
+            replicas: if workload == Workload::Sql { 3 } else { replicas },
+            tenants: 1 + dice.below(3),
+            keys: dice.pick(&[2, 4, 8, 16]),
+            clients: 2 + dice.below(6),
+            pause_max: Duration::from_millis(dice.pick(&[100, 400, 2000])),
+            hasty_odds: 20,
+            bulk_loads: dice.pick(&[0, 0, 0, 0, 1, 3]),
+            faults: dice.several(1 + dice.below(Fault::ALL.len()), Fault::ALL),
+            rounds: 1 + dice.below(3),
+            faults_per_round: 2 + dice.below(12),
+            fault_gap_max: Duration::from_millis(dice.pick(&[500, 3000, 8000])),
+            clock_error_max: Duration::from_secs(dice.pick(&[1, 600, 36_000])),
+        }
+    }
+
+    /// Outcomes are kept for an hour, by clocks that may be wrong in opposite directions.
+    pub fn outcomes_may_expire(&self) -> bool {
+        self.faults.contains(&Fault::ClockJump) && self.clock_error_max > Duration::from_secs(600)
+    }
+}

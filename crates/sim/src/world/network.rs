@@ -1,0 +1,296 @@
+//! The simulator's [`Network`], which does all the harm that the contract allows.
+//!
+//! One-way messages are lost, repeated and delayed by the [`Weather`], and may reach a later run of
+//! the node that they were sent to. Calls go over connections. Each end of a connection learns by
+//! itself that it has broken, so a request can be carried out after its caller was told `Lost`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rookery_runtime::{
+    CallError, Caller, Env, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo, Service, ServiceId,
+    SharedNetwork,
+};
+
+use super::{Process, World};
+
+const LATENCY: Range<Duration> = Duration::from_micros(50)..Duration::from_millis(2);
+const LONG_DELAY: Range<Duration> = Duration::from_millis(2)..Duration::from_secs(8);
+/// How long one end of a connection takes to notice that the other has closed it.
+const NOTICE_DELAY: Range<Duration> = Duration::from_micros(50)..Duration::from_millis(1200);
+const SILENCE_MAX: Duration = Duration::from_millis(1200);
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The odds against each mishap, for each message. Zero means never.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: u32,
+    pub repeat: u32,
+    pub long_delay: u32,
+}
+
+/// All that lies between the machines, which are known by their index.
+pub struct Wires {
+    world: Arc<World>,
+    /// Holds the messages that are under way.
+    outside: Arc<Process>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    weather: Weather,
+    /// Nothing gets from the first machine to the second.
+    cuts: BTreeSet<(usize, usize)>,
+    /// The latest process on each machine, alive or not.
+    ports: BTreeMap<usize, Arc<Port>>,
+}
+
+/// One process's view of the wires.
+struct Port {
+    wires: Arc<Wires>,
+    machine: usize,
+    info: NodeInfo,
+    process: Arc<Process>,
+    services: Mutex<BTreeMap<ServiceId, Arc<dyn Service>>>,
+    connections: Mutex<BTreeMap<NodeId, End>>,
+}
+
+/// One end of a connection.
+#[derive(Clone)]
+struct End {
+    peer: Arc<Port>,
+    near: Link,
+    far: Link,
+    heard: Duration,
+}
+
+impl Wires {
+    /// `outside` is a process that is never paused or killed.
+    pub fn new(outside: &Arc<Process>) -> Arc<Wires> {
+        let wires = Arc::new(Wires {
+            world: outside.world.clone(),
+            outside: outside.clone(),
+            state: Mutex::default(),
+        });
+        let kept = wires.clone();
+        outside.run(async move {
+            loop {
+                kept.world.sleep(UPKEEP_INTERVAL).await;
+                kept.ports().iter().for_each(Port::keep_connections);
+            }
+        });
+        wires
+    }
+
+    pub fn plug_in(
+        self: &Arc<Self>,
+        machine: usize,
+        info: NodeInfo,
+        process: Arc<Process>,
+    ) -> SharedNetwork {
+        let (services, connections) = Default::default();
+        let port =
+            Arc::new(Port { wires: self.clone(), machine, info, process, services, connections });
+        self.state.lock().ports.insert(machine, port.clone());
+        let (near, far, heard) = (Link::default(), Link::default(), self.world.now());
+        port.connections.lock().insert(port.info.id, End { peer: port.clone(), near, far, heard });
+        Arc::new(Handle(port))
+    }
+
+    /// Lets go of all that a dead process served. Its peers are not told.
+    pub fn unplug(&self, machine: usize) {
+        let Some(port) = self.state.lock().ports.remove(&machine) else { return };
+        let services = std::mem::take(&mut *port.services.lock());
+        drop(services);
+        port.connections.lock().clear();
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        self.state.lock().weather = weather;
+    }
+
+    pub fn cut(&self, from: usize, to: usize) {
+        self.state.lock().cuts.insert((from, to));
+    }
+
+    pub fn mend(&self, from: usize, to: usize) {
+        self.state.lock().cuts.remove(&(from, to));
+    }
+
+    /// Breaks the connection between two machines, as a reset would. They soon connect again.
+    pub fn reset(&self, one: usize, other: usize) {
+        for port in self.ports() {
+            for end in port.connections.lock().values() {
+                let pair = (port.machine, end.peer.machine);
+                if one != other && (pair == (one, other) || pair == (other, one)) {
+                    port.sever_soon(&end.near);
+                }
+            }
+        }
+    }
+
+    fn ports(&self) -> Vec<Arc<Port>> {
+        self.state.lock().ports.values().cloned().collect()
+    }
+
+    fn port_of(&self, node: NodeId) -> Option<Arc<Port>> {
+        self.state.lock().ports.values().find(|port| port.info.id == node).cloned()
+    }
+
+    fn is_open(&self, from: usize, to: usize) -> bool {
+        !self.state.lock().cuts.contains(&(from, to))
+    }
+
+    fn latency(&self) -> Duration {
+        let dice = &self.world.dice;
+        dice.spread(if dice.one_in(self.state.lock().weather.long_delay) {
+            LONG_DELAY
+        } else {
+            LATENCY
+        })
+    }
+
+    /// Carries one frame of a connection, which outlasts a short cut as TCP does.
+    async fn carry(&self, from: usize, to: usize) {
+        if from != to {
+            self.world.sleep(self.latency()).await;
+            while !self.is_open(from, to) {
+                self.world.sleep(UPKEEP_INTERVAL).await;
+            }
+        }
+    }
+}
+
+impl Port {
+    fn is_heard_by(&self, other: &Port) -> bool {
+        let running = self.process.is_alive() && !self.process.is_paused();
+        running && self.wires.is_open(self.machine, other.machine)
+    }
+
+    fn end_toward(&self, node: NodeId) -> Option<End> {
+        self.connections.lock().get(&node).filter(|end| !end.near.is_broken()).cloned()
+    }
+
+    fn connect(self: &Arc<Self>, peer: &Arc<Port>) {
+        let (mine, theirs, heard) = (Link::default(), Link::default(), self.wires.world.now());
+        let end = End { peer: self.clone(), near: theirs.clone(), far: mine.clone(), heard };
+        if let Some(replaced) = peer.connections.lock().insert(self.info.id, end) {
+            peer.sever_soon(&replaced.near);
+        }
+        let end = End { peer: peer.clone(), near: mine, far: theirs, heard };
+        self.connections.lock().insert(peer.info.id, end);
+    }
+
+    fn sever_soon(&self, link: &Link) {
+        let world = &self.wires.world;
+        let (link, delay) = (link.clone(), world.sleep(world.dice.spread(NOTICE_DELAY)));
+        self.process.run(async move {
+            delay.await;
+            link.sever();
+        });
+    }
+
+    /// Gives up on silent peers, and dials those that can be reached.
+    fn keep_connections(self: &Arc<Self>) {
+        if self.process.is_paused() {
+            return;
+        }
+        let now = self.wires.world.now();
+        for end in self.connections.lock().values_mut() {
+            if Arc::ptr_eq(&end.peer, self) || (end.peer.is_heard_by(self) && !end.far.is_broken())
+            {
+                end.heard = now;
+            } else if now - end.heard > SILENCE_MAX {
+                end.near.sever();
+            }
+        }
+        for peer in self.wires.ports() {
+            if self.end_toward(peer.info.id).is_none()
+                && self.is_heard_by(&peer)
+                && peer.is_heard_by(self)
+                && !self.wires.world.dice.one_in(2)
+            {
+                self.connect(&peer);
+            }
+        }
+    }
+
+    fn service(&self, id: ServiceId) -> Option<Arc<dyn Service>> {
+        self.services.lock().get(&id).cloned()
+    }
+
+    /// Hands `message` over after `delay`, to whichever process then has the identity `to`.
+    fn post(&self, to: NodeId, service: ServiceId, message: Bytes, delay: Duration) {
+        let (wires, from, origin) = (self.wires.clone(), self.info.id, self.machine);
+        self.wires.outside.run(async move {
+            wires.world.sleep(delay).await;
+            let Some(port) = wires.port_of(to) else { return };
+            if wires.is_open(origin, port.machine) {
+                port.process.clone().spawn_boxed(Box::pin(async move {
+                    port.service(service).inspect(|service| service.receive(from, message));
+                }));
+            }
+        });
+    }
+}
+
+struct Handle(Arc<Port>);
+
+#[async_trait]
+impl Network for Handle {
+    fn me(&self) -> NodeId {
+        self.0.info.id
+    }
+
+    fn linked(&self) -> Vec<NodeInfo> {
+        let connections = self.0.connections.lock();
+        let whole = connections.values().filter(|end| !end.near.is_broken());
+        whole.map(|end| end.peer.info.clone()).collect()
+    }
+
+    fn send(&self, to: NodeId, service: ServiceId, message: Bytes) {
+        assert!(message.len() <= MESSAGE_BYTES_MAX);
+        let Handle(port) = self;
+        let (dice, weather) = (&port.wires.world.dice, port.wires.state.lock().weather);
+        if !port.process.is_alive() || dice.one_in(weather.loss) {
+            return;
+        }
+        if dice.one_in(weather.repeat) {
+            port.post(to, service, message.clone(), dice.spread(LONG_DELAY));
+        }
+        port.post(to, service, message, port.wires.latency());
+    }
+
+    async fn call(&self, to: NodeId, id: ServiceId, request: Bytes) -> Result<Bytes, CallError> {
+        assert!(request.len() <= MESSAGE_BYTES_MAX);
+        let End { peer, near, far, .. } = self.0.end_toward(to).ok_or(CallError::NotSent)?;
+        let (caller, origin) = (Caller { node: self.me(), link: far.clone() }, self.0.machine);
+        let reply = peer.process.clone().run(async move {
+            peer.wires.carry(origin, peer.machine).await;
+            if far.is_broken() {
+                return None;
+            }
+            let reply = match peer.service(id) {
+                Some(service) => Ok(service.answer(caller, request).await),
+                None => Err(CallError::NotSent),
+            };
+            peer.wires.carry(peer.machine, origin).await;
+            (!far.is_broken()).then_some(reply)
+        });
+        tokio::select! {
+            biased;
+            () = near.broken() => Err(CallError::Lost),
+            Ok(Some(reply)) = reply => reply,
+        }
+    }
+
+    fn serve(&self, id: ServiceId, service: Arc<dyn Service>) {
+        self.0.services.lock().insert(id, service);
+    }
+}

@@ -1,0 +1,36 @@
+//! A short sweep. `make sim` runs a long one.
+
+use rookery_sim::{Workload, run};
+
+fn sweep(workload: Workload, seeds: std::ops::Range<u64>) {
+    for seed in seeds {
+        if let Some(failure) = run(workload, seed, false).failure {
+            panic!("{workload:?}, seed {seed} (see rookery-sim --replay): {failure}");
+        }
+    }
+}
+
+#[test]
+fn transactions_survive_faults() {
+    sweep(Workload::Kv, 0..100);
+}
+
+#[test]
+fn whole_nodes_survive_faults() {
+    sweep(Workload::Sql, 0..25);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for workload in [Workload::Kv, Workload::Sql] {
+        let [first, again, other] = [1, 1, 2].map(|seed| run(workload, seed, true));
+        assert_eq!(first.fingerprint, again.fingerprint);
+        assert!(first.trace == again.trace && first.trace.contains("a transaction commits"));
+        assert_ne!(first.fingerprint, other.fingerprint);
+        assert_eq!(
+            first.fingerprint,
+            run(workload, 1, false).fingerprint,
+            "tracing changed the run"
+        );
+    }
+}

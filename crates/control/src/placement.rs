@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 
 use crate::record::{Member, Move, TenantRecord};
@@ -89,8 +90,9 @@ impl Fleet {
         node.ok_or_else(|| Error::no_node(name))
     }
 
-    /// The voters of a new partition, those that are alive first.
-    pub fn place(&self) -> Result<Vec<NodeId>> {
+    /// The voters of a new partition. The first is asked to lead, now and after any failure, so
+    /// those that are alive come first, in an order that differs from one partition to the next.
+    pub fn place(&self, partition: PartitionId) -> Result<Vec<NodeId>> {
         let mut voters = Vec::new();
         while voters.len() < REPLICAS
             && let Some(node) = self.best(&voters, |_| true)
@@ -103,7 +105,13 @@ impl Fleet {
                     .into(),
             ));
         }
-        voters.sort_by_key(|&node| !self.is_alive(node));
+        voters.sort_by_key(|&node| (!self.is_alive(node), node));
+        let alive = voters.partition_point(|&node| self.is_alive(node));
+        let turn = partition.0 as usize;
+        if (turn / alive) % 2 == 1 {
+            voters[..alive].reverse();
+        }
+        voters[..alive].rotate_left(turn % alive);
         Ok(voters)
     }
 
@@ -256,7 +264,7 @@ mod tests {
     }
 
     fn placed(lines: &[&str]) -> Vec<u64> {
-        sorted(fleet(lines).place().unwrap())
+        sorted(fleet(lines).place(PartitionId(1)).unwrap())
     }
 
     fn mended(lines: &[&str], voters: &[u64]) -> Vec<u64> {
@@ -275,7 +283,14 @@ mod tests {
     fn a_node_or_zone_that_is_down_still_gets_its_replica_but_a_majority_does_not() {
         assert_eq!(placed(&["a - 0 silent", "b - 0", "c - 0"]), [1, 2, 3]);
         assert_eq!(placed(&["a x 0 lost", "b y 0", "c z 0", "d z 0"]), [1, 2, 3]);
-        assert!(fleet(&["a - 0 silent", "b - 0 silent", "c - 0"]).place().is_err());
+        assert!(fleet(&["a - 0 silent", "b - 0 silent", "c - 0"]).place(PartitionId(1)).is_err());
+    }
+
+    #[test]
+    fn nodes_take_turns_at_leading_and_at_being_next() {
+        let fleet = fleet(&["a - 0", "b - 0", "c - 0"]);
+        let orders: BTreeSet<_> = (1..=6).map(|id| fleet.place(PartitionId(id)).unwrap()).collect();
+        assert_eq!(orders.len(), 6);
     }
 
     #[test]

@@ -37,7 +37,7 @@ impl Office {
         }
         let members = rows.members(SHARED).await?;
         let home = rows.add_partition().await?;
-        let replicas = self.fleet(members).place()?;
+        let replicas = self.fleet(members).place(home)?;
         let reservation = Reservation::new(self.clone(), replicas.clone());
         if self.cluster().create(home, &replicas, CREATE_PATIENCE).await.is_err() {
             return Err(Error::Unavailable(

@@ -11,3 +11,4 @@ mod reference;
 mod script_client;
 mod scripts;
 mod wire;
+mod writing;

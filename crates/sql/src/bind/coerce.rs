@@ -144,7 +144,12 @@ impl Binder<'_> {
             }
             Kind::Constant(Value::Null) => Expr::null(to),
             Kind::Constant(Value::Text(text)) if from == Type::Unknown => {
-                self.literal(text, to).at(location)?
+                let literal = self.literal(text, to).at(location)?;
+                let is_relative = to == Type::Regclass || literal.as_apply().is_some();
+                if is_relative && self.view.is_none() {
+                    self.relative_literals.push((location, literal.clone()));
+                }
+                literal
             }
             _ if cast::is_relabel(from, to) => Expr::new(expr.kind, to),
             _ if from.is_string() && to == Type::Regclass => {

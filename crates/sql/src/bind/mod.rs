@@ -65,6 +65,7 @@ pub struct Binder<'a> {
     shape: Shape,
     relations: BTreeSet<Oid>,
     columns: BTreeSet<(Oid, ColumnId)>,
+    relative_literals: Vec<(i32, Expr)>,
     writes: bool,
     effects: bool,
     /// Counts the volatile things bound, so that a caller can tell whether a part has any.
@@ -83,6 +84,8 @@ pub struct Bound {
     pub relations: Vec<Oid>,
     /// The columns that its own text names. Those of a view are numbered from one.
     pub columns: Vec<(Oid, ColumnId)>,
+    /// The quoted literals whose meaning depends on the session or the catalog, by location.
+    pub relative_literals: Vec<(i32, Expr)>,
     /// Whether a query in it takes write locks, or writes.
     pub writes: bool,
     /// Whether it calls a function that needs the transaction.
@@ -109,6 +112,7 @@ impl<'a> Binder<'a> {
             shape: Shape::default(),
             relations: BTreeSet::new(),
             columns: BTreeSet::new(),
+            relative_literals: Vec::new(),
             writes: false,
             effects: false,
             volatiles: 0,
@@ -187,6 +191,7 @@ impl<'a> Binder<'a> {
             shape: self.shape,
             relations: self.relations.into_iter().collect(),
             columns: self.columns.into_iter().collect(),
+            relative_literals: self.relative_literals,
             writes: self.writes,
             effects: self.effects,
         })

@@ -49,6 +49,8 @@ pub struct Catalog {
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
     /// Oids and index ids are drawn from this one counter.
     next_id: u32,
+    /// The size of its rows.
+    pub(crate) stored_bytes: usize,
 }
 
 impl Catalog {
@@ -62,6 +64,7 @@ impl Catalog {
             catalog.put(Entry::Schema(Arc::new(public)));
         }
         for (key, row) in rows {
+            catalog.stored_bytes += row.len();
             if *key == Oid::HEAD.key() {
                 catalog.next_id = format::decode(cells::first(row)).map_err(damaged)?;
             } else {
@@ -82,7 +85,7 @@ impl Catalog {
 
     fn empty() -> Catalog {
         let (entries, schemas, names) = Default::default();
-        Catalog { entries, schemas, names, next_id: Oid::FIRST_USER.0 }
+        Catalog { entries, schemas, names, next_id: Oid::FIRST_USER.0, stored_bytes: 0 }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {

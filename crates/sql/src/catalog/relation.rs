@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{Index, Oid, Table};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
     pub oid: Oid,
     pub name: String,
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequence {
     pub oid: Oid,
     pub schema: Oid,
@@ -30,7 +30,7 @@ pub struct Sequence {
 }
 
 /// To use a view, bind `sql` against [`super::Catalog::as_seen_by`] it, with its `search_path`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub oid: Oid,
     pub schema: Oid,
@@ -42,7 +42,7 @@ pub struct View {
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewColumn {
     pub name: String,
     pub ty: Type,
@@ -51,7 +51,7 @@ pub struct ViewColumn {
 }
 
 /// A relation that a view's query names, and what it was called when the view was made.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewSource {
     pub oid: Oid,
     pub schema: String,
@@ -63,7 +63,7 @@ pub struct ViewSource {
 }
 
 /// One row of the catalog.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Schema(Arc<Schema>),
     Table(Arc<Table>),

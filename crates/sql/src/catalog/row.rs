@@ -13,6 +13,9 @@ use rookery_value::{Result, Value, cell};
 
 use super::{Column, IndexPart, Table};
 
+/// Buffers start with this much room, so that most statements never grow them.
+const USUAL_ROW_BYTES: usize = 256;
+
 /// Decodes the `wanted` columns of a stored row into their places in `values`.
 pub fn decode(table: &Table, stored: &[u8], wanted: ColumnSet, values: &mut [Value]) -> Result<()> {
     let mut cells = cells::iter(stored).peekable();
@@ -46,6 +49,8 @@ impl Encoder {
     /// The cells of some columns, which must come in the table's order.
     pub fn cells<'a>(&mut self, cells: impl Iterator<Item = (&'a Column, &'a Value)>) -> Vec<u8> {
         self.row.clear();
+        self.row.reserve(USUAL_ROW_BYTES);
+        self.cell.reserve(USUAL_ROW_BYTES);
         for (column, value) in cells {
             self.cell.clear();
             if !value.is_null() {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Oid;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
     pub oid: Oid,
     pub schema: Oid,
@@ -24,7 +24,7 @@ pub struct Table {
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
     pub id: ColumnId,
     pub name: String,
@@ -38,7 +38,7 @@ pub struct Column {
 }
 
 /// Where a column's value comes from when a statement gives none.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ColumnDefault {
     Expression(Formula),
     /// `nextval` of a sequence, as `serial` makes it.
@@ -52,16 +52,16 @@ pub enum ColumnDefault {
 }
 
 /// An expression over one table's row, kept as SQL. Renaming a column rewrites the text.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formula {
     /// Column names in it are never qualified.
     pub sql: String,
     pub columns: Vec<ColumnId>,
-    /// Those that it draws from. The text has their oids where it had their names.
+    /// Those that it names. The text has their oids where it had their names.
     pub sequences: Vec<Oid>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
     pub oid: Oid,
     pub name: String,
@@ -77,20 +77,20 @@ pub struct Index {
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexPart {
     pub source: PartSource,
     pub descending: bool,
     pub nulls_first: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PartSource {
     Column(ColumnId),
     Expression(Formula),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyConstraint {
     pub oid: Oid,
     pub primary: bool,
@@ -106,7 +106,7 @@ pub enum Timing {
     InitiallyDeferred,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Check {
     pub oid: Oid,
     pub name: String,
@@ -116,7 +116,7 @@ pub struct Check {
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForeignKey {
     pub oid: Oid,
     pub name: String,
@@ -272,6 +272,20 @@ impl Index {
             PartSource::Expression(formula) => &formula.columns,
         });
         parts.chain(self.predicate.iter().flat_map(|predicate| &predicate.columns)).copied()
+    }
+}
+
+impl Formula {
+    /// As an index's definition shows it: in parentheses, unless it is a call.
+    pub fn as_index_part(&self) -> String {
+        if self.function_name().is_some() { self.sql.clone() } else { format!("({})", self.sql) }
+    }
+
+    /// The function that it is a call of, as far as its text shows.
+    pub fn function_name(&self) -> Option<&str> {
+        let (name, _) = self.sql.strip_suffix(')')?.split_once('(')?;
+        let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+        Some(name).filter(|_| is_name && !name.is_empty())
     }
 }
 

@@ -1,5 +1,7 @@
 //! A column's definition, in CREATE TABLE and ADD COLUMN.
 
+use std::sync::Arc;
+
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, ConstrType, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
@@ -7,7 +9,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use super::editor::Editor;
 use super::formula::require_immutable;
 use crate::bind::Clause;
-use crate::catalog::{Column, ColumnDefault, Entry, Oid, Table};
+use crate::catalog::{Column, ColumnDefault, Formula, Oid, Table};
 use crate::expr::Expr;
 use crate::tree::{self, each};
 
@@ -94,26 +96,34 @@ impl Editor<'_, '_> {
     }
 
     pub fn default(
-        &self,
+        &mut self,
         table: Oid,
         position: usize,
         node: &Node,
     ) -> Result<Option<ColumnDefault>> {
         let table = self.table(table);
-        let (formula, expr) = self.formula(&table, node, Clause::Default)?;
-        if !formula.columns.is_empty() {
-            let message = "cannot use column reference in DEFAULT expression";
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
-        }
-        let drawn = formula.sequences.iter().copied().find(|&oid| {
-            Expr::nextval(oid) == expr
-                && matches!(self.catalog.entry(oid), Some(Entry::Sequence(_)))
-        });
-        self.binder().assign(expr, &table.columns[position]).map_err(of_default)?;
-        Ok(match (&node.node, drawn) {
+        let (formula, expr) = self.column_formula(&table, position, node, Clause::Default)?;
+        let is_drawn = |&oid: &Oid| {
+            let drawn = self.binder().assign(Expr::nextval(oid), &table.columns[position]);
+            drawn.is_ok_and(|drawn| drawn == expr)
+        };
+        Ok(match (&node.node, formula.sequences.iter().copied().find(is_drawn)) {
             (Some(NodeEnum::AConst(constant)), _) if constant.isnull => None,
             (_, Some(sequence)) => Some(ColumnDefault::Sequence(sequence)),
             _ => Some(ColumnDefault::Expression(formula)),
+        })
+    }
+
+    fn column_formula(
+        &mut self,
+        table: &Arc<Table>,
+        position: usize,
+        node: &Node,
+        clause: Clause,
+    ) -> Result<(Formula, Expr)> {
+        self.formula(table, node, |binder, node| {
+            let expr = binder.expr(node, clause)?;
+            binder.assign(expr, &table.columns[position]).map_err(of_default)
         })
     }
 
@@ -129,7 +139,7 @@ impl Editor<'_, '_> {
     }
 
     fn generation(
-        &self,
+        &mut self,
         table: Oid,
         position: usize,
         clause: &ast::Constraint,
@@ -138,9 +148,8 @@ impl Editor<'_, '_> {
             return Err(Error::unsupported("a generated column that is not STORED"));
         }
         let (table, node) = (self.table(table), tree::given(clause.raw_expr.as_deref())?);
-        let (formula, expr) = self.formula(&table, node, Clause::Generated)?;
+        let (formula, expr) = self.column_formula(&table, position, node, Clause::Generated)?;
         require_immutable(&expr, "generation expression is not immutable")?;
-        self.binder().assign(expr, &table.columns[position]).map_err(of_default)?;
         Ok(ColumnDefault::Generated(formula))
     }
 }

@@ -13,11 +13,15 @@ use crate::catalog::{
 use crate::tree;
 use crate::write::Link;
 
+/// Constraints and indexes of one table. Adding each one copies those before it.
+pub const RULES_MAX: usize = 1000;
+
 impl Editor<'_, '_> {
     pub fn add_constraint(&mut self, table: Oid, constraint: &ast::Constraint) -> Result<()> {
         if constraint.without_overlaps || constraint.fk_with_period || constraint.pk_with_period {
             return Err(Error::unsupported("a temporal constraint"));
         }
+        admit_one_more(self.catalog.table(table))?;
         match constraint.contype() {
             ConstrType::ConstrCheck | ConstrType::ConstrForeign if !constraint.is_enforced => {
                 Err(Error::unsupported("NOT ENFORCED"))
@@ -33,7 +37,11 @@ impl Editor<'_, '_> {
     fn add_check(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
         let table = self.table(oid);
         let node = tree::given(constraint.raw_expr.as_deref())?;
-        let (condition, _) = self.formula(&table, node, Clause::Check)?;
+        let (condition, expr) =
+            self.formula(&table, node, |binder, node| binder.condition(node, Clause::Check))?;
+        if !expr.is_pure() {
+            return Err(Error::unsupported("a check that reads or changes the database"));
+        }
         let only = match condition.columns[..] {
             [id] => vec![&*table.column(id).name],
             _ => Vec::new(),
@@ -171,6 +179,18 @@ impl Editor<'_, '_> {
     }
 }
 
+pub fn admit_one_more(table: &Table) -> Result<()> {
+    if table.indexes.len() + table.checks.len() + table.foreign_keys.len() >= RULES_MAX {
+        return Err(too_many_rules());
+    }
+    Ok(())
+}
+
+pub fn too_many_rules() -> Error {
+    let message = format!("tables can have at most {RULES_MAX} constraints and indexes");
+    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+}
+
 pub fn no_such_constraint(table: &Table, name: &str) -> Error {
     let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
     Error::new(SqlState::UNDEFINED_OBJECT, message)
@@ -204,7 +224,8 @@ fn referenced_key(parent: &Table, columns: Vec<ColumnId>) -> Result<(Oid, Vec<Co
     let unique = parent.indexes.iter().filter(|index| index.unique && index.predicate.is_none());
     match unique.filter(fits).min_by_key(|index| index.timing() != Timing::NotDeferrable) {
         Some(index) if index.timing() != Timing::NotDeferrable => {
-            let message = format!("cannot use a deferrable unique constraint {of_parent}");
+            let kind = if columns.is_empty() { "primary key" } else { "unique constraint" };
+            let message = format!("cannot use a deferrable {kind} {of_parent}");
             Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
         }
         Some(index) if columns.is_empty() => Ok((index.oid, index.inputs().collect())),

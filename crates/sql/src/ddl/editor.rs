@@ -13,9 +13,9 @@ use crate::bind::Binder;
 use crate::catalog::{Catalog, Entry, Oid, Relation, Table};
 use crate::error::KvResult;
 
-/// Every transaction that uses the schema decodes all of it, so it must stay small.
+/// A tenant's whole schema is in its leader's memory, and is copied for every change.
 const ENTRIES_MAX: usize = 20_000;
-const ENTRY_BYTES_MAX: usize = 1 << 20;
+const CATALOG_BYTES_MAX: usize = 16 << 20;
 
 pub struct Editor<'a, 'c> {
     pub context: &'a mut Context<'c>,
@@ -88,11 +88,15 @@ impl<'a, 'c> Editor<'a, 'c> {
     async fn write(&mut self, oid: Oid) -> Result<()> {
         let (kv, key) = (&mut *self.context.kv, oid.key());
         let old = kv.get(IndexId::CATALOG, &key, Access::EXISTS, Sees::Everything).await.sql()?;
-        match (old, self.catalog.encode(oid)) {
-            (_, Some(new)) if new.len() > ENTRY_BYTES_MAX => {
-                let message = format!("a definition can be at most {ENTRY_BYTES_MAX} bytes long");
-                Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
-            }
+        let new = self.catalog.encode(oid);
+        let [old_bytes, new_bytes] = [&old, &new].map(|row| row.as_ref().map_or(0, Vec::len));
+        self.catalog.stored_bytes = self.catalog.stored_bytes + new_bytes - old_bytes;
+        if new_bytes > old_bytes && self.catalog.stored_bytes > CATALOG_BYTES_MAX {
+            let message =
+                format!("a database's schema can take at most {} MiB", CATALOG_BYTES_MAX >> 20);
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        match (old, new) {
             (None, Some(new)) => kv.insert(IndexId::CATALOG, &key, new).await.sql(),
             (Some(old), Some(new)) if old != new => {
                 kv.update(IndexId::CATALOG, &key, &old, new).await.sql()

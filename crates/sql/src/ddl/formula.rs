@@ -1,87 +1,115 @@
 //! Keeping expressions and queries as SQL text, and keeping that text true.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use rookery_function::{Volatility, quote_identifier};
+use rookery_syntax::Statement;
 use rookery_syntax::ast::{self, Node, NodeEnum};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, Result, Settings, SqlState, text};
 use serde_json::Value as Json;
 
 use super::editor::Editor;
-use crate::bind::Clause;
-use crate::catalog::{ColumnDefault, Formula, Oid, PartSource, Table};
-use crate::expr::{Expr, relation_oid};
-use crate::tree;
+use crate::bind::{Binder, Bound};
+use crate::catalog::{ColumnDefault, Entry, Formula, Oid, PartSource, Table};
+use crate::expr::Expr;
+use crate::tree::{self, each};
 
 const PREFIX: &str = "SELECT ";
 
 impl Editor<'_, '_> {
-    /// Checks an expression over a table's row, and gives it as text and bound.
+    /// Checks an expression over a table's row, and gives it as text and as `bind` makes it.
     pub fn formula(
-        &self,
+        &mut self,
         table: &Arc<Table>,
         node: &Node,
-        clause: Clause,
+        bind: impl Fn(&mut Binder<'_>, &Node) -> Result<Expr>,
     ) -> Result<(Formula, Expr)> {
-        let mut binder = self.binder();
-        binder.add_table(table, None);
-        let expr = match clause {
-            Clause::Check => binder.condition(node, clause)?,
-            _ => binder.expr(node, clause)?,
+        let bind = |editor: &Self, node: &Node| {
+            let mut binder = editor.binder();
+            binder.add_table(table, None);
+            Ok::<_, Error>((bind(&mut binder, node)?, binder.finish()?))
         };
-        if !binder.finish()?.parameters.is_empty() {
-            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
-        }
-        if clause != Clause::Default && !expr.is_pure() {
-            return Err(Error::unsupported("a function with effects in a constraint or an index"));
-        }
-        let select = deparse(tree::select_of([node.clone()]))?;
-        let mut columns = Vec::new();
-        let sql = rewrite_columns(select.strip_prefix(PREFIX).unwrap_or(&select), |name| {
+        let bind_text = |editor: &Self, text: &str| {
+            let statement = rookery_syntax::parse(text)?;
+            let target = each!(ResTarget in select_in(&statement)?.target_list).next();
+            bind(editor, tree::given(target.and_then(|target| target.val.as_deref()))?)
+        };
+        refuse_parameters(&bind(self, node)?.1)?;
+        let mut columns = BTreeSet::new();
+        let mut text = rewrite_columns(deparse(tree::select_of([node.clone()]))?, |name| {
             columns.extend(table.position_of(name).map(|position| table.columns[position].id));
             name.to_owned()
         })?;
-        columns.sort_unstable();
-        columns.dedup();
-        let (sql, sequences) = self.pin_sequences(&sql)?;
+        let literals = bind_text(self, &text)?.1.relative_literals;
+        let mut sequences = self.pin(&mut text, literals)?;
+        sequences.retain(|&oid| matches!(self.catalog.entry(oid), Some(Entry::Sequence(_))));
+        let (expr, _) = bind_text(self, &text)?;
+        let (sql, columns) = (text.split_off(PREFIX.len()), columns.into_iter().collect());
         Ok((Formula { sql, columns, sequences }, expr))
     }
 
-    /// Replaces the name in each `nextval('name')` with an oid, which no rename can change.
-    fn pin_sequences(&self, sql: &str) -> Result<(String, Vec<Oid>)> {
-        let mut text = format!("{PREFIX}{sql}");
-        let tree = as_json(&rookery_syntax::parse(&text)?.tree)?;
-        let calls = nodes_of_kind(&tree, "FuncCall").into_iter();
-        let calls = calls.filter(|call| last_name(&call["funcname"]) == Some("nextval"));
-        let literals = calls.filter_map(|call| {
-            let argument = &call["args"][0]["node"];
-            let bare = argument.get("TypeCast").map_or(argument, |cast| &cast["arg"]["node"]);
-            let literal = &bare["AConst"];
-            Some((literal["location"].as_u64()? as usize, literal["val"]["Sval"]["sval"].as_str()?))
-        });
-        let mut sequences = Vec::new();
-        for (start, name) in literals.collect::<BTreeSet<_>>().into_iter().rev() {
-            let written = format!("'{}'", name.replace('\'', "''"));
-            if text[start..].starts_with(&written) {
-                let oid = relation_oid(&self.catalog, self.context.search_path(), name)?;
-                text.replace_range(start..start + written.len(), &format!("'{}'", oid.0));
-                sequences.push(oid);
-            }
+    /// The text of a view's query.
+    pub fn query_text(&mut self, select: &ast::SelectStmt) -> Result<String> {
+        let mut text = deparse(select.clone())?;
+        let mut binder = self.binder();
+        binder.query(select_in(&*rookery_syntax::parse(&text)?)?, &[])?;
+        let literals = binder.finish()?.relative_literals;
+        self.pin(&mut text, literals)?;
+        Ok(text)
+    }
+
+    /// Respells literals so that they mean for ever what they mean now: a time with its zone, and
+    /// a relation by its oid. Gives those oids.
+    fn pin(&mut self, text: &mut String, literals: Vec<(i32, Expr)>) -> Result<Vec<Oid>> {
+        let mut relations = Vec::new();
+        for (location, literal) in literals.into_iter().collect::<BTreeMap<_, _>>().iter().rev() {
+            let Some(place) = literal_at(text, *location) else { continue };
+            let value = literal.eval_row(self.context, &[])?;
+            relations.extend(value.as_int().map(|oid| Oid(oid as u32)));
+            let spelled = text::to_string(&value, literal.ty, &Settings::default());
+            text.replace_range(place, &format!("'{}'", spelled.replace('\'', "''")));
         }
-        Ok((text.split_off(PREFIX.len()), sequences))
+        Ok(relations)
     }
 }
 
+pub fn refuse_parameters(bound: &Bound) -> Result<()> {
+    if !bound.parameters.is_empty() {
+        return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
+    }
+    Ok(())
+}
+
+fn select_in(statement: &Statement) -> Result<&ast::SelectStmt> {
+    match &statement.tree {
+        Some(NodeEnum::SelectStmt(select)) => Ok(select),
+        _ => tree::given(None),
+    }
+}
+
+/// The extent of a quoted literal, as [`deparse`] writes one.
+fn literal_at(text: &str, location: i32) -> Option<Range<usize>> {
+    let start = usize::try_from(location).ok()?;
+    let literal = text.get(start..)?;
+    let inside = literal.strip_prefix('E').unwrap_or(literal).strip_prefix('\'')?;
+    let mut quoted = true;
+    let length = inside.find(|c: char| {
+        quoted ^= c == '\'';
+        !quoted && c != '\''
+    });
+    Some(start..text.len() - inside.len() + length.unwrap_or(inside.len()))
+}
+
 pub fn require_immutable(expr: &Expr, message: &str) -> Result<()> {
-    if expr.volatility() != Volatility::Immutable {
+    if expr.volatility() != Volatility::Immutable || !expr.is_pure() {
         return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
     }
     Ok(())
 }
 
-pub fn deparse(select: ast::SelectStmt) -> Result<String> {
+fn deparse(select: ast::SelectStmt) -> Result<String> {
     let text = NodeEnum::SelectStmt(Box::new(select)).deparse(Default::default());
     text.map_err(|error| Error::unsupported(format!("keeping this expression ({error})")))
 }
@@ -91,8 +119,9 @@ pub fn rename_column(table: &mut Table, position: usize, new: &str) -> Result<()
     let id = table.columns[position].id;
     let old = std::mem::replace(&mut table.columns[position].name, new.to_owned());
     for formula in formulas(table).filter(|formula| formula.columns.contains(&id)) {
-        formula.sql =
-            rewrite_columns(&formula.sql, |name| if name == old { new } else { name }.into())?;
+        let rename = |name: &str| if name == old { new } else { name }.to_owned();
+        let mut text = rewrite_columns(format!("{PREFIX}{}", formula.sql), rename)?;
+        formula.sql = text.split_off(PREFIX.len());
     }
     Ok(())
 }
@@ -123,8 +152,7 @@ pub fn relation_names(select: &ast::SelectStmt) -> Result<Vec<(String, String)>>
 }
 
 /// Replaces each reference to a column, qualified or not, with the bare name that `rename` gives.
-fn rewrite_columns(sql: &str, mut rename: impl FnMut(&str) -> String) -> Result<String> {
-    let mut text = format!("{PREFIX}{sql}");
+fn rewrite_columns(mut text: String, mut rename: impl FnMut(&str) -> String) -> Result<String> {
     let tree = as_json(&rookery_syntax::parse(&text)?.tree)?;
     let mut references = Vec::new();
     for reference in nodes_of_kind(&tree, "ColumnRef") {
@@ -137,7 +165,7 @@ fn rewrite_columns(sql: &str, mut rename: impl FnMut(&str) -> String) -> Result<
     for (start, name) in references.into_iter().rev() {
         text.replace_range(dotted_name_at(&text, start), &quote_identifier(&rename(name)));
     }
-    Ok(text.split_off(PREFIX.len()))
+    Ok(text)
 }
 
 fn last_name(path: &Json) -> Option<&str> {

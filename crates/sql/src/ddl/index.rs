@@ -7,6 +7,7 @@ use rookery_syntax::ast::{self, NodeEnum, SortByDir, SortByNulls};
 use rookery_value::{Error, Result, SqlState, Type};
 
 use super::column::admit_collation;
+use super::constraint::admit_one_more;
 use super::editor::Editor;
 use super::formula::require_immutable;
 use super::job::{Fill, Job, Task};
@@ -41,10 +42,8 @@ impl Editor<'_, '_> {
             index.include.push(column_named(&table, &element.name)?);
         }
         if let Some(node) = &create.where_clause {
-            let (formula, expr) = self.formula(&table, node, Clause::Index)?;
-            let mut binder = self.binder();
-            binder.add_table(&table, None);
-            binder.condition(node, Clause::Where)?;
+            let (formula, expr) =
+                self.formula(&table, node, |binder, node| binder.condition(node, Clause::Index))?;
             require_immutable(&expr, "functions in index predicate must be marked IMMUTABLE")?;
             index.predicate = Some(formula);
         }
@@ -54,7 +53,7 @@ impl Editor<'_, '_> {
         self.add_index(table.oid, index)
     }
 
-    fn part(&self, table: &Arc<Table>, element: &ast::IndexElem) -> Result<IndexPart> {
+    fn part(&mut self, table: &Arc<Table>, element: &ast::IndexElem) -> Result<IndexPart> {
         admit_collation(&element.collation)?;
         // Text is compared by its bytes, which is all that the pattern classes ask for.
         if let Some(class) = tree::names(&element.opclass).last()
@@ -66,7 +65,8 @@ impl Editor<'_, '_> {
         let source = match element.expr.as_deref() {
             None => PartSource::Column(column_named(table, &element.name)?),
             Some(node) => {
-                let (formula, expr) = self.formula(table, node, Clause::Index)?;
+                let (formula, expr) =
+                    self.formula(table, node, |binder, node| binder.expr(node, Clause::Index))?;
                 require_immutable(&expr, "functions in index expression must be marked IMMUTABLE")?;
                 require_ordered(expr.ty)?;
                 match (&node.node, &formula.columns[..]) {
@@ -87,6 +87,7 @@ impl Editor<'_, '_> {
     /// Gives an index its ids, and a name if it has none, and has it built.
     pub fn add_index(&mut self, oid: Oid, mut index: Index) -> Result<()> {
         let table = self.table(oid);
+        admit_one_more(&table)?;
         if index.parts.len() + index.include.len() > PARTS_MAX {
             let message = format!("cannot use more than {PARTS_MAX} columns in an index");
             return Err(Error::new(SqlState::TOO_MANY_COLUMNS, message));
@@ -131,7 +132,7 @@ impl Editor<'_, '_> {
         let parts = index.parts.iter().map(|part| match &part.source {
             PartSource::Column(id) => table.column(*id).name.clone(),
             PartSource::Expression(formula) => {
-                function_name(&formula.sql).unwrap_or("expr").to_lowercase()
+                formula.function_name().unwrap_or("expr").to_lowercase()
             }
         });
         let mut names: Vec<String> = Vec::new();
@@ -184,13 +185,6 @@ impl Editor<'_, '_> {
 /// Whether a table that has this index keeps its rows in it.
 fn clusters(index: &Index) -> bool {
     index.is_primary() && index.timing() == Timing::NotDeferrable
-}
-
-/// The name of the function, if that is what an expression starts with.
-fn function_name(sql: &str) -> Option<&str> {
-    let (name, _) = sql.split_once('(')?;
-    let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
-    Some(name).filter(|_| is_name && !name.is_empty())
 }
 
 fn column_named(table: &Table, name: &str) -> Result<ColumnId> {

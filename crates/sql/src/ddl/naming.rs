@@ -1,5 +1,6 @@
 //! Where a new object goes, whether its name is free, and the names that PostgreSQL makes up.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_syntax::ast::{self, RoleSpecType};
@@ -107,10 +108,9 @@ impl Editor<'_, '_> {
         if !given.is_empty() {
             return admit_constraint_name(table, given).map(|()| given.to_owned());
         }
-        Ok(first_free(&table.name, columns, label, |name| {
-            let neighbours = self.catalog.tables().filter(|other| other.schema == table.schema);
-            neighbours.flat_map(|other| other.constraint_names()).any(|taken| taken == name)
-        }))
+        let neighbours = self.catalog.tables().filter(|other| other.schema == table.schema);
+        let taken: BTreeSet<&str> = neighbours.flat_map(|other| other.constraint_names()).collect();
+        Ok(first_free(&table.name, columns, label, |name| taken.contains(name)))
     }
 }
 

@@ -1,11 +1,13 @@
 //! CREATE TABLE, in its three forms, and TRUNCATE.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::{ColumnId, SequenceId};
 use rookery_syntax::ast::{self, ConstrType, DropBehavior, NodeEnum, OnCommitAction};
 use rookery_value::{Error, Result, SqlState, Type};
 
+use super::constraint::{RULES_MAX, admit_one_more, too_many_rules};
 use super::editor::Editor;
 use super::{Arguments, column, formula};
 use crate::bind::Binder;
@@ -43,6 +45,9 @@ impl Editor<'_, '_> {
             }
         }
         columns.iter().try_for_each(|rest| self.finish_column(oid, rest))?;
+        if constraints.len() > RULES_MAX {
+            return Err(too_many_rules());
+        }
         for mut constraint in in_order(constraints) {
             constraint.skip_validation = false;
             self.add_constraint(oid, &constraint)?;
@@ -104,6 +109,7 @@ impl Editor<'_, '_> {
             });
         }
         for check in model.checks.into_iter().filter(|_| includes(LIKE_CONSTRAINTS)) {
+            admit_one_more(self.catalog.table(oid))?;
             let check =
                 Check { oid: self.catalog.new_oid()?, validated: true, comment: None, ..check };
             self.change_table(oid, |table| table.checks.push(check));
@@ -174,7 +180,7 @@ impl Editor<'_, '_> {
     pub fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<()> {
         let named =
             each!(RangeVar in truncate.relations).map(|name| Ok(self.find_table(name)?.oid));
-        let mut tables: Vec<Oid> = named.collect::<Result<_>>()?;
+        let mut tables: BTreeSet<Oid> = named.collect::<Result<_>>()?;
         while let Some((child, parent)) = self.outside_reference(&tables) {
             if truncate.behavior() != DropBehavior::DropCascade {
                 let (child, parent) = (&child.name, &parent.name);
@@ -186,7 +192,7 @@ impl Editor<'_, '_> {
                     )));
             }
             self.remark(format!("truncate cascades to table \"{}\"", child.name));
-            tables.push(child.oid);
+            tables.insert(child.oid);
         }
         tables.iter().try_for_each(|&oid| self.renew_storage(oid))?;
         let is_restarted = |sequence: &&Arc<Sequence>| {
@@ -201,7 +207,7 @@ impl Editor<'_, '_> {
     }
 
     /// A table that is not among `tables`, and the one of them that it refers to.
-    fn outside_reference(&self, tables: &[Oid]) -> Option<(Arc<Table>, Arc<Table>)> {
+    fn outside_reference(&self, tables: &BTreeSet<Oid>) -> Option<(Arc<Table>, Arc<Table>)> {
         let mut references = tables.iter().flat_map(|&oid| self.catalog.references_to(oid));
         let (child, key) = references.find(|(child, _)| !tables.contains(&child.oid))?;
         Some((child.clone(), self.table(key.parent)))

@@ -27,9 +27,7 @@ impl Editor<'_, '_> {
         if bound.writes || destination(select).is_some() {
             return Err(Error::unsupported("a view that writes or locks rows"));
         }
-        if !bound.parameters.is_empty() {
-            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
-        }
+        formula::refuse_parameters(&bound)?;
         let schema = self.home_of(name)?;
         let mut columns = columns_of(&query.outputs, &tree::names(&create.aliases))?;
         let (oid, comment) = match self.catalog.relation_in(schema, &name.relname) {
@@ -47,7 +45,7 @@ impl Editor<'_, '_> {
             oid,
             schema,
             name: name.relname.clone(),
-            sql: formula::deparse(select.clone())?,
+            sql: self.query_text(select)?,
             search_path: self.context.search_path().to_vec(),
             columns,
             sources: self.sources_of(select, &bound)?,

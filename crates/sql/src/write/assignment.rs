@@ -137,7 +137,8 @@ fn refuse_if_computed(column: &Column) -> Result<()> {
 }
 
 pub(super) fn position_of(table: &Table, target: &ast::ResTarget) -> Result<usize> {
-    let position = table.require(&target.name)?;
+    let located = |error: Error| error.with_position(target.location.unsigned_abs() + 1);
+    let position = table.require(&target.name).map_err(located)?;
     if !target.indirection.is_empty() {
         return Err(Error::unsupported("assignment to a part of a column"));
     }

@@ -67,7 +67,7 @@ pub fn describe_key(
     for (part, expr) in index.index.parts.iter().zip(&index.parts) {
         let name = match &part.source {
             PartSource::Column(id) => quote_identifier(&table.column(*id).name).to_string(),
-            PartSource::Expression(formula) => formula.sql.clone(),
+            PartSource::Expression(formula) => formula.as_index_part(),
         };
         let value = expr.eval_row(context, values)?;
         parts.push((name, show(context, &value, expr.ty)));

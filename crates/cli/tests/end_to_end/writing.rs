@@ -1,0 +1,112 @@
+//! What a script on one connection cannot show: COPY, and writers and DDL that meet.
+
+use std::io::{Read, Write};
+use std::thread;
+
+use postgres::Client;
+
+use crate::harness::{Cluster, connect, sql};
+
+fn copy_out(client: &mut Client, statement: &str) -> Vec<u8> {
+    let mut data = Vec::new();
+    client.copy_out(statement).unwrap().read_to_end(&mut data).unwrap();
+    data
+}
+
+fn copy_in(client: &mut Client, statement: &str, data: &[u8]) -> Result<u64, postgres::Error> {
+    let mut writer = client.copy_in(statement)?;
+    writer.write_all(data).unwrap();
+    writer.finish()
+}
+
+/// The SQLSTATE of a statement that must not be kept waiting, or `ok`.
+fn attempt(client: &mut Client, statement: &str) -> String {
+    client.batch_execute("SET lock_timeout = '300ms'").unwrap();
+    let outcome = client.batch_execute(statement);
+    outcome.map_or_else(|error| error.code().unwrap().code().to_owned(), |()| "ok".to_owned())
+}
+
+#[test]
+fn copy_reads_back_what_it_wrote_in_every_format() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let client = &mut connect(&url).unwrap();
+    sql(&url, "CREATE TABLE t (id int PRIMARY KEY, s text, n numeric(5, 2), b bytea)");
+    let text = b"1\ta\\tb\\n\"c\",\\\\\t1.50\t\\\\x00ff\n2\t\t\\N\t\\N\n3\t\\N\t-2.00\t\\\\x\n";
+    assert_eq!(copy_in(client, "COPY t FROM STDIN", text).unwrap(), 3);
+    let csv = "id,s\n1,\"a\tb\n\"\"c\"\",\\\"\n2,\"\"\n3,\n";
+    assert_eq!(copy_out(client, "COPY t (id, s) TO STDOUT CSV HEADER"), csv.as_bytes());
+    for options in ["FORMAT csv, HEADER", "FORMAT binary", "DELIMITER ',', NULL 'none'"] {
+        let data = copy_out(client, &format!("COPY (TABLE t) TO STDOUT ({options})"));
+        sql(&url, "TRUNCATE t");
+        copy_in(client, &format!("COPY t FROM STDIN ({options})"), &data).unwrap();
+        assert_eq!(copy_out(client, "COPY t TO STDOUT"), text, "{options}");
+    }
+    for (data, state) in [("4\n1\n", "23505"), ("4\nx\n", "22P02"), ("4\n5\t6\n", "22P04")] {
+        let error = copy_in(client, "COPY t (id) FROM STDIN", data.as_bytes()).unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert_eq!(error.code().code(), state);
+        assert!(error.where_().unwrap().starts_with("COPY t, line 2"));
+    }
+    assert_eq!(sql(&url, "SELECT count(*) FROM t"), "3");
+}
+
+#[test]
+fn writers_wait_only_for_the_columns_that_they_share() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let (first, second) = (&mut connect(&url).unwrap(), &mut connect(&url).unwrap());
+    sql(
+        &url,
+        "CREATE TABLE p (id int PRIMARY KEY, low int, high int, free int, CHECK (low < high));
+         CREATE TABLE c (p int REFERENCES p);
+         INSERT INTO p VALUES (1, 1, 10, 0), (2, 1, 10, 0)",
+    );
+    first.batch_execute("BEGIN; UPDATE p SET low = 8 WHERE id = 1").unwrap();
+    first.batch_execute("INSERT INTO c VALUES (2)").unwrap();
+    assert_eq!(attempt(second, "UPDATE p SET free = 5 WHERE id = 1"), "ok");
+    assert_eq!(attempt(second, "INSERT INTO c VALUES (1)"), "ok");
+    assert_eq!(attempt(second, "INSERT INTO p VALUES (2) ON CONFLICT DO NOTHING"), "ok");
+    assert_eq!(attempt(second, "UPDATE p SET high = 5 WHERE id = 1"), "55P03");
+    assert_eq!(attempt(second, "DELETE FROM p WHERE id = 2"), "55P03");
+    assert_eq!(attempt(second, "ALTER TABLE c ADD COLUMN n int"), "55P03");
+    assert_eq!(attempt(second, "ALTER TABLE p ALTER id TYPE bigint"), "55P03");
+    first.batch_execute("COMMIT").unwrap();
+    assert_eq!(attempt(second, "UPDATE p SET high = 5 WHERE id = 1"), "23514");
+    assert_eq!(sql(&url, "SELECT * FROM p WHERE id = 1"), "1|8|10|5");
+}
+
+#[test]
+fn upserts_lose_nothing_while_the_table_is_rebuilt_beneath_them() {
+    const WRITERS: i64 = 4;
+    const UPSERTS: i32 = 200;
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE tally (key int UNIQUE, n int)");
+    let upsert = "INSERT INTO tally (key, n) VALUES ($1, 1)
+                  ON CONFLICT (key) DO UPDATE SET n = tally.n + 1";
+    let changes = [
+        "CREATE INDEX by_n ON tally (n)",
+        "ALTER TABLE tally ADD COLUMN id serial PRIMARY KEY",
+        "ALTER TABLE tally ALTER n TYPE bigint",
+        "ALTER TABLE tally DROP COLUMN id",
+    ];
+    thread::scope(|scope| {
+        for writer in 0..WRITERS {
+            let url = &url;
+            scope.spawn(move || {
+                let client = &mut connect(url).unwrap();
+                let upsert = client.prepare(upsert).unwrap();
+                for key in 0..UPSERTS {
+                    assert_eq!(client.execute(&upsert, &[&key]).unwrap(), 1);
+                    if writer == 0 && key % 50 == 25 {
+                        client.batch_execute(changes[key as usize / 50]).unwrap();
+                    }
+                }
+            });
+        }
+    });
+    let expected = UPSERTS.to_string();
+    assert_eq!(sql(&url, "SELECT count(*) FROM tally"), expected);
+    assert_eq!(sql(&url, &format!("SELECT count(*) FROM tally WHERE n = {WRITERS}")), expected);
+}

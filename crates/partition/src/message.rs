@@ -57,6 +57,8 @@ pub(crate) enum ReplicaMessage {
     Raft(RaftMessage),
     /// Somebody needs a leader: show yourself if you are one, and otherwise find one.
     Wake,
+    /// You credit me with entries that I do not have.
+    Overrated,
     /// Have you heard of a term after this one?
     Confirm {
         term: u64,

@@ -208,12 +208,18 @@ impl Replica {
 
     /// Unlearns what we knew of a node, since it may have come back with an older disk.
     pub fn peer_restarted(&mut self, node: NodeId) {
-        let next_index = self.last().index + 1;
-        let raft = &mut self.raft.raft;
-        raft.msgs.retain(|message| message.to != node.0);
-        if raft.leader_id == node.0 {
+        self.raft.raft.msgs.retain(|message| message.to != node.0);
+        if self.leader() == Some(node) {
             self.forget_leader();
-        } else if let Some(progress) = raft.mut_prs().get_mut(node.0) {
+        } else {
+            self.reset_progress(node);
+        }
+    }
+
+    /// Has Raft find out afresh how much of the log a follower holds.
+    pub(super) fn reset_progress(&mut self, node: NodeId) {
+        let next_index = self.last().index + 1;
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(node.0) {
             *progress = raft::Progress::new(next_index, super::APPENDS_IN_FLIGHT_MAX);
         }
     }

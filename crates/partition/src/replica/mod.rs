@@ -160,6 +160,7 @@ impl Replica {
                 self.send(from, ReplicaMessage::Confirmed { term, round }, out);
             }
             ReplicaMessage::Confirm { .. } => {}
+            ReplicaMessage::Overrated => self.reset_progress(from),
             ReplicaMessage::Confirmed { term, round } => self.confirmed(from, term, round),
             ReplicaMessage::Fetch { index, start } => self.serve_chunk(from, index, start, out),
             ReplicaMessage::Chunk(chunk) => self.receive_chunk(from, chunk),
@@ -177,8 +178,10 @@ impl Replica {
         }
         match message.msg_type {
             MessageType::MsgSnapshot => self.receive_offer(message, out),
-            // From a deposed leader that remembers a replica which has since been blanked.
-            MessageType::MsgHeartbeat if message.commit > self.last().index => {}
+            // The leader has counted an answer from before this replica was erased and added again.
+            MessageType::MsgHeartbeat if message.commit > self.last().index => {
+                self.send(from, ReplicaMessage::Overrated, out);
+            }
             // Raft refuses answers from nodes that are no longer members, and that is all.
             _ => drop(self.raft.step(message)),
         }

@@ -16,7 +16,8 @@ use crate::output::Output;
 use crate::secret::SecretFile;
 
 /// Overridden by `ROOKERY_LOG`, which is written like `RUST_LOG`.
-const LOG_FILTER: &str = "warn,rookery=info";
+/// The log engine warns of "corruption" at the end of its last file after every restart.
+const LOG_FILTER: &str = "warn,rookery=info,raft_engine=error";
 
 #[derive(Args)]
 pub struct Options {

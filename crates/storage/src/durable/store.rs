@@ -38,7 +38,7 @@ const RANGE_DELETIONS_MAX: usize = 512;
 
 /// Scans may add this much to the cache in each period. What is scanned often gets in soon, and
 /// one pass over a large table neither fills the cache nor empties it.
-const SCAN_ADMISSION_BYTES: usize = 1 << 20;
+const SCAN_ADMISSION_BYTES: usize = 256 << 10;
 const SCAN_ADMISSION_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct DurableStore {
@@ -110,8 +110,10 @@ fn tuning(options: &StorageOptions) -> Result<Options> {
     table.set_bloom_filter(10.0, false);
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
 
-    let mut tuning = Options::default()
-        .get_options_from_string(format!("memtable_max_range_deletions={RANGE_DELETIONS_MAX}"))?;
+    // The second drops a deleted file's blocks from the cache, which would otherwise fill with them.
+    let mut tuning = Options::default().get_options_from_string(format!(
+        "memtable_max_range_deletions={RANGE_DELETIONS_MAX};uncache_aggressiveness=300"
+    ))?;
     tuning.set_block_based_table_factory(&table);
     tuning.set_compression_type(DBCompressionType::Lz4);
     let merge = options.merge;

@@ -174,7 +174,7 @@ fn a_long_scan_shows_every_row_and_caches_only_its_first() {
         let snapshot = store.snapshot();
         let (rows, outcome) = scan(&*snapshot, b""..b"\xff", (order, Reach::Disk, usize::MAX));
         assert!(outcome.is_ok() && rows.iter().map(|(key, _)| key).eq(&keys));
-        assert!(snapshot.get(&keys[500], Reach::Memory).is_ok());
+        assert!(snapshot.get(&keys[100], Reach::Memory).is_ok());
         assert_eq!(snapshot.get(&keys[2000], Reach::Memory), Err(Error::NotInMemory));
     }
 }

@@ -1,0 +1,130 @@
+//! Each workload, briefly, on a local cluster. The `rookery` command must have been built.
+
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const BENCH: &str = env!("CARGO_BIN_EXE_rookery-bench");
+const PORTS_PER_BLOCK: u16 = 50;
+
+#[test]
+fn tpcc_passes_its_checks_until_the_data_is_tampered_with() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    passes(&format!("tpcc load --url {url} --warehouses 1"));
+    let run = format!("tpcc run --url {url} --clients 8 --seconds 2 --warmup-seconds 0");
+    passes(&run);
+
+    // A change that no terminal made, repeated so that one falls within the run.
+    let mut tampered = bench(&format!("{run} --rate 20 --skip-conditions")).spawn().unwrap();
+    while tampered.try_wait().unwrap().is_none() {
+        psql(&url, "UPDATE stock SET s_ytd = s_ytd + 1 WHERE s_w_id = 1 AND s_i_id = 1");
+    }
+    let complaints = wrong(&tampered.wait_with_output().unwrap());
+    assert!(matches!(&complaints[..], [one] if one.starts_with("the stock of warehouse 1 has")));
+
+    psql(&url, "UPDATE district SET d_ytd = d_ytd + 1 WHERE d_id = 1");
+    psql(&url, "DELETE FROM order_line WHERE ol_d_id = 2 AND ol_o_id = 5 AND ol_number = 1");
+    let complaints = wrong(&bench(&format!("tpcc check --url {url}")).output().unwrap());
+    let numbers: Vec<_> = complaints.iter().map(|it| it.split(' ').nth(1).unwrap()).collect();
+    assert_eq!(numbers, ["1", "4", "6", "9"]);
+}
+
+#[test]
+fn pgbench_fails_no_transaction_and_its_balances_agree() {
+    let cluster = Cluster::start();
+    let url = cluster.create("bank");
+    let report = passes(&format!("pgbench --url {url} --scale 1 --seconds 1 {}", cluster.dir()));
+    assert_eq!(report["runs"].as_array().unwrap().len(), 9);
+}
+
+#[test]
+fn sleeping_tenants_keep_their_own_rows_across_a_restart() {
+    let cluster = Cluster::start();
+    let report = passes(&format!("tenants --tenants 40 --idle-seconds 1 {}", cluster.dir()));
+    assert_eq!(report["after_restart"]["waking"]["query"]["count"], 20);
+}
+
+#[test]
+fn killing_nodes_loses_and_doubles_nothing() {
+    let cluster = Cluster::start();
+    let report = passes(&format!("failover --leader-kills 1 {}", cluster.dir()));
+    assert_eq!(report["kills"].as_array().unwrap().len(), 2);
+}
+
+fn bench(words: &str) -> Command {
+    let mut command = Command::new(BENCH);
+    command.args(words.split(' ')).arg("--json");
+    command.stdout(std::process::Stdio::piped()).stderr(std::process::Stdio::piped());
+    command
+}
+
+fn passes(words: &str) -> Value {
+    serde_json::from_str(&success(&mut bench(words))).unwrap()
+}
+
+fn wrong(output: &Output) -> Vec<String> {
+    assert!(!output.status.success(), "a wrong answer must fail the command");
+    let report: Result<Value, _> = serde_json::from_slice(&output.stdout);
+    let mut report = report.unwrap_or_else(|_| panic!("no report: {output:?}"));
+    serde_json::from_value(report["wrong"].take()).unwrap()
+}
+
+fn psql(url: &str, statement: &str) {
+    success(Command::new("psql").args(["-X", url, "-c", statement]));
+}
+
+fn success(command: &mut Command) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim_end().to_owned()
+}
+
+fn rookery(words: &str) -> Command {
+    let mut command = Command::new(Path::new(BENCH).with_file_name("rookery"));
+    command.args(words.split(' '));
+    command
+}
+
+struct Cluster {
+    dir: TempDir,
+    /// Holding a block's first port keeps other tests off the rest.
+    _claim: TcpListener,
+}
+
+impl Cluster {
+    fn start() -> Cluster {
+        let claim = |block: u16| {
+            let claim = TcpListener::bind(("127.0.0.1", block)).ok()?;
+            let is_unused = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
+            (block + 1..block + PORTS_PER_BLOCK).all(is_unused).then_some((block + 1, claim))
+        };
+        let blocks = (10_000..20_000).step_by(PORTS_PER_BLOCK.into());
+        let (port, claim) = blocks.rev().find_map(claim).expect("a free block of ports");
+        let cluster = Cluster { dir: TempDir::new().unwrap(), _claim: claim };
+        success(&mut rookery(&format!("local up --port {port} --node-cores 2 {}", cluster.dir())));
+        cluster
+    }
+
+    /// As an option, which both programs take.
+    fn dir(&self) -> String {
+        format!("--dir {}", self.dir.path().display())
+    }
+
+    fn create(&self, name: &str) -> String {
+        let status = success(&mut rookery(&format!("local status --json {}", self.dir())));
+        let status: Value = serde_json::from_str(&status).unwrap();
+        let mut create = rookery(&format!("db create {name} --size 10GB --tps 100000"));
+        create.env("ROOKERY_API", status["api"].as_str().unwrap());
+        success(create.env("ROOKERY_TOKEN", status["token"].as_str().unwrap()))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        _ = rookery(&format!("local down {}", self.dir())).output();
+    }
+}

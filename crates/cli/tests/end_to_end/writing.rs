@@ -68,6 +68,8 @@ fn writers_wait_only_for_the_columns_that_they_share() {
     assert_eq!(attempt(second, "INSERT INTO c VALUES (1)"), "ok");
     assert_eq!(attempt(second, "INSERT INTO p VALUES (2) ON CONFLICT DO NOTHING"), "ok");
     assert_eq!(attempt(second, "UPDATE p SET high = 5 WHERE id = 1"), "55P03");
+    assert_eq!(attempt(second, "UPDATE p SET id = 2 WHERE id = 2"), "ok");
+    assert_eq!(attempt(second, "UPDATE p SET id = 3 WHERE id = 2"), "55P03");
     assert_eq!(attempt(second, "DELETE FROM p WHERE id = 2"), "55P03");
     assert_eq!(attempt(second, "ALTER TABLE c ADD COLUMN n int"), "55P03");
     assert_eq!(attempt(second, "ALTER TABLE p ALTER id TYPE bigint"), "55P03");

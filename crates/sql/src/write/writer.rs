@@ -4,7 +4,9 @@
 //! W2. An update logs only the cells that it sets, and holds read locks on every column that
 //!     shares an index, a constraint or a generated column with them (DESIGN.md, H6). Its
 //!     [`Change`] names them before the row is first read, so no lock is upgraded.
-//! W3. An update that sets a column of the row's key owns the whole row, since it may move it.
+//! W3. An update that sets a column of the row's key owns every column, since it may move them.
+//!     It takes the row's existence only if it does: generated SQL often sets a key to itself,
+//!     and that must not wait for the row's children.
 
 use std::sync::Arc;
 
@@ -111,7 +113,8 @@ impl TableWriter {
         positions.dedup();
         let written = columns_at(&self.table, positions.iter().copied());
         if self.clustered.as_ref().is_some_and(|key| key.inputs.overlaps(written)) {
-            return Change { positions, written, access: Access::EXCLUSIVE, may_move: true };
+            let all = columns_at(&self.table, 0..self.table.columns.len());
+            return Change { positions, written, access: Access::new(all, all), may_move: true };
         }
         let groups = (self.secondary.iter().map(|index| index.inputs))
             .chain(self.checks.iter().map(|check| check.inputs))

@@ -22,7 +22,7 @@ const FINISHED_BYTES_MAX: usize = 256 << 20;
 /// A statement that takes more than one step.
 pub(crate) enum Stream {
     /// With the number of rows that have gone to this output.
-    Rows(Portal, Output, u64),
+    Rows(Box<Portal>, Output, u64),
     CopyOut(Box<sql::CopyOut>),
     CopyIn(Box<sql::CopyIn>),
 }
@@ -35,8 +35,8 @@ pub(crate) struct Portal {
 }
 
 impl Portal {
-    pub fn new(rows: sql::Portal) -> Portal {
-        Portal { rows, finished: None, finished_bytes: 0 }
+    pub fn new(rows: sql::Portal) -> Box<Portal> {
+        Box::new(Portal { rows, finished: None, finished_bytes: 0 })
     }
 
     async fn next(&mut self, sql: &mut sql::Context<'_>) -> Result<Option<Vec<Value>>> {

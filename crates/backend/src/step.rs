@@ -29,7 +29,7 @@ pub(crate) struct Open {
     pub state: sql::TransactionState,
     pub savepoints: Vec<sql::Savepoint>,
     /// The gateway bounds their number.
-    pub portals: BTreeMap<PortalId, Portal>,
+    pub portals: BTreeMap<PortalId, Box<Portal>>,
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
 }

@@ -29,7 +29,7 @@ pub struct Wanted {
 }
 
 impl Wanted {
-    pub fn from(self, portal: PortalId) -> protocol::Output {
+    pub fn of(self, portal: PortalId) -> protocol::Output {
         let Wanted { formats, preface, limit } = self;
         protocol::Output { portal, limit, formats, preface, skip: false }
     }
@@ -83,9 +83,13 @@ impl Session {
         &mut self,
         class: &Class,
         query: Query<'_>,
-        wanted: Wanted,
+        mut wanted: Wanted,
         last: bool,
     ) -> Result<()> {
+        // A simple query names no format, so a cursor's own holds.
+        if let (Class::Fetch { cursor, .. }, Preface::Description) = (class, wanted.preface) {
+            wanted.formats = self.portals.get(cursor)?.formats.clone();
+        }
         self.send_preface(self.own_columns(class)?.as_deref(), &wanted);
         let tag = match class {
             Class::Set { setting, local } => self.set(setting, *local, last).await?,
@@ -103,8 +107,8 @@ impl Session {
                 self.declare(name, excerpt, query, *binary, *hold).await?
             }
             Class::Fetch { cursor, direction, count, returns_rows } => {
-                let formats = (wanted.preface != Preface::Description).then_some(wanted.formats);
-                let rows = self.fetch(cursor, *direction, *count, formats, !returns_rows).await?;
+                let rows =
+                    self.fetch(cursor, *direction, *count, wanted.formats, !returns_rows).await?;
                 &format!("{} {rows}", if *returns_rows { "FETCH" } else { "MOVE" })
             }
             Class::CloseCursor(name) => self.close_cursor(name.as_deref())?,
@@ -154,7 +158,7 @@ impl Session {
         last: bool,
     ) -> Result<Option<PortalId>> {
         let portal = self.portals.new_id();
-        self.deliver(Work::Execute(query, wanted.from(portal)), portal, last).await
+        self.deliver(Work::Execute(query, wanted.of(portal)), portal, last).await
     }
 
     /// Does `work` to its end or its limit, commits if it is the last, and only then says so.

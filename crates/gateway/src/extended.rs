@@ -14,12 +14,12 @@ use rookery_backend::parsing;
 use rookery_backend::protocol::Work;
 use rookery_backend::wire::{Formats, Preface};
 use rookery_syntax::Class;
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{Error, Result, Type};
 
 use crate::client::violation;
 use crate::command::{Wanted, is_remote};
 use crate::message::{self, Output};
-use crate::portal::{Portal, Rows, bound};
+use crate::portal::{Portal, Rows, bound, cannot_run};
 use crate::prepared::Prepared;
 use crate::session::Session;
 
@@ -128,28 +128,26 @@ impl Session {
         let portal = self.portals.get_mut(&name)?;
         let prepared = portal.prepared.clone();
         self.block.admit(&prepared.class)?;
-        if matches!(portal.rows, Rows::Held(_) | Rows::Spent) {
-            return Box::pin(self.execute_again(&name, &prepared, limit)).await;
-        }
         let owed = std::mem::take(&mut portal.owes_description);
         let preface = if owed { Preface::DescriptionOrNoData } else { Preface::Nothing };
         let wanted = Wanted { formats: portal.formats.clone(), preface, limit };
+        if matches!(portal.rows, Rows::Held(_) | Rows::Spent) {
+            return Box::pin(self.execute_again(&name, &prepared, wanted)).await;
+        }
         // A Sync that comes before the data of a COPY is ignored, and so ends nothing.
         let syncs_next = matches!(self.client.ahead().next(), Some((b'S', _)));
         let last = syncs_next && prepared.class != Class::CopyIn;
-        let suspended = match std::mem::replace(&mut portal.rows, Rows::Spent) {
+        let rest = match std::mem::replace(&mut portal.rows, Rows::Broken) {
             Rows::Bound(arguments, formats) => {
                 let query = prepared.query(bound(&arguments, formats));
                 self.run(&prepared.class, query, wanted, last).await?
             }
             Rows::AtLeader(id) => {
-                Box::pin(self.deliver(Work::Fetch(wanted.from(id)), id, last)).await?
+                Box::pin(self.deliver(Work::Fetch(wanted.of(id)), id, last)).await?
             }
-            Rows::Held(_) | Rows::Spent => None,
+            _ => return Err(cannot_run(&name)),
         };
-        if let Some(id) = suspended {
-            self.portals.get_mut(&name)?.rows = Rows::AtLeader(id);
-        }
+        self.portals.park(&name, rest);
         Ok(())
     }
 
@@ -158,14 +156,13 @@ impl Session {
         &mut self,
         name: &str,
         prepared: &Prepared,
-        limit: Option<u64>,
+        wanted: Wanted,
     ) -> Result<()> {
         if self.learn(prepared).await?.columns.is_none() {
-            let message = format!("portal \"{name}\" cannot be run");
-            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            return Err(cannot_run(name));
         }
-        match self.advance(name, limit, None, false).await? {
-            rows if Some(rows) == limit => self.client.output.send(PortalSuspended::new()),
+        match self.advance(name, wanted.limit, wanted.formats, false).await? {
+            rows if Some(rows) == wanted.limit => self.client.output.send(PortalSuspended::new()),
             rows => self.client.output.complete(&format!("SELECT {rows}")),
         }
         Ok(())

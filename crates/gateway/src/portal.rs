@@ -38,6 +38,8 @@ pub enum Rows {
     /// DataRow messages.
     Held(BytesMut),
     Spent,
+    /// Running, or stopped by an error, after which it must not pass for spent.
+    Broken,
 }
 
 impl Portal {
@@ -50,7 +52,7 @@ impl Portal {
             + match &self.rows {
                 Rows::Bound(arguments, _) => arguments.iter().flatten().map(Bytes::len).sum(),
                 Rows::Held(rows) => rows.len(),
-                Rows::AtLeader(_) | Rows::Spent => 0,
+                Rows::AtLeader(_) | Rows::Spent | Rows::Broken => 0,
             }
     }
 }
@@ -100,6 +102,13 @@ impl Portals {
         Ok(())
     }
 
+    /// After a portal has run, unless it closed itself. `rest` holds its remaining rows.
+    pub fn park(&mut self, name: &str, rest: Option<PortalId>) {
+        if let Some(portal) = self.by_name.get_mut(name) {
+            portal.rows = rest.map_or(Rows::Spent, Rows::AtLeader);
+        }
+    }
+
     /// What was opened under a released savepoint now belongs to the one before it.
     pub fn release(&mut self, depth: usize) {
         for portal in self.by_name.values_mut() {
@@ -113,6 +122,11 @@ impl Portals {
             matches!(portal.rows, Rows::Held(_)) && (committed || !is_new)
         });
     }
+}
+
+pub fn cannot_run(name: &str) -> Error {
+    let message = format!("portal \"{name}\" cannot be run");
+    Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }
 
 fn missing(name: &str) -> Error {
@@ -159,7 +173,7 @@ impl Session {
         let (id, formats) = (self.portals.new_id(), Formats::new(&[binary.into()])?);
         let limit = (!hold).then_some(0);
         let wanted = Wanted { formats: formats.clone(), preface: Preface::Nothing, limit };
-        let mut work = Work::Execute(prepared.query(outer.arguments), wanted.from(id));
+        let mut work = Work::Execute(prepared.query(outer.arguments), wanted.of(id));
         let mut held = BytesMut::new();
         loop {
             let start = self.client.output.len();
@@ -183,13 +197,13 @@ impl Session {
         self.portals.insert(name.to_owned(), portal).map(|()| "DECLARE CURSOR")
     }
 
-    /// FETCH or MOVE, in `formats` or else the cursor's own. Returns the number of rows.
+    /// FETCH, or MOVE if `skip`. Returns the number of rows.
     pub async fn fetch(
         &mut self,
         name: &str,
         direction: Direction,
         count: i64,
-        formats: Option<Formats>,
+        formats: Formats,
         skip: bool,
     ) -> Result<u64> {
         match (direction, count) {
@@ -197,7 +211,8 @@ impl Session {
                 self.advance(name, Some(count.unsigned_abs()), formats, skip).await
             }
             (Direction::Relative, 1..) => {
-                self.advance(name, Some(count.unsigned_abs() - 1), None, true).await?;
+                self.advance(name, Some(count.unsigned_abs() - 1), Formats::default(), true)
+                    .await?;
                 self.advance(name, Some(1), formats, skip).await
             }
             (Direction::Absolute, _) => Err(Error::unsupported("FETCH or MOVE ABSOLUTE")),
@@ -214,12 +229,11 @@ impl Session {
         &mut self,
         name: &str,
         limit: Option<u64>,
-        formats: Option<Formats>,
+        formats: Formats,
         skip: bool,
     ) -> Result<u64> {
         let new_id = self.portals.new_id();
         let portal = self.portals.get_mut(name)?;
-        let formats = formats.unwrap_or_else(|| portal.formats.clone());
         if let Rows::Held(held) = &mut portal.rows {
             let width = portal.prepared.columns().map_or(0, <[_]>::len);
             if !skip && (0..width).any(|at| formats.is_binary(at) != portal.formats.is_binary(at)) {
@@ -236,26 +250,27 @@ impl Session {
         }
         let output =
             |portal| protocol::Output { portal, limit, formats, preface: Preface::Nothing, skip };
-        let rows = std::mem::replace(&mut portal.rows, Rows::Spent);
+        let rows = std::mem::replace(&mut portal.rows, Rows::Broken);
         let (id, work) = match &rows {
             Rows::Bound(arguments, formats) => {
                 let query = prepared.query(bound(arguments, formats.clone()));
                 (new_id, Work::Execute(query, output(new_id)))
             }
             Rows::AtLeader(id) => (*id, Work::Fetch(output(*id))),
-            Rows::Held(_) | Rows::Spent => return Ok(0),
-        };
-        // If this fails, so does any later attempt: the leader has dropped the portal.
-        self.portals.get_mut(name)?.rows = Rows::AtLeader(id);
-        let progress = self.step(work, Ending::Stay).await?;
-        match self.stream(progress, Ending::Stay).await? {
-            Progress::Suspended { rows } => Ok(rows),
-            Progress::Done { rows, .. } => {
-                self.portals.get_mut(name)?.rows = Rows::Spent;
-                Ok(rows)
+            Rows::Spent => {
+                portal.rows = Rows::Spent;
+                return Ok(0);
             }
-            _ => Err(Error::internal("the leader did not finish the fetch")),
-        }
+            Rows::Held(_) | Rows::Broken => return Err(cannot_run(name)),
+        };
+        let progress = self.step(work, Ending::Stay).await?;
+        let (count, rest) = match self.stream(progress, Ending::Stay).await? {
+            Progress::Suspended { rows } => (rows, Some(id)),
+            Progress::Done { rows, .. } => (rows, None),
+            _ => return Err(Error::internal("the leader did not finish the fetch")),
+        };
+        self.portals.park(name, rest);
+        Ok(count)
     }
 }
 

@@ -37,6 +37,7 @@ impl Binder<'_> {
         if expr.size() as usize > WORK_MAX {
             return Err(too_complex("the expression is too large"));
         }
+        self.shape.nodes = self.shape.nodes.max(self.work).max(expr.size() as usize);
         Ok(expr)
     }
 

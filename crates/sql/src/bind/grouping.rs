@@ -31,6 +31,7 @@ impl Binder<'_> {
                     keys.push(comparable(self.key(node, Clause::GroupBy, "GROUP BY", outputs)?)?)
                 }
             }
+            super::output::refuse_if_too_wide(keys.len())?;
         }
         if let Some(key) = keys.iter().find(|key| self.scope().reads_aggregate(key)) {
             let message = "aggregate functions are not allowed in GROUP BY";

@@ -10,7 +10,7 @@ use crate::plan::Output;
 use crate::tree::{self, each};
 
 /// As in PostgreSQL, and so within what the wire protocol can count.
-pub(super) const OUTPUTS_MAX: usize = 1664;
+const OUTPUTS_MAX: usize = 1664;
 const NAMELESS: &str = "?column?";
 
 impl Binder<'_> {
@@ -73,6 +73,7 @@ pub(super) fn name_of(node: &Node) -> &str {
         (None, Some(NodeEnum::TypeCast(cast))) => {
             cast.type_name.as_ref().and_then(|name| last_name(&name.names)).unwrap_or(NAMELESS)
         }
+        (None, Some(NodeEnum::AIndirection(path))) => path.arg.as_deref().map_or(NAMELESS, name_of),
         (None, Some(NodeEnum::CaseExpr(_))) => "case",
         (None, _) => NAMELESS,
     }

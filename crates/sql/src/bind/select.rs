@@ -6,6 +6,7 @@ use rookery_syntax::ast::{
 use rookery_value::key::Order;
 use rookery_value::{Error, Result, SqlState, Type};
 
+use super::output::refuse_if_too_wide;
 use super::scope::{Item, Lockable};
 use super::{Binder, Clause, Located, fault};
 use crate::expr::{Expr, Slot, SlotSet};
@@ -89,6 +90,9 @@ impl Binder<'_> {
     ) -> Result<Select> {
         let filter = self.optional_condition(select.where_clause.as_deref(), Clause::Where)?;
         let having = self.optional_condition(select.having_clause.as_deref(), Clause::Having)?;
+        for keys in [&select.sort_clause, &select.group_clause, &select.distinct_clause] {
+            refuse_if_too_wide(keys.len())?;
+        }
         let mut projection = Projection { outputs, ..Projection::default() };
         for sort in each!(SortBy in select.sort_clause) {
             let node = tree::given(sort.node.as_deref())?;

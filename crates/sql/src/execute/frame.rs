@@ -18,13 +18,17 @@ use crate::write::Write;
 const STATEMENT_MEMORY_BYTES_MAX: usize = 512 << 20;
 /// What the allocator and a container add to each row that is held.
 const ROW_OVERHEAD_BYTES: usize = 48;
-/// A statement gives other tasks a turn after this many rows, counted at every step.
-const ROWS_PER_TURN: u32 = 2048;
+/// A statement gives other tasks a turn after this many rows, counted at every step,
+const ROWS_PER_TURN_MAX: usize = 2048;
+/// or after fewer, if its expressions are so large that they could come to this many nodes.
+const NODES_PER_TURN: usize = 1 << 20;
 
 /// What a statement needs of its frame.
 #[derive(Clone, Default)]
 pub struct Shape {
     pub slots: usize,
+    /// Roughly the size of its expressions.
+    pub nodes: usize,
     /// The WITH queries that change data, and where to keep the rows that they return.
     pub writes: Vec<(CacheId, Arc<Write>)>,
 }
@@ -35,7 +39,8 @@ pub struct Frame {
     caches: FxHashMap<CacheId, Cached>,
     /// Made on first use, so that a statement which holds no rows back allocates nothing for it.
     held_bytes: Option<Arc<AtomicUsize>>,
-    rows_this_turn: u32,
+    rows_this_turn: usize,
+    rows_per_turn: usize,
     /// Never repeats within a run.
     rounds: i64,
     /// For EXPLAIN ANALYZE: the rows that each step has given.
@@ -76,6 +81,7 @@ impl Frame {
             caches: FxHashMap::default(),
             held_bytes: None,
             rows_this_turn: 0,
+            rows_per_turn: (NODES_PER_TURN / shape.nodes.max(1)).min(ROWS_PER_TURN_MAX),
             rounds: 0,
             counts: None,
         }
@@ -128,7 +134,7 @@ impl Frame {
     #[inline]
     pub(super) async fn take_turns(&mut self, context: &mut Context<'_>) {
         self.rows_this_turn += 1;
-        if self.rows_this_turn >= ROWS_PER_TURN {
+        if self.rows_this_turn >= self.rows_per_turn {
             self.rows_this_turn = 0;
             context.kv.yield_now().await;
         }

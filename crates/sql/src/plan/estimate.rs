@@ -11,6 +11,8 @@ use crate::expr::{Comparison, Expr, Op, SlotSet};
 const TABLE_ROWS_MIN: f64 = 1000.0;
 /// Only what is certain to be a single row is guessed at less.
 const SEVERAL: f64 = 2.0;
+/// Planning does not yield, so once it has looked at this much it stops comparing.
+const EFFORT_MAX: usize = 500_000;
 const SEEK_COST: f64 = 2.0;
 const LIMIT_ROWS: f64 = 10.0;
 const EXPANSION_ROWS: f64 = 100.0;
@@ -53,6 +55,16 @@ impl Stage {
 }
 
 impl Planner<'_> {
+    pub(super) fn is_spent(&self) -> bool {
+        self.effort.get() > EFFORT_MAX
+    }
+
+    fn defines(&self, relation: &Relation) -> SlotSet {
+        let slots = relation.defines();
+        self.effort.update(|effort| effort + slots.len());
+        slots
+    }
+
     pub(super) fn path(&self, source: &TableSource, conditions: &[Expr], wish: Wish) -> Candidate {
         let rows = self.sizes.map_or(0, |sizes| sizes.size(source.row.table.rows).rows);
         path::choose(source, (rows as f64).max(TABLE_ROWS_MIN), conditions, wish)
@@ -66,7 +78,11 @@ impl Planner<'_> {
         conditions: &[Expr],
         wish: Wish,
     ) -> Estimate {
+        self.effort.update(|effort| effort + 1 + conditions.len());
         match relation {
+            _ if self.is_spent() => {
+                Estimate { rows: TABLE_ROWS_MIN, cost: TABLE_ROWS_MIN, ordered: false }
+            }
             Relation::Table(source) => self.path(source, conditions, wish).estimate(conditions),
             Relation::Source(source) => {
                 let rows = filtered(source.plan.rows, conditions);
@@ -74,7 +90,7 @@ impl Planner<'_> {
             }
             Relation::Filter(input, own) => self.estimate(input, &[own, conditions].concat(), wish),
             Relation::Stage(input, stage) => {
-                let defined = input.defines();
+                let defined = self.defines(input);
                 let (early, late): (Vec<_>, Vec<_>) =
                     conditions.iter().cloned().partition(|test| stage.lets_through(test, &defined));
                 let keeps_order = stage.keeps_order(wish.order);
@@ -86,7 +102,7 @@ impl Planner<'_> {
             }
             Relation::Join { kind, left, right, .. } => {
                 let side = |side: &Relation, other: &Relation| {
-                    self.estimate(side, &without(conditions, &other.defines()), wish)
+                    self.estimate(side, &without(conditions, &self.defines(other)), wish)
                 };
                 let (left, right) = (side(left, right), side(right, left));
                 let right_leads = *kind == JoinKind::Inner && right.cost < left.cost;

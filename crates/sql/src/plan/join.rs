@@ -106,7 +106,7 @@ impl Planner<'_> {
 
     /// Greedy: the next member is always the one that is cheapest to add.
     fn join_order(&self, members: &[Member], all: &SlotSet, demand: &Demand) -> Vec<usize> {
-        if members.len() > MEMBERS_ORDERED_MAX {
+        if members.len() > MEMBERS_ORDERED_MAX || self.is_spent() {
             return (0..members.len()).collect();
         }
         let repeat = Repeat { runs: demand.repeat.runs.max(1.0), ..demand.repeat.clone() };
@@ -173,7 +173,7 @@ impl Planner<'_> {
         let fits = once.rows <= HASHED_ROWS_MAX;
         let hash = match each.cost < once.cost {
             _ if relation.is_volatile() => true,
-            _ if once.cost <= 1.0 => false,
+            _ if once.cost <= 1.0 || self.is_spent() => false,
             true => fits && hashed < looked_up,
             false => fits || (keyed && repeat.runs > CORRELATED_RUNS),
         };

@@ -1,5 +1,6 @@
 //! The walk down a relation that turns it into a plan.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use rookery_kv::Transaction;
@@ -18,6 +19,8 @@ pub struct Planner<'a> {
     pub(super) sizes: Option<&'a dyn Transaction>,
     /// The claims of the lock stages that the walk is now beneath.
     pub(super) claims: Vec<OpenClaim>,
+    /// The slots and conditions that estimates have looked at so far.
+    pub(super) effort: Cell<usize>,
     caches: u32,
 }
 
@@ -49,7 +52,7 @@ pub(super) struct Planned {
 
 impl<'a> Planner<'a> {
     pub fn new(sizes: Option<&'a dyn Transaction>) -> Planner<'a> {
-        Planner { sizes, claims: Vec::new(), caches: 0 }
+        Planner { sizes, claims: Vec::new(), effort: Cell::new(0), caches: 0 }
     }
 
     pub fn new_cache(&mut self) -> CacheId {

@@ -29,7 +29,7 @@ pub use explain::describe;
 pub use frame::{Frame, Shape};
 
 use crate::context::Context;
-use crate::expr::Expr;
+use crate::expr::{Expr, bounded};
 use crate::plan::{Plan, Query, Step};
 
 /// A plan that is being run.
@@ -122,7 +122,7 @@ impl Query {
         for output in &self.outputs {
             into.push(output.expr.value(context, frame).await?);
         }
-        Ok(())
+        bounded(into).map(drop)
     }
 
     /// The outputs of the next row of `cursor`, which was opened on this query's plan.

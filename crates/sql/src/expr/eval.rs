@@ -1,11 +1,13 @@
 //! Computing pure expressions.
 
-use rookery_value::{Array, Error, Result, Value, cast};
+use rookery_value::{Array, Error, Result, SqlState, Value, cast};
 use smallvec::SmallVec;
 
 use super::{Expr, Kind, Op};
 use crate::context::Context;
 use crate::execute::Frame;
+
+const COMPOUND_BYTES_MAX: usize = 256 << 20;
 
 /// The values that an expression reads.
 #[derive(Clone, Copy)]
@@ -120,9 +122,9 @@ impl Op {
             },
             (Op::Greatest, _) => present().rev().max().cloned().unwrap_or_default(),
             (Op::Least, _) => present().min().cloned().unwrap_or_default(),
-            (Op::Array(element), _) => Value::array(*element, values.to_vec()),
+            (Op::Array(element), _) => Value::array(*element, bounded(values)?.to_vec()),
             (Op::Row { types, .. }, _) => {
-                Value::record(types.iter().copied().zip(values.iter().cloned()))?
+                Value::record(types.iter().copied().zip(bounded(values)?.iter().cloned()))?
             }
             (Op::In, [tested, list @ ..]) => decide(
                 true,
@@ -161,6 +163,17 @@ impl Op {
             _ => return Err(Error::internal("an operator was given values of the wrong type")),
         })
     }
+}
+
+/// Passes values that are about to become one row or array. Copies of a value share its memory
+/// until they are written out, so a short query could otherwise ask for any amount.
+pub fn bounded(values: &[Value]) -> Result<&[Value]> {
+    let add = |bytes: usize, value: &Value| Some(bytes + value.memory_bytes()).filter(|&sum| sum <= COMPOUND_BYTES_MAX);
+    if values.iter().try_fold(0, add).is_none() {
+        let message = format!("a row or an array may take at most {} MiB", COMPOUND_BYTES_MAX >> 20);
+        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(values)
 }
 
 /// Whether neither is NULL.

@@ -19,7 +19,7 @@ pub use rookery_function::{Comparison, Volatility};
 use rookery_value::{Text, Type, Typmod, Value};
 
 pub use effect::{Effect, relation_oid};
-pub use eval::holds_null;
+pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
 
 use crate::catalog::Oid;

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_cluster::{Cluster, LeaderService};
+use rookery_coordinator::Coordinator;
 use rookery_runtime::{Caller, ServiceId, SharedEnv, format};
 use rookery_transaction::{Leader, Resolution};
 use rookery_value::Error;
@@ -35,14 +36,15 @@ use shelf::Shelf;
 
 pub struct Backend {
     env: SharedEnv,
+    coordinator: Arc<Coordinator>,
     shelf: Arc<Shelf>,
 }
 
 impl Backend {
     /// Serves [`ServiceId::Backend`] for every partition that this node leads.
-    pub fn start(cluster: &Arc<Cluster>) {
+    pub fn start(cluster: &Arc<Cluster>, coordinator: Arc<Coordinator>) {
         let env = cluster.env().clone();
-        let backend = Backend { shelf: Shelf::new(env.clone()), env };
+        let backend = Backend { shelf: Shelf::new(env.clone()), env, coordinator };
         cluster.serve(ServiceId::Backend, Arc::new(backend));
     }
 }
@@ -57,6 +59,7 @@ impl LeaderService for Backend {
                 Action::Cancel(step) => self.shelf.cancel(step),
                 Action::Rollback(transaction) => drop(self.shelf.take(transaction)),
                 Action::Resolve(ticket) => {
+                    self.coordinator.attend(&leader);
                     reply = format::encode(&leader.resolve(ticket).await.map(verdict));
                 }
             },

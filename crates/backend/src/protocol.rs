@@ -7,7 +7,7 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::{BufMut, Bytes};
-use rookery_layout::Account;
+use rookery_layout::{Account, PartitionId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
 pub use rookery_sql::Drawn;
@@ -55,6 +55,8 @@ pub struct Step<'a> {
     pub id: StepId,
     /// `None` begins one.
     pub transaction: Option<StepId>,
+    /// The transaction may yet be begun at another partition, if its first row is there.
+    pub loose: bool,
     #[serde(borrow)]
     pub session: SessionView<'a>,
     pub backlog: Backlog,
@@ -187,6 +189,8 @@ pub enum Fate {
     RolledBack,
     /// It tried to commit. Resolve its ticket.
     Unknown,
+    /// Nothing was done, and it should be begun at this partition.
+    Elsewhere(PartitionId),
 }
 
 /// What a statement did to its session.
@@ -223,6 +227,11 @@ impl Reply {
         Reply { wire, result: Err(error), fate: Fate::RolledBack, effects }
     }
 
+    pub fn elsewhere(partition: PartitionId) -> Reply {
+        let error = rookery_sql::kv_error(rookery_kv::Error::StaleLayout);
+        Reply { fate: Fate::Elsewhere(partition), ..Reply::failure(error) }
+    }
+
     /// Appends the reply to its messages, followed by their length, so that rows are not copied.
     pub fn append_to(&self, wire: &mut Vec<u8>) {
         let wire_bytes = wire.len() as u32;
@@ -236,6 +245,12 @@ impl Reply {
         let reply = format::decode(rest.get(wire_bytes..).ok_or(FormatError::Malformed)?)?;
         bytes.truncate(wire_bytes);
         Ok(Reply { wire: bytes, ..reply })
+    }
+}
+
+impl From<Error> for Reply {
+    fn from(error: Error) -> Reply {
+        Reply::failure(error)
     }
 }
 

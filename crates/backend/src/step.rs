@@ -5,11 +5,12 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rookery_kv::{self as kv};
+use rookery_coordinator::{Begun, TenantTransaction};
+use rookery_kv as kv;
 use rookery_layout::Account;
 use rookery_runtime::Link;
 use rookery_sql::{self as sql, kv_error};
-use rookery_transaction::{Leader, LocalTransaction, NOTE_BYTES_MAX, Receipt, Ticket};
+use rookery_transaction::{Leader, NOTE_BYTES_MAX, Receipt, Ticket};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
@@ -24,7 +25,7 @@ const REPLY_BYTES: usize = 256;
 pub(crate) struct Open {
     pub leader: Arc<Leader>,
     pub link: Link,
-    pub kv: LocalTransaction,
+    pub kv: TenantTransaction,
     pub cache: Arc<sql::Cache>,
     pub state: sql::TransactionState,
     pub savepoints: Vec<sql::Savepoint>,
@@ -46,7 +47,7 @@ impl Backend {
         let (transaction, then) = (step.transaction.unwrap_or(step.id), step.then);
         let (mut open, mut reply) = match self.run(leader, link, account, step, &mut wire).await {
             Ok(ran) => ran,
-            Err(error) => return failure(error),
+            Err(reply) => return encoded(&reply),
         };
         if let (Then::Commit(ticket), Ok(Progress::Done { .. } | Progress::Suspended { .. })) =
             (then, &reply.result)
@@ -60,7 +61,7 @@ impl Backend {
             wire.truncate(wire_bytes);
         }
         if let Err(error) = open.kv.confirm().await {
-            return failure(kv_error(error));
+            return encoded(&Reply::failure(kv_error(error)));
         }
         let stays = match reply.result {
             Ok(_) => !matches!(then, Then::Leave),
@@ -83,12 +84,12 @@ impl Backend {
         account: Account,
         step: Step<'_>,
         wire: &mut Vec<u8>,
-    ) -> Result<(Box<Open>, Reply)> {
+    ) -> Result<(Box<Open>, Reply), Reply> {
         let lost = || kv_error(kv::Error::LeaderLost);
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
             Some(transaction) => self.shelf.take(transaction).ok_or_else(lost)?,
-            None => self.begin(&leader, &link, account, &step)?,
+            None => self.begin(&leader, &link, account, &step).await?,
         };
         let mut session = Session::new(&*self.env, step.session)?;
         let worker = Worker { open: &mut open, session: &mut session, wire, begins };
@@ -99,13 +100,16 @@ impl Backend {
             () = self.shelf.cancelled(step.id) => {
                 Err(Error::new(SqlState::QUERY_CANCELED, "canceling statement"))
             }
-            () = link.broken() => return Err(lost()),
-            () = leader.deposed() => return Err(lost()),
+            () = link.broken() => return Err(lost().into()),
+            () = leader.deposed() => return Err(lost().into()),
         };
+        if let Some(partition) = open.kv.moor() {
+            return Err(Reply::elsewhere(partition));
+        }
         match result {
             // These are cured only by starting over. A gateway does that itself at the first step.
-            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => Err(error),
-            Err(error) if error.state == SqlState::DEADLOCK_DETECTED && begins => Err(error),
+            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => Err(error.into()),
+            Err(error) if error.state == SqlState::DEADLOCK_DETECTED && begins => Err(error.into()),
             result => {
                 if matches!(&result, Err(error) if error.state == SqlState::QUERY_CANCELED) {
                     // The last message may be half written.
@@ -117,18 +121,23 @@ impl Backend {
         }
     }
 
-    fn begin(
+    async fn begin(
         &self,
         leader: &Arc<Leader>,
         link: &Link,
         account: Account,
-        step: &Step,
-    ) -> Result<Box<Open>> {
+        step: &Step<'_>,
+    ) -> Result<Box<Open>, Reply> {
         if matches!(step.then, Then::Stay) && self.shelf.is_full(step.id) {
-            return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())));
+            return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())).into());
         }
+        let kv =
+            match self.coordinator.begin(leader, account, step.loose).await.map_err(kv_error)? {
+                Begun::Here(transaction) => transaction,
+                Begun::Elsewhere(home) => return Err(Reply::elsewhere(home)),
+            };
         Ok(Box::new(Open {
-            kv: leader.begin(Some(account)).map_err(kv_error)?,
+            kv,
             cache: leader.attachment(),
             leader: leader.clone(),
             link: link.clone(),
@@ -152,10 +161,10 @@ async fn commit(open: Open, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
     reply
 }
 
-fn failure(error: Error) -> Vec<u8> {
-    let mut reply = Vec::new();
-    Reply::failure(error).append_to(&mut reply);
-    reply
+fn encoded(reply: &Reply) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    reply.append_to(&mut bytes);
+    bytes
 }
 
 fn panicked() -> Error {

@@ -25,7 +25,7 @@ pub(crate) struct Worker<'a, 's> {
 impl Worker<'_, '_> {
     pub fn sql(&mut self) -> (sql::Context<'_>, &mut Vec<u8>) {
         let Open { kv, cache, state, .. } = &mut *self.open;
-        (sql::Context { kv, cache, state, session: self.session }, self.wire)
+        (sql::Context { kv: kv.kv(), cache, state, session: self.session }, self.wire)
     }
 
     pub async fn work(mut self, backlog: Backlog, work: Work<'_>, then: Then) -> Result<Progress> {

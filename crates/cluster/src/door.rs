@@ -109,6 +109,7 @@ impl Service for Door {
             return Verdict::Answered(Bytes::new()).seal();
         }
         match self.cluster.find_leader(partition, knock).await {
+            Found::Here(leader) if leader.open().await.is_err() => Verdict::Elsewhere(None),
             Found::Here(leader) => {
                 Verdict::Answered(self.service.answer(leader, caller, request).await)
             }

@@ -70,8 +70,7 @@ impl Control {
         replicas.dedup();
         let used_bytes = seen.as_ref().map(|seen| seen.used_bytes);
         let leader = seen.as_ref().map(|seen| name_of(&seen.leader));
-        let home =
-            PartitionDetail { id: record.layout.home.0, leader, replicas, bytes: used_bytes };
+        let home = PartitionDetail { id: record.home.0, leader, replicas, bytes: used_bytes };
         Ok(DatabaseDetail {
             database: summary(&record),
             used_bytes,
@@ -109,7 +108,7 @@ impl Control {
     /// Returns once the move is recorded. From then on it survives any crash.
     pub async fn move_partition(&self, name: &str, order: MovePartition) -> Result<Database> {
         let record = self.current(name).await?;
-        let partition = record.layout.home;
+        let partition = record.home;
         if order.partition != partition.0 {
             return Err(Error::NotFound(format!(
                 "database {name:?} has no partition {}; its partition is {}",
@@ -129,7 +128,7 @@ impl Control {
 
     async fn inspect(&self, record: &TenantRecord) -> Result<Inspection> {
         let hints: Vec<NodeId> = record.holders().collect();
-        directory::inspect(&self.cluster, record.layout.home, &hints, REPORT_PATIENCE).await
+        directory::inspect(&self.cluster, record.home, &hints, REPORT_PATIENCE).await
     }
 
     /// Waits until most of a new tenant's own nodes know of it. So wherever it can be served, it

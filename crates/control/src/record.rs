@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rookery_layout::{Layout, Quota, TenantId};
+use rookery_layout::{PartitionId, Quota, TenantId};
 use rookery_runtime::{NodeId, NodeInfo, UnixMicros};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ pub struct TenantRecord {
     pub name: Arc<str>,
     pub id: TenantId,
     pub quota: Quota,
-    pub layout: Layout,
+    pub home: PartitionId,
     pub verifier: Verifier,
     /// The voters of the home partition, as of its last finished move.
     pub replicas: Vec<NodeId>,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_layout::{Account, Layout};
+use rookery_layout::{Account, PartitionId};
 use rookery_runtime::NodeId;
 
 use crate::Result;
@@ -16,7 +16,7 @@ const DIRECTORY_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Tenant {
     pub name: String,
     pub account: Account,
-    pub layout: Layout,
+    pub home: PartitionId,
     /// Where to look for the home partition. Only a hint.
     pub replicas: Vec<NodeId>,
     pub user: String,
@@ -55,12 +55,8 @@ impl Tenants {
         let record = self.mirror.tenant(name)?;
         Some(Tenant {
             name: name.to_owned(),
-            account: Account {
-                tenant: record.id,
-                quota: record.quota,
-                layout: record.layout.version,
-            },
-            layout: record.layout.clone(),
+            account: Account { tenant: record.id, quota: record.quota },
+            home: record.home,
             replicas: record.holders().collect(),
             user: record.user(),
             verifier: record.verifier.to_string(),

@@ -46,7 +46,7 @@ impl Agent {
         let (me, mut tenants) = (self.cluster.network().me(), self.mirror.tenants());
         let mut hosted: BTreeSet<PartitionId> = self.cluster.hosted().await.into_iter().collect();
         hosted.remove(&PartitionId::DIRECTORY);
-        tenants.retain(|record| !hosted.remove(&record.layout.home) && record.relies_on(me));
+        tenants.retain(|record| !hosted.remove(&record.home) && record.relies_on(me));
         Audit { strangers: hosted.into_iter().collect(), missing: tenants.len() }
     }
 

@@ -20,6 +20,7 @@ use rookery_backend::protocol::{
 };
 use rookery_cluster::RouteError;
 use rookery_control::Tenant;
+use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_transaction::Ticket;
 use rookery_value::{Error, Result, SqlState};
@@ -42,6 +43,8 @@ pub struct Remote {
     tenant: Tenant,
     /// Of the tenant list, when `tenant` was last compared with it.
     generation: Option<u64>,
+    /// Where the transaction runs. The next one starts there too, since its rows are likely near.
+    anchor: PartitionId,
     last_step: StepId,
     state: State,
     pub backlog: Backlog,
@@ -71,7 +74,7 @@ impl Remote {
     pub fn new(gateway: Arc<Gateway>, tenant: Tenant) -> Remote {
         let last_step = StepId { session: gateway.env.random_u64(), number: 0 };
         let (state, backlog) = (State::Unbegun, Backlog::default());
-        Remote { gateway, tenant, generation: None, last_step, state, backlog }
+        Remote { gateway, anchor: tenant.home, tenant, generation: None, last_step, state, backlog }
     }
 
     pub fn is_begun(&self) -> bool {
@@ -101,7 +104,8 @@ impl Remote {
         let leaves = ending == Ending::AsFound && transaction.is_none();
         let then = if leaves { Then::Leave } else { Then::Stay };
         let backlog = self.backlog.clone();
-        let mut step = Step { id: self.last_step, transaction, session, backlog, work, then };
+        let mut step =
+            Step { id: self.last_step, transaction, loose: true, session, backlog, work, then };
         let (mut give_up, mut pause) = (None, Duration::ZERO);
         loop {
             self.follow_tenant()?;
@@ -109,11 +113,17 @@ impl Remote {
             if transaction.is_some() || !reply.result.as_ref().is_err_and(is_retryable) {
                 return Ok(reply);
             }
+            // After any other failure the home is the one partition that is sure to exist.
+            let better =
+                if let Fate::Elsewhere(partition) = reply.fate { Some(partition) } else { None };
+            (self.anchor, step.loose) = (better.unwrap_or(self.tenant.home), better.is_none());
             let now = self.gateway.env.now();
             if now >= *give_up.get_or_insert(now + RETRY_LIMIT) {
                 return Ok(reply);
             }
-            self.gateway.env.sleep(pause).await;
+            if !pause.is_zero() {
+                self.gateway.env.sleep(pause).await;
+            }
             pause = (pause * 2).clamp(Duration::from_millis(1), PAUSE_MAX);
             watch.check()?;
         }
@@ -144,6 +154,7 @@ impl Remote {
         let (node, mut reply) = match answer {
             Ok((node, bytes)) => (Some(node), Reply::decode(bytes).unwrap_or_else(|_| unknown())),
             Err(RouteError::Lost) => (None, unknown()),
+            Err(RouteError::Gone) if self.anchor != self.tenant.home => (None, failed_over()),
             Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),
             Err(RouteError::Unavailable) if self.is_begun() => (None, failed_over()),
             Err(RouteError::Unavailable) => {
@@ -194,6 +205,8 @@ impl Remote {
                         Ok(Ok(Verdict::Expired)) => return None,
                         Ok(Err(_)) | Err(_) => {}
                     },
+                    // It was merged away, long enough ago that its tickets have gone with it.
+                    Err(RouteError::Gone) if self.anchor != self.tenant.home => return None,
                     Err(RouteError::Gone) => return Some(Reply::failure(self.dropped())),
                     Err(RouteError::Lost | RouteError::Unavailable) => {}
                 }
@@ -216,16 +229,15 @@ impl Remote {
     /// Calls the node that holds the transaction, or the leader if none does.
     async fn call(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
         let State::Open { node, .. } = self.state else { return self.call_leader(action).await };
-        let (home, request) = (self.tenant.layout.home, self.encode(action));
-        Ok((node, self.gateway.cluster.call_at(node, home, ServiceId::Backend, request).await?))
+        let (anchor, request) = (self.anchor, self.encode(action));
+        Ok((node, self.gateway.cluster.call_at(node, anchor, ServiceId::Backend, request).await?))
     }
 
     async fn call_leader(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
-        let Tenant { layout, replicas, .. } = &self.tenant;
         let request = self.encode(action);
         self.gateway
             .cluster
-            .call(layout.home, replicas, ServiceId::Backend, request, SEARCH_LIMIT)
+            .call(self.anchor, &self.tenant.replicas, ServiceId::Backend, request, SEARCH_LIMIT)
             .await
     }
 

@@ -16,6 +16,8 @@ pub enum Error {
     StaleRead,
     #[error("the transaction was lost in a failover")]
     LeaderLost,
+    #[error("the transaction was lost when a statement was cancelled at another partition")]
+    Interrupted,
     #[error("the database's rows have moved")]
     StaleLayout,
     #[error("the database is overloaded: {0}")]
@@ -44,6 +46,7 @@ impl Error {
             Error::Deadlock { .. }
                 | Error::StaleRead
                 | Error::LeaderLost
+                | Error::Interrupted
                 | Error::StaleLayout
                 | Error::Overloaded(_)
         )

@@ -114,7 +114,7 @@ pub trait Transaction: Send {
 }
 
 /// Which of the transaction's own writes a read sees.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sees {
     /// For a statement's query, which must not meet the rows that the statement itself writes.
     EarlierStatements,
@@ -122,7 +122,7 @@ pub enum Sees {
     Everything,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wait {
     Yes,
     No,
@@ -132,7 +132,7 @@ pub enum Wait {
 pub type Pair = (Vec<u8>, Vec<u8>);
 
 /// A scan in progress. It is plain data, so any number can be open at once.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
     pub index: IndexId,
     /// What is still to be read.
@@ -145,7 +145,7 @@ pub struct Scan {
     pub limit: Option<usize>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Savepoint(pub usize);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,7 +180,7 @@ pub struct SequenceState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TransactionId(pub u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionStatus {
     InProgress,
     Committed,

@@ -1,12 +1,29 @@
 //! Tenants, partitions, and which partition owns a row.
 //!
-//! A tenant's rows are divided among partitions by its [`Layout`]. Every request names the version
-//! of the layout that its sender believed in, and the partition checks it, so a layout cached
-//! anywhere else is only a hint. Today a layout has one partition, which owns every row.
+//! A tenant's [`Layout`] gives each of its indexes a [`Placement`]. Indexes are placed one by one,
+//! and no answer depends on two of them agreeing, so any layout is a correct one. A good one gives
+//! the indexes of rows that are used together the same [`FamilyMap`].
+//!
+//! An index is of one of three kinds, by how a key's owner is found:
+//!
+//! - **Keyed**: the key says where it lives, so one partition is asked.
+//! - **Copied**: every partition has it. Reads are local, and writes go everywhere.
+//! - **Floating**: the *row* says where it should be put, and a key alone says nothing. A lookup
+//!   asks until it finds the row, and has missed only when it has missed everywhere.
+//!
+//! While rows move, a layout holds two schemes, and a key may be with its owner in either.
+
+mod family;
+mod layout;
+mod placement;
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+pub use family::{Family, FamilyMap, Rule, Slot, Table};
+pub use layout::{Destination, Layout, LayoutVersion, Owners, Scheme};
+pub use placement::{Field, KeyColumn, Placement};
 
 /// One customer's database. Ids are never reused, though names are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,24 +56,6 @@ impl fmt::Debug for PartitionId {
     }
 }
 
-/// Grows by one each time rows change owners.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LayoutVersion(pub u64);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Layout {
-    pub version: LayoutVersion,
-    /// The partition that a tenant starts with. It holds the catalog.
-    pub home: PartitionId,
-}
-
-impl Layout {
-    /// The layout of a new tenant.
-    pub fn whole(home: PartitionId) -> Layout {
-        Layout { version: LayoutVersion::default(), home }
-    }
-}
-
 /// What a customer asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
@@ -66,10 +65,9 @@ pub struct Quota {
     pub tps: u32,
 }
 
-/// Whom a request is charged to, and what its sender believes about them.
+/// Whom a request is charged to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub tenant: TenantId,
     pub quota: Quota,
-    pub layout: LayoutVersion,
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rookery_backend::Backend;
 use rookery_cluster::Cluster;
 use rookery_control::{Control, Settings};
+use rookery_coordinator::Coordinator;
 use rookery_gateway::Gateway;
 use rookery_runtime::{SharedEnv, SharedNetwork};
 use rookery_storage::{Log, Store};
@@ -25,6 +26,7 @@ pub struct Parts {
 
 pub struct Node {
     pub cluster: Arc<Cluster>,
+    pub coordinator: Arc<Coordinator>,
     pub control: Arc<Control>,
     pub gateway: Arc<Gateway>,
 }
@@ -34,10 +36,11 @@ impl Node {
     pub fn assemble(parts: Parts) -> rookery_storage::Result<Node> {
         let Parts { env, network, log, store, newborn, settings, tls } = parts;
         let cluster = Cluster::start(env, network, log, store.clone(), newborn);
-        Backend::start(&cluster);
+        let coordinator = Coordinator::start(&cluster);
+        Backend::start(&cluster, coordinator.clone());
         let control = Control::start(cluster.clone(), store, settings)?;
         let gateway = Gateway::start(cluster.clone(), control.tenants(), tls);
-        Ok(Node { cluster, control, gateway })
+        Ok(Node { cluster, coordinator, control, gateway })
     }
 
     /// Lets open transactions finish, for a bounded time, and hands leaderships over.

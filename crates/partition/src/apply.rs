@@ -31,8 +31,9 @@ impl Applier<'_> {
         let mut commands = 0;
         for entry in entries {
             assert_eq!(entry.index, self.state.applied.index + 1, "a gap in {}", self.partition);
-            if entry.term > self.state.applied.term && std::mem::take(&mut self.state.has_staged) {
-                self.rows().staged().erase(self.batch);
+            if entry.term > self.state.applied.term {
+                let orphans = self.state.staged.iter().filter(|(_, pinned)| !**pinned);
+                self.unstage(&orphans.map(|(&run, _)| run).collect::<Vec<_>>());
             }
             if entry.get_entry_type() != raft::eraftpb::EntryType::EntryNormal {
                 self.state.members.follow(entry);
@@ -53,14 +54,13 @@ impl Applier<'_> {
         match command {
             Command::Commit(commit) => self.commit(&commit)?,
             Command::Stage { run, writes } => {
-                self.state.has_staged = true;
+                self.state.staged.insert(run, false);
                 let mut buffer = Vec::new();
                 for write in writes {
                     let key = self.rows().run(run).index(write.index).then(write.key);
                     push(self.batch, &key, write.change.to_staged(&mut buffer));
                 }
             }
-            Command::Unstage { runs } => self.unstage(&runs),
         }
         Ok(())
     }
@@ -88,7 +88,9 @@ impl Applier<'_> {
             }
         }
         self.state.schema.0 += u64::from(commit.changes_schema);
-        self.state.committed += commit.transactions;
+        self.state.tally += commit.tally;
+        self.state.staged.extend(commit.pins.iter().map(|&run| (run, true)));
+        self.unstage(&commit.drops);
         Ok(())
     }
 
@@ -110,6 +112,7 @@ impl Applier<'_> {
 
     fn unstage(&mut self, runs: &[RunId]) {
         for &run in runs {
+            self.state.staged.remove(&run);
             self.rows().run(run).erase(self.batch);
         }
     }

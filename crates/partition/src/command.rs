@@ -15,10 +15,6 @@ pub enum Command<'a> {
         run: RunId,
         writes: Vec<Write<'a>>,
     },
-    /// Drops runs that were rolled back. A new term drops them all, as it ends all transactions.
-    Unstage {
-        runs: Vec<RunId>,
-    },
 }
 
 impl Command<'_> {
@@ -41,12 +37,34 @@ pub struct Commit<'a> {
     /// Indexes to remove, last of all.
     pub discards: Vec<IndexId>,
     pub changes_schema: bool,
-    /// How many of the tenant's transactions to count, read-only ones since the last entry too.
-    pub transactions: u64,
+    /// What to add to the partition's counts.
+    pub tally: Tally,
+    /// Runs of a prepared transaction. A new term ends all others, and drops their runs.
+    pub pins: Vec<RunId>,
+    /// Runs that were rolled back.
+    pub drops: Vec<RunId>,
 }
 
-/// A set of staged writes, unique within a term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Counts of a tenant's transactions, kept by the partitions where they were anchored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub committed: u64,
+    pub cross_partition: u64,
+    pub cross_node: u64,
+    pub lookups_fanned_out: u64,
+}
+
+impl std::ops::AddAssign for Tally {
+    fn add_assign(&mut self, other: Tally) {
+        self.committed += other.committed;
+        self.cross_partition += other.cross_partition;
+        self.cross_node += other.cross_node;
+        self.lookups_fanned_out += other.lookups_fanned_out;
+    }
+}
+
+/// A set of staged writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId(pub u64);
 
 #[derive(Debug, Serialize, Deserialize)]

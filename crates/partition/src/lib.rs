@@ -34,7 +34,7 @@ mod survey;
 mod tail;
 mod view;
 
-pub use command::{Change, Command, Commit, RunId, Write};
+pub use command::{Change, Command, Commit, RunId, Tally, Write};
 pub use host::{Effect, Event, Host, Status, TICK};
 pub use job::{Done, Job};
 pub use members::Members;

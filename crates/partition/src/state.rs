@@ -13,13 +13,13 @@
 use std::collections::BTreeMap;
 
 use rookery_kv::{IndexId, IndexSize, SchemaVersion};
-use rookery_layout::{LayoutVersion, PartitionId};
+use rookery_layout::PartitionId;
 use rookery_runtime::format;
 use rookery_storage::{self as storage, Reach, Snapshot, StoreBatch, StoreWrite};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
-use crate::{Members, Position};
+use crate::{Members, Position, RunId, Tally};
 
 /// Written in the same batch as the rows that it describes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,11 +27,10 @@ pub struct State {
     pub applied: Position,
     pub members: Members,
     pub schema: SchemaVersion,
-    pub layout: LayoutVersion,
-    /// The tenant's transactions committed so far.
-    pub committed: u64,
+    pub tally: Tally,
     pub sizes: BTreeMap<IndexId, IndexSize>,
-    pub(crate) has_staged: bool,
+    /// The runs that are staged, and whether each is pinned.
+    pub(crate) staged: BTreeMap<RunId, bool>,
     pub(crate) generation: Generation,
 }
 
@@ -96,12 +95,8 @@ impl Prefix {
         self.then(&index.0.to_be_bytes())
     }
 
-    pub fn staged(self) -> Prefix {
-        self.index(IndexId(u32::MAX))
-    }
-
-    pub fn run(self, run: crate::RunId) -> Prefix {
-        self.staged().then(&run.0.to_be_bytes())
+    pub fn run(self, run: RunId) -> Prefix {
+        self.index(IndexId(u32::MAX)).then(&run.0.to_be_bytes())
     }
 
     pub fn then(mut self, bytes: &[u8]) -> Prefix {

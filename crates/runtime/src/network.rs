@@ -50,6 +50,10 @@ pub enum ServiceId {
     Membership,
     /// Statements, at the leader of a tenant's partition.
     Backend,
+    /// A transaction's work at a partition that is not its anchor, and changes of layout.
+    Participant,
+    /// One-way notices between a transaction's anchor and its other partitions.
+    Coordinator,
     /// Tenants and nodes, at the leader of the directory.
     Directory,
     /// What the control plane asks of any node.

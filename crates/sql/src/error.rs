@@ -13,6 +13,7 @@ pub fn kv_error(error: kv::Error) -> Error {
         }
         kv::Error::StaleRead
         | kv::Error::LeaderLost
+        | kv::Error::Interrupted
         | kv::Error::StaleLayout
         | kv::Error::Overloaded(_) => SqlState::SERIALIZATION_FAILURE,
         kv::Error::LockTimeout => SqlState::LOCK_NOT_AVAILABLE,

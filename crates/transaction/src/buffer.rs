@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use rookery_kv::{IndexId, IndexSize, KeyRange, Savepoint, Sees, cells};
-use rookery_partition::{Change, RunId, Write};
+use rookery_partition::{Change, Commit, RunId, Tally, Write};
 
 /// What a write costs in memory beyond its key and its row.
 const OVERHEAD_BYTES: usize = 96;
@@ -110,6 +110,18 @@ impl Layer {
         self.memory.iter().flat_map(|(&index, writes)| {
             writes.iter().map(move |(key, write)| Write { index, key, change: write.as_change() })
         })
+    }
+
+    pub fn to_commit(&self, tally: Tally) -> Commit<'_> {
+        Commit {
+            runs: self.runs.iter().map(|run| run.id).collect(),
+            writes: self.writes().collect(),
+            growth: self.growth.clone(),
+            discards: self.discards.clone(),
+            changes_schema: self.changes_schema,
+            tally,
+            ..Commit::default()
+        }
     }
 
     /// The run that the writes in memory go to next.

@@ -2,27 +2,35 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rookery_kv::{self as kv, TransactionId};
-use rookery_layout::{Account, PartitionId};
-use rookery_partition::{Command, Commit, Event, State, View};
+use rookery_layout::{Account, Layout, LayoutVersion, PartitionId};
+use rookery_partition::{Command, Commit, Event, State, Tally, View};
 use rookery_runtime::{Moment, NodeId, SharedEnv, format};
 use rookery_storage::Store;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
 
-use crate::LocalTransaction;
-use crate::locks::{Claim, LockTable, Owner, Verdict};
+use crate::anchorage::Harbour;
+use crate::locks::{Claim, LockTable, Verdict};
+use crate::prepared::Prepared;
 use crate::sequence::Sequences;
+use crate::{Anchorage, LocalTransaction, Owner, Wait};
 
 const TRANSACTIONS_MAX: usize = 4096;
 /// A leader without transactions for this long drops its caches (R8).
 const REST_AFTER: Duration = Duration::from_secs(3);
+/// Whoever waits for the leader's state to change looks again this often, for its own deadlines.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A unique id is the term followed by a count. Raft gives a term one leader, so none repeats.
 const COUNT_BITS: u32 = 38;
 const TERM_BITS: u32 = 63 - COUNT_BITS;
+
+/// Tells a transaction that spans partitions to give way. It must not wait, or call the leader.
+pub type Nudge = Arc<dyn Fn() + Send + Sync>;
 
 pub struct Leader {
     partition: PartitionId,
@@ -30,15 +38,11 @@ pub struct Leader {
     pub(crate) env: SharedEnv,
     store: Arc<dyn Store>,
     host: mpsc::UnboundedSender<Event>,
-    shared: Mutex<Shared>,
+    pub(crate) shared: Mutex<Shared>,
+    pub(crate) opened: OnceCell<()>,
+    changing: Notify,
     deposing: Notify,
     pub(crate) sequences: Sequences,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Usage {
-    pub used_bytes: u64,
-    pub committed: u64,
 }
 
 /// What a transaction that gave way goes on with.
@@ -51,37 +55,47 @@ pub(crate) struct Shared {
     deposed: bool,
     draining: bool,
     pub state: Arc<State>,
+    pub layout: Arc<Layout>,
     /// Always present while entries are in flight, when the store may run ahead of `state`.
     /// Otherwise it is taken on demand, so that an idle partition pins nothing.
     view: Option<Arc<View>>,
+    pub open: BTreeMap<Owner, Option<Nudge>>,
+    /// Open transactions that have been aborted from outside, and what to tell them.
+    wounded: BTreeMap<Owner, kv::Error>,
     pub locks: LockTable,
-    pub waiting: BTreeMap<Owner, oneshot::Sender<kv::Result<()>>>,
+    pub waiting: BTreeMap<Owner, (Moment, oneshot::Sender<kv::Result<()>>)>,
     pub gave_way: BTreeMap<Owner, Kept>,
     /// Ids given to transactions that have neither ended nor had their commit applied.
     pub running: BTreeSet<TransactionId>,
-    in_flight: VecDeque<InFlight>,
+    pub harbour: Harbour,
+    pub prepared: BTreeMap<Owner, Prepared>,
+    pub forgotten: Vec<Owner>,
+    in_flight: VecDeque<(Sequel, oneshot::Sender<()>)>,
     confirming: VecDeque<(u64, oneshot::Sender<()>)>,
-    /// The source of owners, rounds and unique ids.
+    /// The source of rounds and unique ids.
     count: u64,
-    open: usize,
     /// Read-only commits that no entry has counted yet.
-    pub uncounted: u64,
+    pub uncounted: Tally,
     attachment: Option<Arc<dyn Any + Send + Sync>>,
     used: bool,
-    used_at: Moment,
+    /// `None` while it rests.
+    used_at: Option<Moment>,
     sweep_at: Moment,
 }
 
-/// What a transaction holds until it ends, or if it commits, until its entry is applied.
+/// What a transaction holds until it ends, or if it commits, until its writes are applied.
 #[derive(Clone, Copy)]
 pub(crate) struct Hold {
     pub owner: Owner,
     pub id: Option<TransactionId>,
 }
 
-struct InFlight {
-    holds: [Option<Hold>; 2],
-    applied: oneshot::Sender<()>,
+/// What happens in the same instant that an entry comes into view.
+pub(crate) enum Sequel {
+    Nothing,
+    Committed([Option<Hold>; 2], Option<Anchorage>),
+    Prepared(Owner),
+    Decided { owner: Owner, commits: bool, layout: Option<Arc<Layout>> },
 }
 
 impl Leader {
@@ -97,23 +111,39 @@ impl Leader {
             deposed: false,
             draining: false,
             state,
+            layout: Arc::new(Layout::whole(partition)),
             view: None,
+            open: BTreeMap::new(),
+            wounded: BTreeMap::new(),
             locks: LockTable::default(),
             waiting: BTreeMap::new(),
             gave_way: BTreeMap::new(),
             running: BTreeSet::new(),
+            harbour: Harbour::default(),
+            prepared: BTreeMap::new(),
+            forgotten: Vec::new(),
             in_flight: VecDeque::new(),
             confirming: VecDeque::new(),
             count: 0,
-            open: 0,
-            uncounted: 0,
+            uncounted: Tally::default(),
             attachment: None,
-            used: true,
-            used_at: env.now(),
+            used: false,
+            used_at: None,
             sweep_at: env.now() + crate::expiry::FIRST_SWEEP_AFTER,
         });
-        let (deposing, sequences) = Default::default();
-        Arc::new(Leader { partition, term, env, store, host, shared, deposing, sequences })
+        let (opened, changing, deposing, sequences) = Default::default();
+        Arc::new(Leader {
+            partition,
+            term,
+            env,
+            store,
+            host,
+            shared,
+            opened,
+            changing,
+            deposing,
+            sequences,
+        })
     }
 
     pub fn partition(&self) -> PartitionId {
@@ -124,28 +154,69 @@ impl Leader {
         self.term
     }
 
-    pub fn voters(&self) -> Vec<NodeId> {
-        self.shared.lock().state.members.voters.clone()
+    pub fn state(&self) -> Arc<State> {
+        self.shared.lock().state.clone()
     }
 
+    pub fn layout(&self) -> Arc<Layout> {
+        self.shared.lock().layout.clone()
+    }
+
+    pub fn voters(&self) -> Vec<NodeId> {
+        self.state().members.voters.clone()
+    }
+
+    /// Begins a transaction that has nothing to do with other partitions, whatever the layout.
     /// `account` is whom to charge, or `None` for Rookery's own work.
     pub fn begin(self: &Arc<Self>, account: Option<Account>) -> kv::Result<LocalTransaction> {
-        let mut shared = self.lock()?;
-        if account.is_some_and(|account| account.layout != shared.state.layout) {
-            return Err(kv::Error::StaleLayout);
-        }
+        self.open_transaction(&mut *self.lock()?, None, account)
+    }
+
+    /// Begins this partition's part of a transaction that is anchored at another. The layout is
+    /// checked (R5), except for the transaction that changes it, which gives no `version`.
+    pub async fn join(
+        self: &Arc<Self>,
+        owner: Owner,
+        account: Option<Account>,
+        version: Option<LayoutVersion>,
+    ) -> kv::Result<LocalTransaction> {
+        let join = |shared: &mut Shared| match version {
+            // The change may have been applied at the anchor, and be on its way here.
+            Some(version) if version > shared.layout.version && shared.harbour.fence.is_some() => {
+                None
+            }
+            Some(version) if version != shared.layout.version => Some(Err(kv::Error::StaleLayout)),
+            _ => Some(self.open_transaction(shared, Some(owner), account)),
+        };
+        self.until(join).await?
+    }
+
+    pub(crate) fn open_transaction(
+        self: &Arc<Self>,
+        shared: &mut Shared,
+        owner: Option<Owner>,
+        account: Option<Account>,
+    ) -> kv::Result<LocalTransaction> {
         // Our own work is bounded by the transactions that it serves, and must not fail them.
-        if account.is_some() && shared.open >= TRANSACTIONS_MAX {
+        if account.is_some() && shared.open.len() >= TRANSACTIONS_MAX {
             return Err(kv::Error::Overloaded(format!("{TRANSACTIONS_MAX} transactions are open")));
         }
-        (shared.open, shared.used) = (shared.open + 1, true);
-        let (owner, state) = (Owner(shared.next_count()), shared.state.clone());
-        Ok(LocalTransaction::new(self.clone(), owner, state, account))
+        let owner = match owner {
+            Some(owner) => owner,
+            None => Owner { id: self.unique_id(shared)?, anchor: self.partition },
+        };
+        if shared.open.contains_key(&owner) {
+            return Err(kv::Error::LeaderLost);
+        }
+        shared.open.insert(owner, None);
+        shared.used = true;
+        Ok(LocalTransaction::new(self.clone(), owner, shared.state.clone(), account))
     }
 
     /// A cache that lives while this leader is busy. A leader has one, of one type.
     pub fn attachment<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
         let mut shared = self.shared.lock();
+        shared.used = true;
         let attachment = shared.attachment.get_or_insert_with(|| Arc::new(T::default())).clone();
         attachment.downcast().expect("one service uses a partition")
     }
@@ -153,30 +224,92 @@ impl Leader {
     /// Resolves when this leadership has ended, and all its transactions with it.
     pub async fn deposed(&self) {
         let deposing = self.deposing.notified();
-        if !self.shared.lock().deposed {
+        if !self.is_deposed() {
             deposing.await;
         }
     }
 
-    /// Reports only what is durable, so that the count never falls.
-    pub async fn usage(self: &Arc<Self>) -> kv::Result<Usage> {
-        self.count_reads().await?;
-        self.confirm().await?;
-        let state = self.lock()?.state.clone();
-        Ok(Usage { used_bytes: state.used_bytes(), committed: state.committed })
+    pub fn is_deposed(&self) -> bool {
+        self.shared.lock().deposed
     }
 
-    async fn count_reads(&self) -> kv::Result<()> {
-        let transactions = std::mem::take(&mut self.lock()?.uncounted);
-        if transactions > 0 {
-            let command = Command::Commit(Commit { transactions, ..Commit::default() });
-            self.propose(&command, [None, None])?.await.map_err(|_| kv::Error::LeaderLost)?;
+    /// The partition's state and layout, with every commit so far counted. Only what is durable is
+    /// reported, so that counts never fall.
+    pub async fn settled_state(&self) -> kv::Result<(Arc<State>, Arc<Layout>)> {
+        let tally = std::mem::take(&mut self.lock()?.uncounted);
+        if tally != Tally::default() {
+            let command = Command::Commit(Commit { tally, ..Commit::default() });
+            self.propose(&command, Sequel::Nothing)?.await.map_err(|_| kv::Error::LeaderLost)?;
         }
-        Ok(())
+        self.confirm().await?;
+        self.lock().map(|shared| (shared.state.clone(), shared.layout.clone()))
+    }
+
+    /// Counts a commit that logs nothing.
+    pub fn count(&self, tally: Tally) {
+        self.shared.lock().uncounted += tally;
+    }
+
+    /// Unique ids for another partition of the tenant to give out.
+    pub fn reserve_ids(&self, count: u32) -> kv::Result<Range<u64>> {
+        let mut shared = self.lock()?;
+        let first = self.unique_id(&mut shared)?;
+        shared.count += u64::from(count);
+        Ok(first..self.unique_id(&mut shared)?)
+    }
+
+    /// Who waits for whom here, if anybody has waited for `age`.
+    pub fn waits(&self, age: Duration) -> Vec<Wait> {
+        let (shared, now) = (self.shared.lock(), self.env.now());
+        let overdue = shared.waiting.values().any(|(since, _)| now - *since >= age);
+        if overdue { shared.locks.waits().collect() } else { Vec::new() }
+    }
+
+    /// Ends a wait that is part of a deadlock across partitions, if it still stands.
+    pub fn break_wait(&self, wait: Wait, among_writers: bool) {
+        if let Ok(mut shared) = self.lock() {
+            shared.locks.break_wait(wait, among_writers);
+            self.announce(&mut shared);
+        }
+    }
+
+    /// Aborts this partition's part of a transaction, unless it has prepared.
+    pub fn wound(&self, owner: Owner) {
+        if let Ok(mut shared) = self.lock() {
+            self.wound_locked(&mut shared, owner, kv::Error::LeaderLost);
+        }
+    }
+
+    pub(crate) fn wound_locked(&self, shared: &mut Shared, owner: Owner, error: kv::Error) {
+        if shared.open.contains_key(&owner) && !shared.prepared.contains_key(&owner) {
+            shared.waiting.remove(&owner).map(|(_, waiter)| waiter.send(Err(error.clone())));
+            shared.wounded.insert(owner, error);
+            shared.locks.release(owner);
+            self.announce(shared);
+        }
     }
 
     pub(crate) fn lock(&self) -> kv::Result<MutexGuard<'_, Shared>> {
         Some(self.shared.lock()).filter(|shared| !shared.deposed).ok_or(kv::Error::LeaderLost)
+    }
+
+    /// Calls `attempt` until it yields something.
+    pub(crate) async fn until<T>(
+        &self,
+        mut attempt: impl FnMut(&mut Shared) -> Option<T>,
+    ) -> kv::Result<T> {
+        loop {
+            let changing = self.changing.notified();
+            if let Some(result) = attempt(&mut *self.lock()?) {
+                return Ok(result);
+            }
+            self.env.timeout(RECHECK_INTERVAL, changing).await.ok();
+        }
+    }
+
+    /// Wakes those in [`Leader::until`].
+    pub(crate) fn changed(&self) {
+        self.changing.notify_waiters();
     }
 
     pub(crate) fn view(&self, shared: &mut Shared) -> Arc<View> {
@@ -196,47 +329,66 @@ impl Leader {
                 Verdict::GaveWay(reads) => {
                     let view = self.view(shared);
                     shared.gave_way.insert(owner, Kept { view, reads });
+                    shared.harbour.leave(owner);
                     Ok(())
                 }
+                Verdict::Nudged => {
+                    shared.open.get(&owner).into_iter().flatten().for_each(|nudge| nudge());
+                    continue;
+                }
             };
-            shared.waiting.remove(&owner).map(|waiter| waiter.send(result));
+            shared.waiting.remove(&owner).map(|(_, waiter)| waiter.send(result));
         }
     }
 
     pub(crate) fn unique_id(&self, shared: &mut Shared) -> kv::Result<u64> {
-        let count = shared.next_count();
-        if count >> COUNT_BITS != 0 {
+        shared.count += 1;
+        if shared.count >> COUNT_BITS != 0 {
             self.tell(Event::HandOver { partition: self.partition, heirs: Vec::new() });
             return Err(kv::Error::LeaderLost);
         }
         if self.term >> TERM_BITS != 0 {
             return Err(kv::Error::TooLarge("the database has run out of transaction ids".into()));
         }
-        Ok(self.term << COUNT_BITS | count)
+        Ok(self.term << COUNT_BITS | shared.count)
     }
 
     /// Resolves once the command is applied, and fails if the leadership ends first.
     pub(crate) fn propose(
         &self,
         command: &Command<'_>,
-        holds: [Option<Hold>; 2],
+        sequel: Sequel,
     ) -> kv::Result<oneshot::Receiver<()>> {
-        let command = format::encode(command).into();
-        let (applied, receiver) = oneshot::channel();
+        let command = format::encode(command);
         let mut shared = self.lock()?;
-        self.view(&mut shared);
-        shared.in_flight.push_back(InFlight { holds, applied });
+        Ok(self.propose_locked(&mut shared, command, sequel))
+    }
+
+    pub(crate) fn propose_locked(
+        &self,
+        shared: &mut Shared,
+        command: Vec<u8>,
+        sequel: Sequel,
+    ) -> oneshot::Receiver<()> {
+        let (applied, receiver) = oneshot::channel();
+        self.view(shared);
+        shared.in_flight.push_back((sequel, applied));
         // Sent under the mutex, so that the log's order is that of `in_flight`.
-        self.tell(Event::Propose { partition: self.partition, term: self.term, command });
-        Ok(receiver)
+        self.tell(Event::Propose {
+            partition: self.partition,
+            term: self.term,
+            command: command.into(),
+        });
+        receiver
     }
 
     /// Resolves once a majority has said, after this call, that no later leader exists (R1).
-    pub(crate) async fn confirm(&self) -> kv::Result<()> {
+    pub async fn confirm(&self) -> kv::Result<()> {
         let (sender, confirmed) = oneshot::channel();
         {
             let mut shared = self.lock()?;
-            let round = shared.next_count();
+            shared.count += 1;
+            let round = shared.count;
             shared.confirming.push_back((round, sender));
             self.tell(Event::Confirm { partition: self.partition, term: self.term, round });
         }
@@ -249,11 +401,15 @@ impl Leader {
         }
     }
 
-    fn let_go(&self, shared: &mut Shared, Hold { owner, id }: Hold) {
-        shared.open -= 1;
+    pub(crate) fn let_go(&self, shared: &mut Shared, Hold { owner, id }: Hold) {
+        shared.open.remove(&owner);
+        shared.wounded.remove(&owner);
         shared.waiting.remove(&owner);
         shared.gave_way.remove(&owner);
         id.inspect(|id| _ = shared.running.remove(id));
+        if shared.harbour.lift(owner) {
+            self.changed();
+        }
         shared.locks.release(owner);
         self.announce(shared);
     }
@@ -267,14 +423,29 @@ impl Leader {
 /// What the node's driver calls, as the host reports on the partition.
 impl Leader {
     pub fn on_applied(&self, view: View, commands: usize) {
+        // These take the mutex when they are dropped, so they are declared before it is.
+        let mut anchorages = Vec::new();
         let mut shared = self.shared.lock();
         shared.state = view.state.clone();
         let stale = shared.view.replace(Arc::new(view));
         for _ in 0..commands {
-            let entry =
-                shared.in_flight.pop_front().expect("only this leader proposes in its term");
-            entry.holds.into_iter().flatten().for_each(|hold| self.let_go(&mut shared, hold));
-            let _ = entry.applied.send(());
+            let (sequel, applied) =
+                shared.in_flight.pop_front().expect("only we propose in our term");
+            match sequel {
+                Sequel::Nothing => {}
+                Sequel::Committed(holds, anchorage) => {
+                    holds.into_iter().flatten().for_each(|hold| self.let_go(&mut shared, hold));
+                    anchorages.extend(anchorage);
+                }
+                Sequel::Prepared(owner) => self.on_prepared(&mut shared, owner),
+                Sequel::Decided { owner, commits, layout } => {
+                    if let Some(layout) = layout {
+                        shared.layout = layout;
+                    }
+                    self.on_decided(&mut shared, owner, commits);
+                }
+            }
+            let _ = applied.send(());
         }
         drop(shared);
         drop(stale);
@@ -290,22 +461,27 @@ impl Leader {
     pub fn on_deposed(&self) {
         let mut shared = self.shared.lock();
         (shared.deposed, shared.view, shared.attachment) = (true, None, None);
+        shared.open.clear();
         shared.waiting.clear();
         shared.gave_way.clear();
-        shared.in_flight.clear();
+        shared.prepared.clear();
         shared.confirming.clear();
+        let in_flight = std::mem::take(&mut shared.in_flight);
         drop(shared);
+        drop(in_flight);
         self.deposing.notify_waiters();
+        self.changed();
     }
 
     /// Housekeeping, about once a second.
     pub fn tend(self: &Arc<Self>, now: Moment) {
-        let mut shared = self.shared.lock();
+        let Ok(mut shared) = self.lock() else { return };
         if shared.in_flight.is_empty() {
             shared.view = None;
         }
-        if std::mem::take(&mut shared.used) || shared.open > 0 {
-            shared.used_at = now;
+        self.flush_forgotten(&mut shared);
+        if std::mem::take(&mut shared.used) || !shared.open.is_empty() {
+            shared.used_at = Some(now);
             // An open transaction may be silent for long, and its leader must stay in memory.
             self.tell(Event::Want { partition: self.partition });
             if now >= shared.sweep_at {
@@ -313,10 +489,11 @@ impl Leader {
                 let leader = self.clone();
                 self.env.spawn(async move { drop(leader.sweep().await) });
             }
-        } else if now - shared.used_at >= REST_AFTER && shared.attachment.take().is_some() {
+        } else if shared.used_at.take_if(|used_at| now - *used_at >= REST_AFTER).is_some() {
+            shared.attachment = None;
             shared.locks.shrink();
-            (shared.in_flight, shared.confirming) =
-                (shared.in_flight.drain(..).collect(), shared.confirming.drain(..).collect());
+            shared.in_flight.shrink_to_fit();
+            shared.confirming.shrink_to_fit();
             let leader = self.clone();
             self.env.spawn(async move { drop(leader.return_sequences().await) });
         }
@@ -333,13 +510,18 @@ impl Leader {
 
     pub fn is_idle(&self) -> bool {
         let shared = self.shared.lock();
-        shared.deposed || shared.open == 0
+        shared.open.is_empty() && shared.prepared.is_empty()
+    }
+
+    /// Whether anything here may wait for, or be waited for by, another partition.
+    pub fn is_entangled(&self) -> bool {
+        let shared = self.shared.lock();
+        !shared.layout.is_whole() || !shared.prepared.is_empty()
     }
 }
 
 impl Shared {
-    pub fn next_count(&mut self) -> u64 {
-        self.count += 1;
-        self.count
+    pub fn check_unwounded(&self, owner: Owner) -> kv::Result<()> {
+        self.wounded.get(&owner).cloned().map_or(Ok(()), Err)
     }
 }

@@ -14,17 +14,26 @@
 //! while it held them, so it simply goes on reading there. If it later wants to write, it locks
 //! its reads again and checks that they are unchanged.
 //!
-//! Left out: transactions across partitions, and passing a lock on before the commit is durable.
+//! A transaction that spans partitions has a [`LocalTransaction`] at each. This crate keeps what a
+//! partition must know of it (`anchorage`, `prepared`), and knows nothing of how they are reached.
+//!
+//! Left out: passing a lock on before the commit is durable.
 
+mod anchorage;
 mod buffer;
 mod expiry;
 mod leader;
 mod locks;
 mod outcome;
+mod prepared;
 mod read;
 mod sequence;
 mod transaction;
 
-pub use leader::{Leader, Usage};
+pub use anchorage::Anchorage;
+pub use leader::{Leader, Nudge};
+pub use locks::{Owner, Reason, Wait};
 pub use outcome::{NOTE_BYTES_MAX, Receipt, Resolution, Ticket};
+pub use prepared::Standing;
+pub use rookery_partition::{State, Tally};
 pub use transaction::LocalTransaction;

@@ -10,7 +10,9 @@
 use std::collections::BTreeMap;
 
 use rookery_kv::{Access, IndexId, KeyRange};
+use rookery_layout::PartitionId;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// Each time a transaction's locks on one index come to weigh this much, they are replaced by one
@@ -23,9 +25,34 @@ const RANGE_WEIGHT: usize = 256;
 
 pub(crate) type Key = SmallVec<[u8; 32]>;
 
-/// One transaction, to the lock table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub(crate) struct Owner(pub u64);
+/// One transaction, at every partition that it touches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Owner {
+    /// A unique id of the anchor.
+    pub id: u64,
+    pub anchor: PartitionId,
+}
+
+impl Owner {
+    pub(crate) fn key(self) -> [u8; 16] {
+        (u128::from(self.anchor.0) << 64 | u128::from(self.id)).to_be_bytes()
+    }
+
+    pub(crate) fn from_key(key: &[u8]) -> Owner {
+        let number = u128::from_be_bytes(key.try_into().expect("the key is an owner's"));
+        Owner { id: number as u64, anchor: PartitionId((number >> 64) as u64) }
+    }
+}
+
+/// One edge of the graph of who waits for whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub waiter: Owner,
+    pub blocker: Owner,
+    pub reason: Reason,
+    /// If not, the waiter will give way sooner or later, and need not be aborted.
+    pub writes: bool,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Claim {
@@ -48,6 +75,8 @@ pub(crate) enum Verdict {
     },
     /// The owner, waiting or not, has lost these locks, and must keep the present view instead.
     GaveWay(Vec<Claim>),
+    /// The owner should give way, and must arrange that with its other partitions first.
+    Nudged,
 }
 
 #[derive(Default)]
@@ -69,8 +98,17 @@ struct IndexLocks {
 struct Holdings {
     claims: Vec<Claim>,
     weights: SmallVec<[(Class, usize); 8]>,
-    /// It has said that it will write, so it does not give way.
-    writer: bool,
+    role: Role,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// It has only read, and its locks can be taken from it.
+    #[default]
+    Reader,
+    /// It has only read, but in other partitions too, so it can only be asked for its locks.
+    Tethered,
+    Writer,
 }
 
 /// Locks that may be replaced by one: those on one index that all write, or all do not.
@@ -89,8 +127,8 @@ struct Blocker {
     reason: Reason,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Reason {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
     BothWrite,
     OneWrites,
     QueuedEarlier,
@@ -209,17 +247,48 @@ impl LockTable {
     }
 
     pub fn release(&mut self, owner: Owner) {
-        self.take_claims(owner);
+        self.surrender(owner);
+    }
+
+    pub fn set_role(&mut self, owner: Owner, role: Role) {
+        self.holdings.entry(owner).or_default().role = role;
+    }
+
+    /// Gives back the locks that a prepared transaction had at an earlier leader. Ranges may be
+    /// wider than they were, and so overlap those of another, which does no harm.
+    pub fn restore(&mut self, owner: Owner, claims: impl Iterator<Item = Claim>) {
+        self.set_role(owner, Role::Writer);
+        claims.for_each(|claim| self.record(owner, claim));
+    }
+
+    /// Frees an owner's locks, and says which they were.
+    pub fn surrender(&mut self, owner: Owner) -> Vec<Claim> {
+        let claims = self.take_claims(owner);
         self.cancel_wait(owner);
+        claims
     }
 
-    pub fn mark_writer(&mut self, owner: Owner) {
-        self.holdings.entry(owner).or_default().writer = true;
+    /// Takes the locks of a transaction, or asks for them, if it has only read.
+    pub fn ask_to_give_way(&mut self, owner: Owner) {
+        if !self.is_writer(owner) {
+            let unblocked = self.evict(owner);
+            self.reconsider(unblocked);
+        }
     }
 
-    /// Takes the locks of a transaction that has only read.
-    pub fn give_way(&mut self, owner: Owner) {
-        let unblocked = self.evict(owner);
+    pub fn waits(&self) -> impl Iterator<Item = Wait> {
+        self.waiters.iter().map(|&Waiter { owner: waiter, blocker, .. }| Wait {
+            waiter,
+            blocker: blocker.owner,
+            reason: blocker.reason,
+            writes: self.is_writer(waiter),
+        })
+    }
+
+    /// Lets a waiter jump the queue if that is all that holds it up, and otherwise fails its wait.
+    pub fn break_wait(&mut self, wait: Wait, among_writers: bool) {
+        let Some(position) = self.waits().position(|standing| standing == wait) else { return };
+        let unblocked = self.end_wait(position, among_writers);
         self.reconsider(unblocked);
     }
 
@@ -247,8 +316,12 @@ impl LockTable {
         self.waiters.shrink_to_fit();
     }
 
+    fn role(&self, owner: Owner) -> Role {
+        self.holdings.get(&owner).map_or(Role::Reader, |holdings| holdings.role)
+    }
+
     fn is_writer(&self, owner: Owner) -> bool {
-        self.holdings.get(&owner).is_some_and(|holdings| holdings.writer)
+        self.role(owner) == Role::Writer
     }
 
     fn position(&self, owner: Owner) -> Option<usize> {
@@ -355,6 +428,10 @@ impl LockTable {
     }
 
     fn evict(&mut self, reader: Owner) -> Vec<Owner> {
+        if self.role(reader) == Role::Tethered {
+            self.verdicts.push((reader, Verdict::Nudged));
+            return Vec::new();
+        }
         let claims = self.take_claims(reader);
         self.verdicts.push((reader, Verdict::GaveWay(claims)));
         self.dequeue(reader)
@@ -385,17 +462,25 @@ impl LockTable {
         let Some(cycle) = self.cycle(start) else { return Vec::new() };
         let reason = |position: &usize| self.waiters[*position].blocker.reason;
         if let Some(&queued) = cycle.iter().find(|it| reason(it) == Reason::QueuedEarlier) {
-            self.waiters[queued].jumps_queue = true;
-            return vec![self.waiters[queued].owner];
+            return self.end_wait(queued, false);
         }
         let mut owners = cycle.iter().map(|&position| self.waiters[position].owner);
         if let Some(reader) = owners.find(|&owner| !self.is_writer(owner)) {
             return self.evict(reader);
         }
         let among_writers = cycle.iter().all(|it| reason(it) == Reason::BothWrite);
-        let victim = self.waiters[start].owner;
-        self.verdicts.push((victim, Verdict::Deadlock { among_writers }));
-        self.dequeue(victim)
+        self.end_wait(start, among_writers)
+    }
+
+    fn end_wait(&mut self, position: usize, among_writers: bool) -> Vec<Owner> {
+        let Waiter { owner, blocker, jumps_queue, .. } = &mut self.waiters[position];
+        let owner = *owner;
+        if blocker.reason == Reason::QueuedEarlier {
+            *jumps_queue = true;
+            return vec![owner];
+        }
+        self.verdicts.push((owner, Verdict::Deadlock { among_writers }));
+        self.dequeue(owner)
     }
 
     fn cycle(&self, start: usize) -> Option<Vec<usize>> {

@@ -178,7 +178,7 @@ impl Leader {
         Ok(known.unwrap_or(Resolution::Aborted))
     }
 
-    pub(crate) async fn status_of(&self, id: TransactionId) -> kv::Result<TransactionStatus> {
+    pub async fn status_of(&self, id: TransactionId) -> kv::Result<TransactionStatus> {
         let (running, next_id, view) = {
             let mut shared = self.lock()?;
             (shared.running.contains(&id), self.unique_id(&mut shared)?, self.view(&mut shared))

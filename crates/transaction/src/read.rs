@@ -62,6 +62,17 @@ impl Reader<'_> {
         }
     }
 
+    /// A whole index, which must be one that is known to be small.
+    pub async fn all(&self, index: IndexId) -> kv::Result<Vec<Pair>> {
+        let (mut rest, mut rows) = (KeyRange::ALL, Vec::new());
+        while !rest.is_empty() {
+            let batch = self.scan(index, &rest, Direction::Forward, BATCH_ROWS_MAX).await?;
+            batch.take_from(&mut rest, Direction::Forward);
+            rows.extend(batch.rows);
+        }
+        Ok(rows)
+    }
+
     /// Reads the start of a range that is not empty. Own deletes may leave a batch with no rows.
     pub async fn scan(
         &self,

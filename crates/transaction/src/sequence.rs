@@ -68,7 +68,7 @@ impl Sequences {
 }
 
 impl Leader {
-    pub(crate) async fn sequence_next(
+    pub async fn sequence_next(
         self: &Arc<Self>,
         id: SequenceId,
         rule: &SequenceRule,
@@ -101,7 +101,7 @@ impl Leader {
         Ok(Some(value))
     }
 
-    pub(crate) async fn sequence_state(
+    pub async fn sequence_state(
         self: &Arc<Self>,
         id: SequenceId,
     ) -> kv::Result<Option<SequenceState>> {
@@ -113,7 +113,7 @@ impl Leader {
         }
     }
 
-    pub(crate) async fn sequence_set(
+    pub async fn sequence_set(
         self: &Arc<Self>,
         id: SequenceId,
         state: SequenceState,

@@ -5,22 +5,25 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rookery_kv::{
-    self as kv, Access, ColumnSet, Direction, IndexId, IndexSize, KeyRange, Pair, Savepoint, Scan,
+    self as kv, Access, ColumnSet, IndexId, IndexSize, KeyRange, Pair, Savepoint, Scan,
     SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction, TransactionId,
     TransactionStatus, Wait, cells,
 };
 use rookery_layout::Account;
-use rookery_partition::{Command, Commit, RunId, State, View};
+use rookery_partition::{Command, Commit, RunId, State, Tally, View};
 use tokio::sync::oneshot;
 
 use crate::buffer::{Buffer, Pending};
-use crate::leader::{Hold, Kept, Shared};
-use crate::locks::{Claim, Owner};
+use crate::leader::{Hold, Kept, Sequel, Shared};
+use crate::locks::{Claim, Owner, Role};
+use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Reader};
-use crate::{Leader, Receipt, sequence};
+use crate::{Anchorage, Leader, Nudge, Receipt, sequence};
 
 /// A writer waits this long for a transaction that has only read, which then gives way.
 const WRITER_PATIENCE: Duration = Duration::from_millis(10);
+/// The same across partitions, where giving way takes a while itself.
+const TETHERED_PATIENCE: Duration = Duration::from_millis(5);
 /// A transaction that has only read waits this long for a writer, and then reads around it. It is
 /// the longer of the two because one that goes on to write does better to have waited.
 const READER_PATIENCE: Duration = Duration::from_millis(100);
@@ -35,8 +38,14 @@ const CALLS_BETWEEN_YIELDS: usize = 256;
 pub struct LocalTransaction {
     pub(crate) leader: Arc<Leader>,
     /// `None` once a commit has taken it over.
-    hold: Option<Hold>,
+    pub(crate) hold: Option<Hold>,
     owner: Owner,
+    /// Kept here if this is all of the transaction, and otherwise by whoever coordinates it.
+    anchorage: Option<Anchorage>,
+    /// Whether it is one part of a transaction across partitions.
+    tethered: bool,
+    /// The view that it will keep if the snapshot now being taken succeeds.
+    candidate: Option<Arc<View>>,
     account: Option<Account>,
     /// The state as of the last read.
     state: Arc<State>,
@@ -55,7 +64,7 @@ enum Mode {
     Writing,
     GaveWay(Kept),
     /// It has promised not to write, and reads one view without locks.
-    ReadOnly(Option<Arc<View>>),
+    ReadOnly(Arc<View>),
 }
 
 /// Ends a wait for a lock whose future is dropped.
@@ -83,6 +92,9 @@ impl LocalTransaction {
             leader,
             hold: Some(Hold { owner, id: None }),
             owner,
+            anchorage: None,
+            tethered: false,
+            candidate: None,
             account,
             state,
             used_bytes: None,
@@ -94,11 +106,63 @@ impl LocalTransaction {
         }
     }
 
+    pub fn owner(&self) -> Owner {
+        self.owner
+    }
+
+    pub fn leader(&self) -> &Arc<Leader> {
+        &self.leader
+    }
+
+    /// Makes this the whole of a transaction, in a tenant that has one partition.
+    pub fn moor(&mut self, anchorage: Anchorage) {
+        self.anchorage = Some(anchorage);
+    }
+
+    /// Makes this one part of a transaction across partitions. It then gives way only when told
+    /// to, and while it has only read, a long wait for a lock ends in [`kv::Error::LockTimeout`].
+    pub fn tether(&mut self, nudge: Nudge) -> kv::Result<()> {
+        let mut shared = self.leader.lock()?;
+        shared.open.insert(self.owner, Some(nudge));
+        shared.locks.set_role(self.owner, Role::Tethered);
+        self.tethered = true;
+        Ok(())
+    }
+
     /// Promises, before the first read, that the transaction will not write.
     pub fn declare_read_only(&mut self) {
-        if matches!(self.mode, Mode::Reading) {
-            self.mode = Mode::ReadOnly(None);
+        let leader = self.leader.clone();
+        if let Ok(mut shared) = leader.lock()
+            && self.kept_view(&mut shared).is_none()
+            && matches!(self.mode, Mode::Reading)
+        {
+            self.mode = Mode::ReadOnly(leader.view(&mut shared));
         }
+        self.anchorage = None;
+    }
+
+    /// Notes the present view, while every gate is closed.
+    pub fn open_view(&mut self) -> kv::Result<()> {
+        self.candidate = Some(self.leader.view(&mut *self.leader.lock()?));
+        Ok(())
+    }
+
+    pub fn noted_schema(&self) -> Option<SchemaVersion> {
+        self.candidate.as_ref().map(|view| view.state.schema)
+    }
+
+    /// Lets the locks go, and reads the view that was noted from now on.
+    pub fn keep_view(&mut self) -> kv::Result<()> {
+        let view = self.candidate.take().ok_or(kv::Error::LeaderLost)?;
+        let mut shared = self.leader.lock()?;
+        shared.check_unwounded(self.owner)?;
+        self.mode = Mode::GaveWay(Kept { view, reads: shared.locks.surrender(self.owner) });
+        self.leader.announce(&mut shared);
+        Ok(())
+    }
+
+    pub fn charge_to(&mut self, account: Account) {
+        self.account = Some(account);
     }
 
     pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
@@ -111,10 +175,16 @@ impl LocalTransaction {
     /// transaction began, and whatever is read later comes from the same history.
     pub async fn confirm(&mut self) -> kv::Result<()> {
         if !self.confirmed {
-            self.leader.confirm().await?;
-            self.confirmed = true;
+            self.reconfirm().await?;
         }
         Ok(())
+    }
+
+    /// Shows that the transaction's locks still stand (hazard H2).
+    pub async fn reconfirm(&mut self) -> kv::Result<()> {
+        self.leader.confirm().await?;
+        self.confirmed = true;
+        self.leader.lock()?.check_unwounded(self.owner)
     }
 
     pub fn has_writes(&self) -> bool {
@@ -122,26 +192,28 @@ impl LocalTransaction {
     }
 
     /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
-    pub async fn commit(mut self, receipt: Option<Receipt>) -> kv::Result<()> {
-        let counted = u64::from(self.account.is_some());
+    pub async fn commit(self, receipt: Option<Receipt>) -> kv::Result<()> {
+        let tally = Tally { committed: u64::from(self.account.is_some()), ..Tally::default() };
+        self.commit_counting(receipt, tally).await
+    }
+
+    pub async fn commit_counting(
+        mut self,
+        receipt: Option<Receipt>,
+        mut tally: Tally,
+    ) -> kv::Result<()> {
         if !self.has_writes() {
-            self.confirm().await?;
-            self.leader.lock().map(|mut shared| shared.uncounted += counted).ok();
-            return Ok(());
+            return self.confirm().await.map(|()| self.leader.count(tally));
         }
         let mut lane = self.record_outcome(receipt).await?;
-        let transactions = counted + std::mem::take(&mut self.leader.lock()?.uncounted);
-        let all = self.buffer.flatten();
-        let command = Command::Commit(Commit {
-            runs: std::mem::take(&mut all.runs).iter().map(|run| run.id).collect(),
-            growth: std::mem::take(&mut all.growth),
-            discards: std::mem::take(&mut all.discards),
-            changes_schema: all.changes_schema,
-            transactions,
-            writes: all.writes().collect(),
-        });
+        let anchorage = self.anchorage.take().filter(|_| matches!(self.mode, Mode::Writing));
+        if let Some(anchorage) = &anchorage {
+            anchorage.pass_gate().await?;
+        }
+        tally += std::mem::take(&mut self.leader.lock()?.uncounted);
         let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
-        let applied = self.leader.propose(&command, holds)?;
+        let command = Command::Commit(self.buffer.flatten().to_commit(tally));
+        let applied = self.leader.propose(&command, Sequel::Committed(holds, anchorage))?;
         drop(command);
         drop(self);
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
@@ -164,6 +236,7 @@ impl LocalTransaction {
             let (sender, verdict);
             {
                 let mut shared = leader.lock()?;
+                shared.check_unwounded(self.owner)?;
                 if let Some(view) = self.kept_view(&mut shared) {
                     if let Mode::GaveWay(Kept { reads, .. }) = &mut self.mode
                         && reads.len() <= UNLOCKED_READS_MAX
@@ -177,7 +250,7 @@ impl LocalTransaction {
                     Err(claim) => claim,
                 };
                 (sender, verdict) = oneshot::channel();
-                shared.waiting.insert(self.owner, sender);
+                shared.waiting.insert(self.owner, (leader.env.now(), sender));
                 shared.locks.wait(self.owner, claim.clone());
                 leader.announce(&mut shared);
             }
@@ -185,23 +258,48 @@ impl LocalTransaction {
         }
     }
 
+    /// Inserts rows that nobody can be looking for until this transaction has committed.
+    pub async fn insert_unlocked(&mut self, index: IndexId, rows: Vec<Pair>) -> kv::Result<()> {
+        for (key, row) in rows {
+            let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
+            self.write(Claim::key(index, &key, Access::UNLOCKED), &key, Pending::Put(row), growth)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Takes an exclusive lock only if nobody, not even a reader, is in the way.
+    pub async fn try_exclusive(&mut self, index: IndexId, key: &[u8]) -> kv::Result<bool> {
+        self.intend_to_write().await?;
+        let claim = Claim::key(index, key, Access::EXCLUSIVE);
+        Ok(self.leader.lock()?.locks.try_acquire(self.owner, claim).is_ok())
+    }
+
     async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {
         let (leader, env) = (&self.leader, &self.leader.env);
         let (_waiting, began) = (Waiting(leader, self.owner), env.now());
         let writing = matches!(self.mode, Mode::Writing);
         loop {
-            let patience = if writing { WRITER_PATIENCE } else { READER_PATIENCE };
+            let patience = match (self.tethered, writing) {
+                (true, _) => TETHERED_PATIENCE,
+                (false, true) => WRITER_PATIENCE,
+                (false, false) => READER_PATIENCE,
+            };
             if let Ok(verdict) = env.timeout(patience, &mut verdict).await {
                 return verdict.unwrap_or(Err(kv::Error::LeaderLost));
             }
-            if writing && self.lock_timeout.is_some_and(|limit| env.now() - began >= limit) {
+            let overdue = self.lock_timeout.is_some_and(|limit| env.now() - began >= limit);
+            if if writing { overdue } else { self.tethered } {
                 return Err(kv::Error::LockTimeout);
             }
             let mut shared = leader.lock()?;
+            if env.now() - began >= STUCK_AFTER && shared.waits_for_prepared(self.owner) {
+                return Err(kv::Error::LeaderLost);
+            }
             if writing {
                 shared.locks.clear_readers_before(self.owner);
             } else if shared.waiting.contains_key(&self.owner) {
-                shared.locks.give_way(self.owner);
+                shared.locks.ask_to_give_way(self.owner);
             }
             leader.announce(&mut shared);
         }
@@ -214,10 +312,10 @@ impl LocalTransaction {
         {
             self.mode = Mode::GaveWay(kept);
         }
-        let view = match &mut self.mode {
+        let view = match &self.mode {
             Mode::Reading | Mode::Writing => return None,
             Mode::GaveWay(kept) => &kept.view,
-            Mode::ReadOnly(view) => view.get_or_insert_with(|| self.leader.view(shared)),
+            Mode::ReadOnly(view) => view,
         };
         self.state = view.state.clone();
         Some(view.clone())
@@ -234,6 +332,7 @@ impl LocalTransaction {
     fn peek(&mut self) -> kv::Result<Arc<View>> {
         let leader = self.leader.clone();
         let mut shared = leader.lock()?;
+        shared.check_unwounded(self.owner)?;
         Ok(self.kept_view(&mut shared).unwrap_or_else(|| self.current_view(&mut shared)))
     }
 
@@ -243,6 +342,9 @@ impl LocalTransaction {
 
     /// Locks again what was read before and since giving way, and checks that it has not changed.
     async fn relock(&mut self, kept: &Kept) -> kv::Result<()> {
+        if let Some(anchorage) = &self.anchorage {
+            anchorage.rejoin().await?;
+        }
         for claim in &kept.reads {
             let view = Box::pin(self.acquire(claim.clone())).await?;
             let (then, now) =
@@ -324,7 +426,7 @@ impl LocalTransaction {
                 continue;
             }
             // If this is cancelled, the run holds writes that memory still holds too: no harm.
-            let run = layer.staging_run(RunId(self.leader.lock()?.next_count()));
+            let run = layer.staging_run(RunId(self.leader.unique_id(&mut *self.leader.lock()?)?));
             let mut last = None;
             let mut rest = layer.writes().peekable();
             while rest.peek().is_some() {
@@ -335,7 +437,7 @@ impl LocalTransaction {
                     room
                 };
                 let writes = std::iter::from_fn(|| rest.next_if(&mut fits)).collect();
-                last = Some(self.leader.propose(&Command::Stage { run, writes }, [None, None])?);
+                last = Some(self.leader.propose(&Command::Stage { run, writes }, Sequel::Nothing)?);
             }
             drop(rest);
             if let Some(applied) = last {
@@ -349,7 +451,8 @@ impl LocalTransaction {
     fn unstage(&self, runs: Vec<RunId>) {
         // If the leadership has ended, the next term drops them.
         if !runs.is_empty() {
-            self.leader.propose(&Command::Unstage { runs }, [None, None]).ok();
+            let command = Command::Commit(Commit { drops: runs, ..Commit::default() });
+            self.leader.propose(&command, Sequel::Nothing).ok();
         }
     }
 }
@@ -388,6 +491,7 @@ impl Drop for Relocking<'_> {
         *mode = Mode::GaveWay(kept);
         if let Ok(mut shared) = leader.lock() {
             shared.locks.release(*owner);
+            shared.harbour.leave(*owner);
             leader.announce(&mut shared);
         }
     }
@@ -409,7 +513,7 @@ impl Transaction for LocalTransaction {
             let leader = self.leader.clone();
             let mut shared = leader.lock()?;
             self.kept_view(&mut shared);
-            shared.locks.mark_writer(self.owner);
+            shared.locks.set_role(self.owner, Role::Writer);
         }
         let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {
             return Ok(());
@@ -547,14 +651,7 @@ impl Transaction for LocalTransaction {
     async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
         let view = self.peek()?;
         let reader = Reader { env: &self.leader.env, view: &view, layers: &[] };
-        let (mut rest, mut rows) = (KeyRange::ALL, Vec::new());
-        while !rest.is_empty() {
-            let batch =
-                reader.scan(IndexId::CATALOG, &rest, Direction::Forward, BATCH_ROWS_MAX).await?;
-            batch.take_from(&mut rest, Direction::Forward);
-            rows.extend(batch.rows);
-        }
-        Ok((view.state.schema, rows))
+        Ok((view.state.schema, reader.all(IndexId::CATALOG).await?))
     }
 
     fn size(&self, index: IndexId) -> IndexSize {

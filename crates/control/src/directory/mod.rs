@@ -188,12 +188,12 @@ impl Office {
     }
 
     async fn inspect(&self) -> Result<Inspection> {
-        let usage = self.leader.usage().await?;
+        let (state, _) = self.leader.settled_state().await?;
         Ok(Inspection {
             leader: self.cluster().network().me(),
             voters: self.leader.voters(),
-            used_bytes: usage.used_bytes,
-            committed: usage.committed,
+            used_bytes: state.used_bytes(),
+            committed: state.tally.committed,
         })
     }
 

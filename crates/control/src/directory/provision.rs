@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use rookery_layout::{Layout, PartitionId, Quota, TenantId};
+use rookery_layout::{PartitionId, Quota, TenantId};
 use rookery_runtime::NodeId;
 
 use super::Office;
@@ -49,7 +49,7 @@ impl Office {
             name: name.into(),
             id: TenantId(home.0),
             quota,
-            layout: Layout::whole(home),
+            home,
             verifier,
             replicas,
             moving: None,
@@ -78,7 +78,7 @@ impl Office {
         let Some(record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
             return rows.conclude(Ok(())).await;
         };
-        rows.remove_partition(record.layout.home).await?;
+        rows.remove_partition(record.home).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
         rows.publish(&self.directory.feed, removal).await
@@ -93,8 +93,7 @@ impl Office {
         to: &str,
     ) -> Result<TenantRecord> {
         let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await?.filter(|it| it.layout.home == partition)
-        else {
+        let Some(mut record) = rows.tenant(name).await?.filter(|it| it.home == partition) else {
             return rows.conclude(Err(Error::no_database(name))).await;
         };
         let fleet = self.fleet(rows.members(SHARED).await?);

@@ -160,7 +160,7 @@ impl Office {
         tenants.sort_by_key(|record| record.moving.is_none());
         for record in tenants {
             found_work = true;
-            self.launch(record.layout.home, self.clone().move_tenant(record.name.clone())).await;
+            self.launch(record.home, self.clone().move_tenant(record.name.clone())).await;
         }
         for node in fleet.nodes().filter(|node| node.is_gone() && node.load == 0) {
             found_work = true;
@@ -195,7 +195,7 @@ impl Office {
 
     async fn move_tenant(self, name: Arc<str>) -> Result<()> {
         let Some((record, wanted)) = self.record_intent(&name).await? else { return Ok(()) };
-        self.reshape(record.layout.home, &record.holders().collect::<Vec<_>>(), &wanted).await?;
+        self.reshape(record.home, &record.holders().collect::<Vec<_>>(), &wanted).await?;
         let mut rows = Rows::locking(&self.leader).await?;
         let unchanged = |now: &TenantRecord| now.id == record.id && now.moving == record.moving;
         let Some(mut record) = rows.tenant(&name).await?.filter(unchanged) else { return Ok(()) };

@@ -12,7 +12,7 @@ use rookery_kv::{
     self as kv, Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, SequenceId,
     SequenceRule, Transaction, TransactionId, TransactionStatus, cells,
 };
-use rookery_layout::{Account, LayoutVersion, Quota, TenantId};
+use rookery_layout::{Account, Quota, TenantId};
 use rookery_runtime::{Caller, NodeId, SharedEnv, format};
 use rookery_transaction::{Leader, LocalTransaction, Receipt, Resolution, Ticket};
 use serde::{Deserialize, Serialize};
@@ -112,7 +112,7 @@ impl KvService {
         caller: Caller,
     ) -> kv::Result<()> {
         let tenant = TenantId(leader.partition().0);
-        let account = Account { tenant, quota: QUOTA, layout: LayoutVersion::default() };
+        let account = Account { tenant, quota: QUOTA };
         let mut transaction = leader.begin(Some(account))?;
         if read_only {
             transaction.declare_read_only();

@@ -79,7 +79,9 @@ impl SqlStack {
 async fn voters_of(fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>> {
     let leads = |machine| Some((machine, fleet.node(machine)?.cluster.leader(partition)?));
     let (machine, leader) = fleet.machines().find_map(leads)?;
-    fleet.on(machine, |_| async move { leader.usage().await.ok().map(|_| leader.voters()) }).await?
+    fleet
+        .on(machine, |_| async move { leader.settled_state().await.ok().map(|_| leader.voters()) })
+        .await?
 }
 
 #[async_trait]

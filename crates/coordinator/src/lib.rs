@@ -1,0 +1,116 @@
+//! Transactions across partitions, and moving rows between them.
+//!
+//! A transaction runs at the leader of one partition, its *anchor*. In a tenant with one partition
+//! that is all there is to it. In a split tenant the anchor routes each read and write by the
+//! layout (`split`, `merge`) to a `party` of ordinary local transactions, one at each partition that
+//! it touches (`participant`, `op`). They hold the locks and the writes, so two-phase locking works
+//! across partitions as it does within one. What is left is what no one partition can do:
+//!
+//! - committing at all of them or none, in one round of replication (`commit`);
+//! - a consistent snapshot, so that a reader can give way (`snapshot`);
+//! - finding deadlocks, and finishing commits whose anchor is gone (`site`, `deadlock`).
+//!
+//! Rows move by the same transactions (`relayout`, `mover`), so a move needs no recovery of its own.
+//!
+//! Left out: filters and aggregates are not pushed down, and a transaction keeps its first anchor,
+//! so a later statement whose rows lie elsewhere pays a round trip for each read.
+
+mod commit;
+mod deadlock;
+mod merge;
+mod mover;
+mod op;
+mod participant;
+mod party;
+mod relayout;
+mod report;
+mod site;
+mod snapshot;
+mod split;
+mod tenant;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rookery_cluster::{Cluster, RouteError};
+use rookery_kv as kv;
+use rookery_layout::PartitionId;
+use rookery_runtime::{NodeId, ServiceId, SharedEnv, format};
+use rookery_transaction::Owner;
+use serde::de::DeserializeOwned;
+
+use participant::{Notice, Request};
+pub use relayout::Progress;
+pub use report::{PartitionReport, Report};
+pub use tenant::{Begun, TenantTransaction};
+
+/// How long a request looks for a partition's leader.
+const SEARCH_MAX: Duration = Duration::from_secs(5);
+
+/// One node's part in all transactions across partitions.
+pub struct Coordinator {
+    cluster: Arc<Cluster>,
+    env: SharedEnv,
+    sites: Mutex<BTreeMap<PartitionId, Arc<site::Site>>>,
+    /// The split transactions that are anchored on this node.
+    anchored: Mutex<BTreeMap<Owner, Weak<snapshot::Cell>>>,
+}
+
+impl Coordinator {
+    pub fn start(cluster: &Arc<Cluster>) -> Arc<Coordinator> {
+        let (env, (sites, anchored)) = (cluster.env().clone(), Default::default());
+        let coordinator = Arc::new(Coordinator { cluster: cluster.clone(), env, sites, anchored });
+        let service = Arc::new(participant::Services(coordinator.clone()));
+        cluster.serve(ServiceId::Participant, service.clone());
+        cluster.network().serve(ServiceId::Coordinator, service);
+        coordinator
+    }
+
+    /// Asks a partition's leader, and says which node that was.
+    async fn locate<T: DeserializeOwned>(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        request: &Request,
+        patience: Duration,
+    ) -> Result<(NodeId, kv::Result<T>), RouteError> {
+        let request = format::encode(request).into();
+        let (node, reply) =
+            self.cluster.call(partition, hints, ServiceId::Participant, request, patience).await?;
+        Ok((node, decode_reply(&reply)?))
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        partition: PartitionId,
+        request: &Request,
+    ) -> kv::Result<T> {
+        self.locate(partition, &[], request, SEARCH_MAX).await.map_err(|_| kv::Error::LeaderLost)?.1
+    }
+
+    /// Asks the node at which a transaction has joined the partition.
+    async fn ask_at<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        partition: PartitionId,
+        request: &Request,
+    ) -> Result<kv::Result<T>, RouteError> {
+        let request = format::encode(request).into();
+        decode_reply(&self.cluster.call_at(node, partition, ServiceId::Participant, request).await?)
+    }
+
+    fn notify(&self, node: NodeId, notice: &Notice) {
+        self.cluster.network().send(node, ServiceId::Coordinator, format::encode(notice).into());
+    }
+
+    fn me(&self) -> NodeId {
+        self.cluster.network().me()
+    }
+}
+
+fn decode_reply<T: DeserializeOwned>(reply: &Bytes) -> Result<kv::Result<T>, RouteError> {
+    format::decode(reply).map_err(|_| RouteError::Lost)
+}

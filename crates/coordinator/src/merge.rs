@@ -1,0 +1,91 @@
+//! One ordered scan out of the scans of several partitions.
+
+use std::collections::VecDeque;
+
+use rookery_kv::{self as kv, Direction, KeyRange, Pair, Scan};
+use rookery_layout::PartitionId;
+
+use crate::op::Op;
+use crate::party::Party;
+
+/// Rows that were read ahead of a scan. It is only a cache: the scan itself says where it is.
+pub(crate) struct Merge {
+    /// The scan as it was last handed back.
+    expected: Scan,
+    sources: Vec<Source>,
+}
+
+struct Source {
+    partition: PartitionId,
+    rows: VecDeque<Pair>,
+    rest: KeyRange,
+}
+
+impl Merge {
+    pub fn new(scan: &Scan, owners: &[PartitionId]) -> Merge {
+        let source =
+            |&partition| Source { partition, rows: VecDeque::new(), rest: scan.range.clone() };
+        Merge { expected: scan.clone(), sources: owners.iter().map(source).collect() }
+    }
+
+    pub fn continues(&self, scan: &Scan) -> bool {
+        let Scan { index, range, direction, access, sees, .. } = &self.expected;
+        (index, range, direction, access, sees)
+            == (&scan.index, &scan.range, &scan.direction, &scan.access, &scan.sees)
+    }
+
+    pub fn scan(&self) -> &Scan {
+        &self.expected
+    }
+
+    /// The next rows, each with the partition that has it.
+    pub async fn next(
+        &mut self,
+        party: &mut Party,
+        scan: &mut Scan,
+    ) -> kv::Result<Vec<(PartitionId, Pair)>> {
+        self.refill(party, scan).await?;
+        let mut rows: Vec<(PartitionId, Pair)> = Vec::new();
+        // Until a source runs dry that may have more: its next key could be anything.
+        while rows.len() < scan.limit.unwrap_or(usize::MAX).max(1)
+            && self.sources.iter().all(|it| !it.rows.is_empty() || it.rest.is_empty())
+        {
+            let heads = self.sources.iter_mut().filter(|source| !source.rows.is_empty());
+            let by_key =
+                |one: &&mut Source, other: &&mut Source| one.rows[0].0.cmp(&other.rows[0].0);
+            let source = match scan.direction {
+                Direction::Forward => heads.min_by(by_key),
+                Direction::Backward => heads.max_by(by_key),
+            };
+            let Some(source) = source else { break };
+            rows.extend(source.rows.pop_front().map(|row| (source.partition, row)));
+        }
+        match rows
+            .last()
+            .filter(|_| self.sources.iter().any(|it| !it.rows.is_empty() || !it.rest.is_empty()))
+        {
+            Some((_, (last, _))) => drop(scan.range.take_through(last, scan.direction)),
+            None => scan.range = KeyRange::EMPTY,
+        }
+        self.expected = scan.clone();
+        Ok(rows)
+    }
+
+    async fn refill(&mut self, party: &mut Party, scan: &Scan) -> kv::Result<()> {
+        let dry = self.sources.iter_mut().filter(|it| it.rows.is_empty() && !it.rest.is_empty());
+        let mut dry: Vec<&mut Source> = dry.collect();
+        // Write locks are taken in one order everywhere, or two such scans would deadlock.
+        let at_once = if scan.access.writes().is_empty() { usize::MAX } else { 1 };
+        for sources in dry.chunks_mut(at_once) {
+            let op = |it: &&mut Source| {
+                (it.partition, Op::Scan(Scan { range: it.rest.clone(), ..scan.clone() }))
+            };
+            let answers = party.call_each(sources.iter().map(op).collect()).await?;
+            for (source, answer) in sources.iter_mut().zip(answers) {
+                let (rows, rest) = answer.into_rows();
+                (source.rows, source.rest) = (rows.into(), rest);
+            }
+        }
+        Ok(())
+    }
+}

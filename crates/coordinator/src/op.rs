@@ -1,0 +1,243 @@
+//! What an anchor can ask of its transaction's part at one partition.
+
+use std::time::Duration;
+
+use rookery_kv::{
+    self as kv, Access, IndexId, KeyRange, Pair, Savepoint, Scan, Sees, SequenceId, Transaction,
+    TransactionId, Wait,
+};
+use rookery_layout::Layout;
+use rookery_transaction::LocalTransaction;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+/// Goes to every part of a transaction, in order, and cannot fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Mark {
+    BeginStatement,
+    Savepoint,
+    RollbackTo(Savepoint),
+    Release(Savepoint),
+    LockTimeout(Option<Duration>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Op {
+    Mark(Mark),
+    IntendToWrite,
+    Get(Lookup),
+    /// Like `Get` if the row is here. If it is not, the answer is `Flag(false)` and nothing is locked.
+    Find(Lookup),
+    Scan(Scan),
+    Lock(Lookup, Wait),
+    LockRange(IndexId, KeyRange, Access),
+    Insert {
+        index: IndexId,
+        key: ByteBuf,
+        row: ByteBuf,
+    },
+    Update {
+        index: IndexId,
+        key: ByteBuf,
+        old: ByteBuf,
+        patch: ByteBuf,
+    },
+    Delete {
+        index: IndexId,
+        key: ByteBuf,
+        old: ByteBuf,
+    },
+    Discard(IndexId),
+    DiscardSequence(SequenceId),
+    Id,
+    ClaimIdempotencyKey(String),
+    /// Only sends what is queued.
+    Flush,
+    Reconfirm,
+    CloseGate,
+    OpenView,
+    ReopenGate,
+    KeepView,
+    /// Inserts those of the rows whose keys nobody has locked, and says which.
+    Adopt(IndexId, Vec<Pair>),
+    /// Inserts copies, without locks: the commit will have a fence up.
+    Copy(IndexId, Vec<Pair>),
+    RaiseFence {
+        patience: Duration,
+        force: bool,
+    },
+    LowerFence,
+    SetLayout(Box<Layout>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Lookup {
+    pub index: IndexId,
+    pub key: ByteBuf,
+    pub access: Access,
+    pub sees: Sees,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Done,
+    Flag(bool),
+    Flags(Vec<bool>),
+    Row(Option<ByteBuf>),
+    /// With what is left of the range.
+    Rows(Vec<Pair>, KeyRange),
+    Id(TransactionId),
+}
+
+impl Answer {
+    pub fn is_true(&self) -> bool {
+        matches!(self, Answer::Flag(true))
+    }
+
+    pub fn into_row(self) -> Option<Vec<u8>> {
+        if let Answer::Row(row) = self { row.map(ByteBuf::into_vec) } else { None }
+    }
+
+    pub fn into_rows(self) -> (Vec<Pair>, KeyRange) {
+        let Answer::Rows(rows, rest) = self else { unreachable!("a scan answers with rows") };
+        (rows, rest)
+    }
+}
+
+impl Mark {
+    pub fn apply(self, transaction: &mut LocalTransaction) {
+        match self {
+            Mark::BeginStatement => transaction.begin_statement(),
+            Mark::Savepoint => drop(transaction.savepoint()),
+            Mark::RollbackTo(savepoint) => transaction.rollback_to(savepoint),
+            Mark::Release(savepoint) => transaction.release(savepoint),
+            Mark::LockTimeout(limit) => transaction.set_lock_timeout(limit),
+        }
+    }
+}
+
+impl Op {
+    /// Whether it may take a lock. A `Find` is known to have only from its answer.
+    pub fn locks(&self) -> bool {
+        match self {
+            Op::Get(Lookup { access, .. }) | Op::Scan(Scan { access, .. }) => {
+                *access != Access::UNLOCKED
+            }
+            Op::Lock(..) | Op::LockRange(..) => true,
+            _ => self.writes(),
+        }
+    }
+
+    pub fn writes(&self) -> bool {
+        use Op::*;
+        matches!(
+            self,
+            Insert { .. } | Update { .. } | Delete { .. } | Discard(_) | DiscardSequence(_)
+        ) || matches!(self, Id | ClaimIdempotencyKey(_) | Adopt(..) | Copy(..) | SetLayout(_))
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        32 + match self {
+            Op::Insert { key, row, .. } => key.len() + row.len(),
+            Op::Update { key, old, patch, .. } => key.len() + old.len() + patch.len(),
+            Op::Delete { key, old, .. } => key.len() + old.len(),
+            _ => 0,
+        }
+    }
+
+    pub async fn apply(self, at: &mut LocalTransaction) -> kv::Result<Answer> {
+        let done = |()| Answer::Done;
+        match self {
+            Op::Mark(mark) => {
+                mark.apply(at);
+                Ok(Answer::Done)
+            }
+            Op::IntendToWrite => at.intend_to_write().await.map(done),
+            Op::Get(lookup) => get(at, &lookup).await,
+            Op::Find(lookup) => {
+                match at.get(lookup.index, &lookup.key, Access::UNLOCKED, lookup.sees).await? {
+                    Some(_) => get(at, &lookup).await,
+                    None => Ok(Answer::Flag(false)),
+                }
+            }
+            Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
+            Op::Lock(it, wait) => {
+                at.lock(it.index, &it.key, it.access, wait).await.map(Answer::Flag)
+            }
+            Op::LockRange(index, range, access) => {
+                at.lock_range(index, &range, access).await.map(done)
+            }
+            Op::Insert { index, key, row } => {
+                at.insert(index, &key, row.into_vec()).await.map(done)
+            }
+            Op::Update { index, key, old, patch } => {
+                at.update(index, &key, &old, patch.into_vec()).await.map(done)
+            }
+            Op::Delete { index, key, old } => at.delete(index, &key, &old).await.map(done),
+            Op::Discard(index) => {
+                // The catalog keeps statements out, but not a mover.
+                at.lock_range(index, &KeyRange::ALL, Access::EXCLUSIVE).await?;
+                at.discard(index);
+                Ok(Answer::Done)
+            }
+            Op::DiscardSequence(id) => at.sequence_discard(id).await.map(done),
+            Op::Id => at.id().await.map(Answer::Id),
+            Op::ClaimIdempotencyKey(key) => at.claim_idempotency_key(&key).await.map(done),
+            Op::Flush => Ok(Answer::Done),
+            Op::Reconfirm => at.reconfirm().await.map(done),
+            Op::CloseGate => at.close_gate().await.map(Answer::Flag),
+            Op::OpenView => at.open_view().map(done),
+            Op::ReopenGate => at.reopen_gate().await.map(Answer::Flag),
+            Op::KeepView => at.keep_view().map(done),
+            Op::Adopt(index, rows) => adopt(at, index, rows).await.map(Answer::Flags),
+            Op::Copy(index, rows) => at.insert_unlocked(index, rows).await.map(done),
+            Op::RaiseFence { patience, force } => {
+                at.raise_fence(patience, force).await.map(Answer::Flag)
+            }
+            Op::LowerFence => at.lower_fence().map(done),
+            Op::SetLayout(layout) => {
+                at.set_layout(&layout);
+                Ok(Answer::Done)
+            }
+        }
+    }
+
+    /// Applies queued ops and then `last`. After an error only the marks are, so that the parts of
+    /// a transaction always agree on its savepoints.
+    pub async fn apply_all(
+        queued: Vec<Op>,
+        last: Op,
+        at: &mut LocalTransaction,
+    ) -> kv::Result<Answer> {
+        let mut result = Ok(Answer::Done);
+        for op in queued.into_iter().chain([last]) {
+            match op {
+                Op::Mark(mark) => mark.apply(at),
+                op if result.is_ok() => result = op.apply(at).await,
+                _ => {}
+            }
+        }
+        result
+    }
+}
+
+async fn get(at: &mut LocalTransaction, lookup: &Lookup) -> kv::Result<Answer> {
+    let row = at.get(lookup.index, &lookup.key, lookup.access, lookup.sees).await?;
+    Ok(Answer::Row(row.map(ByteBuf::from)))
+}
+
+async fn adopt(
+    at: &mut LocalTransaction,
+    index: IndexId,
+    rows: Vec<Pair>,
+) -> kv::Result<Vec<bool>> {
+    let mut adopted = Vec::with_capacity(rows.len());
+    for (key, row) in rows {
+        let free = at.try_exclusive(index, &key).await?;
+        if free {
+            at.insert(index, &key, row).await?;
+        }
+        adopted.push(free);
+    }
+    Ok(adopted)
+}

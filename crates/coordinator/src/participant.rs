@@ -1,0 +1,131 @@
+//! What a partition's leader does for the tenant's other partitions.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rookery_cluster::LeaderService;
+use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
+use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme};
+use rookery_runtime::{Caller, NodeId, Service, format};
+use rookery_transaction::{Leader, Owner, Tally};
+use serde::{Deserialize, Serialize};
+
+use crate::Coordinator;
+use crate::op::{Answer, Op};
+use crate::site::Site;
+
+/// Each is answered with a `kv::Result`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Work { owner: Owner, join: Option<Join>, queued: Vec<Op>, op: Op },
+    Prepare(Owner, Vec<PartitionId>),
+    Inquire(Owner),
+    Decide(Owner, bool),
+    Waits,
+    Sizes,
+    Report,
+    // These go to the tenant's home.
+    ReserveIds(u32),
+    SequenceNext(SequenceId, SequenceRule),
+    SequenceState(SequenceId),
+    SequenceSet(SequenceId, SequenceState),
+    StatusOf(TransactionId),
+    Relayout(Scheme),
+    // And this to a partition that has rows to give up.
+    Move { version: LayoutVersion, index: IndexId, start: Vec<u8> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub account: Option<Account>,
+    pub version: Option<LayoutVersion>,
+}
+
+/// A notice may be lost. Each is either repeated or made up for by a site's watcher.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Notice {
+    GiveWay(Owner),
+    /// From a partition that has heard nothing of a transaction for a while.
+    StillThere(PartitionId, Owner),
+    End(PartitionId, Owner),
+    Forget(PartitionId, Owner),
+}
+
+pub(crate) struct Services(pub Arc<Coordinator>);
+
+#[async_trait]
+impl LeaderService for Services {
+    async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
+        fn reply(result: kv::Result<impl Serialize>) -> Bytes {
+            format::encode(&result).into()
+        }
+        let Ok(request) = format::decode(&request) else { return Bytes::new() };
+        let (coordinator, site) = (&self.0, self.0.site(&leader));
+        match request {
+            Request::Work { owner, join, queued, op } => {
+                reply(coordinator.work(&site, caller, owner, join, (queued, op)).await)
+            }
+            Request::Prepare(owner, writers) => reply(match site.take_guest(owner) {
+                Some(transaction) => transaction.prepare(writers, Tally::default(), None).await,
+                None => Err(kv::Error::LeaderLost),
+            }),
+            Request::Inquire(owner) => reply(leader.inquire(owner).await),
+            Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
+            Request::Waits => reply(Ok(leader.waits(std::time::Duration::ZERO))),
+            Request::Sizes => reply(Ok(&leader.state().sizes)),
+            Request::Report => reply(crate::report::own(&leader).await),
+            Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
+            Request::SequenceNext(id, rule) => reply(leader.sequence_next(id, &rule).await),
+            Request::SequenceState(id) => reply(leader.sequence_state(id).await),
+            Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
+            Request::StatusOf(id) => reply(leader.status_of(id).await),
+            Request::Relayout(target) => reply(coordinator.pursue(&site, target).await),
+            Request::Move { version, index, start } => {
+                reply(coordinator.move_batch(&site, version, index, start).await)
+            }
+        }
+    }
+}
+
+impl Service for Services {
+    fn receive(&self, from: NodeId, notice: Bytes) {
+        let site = |partition| self.0.sites.lock().get(&partition).cloned();
+        match format::decode(&notice) {
+            Ok(Notice::GiveWay(owner)) => self.0.nudged(owner),
+            Ok(Notice::StillThere(partition, owner)) => {
+                if !self.0.anchored.lock().contains_key(&owner) {
+                    self.0.notify(from, &Notice::End(partition, owner));
+                }
+            }
+            Ok(Notice::End(partition, owner)) => {
+                site(partition).iter().for_each(|it| it.end_guest(owner))
+            }
+            Ok(Notice::Forget(partition, owner)) => {
+                site(partition).iter().for_each(|it| it.leader.forget(owner))
+            }
+            Err(error) => tracing::warn!(%from, %error, "dropped a notice from a peer"),
+        }
+    }
+}
+
+impl Coordinator {
+    async fn work(
+        self: &Arc<Self>,
+        site: &Site,
+        caller: Caller,
+        owner: Owner,
+        join: Option<Join>,
+        (queued, op): (Vec<Op>, Op),
+    ) -> kv::Result<Answer> {
+        if let Some(Join { account, version }) = join {
+            let mut transaction = site.leader.join(owner, account, version).await?;
+            transaction.tether(self.nudge(caller.node, owner))?;
+            site.admit_guest(caller, transaction);
+        }
+        let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
+        let answer = Op::apply_all(queued, op, &mut transaction).await;
+        site.return_guest(transaction, self.env.now());
+        answer
+    }
+}

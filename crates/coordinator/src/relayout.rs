@@ -1,0 +1,247 @@
+//! Taking a tenant from any layout to any other, while it is in use.
+//!
+//! 1. One transaction makes the layout name both schemes, and fills the copies that the new one
+//!    calls for. From then on a key is looked for under both, and new rows go by the new one.
+//! 2. The `mover` carries the rows across, a batch to a transaction.
+//! 3. One transaction drops the old scheme.
+//!
+//! The two changes of layout are the only pauses. Each raises every fence, waits for the running
+//! transactions to end, and commits, none of which grows with the data.
+//!
+//! All that must survive a crash is in the layout and the rows. Whoever leads the home picks up from
+//! there when it is next asked, and finds the rows that have moved already gone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rookery_cluster::RouteError;
+use rookery_kv::{self as kv, Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees};
+use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot};
+use rookery_runtime::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::mover::Moved;
+use crate::op::{Answer, Op};
+use crate::participant::Request;
+use crate::party::Party;
+use crate::site::Site;
+use crate::{Coordinator, PartitionReport, SEARCH_MAX};
+
+/// The longest that a fence holds new transactions up while it waits for running ones.
+const FENCE_PATIENCE: Duration = Duration::from_millis(100);
+const FENCE_RETRY: Duration = Duration::from_millis(500);
+/// Transactions that have outlasted this many fences are aborted by the next.
+const FENCES_BEFORE_FORCE: usize = 8;
+const MOVE_RETRY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub done: bool,
+    /// Rows looked at, out of about `rows`, since the home's present leader took the move up.
+    pub rows_seen: u64,
+    pub rows: u64,
+}
+
+/// The move that a home's leader is working on.
+#[derive(Default)]
+pub(crate) struct Pursuit {
+    running: bool,
+    progress: Progress,
+}
+
+impl Coordinator {
+    /// Has a tenant work toward `target`, whose partitions must exist, after finishing any move
+    /// that is under way. Call it until it is done: that is also what resumes it after a failure.
+    /// Partitions that it has left should stay for a few minutes, to answer for their last commits.
+    pub async fn relayout(
+        &self,
+        target: &Scheme,
+        hints: &[NodeId],
+    ) -> Result<Progress, RouteError> {
+        assert_eq!(target.check(), Ok(()));
+        let request = Request::Relayout(target.clone());
+        let (_, progress) = self.locate(target.partitions[0], hints, &request, SEARCH_MAX).await?;
+        progress.map_err(|_| RouteError::Unavailable)
+    }
+
+    pub(crate) async fn pursue(
+        self: &Arc<Self>,
+        site: &Arc<Site>,
+        target: Scheme,
+    ) -> kv::Result<Progress> {
+        let (_, layout) = site.leader.settled_state().await?;
+        let mut pursuit = site.pursuit.lock();
+        let done = !pursuit.running && layout.leaving.is_none() && layout.scheme == target;
+        if !done && !std::mem::replace(&mut pursuit.running, true) {
+            pursuit.progress = Progress::default();
+            let (coordinator, site) = (self.clone(), site.clone());
+            self.env.spawn(async move {
+                if let Err(error) = coordinator.reach(&site, &target).await {
+                    tracing::info!(home = %site.leader.partition(), %error, "a move was interrupted");
+                }
+                site.pursuit.lock().running = false;
+            });
+        }
+        Ok(Progress { done, ..pursuit.progress })
+    }
+
+    async fn reach(self: &Arc<Self>, site: &Arc<Site>, target: &Scheme) -> kv::Result<()> {
+        let mut emptied = None;
+        loop {
+            let cell = self.own_party(site).await?.enrol();
+            let mut party = cell.party.lock().await;
+            let layout = party.layout.clone();
+            party.terms.version = None;
+            match &layout.leaving {
+                None if layout.scheme == *target => return Ok(()),
+                None => party.begin_move(target.clone()).await?,
+                Some(_) if emptied == Some(layout.version) => party.end_move().await?,
+                Some(leaving) => {
+                    party.disband(kv::Error::StaleLayout);
+                    self.move_rows(site, &layout, leaving).await?;
+                    emptied = Some(layout.version);
+                }
+            }
+        }
+    }
+
+    /// A transaction for Rookery's own work.
+    pub(crate) async fn own_party(self: &Arc<Self>, site: &Arc<Site>) -> kv::Result<Party> {
+        let mut party =
+            Party::new(site.clone(), self.clone(), None, site.leader.anchor(None).await?)?;
+        party.intend_to_write().await?;
+        Ok(party)
+    }
+
+    /// One pass is enough, because rows only ever leave a place where they do not belong.
+    async fn move_rows(&self, site: &Site, layout: &Layout, leaving: &Scheme) -> kv::Result<()> {
+        let mut work: BTreeMap<_, Vec<PartitionId>> = BTreeMap::new();
+        for &source in &leaving.partitions {
+            let report: PartitionReport = self.ask(source, &Request::Report).await?;
+            for (index, size) in report.sizes {
+                if !layout.is_copied(index) && !layout.scheme.places_alike(leaving, index) {
+                    site.pursuit.lock().progress.rows += size.rows.max(0) as u64;
+                    work.entry((layout.scheme.depth(index), index)).or_default().push(source);
+                }
+            }
+        }
+        for ((_, index), sources) in work {
+            try_join_all(
+                sources.into_iter().map(|source| self.empty(site, layout.version, source, index)),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn empty(
+        &self,
+        site: &Site,
+        version: LayoutVersion,
+        source: PartitionId,
+        index: IndexId,
+    ) -> kv::Result<()> {
+        let mut next = Some(Vec::new());
+        while let Some(start) = next.clone() {
+            match self.ask(source, &Request::Move { version, index, start }).await {
+                Ok(Moved { rows_seen, resume_at }) => {
+                    let progress = &mut site.pursuit.lock().progress;
+                    progress.rows_seen = (progress.rows_seen + rows_seen).min(progress.rows);
+                    next = resume_at;
+                }
+                Err(error) if site.leader.is_deposed() => return Err(error),
+                Err(_) => self.env.sleep(MOVE_RETRY).await,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Party {
+    async fn begin_move(&mut self, scheme: Scheme) -> kv::Result<()> {
+        let old = self.layout.clone();
+        let copied = |scheme: &Scheme| {
+            let listed = scheme.placements.iter().filter(|it| *it.1 == Placement::Copied);
+            listed.map(|(&index, _)| index).collect::<Vec<_>>()
+        };
+        let (mut leaving, mut uncopied) = (old.scheme.clone(), copied(&old.scheme));
+        uncopied.retain(|&index| *scheme.placement(index) != Placement::Copied);
+        leaving.placements.extend(uncopied.iter().map(|&index| (index, Placement::Whole(Slot(0)))));
+        leaving
+            .placements
+            .extend(copied(&scheme).into_iter().map(|index| (index, Placement::Copied)));
+        let version = LayoutVersion(old.version.0 + 1);
+        let new = Layout { version, scheme, leaving: Some(leaving) };
+        for index in copied(&new.scheme).into_iter().chain([IndexId::CATALOG]) {
+            self.fill_copies(index, &new.partitions()).await?;
+        }
+        self.raise_fences(&new.partitions()).await?;
+        for &partition in &old.scheme.partitions[1..] {
+            for &index in &uncopied {
+                self.post(partition, Op::Discard(index)).await?;
+            }
+        }
+        self.broadcast(&new.partitions(), Op::SetLayout(Box::new(new))).await?;
+        self.commit(None).await
+    }
+
+    /// Gives every one of `all` the rows of `index` that it lacks. Its writers wait meanwhile.
+    async fn fill_copies(&mut self, index: IndexId, all: &[PartitionId]) -> kv::Result<()> {
+        let (old, was_copied) = (self.layout.partitions(), self.layout.is_copied(index));
+        let sources = if was_copied { vec![self.anchor()] } else { old.to_vec() };
+        for source in sources {
+            let lacks =
+                |it: &PartitionId| if was_copied { !old.contains(it) } else { *it != source };
+            let takers: Vec<_> = all.iter().copied().filter(lacks).collect();
+            let (access, sees) = (Access::read(ColumnSet::ALL), Sees::EarlierStatements);
+            let mut scan = Scan {
+                index,
+                range: KeyRange::ALL,
+                direction: Direction::Forward,
+                access,
+                sees,
+                limit: None,
+            };
+            while !takers.is_empty() && !scan.range.is_empty() {
+                let rows;
+                (rows, scan.range) = self.call(source, Op::Scan(scan.clone())).await?.into_rows();
+                self.broadcast(&takers, Op::Copy(index, rows)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn end_move(&mut self) -> kv::Result<()> {
+        let (old, all) = (self.layout.clone(), self.layout.partitions());
+        let new = Layout {
+            version: LayoutVersion(old.version.0 + 1),
+            scheme: old.scheme.clone(),
+            leaving: None,
+        };
+        self.raise_fences(&all).await?;
+        for &retiring in all.iter().filter(|it| !new.scheme.partitions.contains(it)) {
+            let report: PartitionReport =
+                self.terms.coordinator.ask(retiring, &Request::Report).await?;
+            self.tally += report.tally;
+        }
+        self.broadcast(&all, Op::SetLayout(Box::new(new))).await?;
+        self.commit(None).await
+    }
+
+    async fn raise_fences(&mut self, all: &[PartitionId]) -> kv::Result<()> {
+        // Leaders are found and woken before anything is held up.
+        self.broadcast(all, Op::Flush).await?;
+        for attempt in 0.. {
+            let raise =
+                Op::RaiseFence { patience: FENCE_PATIENCE, force: attempt >= FENCES_BEFORE_FORCE };
+            if self.broadcast(all, raise).await?.iter().all(Answer::is_true) {
+                break;
+            }
+            self.broadcast(all, Op::LowerFence).await?;
+            self.terms.coordinator.env.sleep(FENCE_RETRY).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! What a tenant's partitions say of themselves.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rookery_kv::{self as kv, IndexId, IndexSize};
+use rookery_layout::{Layout, PartitionId};
+use rookery_runtime::NodeId;
+use rookery_transaction::{Leader, Tally};
+use serde::{Deserialize, Serialize};
+
+use crate::Coordinator;
+use crate::participant::Request;
+
+pub struct Report {
+    pub layout: Arc<Layout>,
+    /// Every partition of the layout, and `None` for one that could not be reached. Their tallies
+    /// add up to the tenant's, since the home takes over that of a partition that leaves.
+    pub partitions: Vec<(PartitionId, Option<(NodeId, PartitionReport)>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionReport {
+    pub voters: Vec<NodeId>,
+    pub used_bytes: u64,
+    pub sizes: BTreeMap<IndexId, IndexSize>,
+    pub tally: Tally,
+    layout: Option<Arc<Layout>>,
+}
+
+pub(crate) async fn own(leader: &Leader) -> kv::Result<PartitionReport> {
+    let (state, layout) = leader.settled_state().await?;
+    Ok(PartitionReport {
+        voters: state.members.voters.clone(),
+        used_bytes: state.used_bytes(),
+        sizes: state.sizes.clone(),
+        tally: state.tally,
+        layout: Some(layout).filter(|layout| layout.home() == leader.partition()),
+    })
+}
+
+impl Coordinator {
+    /// Returns `None` if the home cannot be reached within `patience`.
+    pub async fn report(
+        &self,
+        home: PartitionId,
+        hints: &[NodeId],
+        patience: Duration,
+    ) -> Option<Report> {
+        let ask = async |partition| {
+            let (node, report) = self
+                .locate::<PartitionReport>(partition, hints, &Request::Report, patience)
+                .await
+                .ok()?;
+            Some((node, report.ok()?))
+        };
+        let own = ask(home).await?;
+        let layout = own.1.layout.clone()?;
+        let others = layout.partitions().into_iter().filter(|&partition| partition != home);
+        let mut partitions =
+            join_all(others.map(async |partition| (partition, ask(partition).await))).await;
+        partitions.insert(0, (home, Some(own)));
+        Some(Report { layout, partitions })
+    }
+}

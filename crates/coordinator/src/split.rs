@@ -1,0 +1,587 @@
+//! A transaction in a split tenant: each read and write goes to the partitions that own its key.
+//!
+//! Where several may own a key, the row is first *found* without locking where it is not. A hit is
+//! locked where it is, and that settles the matter, since a key is in one place. A miss must lock
+//! the key at all of them, or the row could slip from one not yet asked to one already asked (H7).
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use rookery_kv::{
+    self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Savepoint, Scan, SchemaVersion, Sees,
+    SequenceId, SequenceRule, SequenceState, Transaction, TransactionId, TransactionStatus, Wait,
+    cells,
+};
+use rookery_layout::{Destination, Layout, Owners, PartitionId};
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use tokio::sync::MutexGuard;
+
+use crate::Coordinator;
+use crate::merge::Merge;
+use crate::op::{Answer, Lookup, Mark, Op};
+use crate::participant::Request;
+use crate::party::Party;
+use crate::site::Site;
+use crate::snapshot::Cell;
+
+const WHEREABOUTS_MAX: usize = 4096;
+const MERGES_MAX: usize = 4;
+
+pub(crate) struct SplitTransaction {
+    cell: Arc<Cell>,
+    coordinator: Arc<Coordinator>,
+    site: Arc<Site>,
+    router: Router,
+    /// What was asked for without waiting, and goes to the party before anything else does.
+    unsent: Vec<Unsent>,
+    savepoints: usize,
+    id: Option<TransactionId>,
+    pub wrote: bool,
+}
+
+enum Unsent {
+    Mark(Mark),
+    Discard(IndexId),
+}
+
+struct Router {
+    layout: Arc<Layout>,
+    anchor: PartitionId,
+    /// Where rows are that have several possible owners. They are locked, so they stay there.
+    whereabouts: FxHashMap<(IndexId, Vec<u8>), PartitionId>,
+    /// The statement has deleted such a row, so its own query may still see it where it was.
+    displaced: bool,
+    merges: Vec<Merge>,
+    mooring: Mooring,
+}
+
+/// A transaction that has done nothing yet would rather start where its first row is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Mooring {
+    Loose,
+    Fast,
+    BetterAt(PartitionId),
+}
+
+impl SplitTransaction {
+    pub fn new(party: Party, mooring: Mooring) -> SplitTransaction {
+        let (coordinator, site) = (party.terms.coordinator.clone(), party.terms.site.clone());
+        let (layout, anchor, (whereabouts, displaced, merges)) =
+            (party.layout.clone(), party.anchor(), Default::default());
+        let router = Router { layout, anchor, whereabouts, displaced, merges, mooring };
+        SplitTransaction {
+            cell: party.enrol(),
+            coordinator,
+            site,
+            router,
+            unsent: Vec::new(),
+            savepoints: 0,
+            id: None,
+            wrote: false,
+        }
+    }
+
+    /// Stops looking for a better anchor, and says whether one was found.
+    pub fn moor(&mut self) -> Mooring {
+        std::mem::replace(&mut self.router.mooring, Mooring::Fast)
+    }
+
+    pub fn mark(&mut self, mark: Mark) {
+        self.router.merges.clear();
+        self.unsent.push(Unsent::Mark(mark));
+    }
+
+    pub async fn party(&mut self) -> kv::Result<MutexGuard<'_, Party>> {
+        Ok(self.enter().await?.0)
+    }
+
+    async fn enter(&mut self) -> kv::Result<(MutexGuard<'_, Party>, &mut Router)> {
+        let mut party = self.cell.party.lock().await;
+        party.check()?;
+        // If this is cancelled, what is left must not be lost.
+        while let Some(unsent) = self.unsent.first() {
+            match *unsent {
+                Unsent::Mark(mark) => party.mark(mark),
+                Unsent::Discard(index) => {
+                    for partition in party.layout.partitions() {
+                        party
+                            .post(partition, Op::Discard(index))
+                            .await
+                            .inspect_err(|it| party.disband(it.clone()))?;
+                    }
+                }
+            }
+            self.unsent.remove(0);
+        }
+        Ok((party, &mut self.router))
+    }
+
+    async fn enter_to_write(&mut self) -> kv::Result<(MutexGuard<'_, Party>, &mut Router)> {
+        self.wrote = true;
+        self.router.merges.retain(|merge| merge.scan().sees == Sees::EarlierStatements);
+        self.enter().await
+    }
+
+    pub async fn call_home(&mut self, op: Op) -> kv::Result<Answer> {
+        let home = self.router.layout.home();
+        self.router.route(&[home])?;
+        self.enter_to_write().await?.0.call(home, op).await
+    }
+
+    /// For what is done outside the transaction, and so must not be done twice.
+    async fn ask_home<T: DeserializeOwned>(&mut self, request: Request) -> kv::Result<T> {
+        self.moor();
+        self.coordinator.ask(self.router.layout.home(), &request).await
+    }
+}
+
+impl Party {
+    /// Puts the party where its participants' notices can reach it.
+    pub fn enrol(self) -> Arc<Cell> {
+        let (coordinator, owner, signals) =
+            (self.terms.coordinator.clone(), self.terms.owner, self.signals.clone());
+        let cell = Arc::new(Cell { party: self.into(), signals });
+        coordinator.anchored.lock().insert(owner, Arc::downgrade(&cell));
+        cell
+    }
+
+    /// Where a new row belongs. One that has nothing to be beside stays near the transaction.
+    pub async fn destination(&mut self, destination: Destination) -> kv::Result<Owners> {
+        let (index, key) = match destination {
+            Destination::Partition(partition) => return Ok([partition][..].into()),
+            Destination::Everywhere => return Ok(self.layout.partitions()),
+            Destination::Beside(index, key) => (index, key),
+        };
+        let (layout, anchor) = (self.layout.clone(), self.anchor());
+        let mut owners = layout.owners_of_key(index, &key);
+        if owners.len() > 1 {
+            let lookup =
+                Lookup { index, key: key.into(), access: Access::UNLOCKED, sees: Sees::Everything };
+            owners = self
+                .find(&owners, Op::Get(lookup))
+                .await?
+                .map(|(partition, _)| partition)
+                .into_iter()
+                .collect();
+        }
+        let mut choices = owners.into_iter().chain([anchor, layout.home()]);
+        Ok(choices.find(|it| layout.scheme.partitions.contains(it)).into_iter().collect())
+    }
+
+    /// Asks the anchor, and then the other owners at once, until one has a row.
+    async fn find(
+        &mut self,
+        owners: &[PartitionId],
+        op: Op,
+    ) -> kv::Result<Option<(PartitionId, Vec<u8>)>> {
+        let (own, others): (Owners, Owners) =
+            owners.iter().copied().partition(|&it| it == self.anchor());
+        for asked in [own, others] {
+            self.tally.lookups_fanned_out +=
+                u64::from(asked.len() > 1 && self.terms.account.is_some());
+            let answers = self.broadcast(&asked, op.clone()).await?;
+            if let Some(found) = asked
+                .into_iter()
+                .zip(answers)
+                .find_map(|(it, answer)| Some((it, answer.into_row()?)))
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Write locks are taken in one order everywhere, or two transactions would deadlock over them.
+    async fn lock_each(
+        &mut self,
+        owners: &[PartitionId],
+        access: Access,
+        op: Op,
+    ) -> kv::Result<Vec<Answer>> {
+        if access.writes().is_empty() {
+            return self.broadcast(owners, op).await;
+        }
+        self.intend_to_write().await?;
+        let mut answers = Vec::new();
+        for &partition in owners {
+            answers.push(self.call(partition, op.clone()).await?);
+        }
+        Ok(answers)
+    }
+
+    /// Reads a copy, which makes the transaction depend on no partition in particular.
+    async fn read_copy(&mut self, op: Op) -> kv::Result<Answer> {
+        let anchor = self.anchor();
+        let touched = self.members.get(&anchor).is_some_and(|member| member.touched);
+        let answer = self.call(anchor, op).await;
+        self.members.entry(anchor).and_modify(|member| member.touched = touched);
+        answer
+    }
+}
+
+impl Router {
+    fn route(&mut self, owners: &[PartitionId]) -> kv::Result<()> {
+        self.mooring = match (self.mooring, owners) {
+            (Mooring::Loose, &[owner]) if owner != self.anchor => Mooring::BetterAt(owner),
+            (Mooring::BetterAt(_), _) => self.mooring,
+            _ => Mooring::Fast,
+        };
+        if self.mooring == Mooring::Fast { Ok(()) } else { Err(kv::Error::StaleLayout) }
+    }
+
+    fn reads_copy(&self, index: IndexId, access: Access) -> bool {
+        access.writes().is_empty() && self.layout.is_copied(index)
+    }
+
+    fn remember(&mut self, index: IndexId, key: &[u8], partition: PartitionId) {
+        if self.whereabouts.len() >= WHEREABOUTS_MAX {
+            self.whereabouts.clear();
+        }
+        self.whereabouts.insert((index, key.to_vec()), partition);
+    }
+
+    fn may_remember(&self, index: IndexId, access: Access, sees: Sees) -> bool {
+        access != Access::UNLOCKED
+            && (sees == Sees::Everything || !self.displaced)
+            && !self.layout.is_copied(index)
+    }
+
+    async fn get(
+        &mut self,
+        party: &mut Party,
+        lookup: Lookup,
+    ) -> kv::Result<Option<(PartitionId, Vec<u8>)>> {
+        let Lookup { index, access, sees, .. } = lookup;
+        if self.reads_copy(index, access) {
+            return Ok(party
+                .read_copy(Op::Get(lookup))
+                .await?
+                .into_row()
+                .map(|row| (self.anchor, row)));
+        }
+        let owners = self.layout.owners_of_key(index, &lookup.key);
+        self.route(&owners)?;
+        if !access.writes().is_empty() {
+            party.intend_to_write().await?;
+        }
+        let mut found = None;
+        if owners.len() > 1 && !self.layout.is_copied(index) {
+            let known = self.whereabouts.get(&(index, lookup.key.to_vec())).copied();
+            let asked = known.as_ref().map_or(&owners[..], std::slice::from_ref);
+            found = party.find(asked, Op::Find(lookup.clone())).await?;
+        }
+        if found.is_none() {
+            let answers = party.lock_each(&owners, access, Op::Get(lookup.clone())).await?;
+            found =
+                owners.iter().zip(answers).find_map(|(&it, answer)| Some((it, answer.into_row()?)));
+        }
+        if let Some((partition, _)) =
+            found.as_ref().filter(|_| owners.len() > 1 && self.may_remember(index, access, sees))
+        {
+            self.remember(index, &lookup.key, *partition);
+        }
+        Ok(found)
+    }
+
+    /// The partitions that have a row which is known to exist.
+    async fn holders(
+        &mut self,
+        party: &mut Party,
+        index: IndexId,
+        key: &[u8],
+    ) -> kv::Result<Owners> {
+        let owners = self.layout.owners_of_key(index, key);
+        self.route(&owners)?;
+        if owners.len() == 1 || self.layout.is_copied(index) {
+            return Ok(owners);
+        }
+        if let Some(&known) = self.whereabouts.get(&(index, key.to_vec())) {
+            return Ok([known][..].into());
+        }
+        let found = self.get(party, lookup(index, key, Access::EXISTS, Sees::Everything)).await?;
+        Ok(found.map(|(partition, _)| partition).into_iter().collect())
+    }
+
+    async fn insert(
+        &mut self,
+        party: &mut Party,
+        index: IndexId,
+        key: &[u8],
+        row: Vec<u8>,
+    ) -> kv::Result<()> {
+        let mut destination = self.layout.scheme.destination(index, key, &row);
+        if let Destination::Beside(parent, key) = &destination
+            && let Some(known) = self.whereabouts.get(&(*parent, key.clone()))
+            && self.layout.scheme.partitions.contains(known)
+        {
+            destination = Destination::Partition(*known);
+        }
+        let partitions = party.destination(destination).await?;
+        self.route(&partitions)?;
+        if let ([partition], 2..) = (&partitions[..], self.layout.owners_of_key(index, key).len()) {
+            self.remember(index, key, *partition);
+        }
+        post_each(
+            party,
+            &partitions,
+            Op::Insert { index, key: key.to_vec().into(), row: row.into() },
+        )
+        .await
+    }
+
+    async fn delete(
+        &mut self,
+        party: &mut Party,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+    ) -> kv::Result<()> {
+        let holders = self.holders(party, index, key).await?;
+        self.whereabouts.remove(&(index, key.to_vec()));
+        self.displaced = true;
+        post_each(
+            party,
+            &holders,
+            Op::Delete { index, key: key.to_vec().into(), old: old.to_vec().into() },
+        )
+        .await
+    }
+}
+
+fn lookup(index: IndexId, key: &[u8], access: Access, sees: Sees) -> Lookup {
+    Lookup { index, key: key.to_vec().into(), access, sees }
+}
+
+async fn post_each(party: &mut Party, partitions: &[PartitionId], op: Op) -> kv::Result<()> {
+    for (&partition, op) in partitions.iter().zip(std::iter::repeat_n(op, partitions.len())) {
+        party.post(partition, op).await?;
+    }
+    Ok(())
+}
+
+#[async_trait]
+impl Transaction for SplitTransaction {
+    fn begin_statement(&mut self) {
+        self.router.displaced = false;
+        self.mark(Mark::BeginStatement);
+    }
+
+    async fn intend_to_write(&mut self) -> kv::Result<()> {
+        self.party().await?.intend_to_write().await?;
+        self.site.stock_ids(&self.coordinator, self.router.layout.home()).await
+    }
+
+    async fn get(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        sees: Sees,
+    ) -> kv::Result<Option<Vec<u8>>> {
+        let (mut party, router) = self.enter().await?;
+        Ok(router.get(&mut party, lookup(index, key, access, sees)).await?.map(|(_, row)| row))
+    }
+
+    async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
+        if scan.range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut party, router) = self.enter().await?;
+        let Scan { index, access, sees, .. } = *scan;
+        if !access.writes().is_empty() {
+            party.intend_to_write().await?;
+        }
+        let owners = router.layout.owners_of_range(index, &scan.range);
+        if router.layout.is_copied(index) {
+            if !router.reads_copy(index, access) {
+                router.route(&owners)?;
+                party
+                    .lock_each(&owners, access, Op::LockRange(index, scan.range.clone(), access))
+                    .await?;
+            }
+            let rows;
+            (rows, scan.range) = party.read_copy(Op::Scan(scan.clone())).await?.into_rows();
+            return Ok(rows);
+        }
+        router.route(&owners)?;
+        let known = router.merges.iter().position(|merge| merge.continues(scan));
+        let mut merge =
+            known.map_or_else(|| Merge::new(scan, &owners), |at| router.merges.remove(at));
+        let rows = merge.next(&mut party, scan).await?;
+        if !scan.range.is_empty() {
+            router.merges.truncate(MERGES_MAX - 1);
+            router.merges.insert(0, merge);
+        }
+        if router.may_remember(index, access, sees)
+            && rows.first().is_some_and(|it| router.layout.owners_of_key(index, &it.1.0).len() > 1)
+        {
+            rows.iter().for_each(|(partition, (key, _))| router.remember(index, key, *partition));
+        }
+        Ok(rows.into_iter().map(|(_, row)| row).collect())
+    }
+
+    async fn lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        wait: Wait,
+    ) -> kv::Result<bool> {
+        if wait == Wait::Yes {
+            return self.get(index, key, access, Sees::Everything).await.map(|_| true);
+        }
+        let (mut party, router) = self.enter().await?;
+        party.intend_to_write().await?;
+        let op = Op::Lock(lookup(index, key, access, Sees::Everything), wait);
+        if router.reads_copy(index, access) {
+            return Ok(party.read_copy(op).await?.is_true());
+        }
+        let owners = router.layout.owners_of_key(index, key);
+        router.route(&owners)?;
+        for partition in owners {
+            if !party.call(partition, op.clone()).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn lock_range(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        access: Access,
+    ) -> kv::Result<()> {
+        let (mut party, router) = self.enter().await?;
+        let op = Op::LockRange(index, range.clone(), access);
+        if router.reads_copy(index, access) {
+            return party.read_copy(op).await.map(drop);
+        }
+        let owners = router.layout.owners_of_range(index, range);
+        router.route(&owners)?;
+        party.lock_each(&owners, access, op).await.map(drop)
+    }
+
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
+        self.site.stock_ids(&self.coordinator, self.router.layout.home()).await?;
+        let (mut party, router) = self.enter_to_write().await?;
+        router.insert(&mut party, index, key, row).await
+    }
+
+    async fn update(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+        patch: Vec<u8>,
+    ) -> kv::Result<()> {
+        let (mut party, router) = self.enter_to_write().await?;
+        // A row that changes its family goes to its new one, and for that all of it is needed.
+        if router.layout.scheme.placement(index).is_moved_by(&patch)
+            && let Some((_, old)) = router
+                .get(&mut party, lookup(index, key, Access::EXCLUSIVE, Sees::Everything))
+                .await?
+        {
+            router.delete(&mut party, index, key, &old).await?;
+            return router.insert(&mut party, index, key, cells::merge(&old, &patch)).await;
+        }
+        let holders = router.holders(&mut party, index, key).await?;
+        let op = Op::Update {
+            index,
+            key: key.to_vec().into(),
+            old: old.to_vec().into(),
+            patch: patch.into(),
+        };
+        post_each(&mut party, &holders, op).await
+    }
+
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> kv::Result<()> {
+        let (mut party, router) = self.enter_to_write().await?;
+        router.delete(&mut party, index, key, old).await
+    }
+
+    fn discard(&mut self, index: IndexId) {
+        self.wrote = true;
+        self.unsent.push(Unsent::Discard(index));
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        self.mark(Mark::Savepoint);
+        self.savepoints += 1;
+        Savepoint(self.savepoints)
+    }
+
+    fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.router.whereabouts.clear();
+        self.savepoints = savepoint.0;
+        self.mark(Mark::RollbackTo(savepoint));
+    }
+
+    fn release(&mut self, savepoint: Savepoint) {
+        self.savepoints = savepoint.0 - 1;
+        self.mark(Mark::Release(savepoint));
+    }
+
+    fn schema_version(&mut self) -> kv::Result<SchemaVersion> {
+        let present = self.site.leader.state().schema;
+        Ok(self.cell.signals.schema.lock().unwrap_or(present))
+    }
+
+    async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
+        self.party().await?.here()?.read_catalog().await
+    }
+
+    fn size(&self, index: IndexId) -> IndexSize {
+        match self.router.layout.is_copied(index) {
+            true => self.site.leader.state().sizes.get(&index).copied().unwrap_or_default(),
+            false => self.site.size(index),
+        }
+    }
+
+    fn unique_id(&mut self) -> kv::Result<u64> {
+        self.site.unique_id(self.router.layout.home())
+    }
+
+    async fn sequence_next(
+        &mut self,
+        id: SequenceId,
+        rule: &SequenceRule,
+    ) -> kv::Result<Option<i64>> {
+        self.ask_home(Request::SequenceNext(id, *rule)).await
+    }
+
+    async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
+        self.ask_home(Request::SequenceState(id)).await
+    }
+
+    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {
+        self.ask_home(Request::SequenceSet(id, state)).await
+    }
+
+    async fn sequence_discard(&mut self, id: SequenceId) -> kv::Result<()> {
+        self.call_home(Op::DiscardSequence(id)).await.map(drop)
+    }
+
+    async fn id(&mut self) -> kv::Result<TransactionId> {
+        if let Some(id) = self.id {
+            return Ok(id);
+        }
+        let Answer::Id(id) = self.call_home(Op::Id).await? else {
+            unreachable!("it was asked for")
+        };
+        Ok(*self.id.insert(id))
+    }
+
+    fn id_if_assigned(&self) -> Option<TransactionId> {
+        self.id
+    }
+
+    async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
+        self.ask_home(Request::StatusOf(id)).await
+    }
+
+    async fn yield_now(&mut self) {
+        self.coordinator.env.yield_now().await;
+    }
+}

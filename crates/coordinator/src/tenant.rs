@@ -1,0 +1,126 @@
+//! A tenant's transaction, whether or not the tenant is split.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rookery_kv::{self as kv, Transaction};
+use rookery_layout::{Account, PartitionId};
+use rookery_transaction::{Leader, LocalTransaction, Receipt};
+
+use crate::Coordinator;
+use crate::op::{Mark, Op};
+use crate::party::Party;
+use crate::split::{Mooring, SplitTransaction};
+
+/// Dropping it rolls it back. The methods are those of [`LocalTransaction`].
+pub struct TenantTransaction(Kind);
+
+#[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
+enum Kind {
+    Whole(LocalTransaction),
+    Split(Box<SplitTransaction>),
+}
+
+#[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
+pub enum Begun {
+    Here(TenantTransaction),
+    /// The partition has no part in the tenant any longer. This is its home.
+    Elsewhere(PartitionId),
+}
+
+impl Coordinator {
+    /// Begins a transaction anchored at `leader`. If it is `loose`, and the first row that it needs
+    /// turns out to be elsewhere, it fails, and [`TenantTransaction::moor`] says where that is.
+    pub async fn begin(
+        self: &Arc<Self>,
+        leader: &Arc<Leader>,
+        account: Account,
+        loose: bool,
+    ) -> kv::Result<Begun> {
+        self.attend(leader);
+        let (mut transaction, anchorage) = leader.anchor(Some(account)).await?;
+        let layout = anchorage.layout();
+        if layout.is_whole() && layout.home() == leader.partition() {
+            transaction.moor(anchorage);
+            return Ok(Begun::Here(TenantTransaction(Kind::Whole(transaction))));
+        }
+        // One that is being emptied still works, but is a poor place to start.
+        if !layout.scheme.partitions.contains(&leader.partition()) {
+            return Ok(Begun::Elsewhere(layout.home()));
+        }
+        let site = self.site(leader);
+        site.anchoring.store(true, Ordering::Relaxed);
+        transaction.charge_to(site.share(account, leader.partition()));
+        let party = Party::new(site, self.clone(), Some(account), (transaction, anchorage))?;
+        let split =
+            SplitTransaction::new(party, if loose { Mooring::Loose } else { Mooring::Fast });
+        Ok(Begun::Here(TenantTransaction(Kind::Split(Box::new(split)))))
+    }
+}
+
+impl TenantTransaction {
+    pub fn kv(&mut self) -> &mut dyn Transaction {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole,
+            Kind::Split(split) => &mut **split,
+        }
+    }
+
+    /// Ties the transaction to its anchor. If it has already failed for want of a better one,
+    /// returns that instead.
+    pub fn moor(&mut self) -> Option<PartitionId> {
+        let Kind::Split(split) = &mut self.0 else { return None };
+        if let Mooring::BetterAt(partition) = split.moor() { Some(partition) } else { None }
+    }
+
+    /// A split transaction starts with locks even so: a snapshot would pause every writer, and most
+    /// readers are done before they are in anyone's way.
+    pub fn declare_read_only(&mut self) {
+        if let Kind::Whole(whole) = &mut self.0 {
+            whole.declare_read_only();
+        }
+    }
+
+    pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.set_lock_timeout(limit),
+            Kind::Split(split) => split.mark(Mark::LockTimeout(limit)),
+        }
+    }
+
+    pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.claim_idempotency_key(key).await,
+            Kind::Split(split) => {
+                split.intend_to_write().await?;
+                split.call_home(Op::ClaimIdempotencyKey(key.to_owned())).await.map(drop)
+            }
+        }
+    }
+
+    /// Call it after every statement, before its result goes out. It also reports the errors of
+    /// the statement's last writes.
+    pub async fn confirm(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.confirm().await,
+            Kind::Split(split) => Box::pin(async { split.party().await?.confirm().await }).await,
+        }
+    }
+
+    pub fn has_writes(&self) -> bool {
+        match &self.0 {
+            Kind::Whole(whole) => whole.has_writes(),
+            Kind::Split(split) => split.wrote,
+        }
+    }
+
+    pub async fn commit(self, receipt: Option<Receipt>) -> kv::Result<()> {
+        match self.0 {
+            Kind::Whole(whole) => whole.commit(receipt).await,
+            Kind::Split(mut split) => {
+                Box::pin(async { split.party().await?.commit(receipt).await }).await
+            }
+        }
+    }
+}

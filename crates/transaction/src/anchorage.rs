@@ -1,0 +1,234 @@
+//! Where a transaction starts, and the two things that can hold it up there.
+//!
+//! Every transaction of a tenant is *anchored* at one of its partitions, from its beginning until
+//! its commit is applied everywhere. That gives each partition two levers:
+//!
+//! - The **fence** stops new transactions from anchoring. With every fence up and nothing anchored,
+//!   the layout can change under nobody. So a transaction sees one layout from start to end.
+//! - The **gate** stops commits. A commit passes it once it holds all its locks, before it frees
+//!   any, and is inside until it is applied everywhere. With every gate closed and empty, the
+//!   partitions' views together are one consistent state, with no clock or version to tell so.
+//!
+//! Both are in memory, so a new leader starts with every unfinished commit in its rows inside the
+//! gate, and with the fence up if one of them changes the layout (hazard H4).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_kv::{self as kv, IndexId};
+use rookery_layout::{Account, Layout};
+use rookery_runtime::Moment;
+
+use crate::leader::Shared;
+use crate::prepared::STUCK_AFTER;
+use crate::{Leader, LocalTransaction, Owner};
+
+pub(crate) const LAYOUT: IndexId = IndexId(6);
+
+/// A gate reopens by itself after this long, which voids the snapshot that closed it.
+const CLOSURE_MAX: Duration = Duration::from_millis(200);
+/// Later snapshots share a pause until it is this old, and must then let the writers through.
+const SHARED_PAUSE_MAX: Duration = Duration::from_millis(30);
+/// How long a fence waits for transactions that have only read, before they must give way.
+const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
+
+#[derive(Default)]
+pub(crate) struct Harbour {
+    /// Whether each anchored transaction is inside the gate.
+    anchored: BTreeMap<Owner, bool>,
+    inside: usize,
+    /// Who has closed the gate, and until when.
+    closures: Vec<(Owner, Moment)>,
+    closed_at: Moment,
+    pub fence: Option<Owner>,
+}
+
+impl Harbour {
+    pub fn anchor(&mut self, owner: Owner, inside: bool) {
+        let was_inside = self.anchored.insert(owner, inside) == Some(true);
+        self.inside = self.inside + usize::from(inside) - usize::from(was_inside);
+    }
+
+    pub fn leave(&mut self, owner: Owner) {
+        self.inside -= usize::from(self.anchored.remove(&owner) == Some(true));
+    }
+
+    /// Takes back whatever `owner` has closed, and returns whether there was anything.
+    pub fn lift(&mut self, owner: Owner) -> bool {
+        let closures = self.closures.len();
+        self.closures.retain(|&(closer, _)| closer != owner);
+        self.fence.take_if(|fence| *fence == owner).is_some() || self.closures.len() < closures
+    }
+
+    fn is_watched(&self) -> bool {
+        self.fence.is_some() || !self.closures.is_empty()
+    }
+
+    fn is_closed(&mut self, now: Moment) -> bool {
+        self.closures.retain(|&(_, until)| now < until);
+        !self.closures.is_empty()
+    }
+
+    fn is_closed_by(&self, owner: Owner) -> bool {
+        self.closures.iter().any(|&(closer, _)| closer == owner)
+    }
+
+    /// The anchored transactions but `owner` that are not committing.
+    fn running(&self, owner: Owner) -> Vec<Owner> {
+        let running = self.anchored.iter().filter(|&(&it, &inside)| it != owner && !inside);
+        running.map(|(&it, _)| it).collect()
+    }
+}
+
+/// A transaction's place at its anchor, which it keeps until this is dropped.
+pub struct Anchorage {
+    leader: Arc<Leader>,
+    owner: Owner,
+    layout: Arc<Layout>,
+}
+
+impl Leader {
+    /// Begins a transaction that is anchored here, under the layout that the anchorage holds.
+    pub async fn anchor(
+        self: &Arc<Self>,
+        account: Option<Account>,
+    ) -> kv::Result<(LocalTransaction, Anchorage)> {
+        let mut give_up = None;
+        let (transaction, layout) = self
+            .until(|shared| {
+                if shared.harbour.fence.is_some() {
+                    let now = self.env.now();
+                    return (now >= *give_up.get_or_insert(now + STUCK_AFTER))
+                        .then_some(Err(kv::Error::StaleLayout));
+                }
+                Some(self.open_transaction(shared, None, account).map(|transaction| {
+                    shared.harbour.anchor(transaction.owner(), false);
+                    (transaction, shared.layout.clone())
+                }))
+            })
+            .await??;
+        let anchorage = Anchorage { leader: self.clone(), owner: transaction.owner(), layout };
+        Ok((transaction, anchorage))
+    }
+}
+
+impl Anchorage {
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// For a transaction that reads a snapshot from now on, and so minds no change of layout.
+    pub fn leave(&self) {
+        if let Ok(mut shared) = self.leader.lock() {
+            shared.harbour.leave(self.owner);
+            if shared.harbour.is_watched() {
+                self.leader.changed();
+            }
+        }
+    }
+
+    /// For one that has left, and wants to write after all.
+    pub async fn rejoin(&self) -> kv::Result<()> {
+        let rejoin = |shared: &mut Shared| {
+            if shared.layout.version != self.layout.version {
+                return Some(Err(kv::Error::StaleLayout));
+            }
+            shared.harbour.fence.is_none().then(|| shared.harbour.anchor(self.owner, false)).map(Ok)
+        };
+        self.leader.until(rejoin).await?
+    }
+
+    pub async fn pass_gate(&self) -> kv::Result<()> {
+        let pass = |shared: &mut Shared| {
+            match shared.harbour.anchored.get(&self.owner) {
+                None => return Some(Err(kv::Error::StaleLayout)),
+                Some(true) => return Some(Ok(())),
+                Some(false) => {}
+            }
+            let closed =
+                shared.harbour.is_watched() && shared.harbour.is_closed(self.leader.env.now());
+            (!closed).then(|| shared.harbour.anchor(self.owner, true)).map(Ok)
+        };
+        self.leader.until(pass).await?
+    }
+}
+
+impl Drop for Anchorage {
+    fn drop(&mut self) {
+        self.leave();
+    }
+}
+
+/// What a transaction does at each partition to take a snapshot, or to change the layout.
+impl LocalTransaction {
+    /// Closes the gate and waits until it is empty. Returns false if that is not to be had now.
+    pub async fn close_gate(&mut self) -> kv::Result<bool> {
+        let (leader, owner, now) = (&self.leader, self.owner(), self.leader.env.now());
+        {
+            let harbour = &mut leader.lock()?.harbour;
+            if !harbour.is_closed(now) {
+                harbour.closed_at = now;
+            } else if now - harbour.closed_at > SHARED_PAUSE_MAX {
+                return Ok(false);
+            }
+            harbour.closures.push((owner, now + CLOSURE_MAX));
+        }
+        let emptied = |shared: &mut Shared| {
+            let held =
+                shared.harbour.is_closed(leader.env.now()) && shared.harbour.is_closed_by(owner);
+            (!held || shared.harbour.inside == 0).then_some(held)
+        };
+        leader.until(emptied).await
+    }
+
+    /// Returns whether the gate has been closed all along, at the one true leader (H4).
+    pub async fn reopen_gate(&mut self) -> kv::Result<bool> {
+        let held = {
+            let harbour = &mut self.leader.lock()?.harbour;
+            // A closure that has run out still held, if no commit has come by to notice.
+            let held = harbour.is_closed_by(self.owner());
+            harbour.closures.retain(|&(closer, _)| closer != self.owner());
+            held
+        };
+        self.leader.changed();
+        self.reconfirm().await.map(|()| held)
+    }
+
+    /// Raises the fence, and waits for at most `patience` until nothing else is anchored here.
+    /// With `force`, transactions that still run by then are aborted. The fence stays up until
+    /// it is lowered or this transaction is over.
+    pub async fn raise_fence(&mut self, patience: Duration, force: bool) -> kv::Result<bool> {
+        let (leader, owner, began) = (&self.leader, self.owner(), self.leader.env.now());
+        let drained = |shared: &mut Shared| {
+            let waited = leader.env.now() - began;
+            if *shared.harbour.fence.get_or_insert(owner) != owner {
+                return (waited >= patience).then_some(false);
+            }
+            for running in shared.harbour.running(owner) {
+                if waited >= FENCE_READERS_AFTER {
+                    shared.locks.ask_to_give_way(running);
+                    leader.announce(shared);
+                }
+                if waited >= patience && force && shared.harbour.anchored.contains_key(&running) {
+                    shared.harbour.leave(running);
+                    leader.wound_locked(shared, running, kv::Error::StaleLayout);
+                }
+            }
+            let drained = shared.harbour.anchored.keys().all(|&it| it == owner);
+            (drained || waited >= patience * (1 + u32::from(force))).then_some(drained)
+        };
+        leader.until(drained).await
+    }
+
+    pub fn lower_fence(&mut self) -> kv::Result<()> {
+        self.leader.lock()?.harbour.lift(self.owner());
+        self.leader.changed();
+        Ok(())
+    }
+
+    /// The fence must be up here and at every other partition, and the commit must be prepared.
+    pub fn set_layout(&mut self, layout: &Layout) {
+        self.put_record(LAYOUT, &[], layout);
+    }
+}

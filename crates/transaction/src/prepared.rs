@@ -1,0 +1,281 @@
+//! A partition's part in a commit across partitions.
+//!
+//! To *prepare* is to commit one row that holds the transaction's writes and the list of all its
+//! writing partitions, and to keep its locks. The transaction has committed exactly when every one
+//! of those partitions has prepared, so there is no decision to log first, and no coordinator to
+//! lose: any of them can ask the rest and finish it.
+//!
+//! C1. A new leader takes the write locks of every prepared row before it serves anyone.
+//! C2. A leader that says a transaction is absent has first made sure that it can never prepare.
+//! C3. A committed row is kept until all the partitions have committed, so that "absent" never
+//!     reaches one that is still in doubt about a commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange, TransactionId, cells};
+use rookery_layout::{Layout, PartitionId};
+use rookery_partition::{Change, Command, Commit, Tally, Write};
+use rookery_runtime::{Moment, format};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::anchorage::LAYOUT;
+use crate::leader::{Hold, Sequel, Shared};
+use crate::locks::Claim;
+use crate::outcome::decode;
+use crate::read::Reader;
+use crate::{Leader, LocalTransaction, Owner, Receipt};
+
+const PREPARED: IndexId = IndexId(7);
+
+/// A prepared transaction lingers only while one of its partitions is down. Those that wait for it
+/// give up after this long, with an error that they can retry.
+pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+/// What a partition can say of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Prepared,
+    Committed,
+    /// It is not prepared and never will be, unless it committed everywhere and was forgotten.
+    Absent,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    writers: Vec<PartitionId>,
+    /// `None` once committed.
+    intent: Option<Intent>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Intent {
+    id: Option<TransactionId>,
+    /// What is written without being listed: staged rows, and indexes to discard.
+    ranges: Vec<(IndexId, KeyRange)>,
+    commit: ByteBuf,
+}
+
+pub(crate) struct Prepared {
+    record: Arc<Record>,
+    holds: [Option<Hold>; 2],
+    /// An entry that changes the record is in flight.
+    busy: bool,
+    /// `None` if it was found in the rows, and so is nobody's business until somebody makes it.
+    since: Option<Moment>,
+}
+
+impl Intent {
+    fn commit(&self) -> kv::Result<Commit<'_>> {
+        format::decode(&self.commit).map_err(|error| kv::Error::Disk(error.to_string()))
+    }
+}
+
+fn layout_written(commit: &Commit<'_>) -> kv::Result<Option<Arc<Layout>>> {
+    match commit.writes.iter().find(|write| write.index == LAYOUT) {
+        Some(Write { change: Change::Put(row), .. }) => decode(row).map(Some),
+        _ => Ok(None),
+    }
+}
+
+impl LocalTransaction {
+    /// Any error but [`kv::Error::OutcomeUnknown`] means that this partition will never prepare.
+    pub async fn prepare(
+        mut self,
+        writers: Vec<PartitionId>,
+        tally: Tally,
+        receipt: Option<Receipt>,
+    ) -> kv::Result<()> {
+        let (leader, owner, id) =
+            (self.leader.clone(), self.owner(), kv::Transaction::id_if_assigned(&self));
+        let mut lane = self.record_outcome(receipt).await?;
+        let all = self.buffer.flatten();
+        let staged = all.runs.iter().flat_map(|run| run.bounds.clone());
+        let ranges =
+            staged.chain(all.discards.iter().map(|&index| (index, KeyRange::ALL))).collect();
+        let commit = all.to_commit(tally);
+        let intent = Intent { id, ranges, commit: format::encode(&commit).into() };
+        let record = Arc::new(Record { writers, intent: Some(intent) });
+        let (key, row) = (owner.key(), cells::single(&format::encode(&*record)));
+        let write = Write { index: PREPARED, key: &key, change: Change::Put(&row) };
+        let command = format::encode(&Command::Commit(Commit {
+            writes: vec![write],
+            pins: commit.runs,
+            ..Commit::default()
+        }));
+        let applied = {
+            let mut shared = leader.lock()?;
+            shared.check_unwounded(owner)?;
+            let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
+            shared.prepared.insert(
+                owner,
+                Prepared { record, holds, busy: true, since: Some(leader.env.now()) },
+            );
+            leader.propose_locked(&mut shared, command, Sequel::Prepared(owner))
+        };
+        applied.await.map_err(|_| kv::Error::OutcomeUnknown)
+    }
+}
+
+impl Leader {
+    /// Takes over from earlier leaders (C1). It must have succeeded before any other call.
+    pub async fn open(&self) -> kv::Result<()> {
+        self.opened.get_or_try_init(|| self.inherit()).await.copied()
+    }
+
+    async fn inherit(&self) -> kv::Result<()> {
+        let view = self.view(&mut *self.lock()?);
+        let reader = Reader { env: &self.env, view: &view, layers: &[] };
+        let layout = reader.get(LAYOUT, &[]).await?.map(|row| decode(&row)).transpose()?;
+        let rows = reader.all(PREPARED).await?;
+        let mut shared = self.lock()?;
+        if let Some(layout) = layout {
+            shared.layout = layout;
+        }
+        for (key, row) in rows {
+            let (owner, record) = (Owner::from_key(&key), Arc::<Record>::new(decode(&row)?));
+            let hold = record.intent.as_ref().map(|it| shared.relock(owner, it)).transpose()?;
+            shared.harbour.anchor(owner, true);
+            shared
+                .prepared
+                .insert(owner, Prepared { record, holds: [hold, None], busy: false, since: None });
+        }
+        Ok(())
+    }
+
+    /// The transactions that have lain here for `age` or were inherited, and their writers.
+    pub fn unfinished(&self, age: Duration) -> Vec<(Owner, Vec<PartitionId>)> {
+        let (shared, now) = (self.shared.lock(), self.env.now());
+        let old = shared
+            .prepared
+            .iter()
+            .filter(|(_, it)| it.since.is_none_or(|since| now - since >= age));
+        old.map(|(&owner, it)| (owner, it.record.writers.clone())).collect()
+    }
+
+    pub async fn inquire(&self, owner: Owner) -> kv::Result<Standing> {
+        let standing = |shared: &mut Shared| match shared.prepared.get(&owner) {
+            Some(Prepared { busy: true, .. }) => None,
+            Some(Prepared { record, .. }) if record.intent.is_some() => Some(Standing::Prepared),
+            Some(_) => Some(Standing::Committed),
+            None => {
+                self.wound_locked(shared, owner, kv::Error::LeaderLost);
+                Some(Standing::Absent)
+            }
+        };
+        let standing = self.until(standing).await?;
+        // Only a leader that gave the transaction its locks can prepare it. Earlier ones have had
+        // their say in our log, and this shows that there is no later one.
+        self.confirm().await.map(|()| standing)
+    }
+
+    /// Applies or drops what `owner` prepared here, unless that is done already.
+    pub async fn decide(&self, owner: Owner, commits: bool) -> kv::Result<()> {
+        let take = |shared: &mut Shared| match shared.prepared.get_mut(&owner) {
+            Some(Prepared { busy: true, .. }) => None,
+            Some(prepared) if prepared.record.intent.is_some() => {
+                prepared.busy = true;
+                Some(Some((prepared.record.clone(), std::mem::take(&mut shared.forgotten))))
+            }
+            _ => Some(None),
+        };
+        let Some((record, forgotten)) = self.until(take).await? else {
+            // A deposed leader may just never have heard of it.
+            return self.confirm().await;
+        };
+        let mut commit = record.intent.as_ref().expect("it was checked").commit()?;
+        let committed = Record { writers: record.writers.clone(), intent: None };
+        let (key, row) = (owner.key(), cells::single(&format::encode(&committed)));
+        let forgotten: Vec<_> = forgotten.into_iter().map(Owner::key).collect();
+        if !commits {
+            commit = Commit { drops: commit.runs, ..Commit::default() };
+        }
+        let sequel = Sequel::Decided { owner, commits, layout: layout_written(&commit)? };
+        let change = if commits { Change::Put(&row) } else { Change::Delete };
+        commit.writes.push(Write { index: PREPARED, key: &key, change });
+        commit.writes.extend(forgotten.iter().map(|key| Write {
+            index: PREPARED,
+            key,
+            change: Change::Delete,
+        }));
+        self.propose(&Command::Commit(commit), sequel)?.await.map_err(|_| kv::Error::LeaderLost)
+    }
+
+    /// Call it only when every writer has committed `owner` (C3). Its row goes with a later entry.
+    pub fn forget(&self, owner: Owner) {
+        let Ok(mut shared) = self.lock() else { return };
+        if shared.prepared.get(&owner).is_some_and(|it| it.record.intent.is_none()) {
+            shared.forgotten.push(owner);
+            self.remove_prepared(&mut shared, owner);
+        }
+    }
+
+    /// Deletes the rows that no later entry has come to take along.
+    pub(crate) fn flush_forgotten(&self, shared: &mut Shared) {
+        let keys: Vec<_> =
+            std::mem::take(&mut shared.forgotten).into_iter().map(Owner::key).collect();
+        if !keys.is_empty() {
+            let writes =
+                keys.iter().map(|key| Write { index: PREPARED, key, change: Change::Delete });
+            let command = Command::Commit(Commit { writes: writes.collect(), ..Commit::default() });
+            drop(self.propose_locked(shared, format::encode(&command), Sequel::Nothing));
+        }
+    }
+
+    pub(crate) fn on_prepared(&self, shared: &mut Shared, owner: Owner) {
+        shared.prepared.get_mut(&owner).expect("a busy record stays").busy = false;
+        self.changed();
+    }
+
+    pub(crate) fn on_decided(&self, shared: &mut Shared, owner: Owner, commits: bool) {
+        let prepared = shared.prepared.get_mut(&owner).expect("a busy record stays");
+        prepared.record =
+            Arc::new(Record { writers: prepared.record.writers.clone(), intent: None });
+        prepared.busy = false;
+        for hold in std::mem::take(&mut prepared.holds).into_iter().flatten() {
+            self.let_go(shared, hold);
+        }
+        if !commits {
+            self.remove_prepared(shared, owner);
+        }
+        self.changed();
+    }
+
+    fn remove_prepared(&self, shared: &mut Shared, owner: Owner) {
+        if shared.prepared.remove(&owner).is_some_and(|it| it.since.is_none()) {
+            shared.harbour.leave(owner);
+            self.changed();
+        }
+    }
+}
+
+impl Shared {
+    pub fn waits_for_prepared(&self, owner: Owner) -> bool {
+        self.locks.waits().any(|it| it.waiter == owner && self.prepared.contains_key(&it.blocker))
+    }
+
+    /// Read locks are not taken again: the transaction held all its locks at once before it
+    /// prepared, and from then on only its writes need keeping from others.
+    fn relock(&mut self, owner: Owner, intent: &Intent) -> kv::Result<Hold> {
+        let commit = intent.commit()?;
+        let keys = commit.writes.iter().map(|Write { index, key, change }| match change {
+            Change::Patch(patch) => {
+                let columns = cells::iter(patch).map(|(column, _)| column).collect();
+                Claim::key(*index, key, Access::new(ColumnSet::NONE, columns))
+            }
+            Change::Put(_) | Change::Delete => Claim::key(*index, key, Access::EXCLUSIVE),
+        });
+        let ranges = intent
+            .ranges
+            .iter()
+            .map(|(index, it)| Claim::range(*index, it.clone(), Access::EXCLUSIVE));
+        self.locks.restore(owner, keys.chain(ranges));
+        self.open.insert(owner, None);
+        self.running.extend(intent.id);
+        if layout_written(&commit)?.is_some() {
+            self.harbour.fence = Some(owner);
+        }
+        Ok(Hold { owner, id: intent.id })
+    }
+}

@@ -43,3 +43,20 @@ waits. Two `DO NOTHING` of one existing key do wait for each other, which in Pos
 Rows are kept by their key, so this copies the table. A duplicate could be found by a read of the
 new index for each row, which by then is mostly spilled. But the index starts empty, so a key that
 is greater than every earlier one needs no read, and tables are usually loaded in key order.
+
+## Wrong guesses, found by running the same scripts on PostgreSQL
+- Text alone does not keep an expression's meaning. `'2020-01-01'` as a `timestamptz` was read in
+  the zone of whoever used the table, so a default and a check changed with the session, and a
+  partial index on it was refused as not immutable. The binder now reports such literals, and DDL
+  respells them with their zone. A sequence's name becomes its oid in the same pass.
+- A writing `WITH` that nothing reads ran before its statement. PostgreSQL calls the order
+  unspecified but runs it after, which shows in row counts and unique violations. Now so do we.
+- An update that named a key column took the whole row, existence too, so `SET id = excluded.id`
+  waited for every open insert of a child. It now takes the existence only if the key does change.
+  This one was found by reading, and is the one lock that a write upgrades.
+
+## Figures
+Three local nodes on a 32-core machine that was busy with other work (load average 33 to 45), one run:
+`pgbench -i -s 100` took 104 s (56 s to copy, 48 s to add the keys), and the nodes' peak resident
+memory went from 32 MB to 393, 460 and 579 MB. In a profile of the leader at scale 20, RocksDB's
+flushes and compactions were 56% of the samples, and no function of the SQL crate was in the top 50.

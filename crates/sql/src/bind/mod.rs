@@ -39,7 +39,9 @@ pub use scope::Clause;
 use crate::catalog::{Catalog, Oid};
 use crate::execute::Shape;
 use crate::expr::{Expr, Slot, SlotSet};
-use crate::plan::{Claim, Contention, JoinKind, Plan, Planner, Query, Relation, Stage, TableRow};
+use crate::plan::{
+    CacheId, Claim, Contention, JoinKind, Plan, Planner, Query, Relation, Stage, TableRow,
+};
 use crate::tree;
 use scope::Scope;
 
@@ -66,6 +68,8 @@ pub struct Binder<'a> {
     relations: BTreeSet<Oid>,
     columns: BTreeSet<(Oid, ColumnId)>,
     relative_literals: Vec<(i32, Expr)>,
+    /// The writing WITH queries that have been mentioned.
+    writes_read: Vec<CacheId>,
     writes: bool,
     effects: bool,
     /// Counts the volatile things bound, so that a caller can tell whether a part has any.
@@ -113,6 +117,7 @@ impl<'a> Binder<'a> {
             relations: BTreeSet::new(),
             columns: BTreeSet::new(),
             relative_literals: Vec::new(),
+            writes_read: Vec::new(),
             writes: false,
             effects: false,
             volatiles: 0,

@@ -18,6 +18,7 @@ use super::{Binder, fault};
 use crate::expr::{Slot, SlotSet};
 use crate::plan::{CacheId, Output, Recursion, Replay, Shared, Step};
 use crate::tree::{self, each};
+use crate::write::Write;
 
 /// The guesses at the rows of one round of a recursion, and of all its rounds or of a write.
 const ROUND_ROWS: f64 = 10.0;
@@ -61,6 +62,13 @@ impl Binder<'_> {
     /// The WITH of an INSERT, an UPDATE or a DELETE.
     pub fn with(&mut self, with: Option<&WithClause>) -> Result<()> {
         self.with_queries(with, self.scopes.len() == 1)
+    }
+
+    /// Hands over the writing WITH queries that nothing has read, if this is the whole statement.
+    pub fn take_unread_writes(&mut self) -> Vec<Arc<Write>> {
+        let is_top = self.scopes.len() == 1;
+        let is_unread = |(cache, _): &mut (CacheId, _)| is_top && !self.writes_read.contains(cache);
+        self.shape.writes.extract_if(.., is_unread).map(|(_, write)| write).collect()
     }
 
     pub(super) fn with_queries(&mut self, with: Option<&WithClause>, is_top: bool) -> Result<()> {
@@ -222,6 +230,7 @@ impl Binder<'_> {
             }
             State::Written(cache) if !columns.is_empty() => {
                 replay.cache = *cache;
+                self.writes_read.push(*cache);
                 (UNKNOWN_ROWS, SlotSet::new(), false)
             }
             state => return Err(state.refusal(name)),

@@ -18,6 +18,8 @@ mod queue;
 mod violation;
 mod writer;
 
+use std::sync::Arc;
+
 use rookery_kv::ColumnSet;
 use rookery_syntax::ast::{self, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Value};
@@ -42,40 +44,47 @@ use modify::Modify;
 const RETURNED_BYTES_MAX: usize = 256 << 20;
 pub const ROWS_BETWEEN_YIELDS: u64 = 512;
 
-pub enum Write {
+pub struct Write {
+    kind: Kind,
+    /// Its writing WITH queries that nothing reads. As in PostgreSQL they run after it, last first.
+    afterwards: Vec<Arc<Write>>,
+}
+
+enum Kind {
     Insert(Box<Insert>),
     Modify(Box<Modify>),
 }
 
 pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
-    Ok(match statement {
-        NodeEnum::InsertStmt(insert) => Write::Insert(Box::new(Insert::bind(binder, insert)?)),
-        NodeEnum::UpdateStmt(update) => Write::Modify(Box::new(Modify::update(binder, update)?)),
-        NodeEnum::DeleteStmt(delete) => Write::Modify(Box::new(Modify::delete(binder, delete)?)),
+    let kind = match statement {
+        NodeEnum::InsertStmt(insert) => Kind::Insert(Box::new(Insert::bind(binder, insert)?)),
+        NodeEnum::UpdateStmt(update) => Kind::Modify(Box::new(Modify::update(binder, update)?)),
+        NodeEnum::DeleteStmt(delete) => Kind::Modify(Box::new(Modify::delete(binder, delete)?)),
         _ => return Err(Error::unsupported("MERGE")),
-    })
+    };
+    Ok(Write { kind, afterwards: binder.take_unread_writes() })
 }
 
 impl Write {
     pub fn command(&self) -> &'static str {
-        match self {
-            Write::Insert(_) => "INSERT",
-            Write::Modify(modify) => modify.command(),
+        match &self.kind {
+            Kind::Insert(_) => "INSERT",
+            Kind::Modify(modify) => modify.command(),
         }
     }
 
     /// The table that it writes, and the plan of the rows that it takes, if they come from one.
     pub fn source(&self) -> (&Table, Option<&Plan>) {
-        match self {
-            Write::Insert(insert) => (&insert.target.table, insert.query.as_ref()),
-            Write::Modify(modify) => (&modify.target.table, Some(&modify.plan)),
+        match &self.kind {
+            Kind::Insert(insert) => (&insert.target.table, insert.query.as_ref()),
+            Kind::Modify(modify) => (&modify.target.table, Some(&modify.plan)),
         }
     }
 
     pub fn outputs(&self) -> &[Output] {
-        match self {
-            Write::Insert(insert) => &insert.returning,
-            Write::Modify(modify) => &modify.returning,
+        match &self.kind {
+            Kind::Insert(insert) => &insert.returning,
+            Kind::Modify(modify) => &modify.returning,
         }
     }
 
@@ -87,9 +96,12 @@ impl Write {
         returned: &mut Vec<Vec<Value>>,
     ) -> Result<u64> {
         let mut tally = Tally { outputs: self.outputs(), returned, count: 0, bytes: 0 };
-        match self {
-            Write::Insert(insert) => insert.run(context, frame, &mut tally).await?,
-            Write::Modify(modify) => modify.run(context, frame, &mut tally).await?,
+        match &self.kind {
+            Kind::Insert(insert) => insert.run(context, frame, &mut tally).await?,
+            Kind::Modify(modify) => modify.run(context, frame, &mut tally).await?,
+        }
+        for write in self.afterwards.iter().rev() {
+            Box::pin(write.run(context, frame, &mut Vec::new())).await?;
         }
         Ok(tally.count)
     }

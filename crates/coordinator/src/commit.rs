@@ -112,15 +112,7 @@ impl Round {
                 Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
             }
         }));
-        // The anchor's prepare is the decision, and is logged once the others have voted.
-        let remote = remote.await;
-        let local = match remote.iter().all(Result::is_ok) {
-            true => here.prepare(writers.clone(), tally, receipt).await,
-            false => {
-                drop(here);
-                Err(kv::Error::LeaderLost)
-            }
-        };
+        let (remote, local) = futures::join!(remote, here.prepare(writers.clone(), tally, receipt));
         let failures: Vec<_> = remote.into_iter().chain([local]).filter_map(Result::err).collect();
         // One refusal is a prepare that will never be. Short of that, a failure may yet commit.
         let refusal = failures.iter().find(|&error| *error != kv::Error::OutcomeUnknown);

@@ -25,4 +25,12 @@ transaction at the gateway; it was not built.
 
 **Checked by** `a_commit_whose_reply_is_lost_happens_once_and_is_reported`, in which clients count
 up with `UPDATE ... RETURNING` while the leader is killed and then paused, and must see every number
-exactly once and no error.
+exactly once and no error. With resolving taken out, so that a lost reply was simply retried, it
+failed as it should: a client saw 8 where 7 was due.
+
+Once by hand, 16 psycopg clients wrote unique ids in six ways (autocommit, a reply too large for a
+receipt, a script, a writing WITH, COPY, savepoints) for 60 s, under timeouts of 3 and 8 ms and a
+stream of cancel requests, while the leader was killed, paused or told to stop 16 times. Of 55,878
+acknowledged writes none was lost or doubled, and of 4,305 that were refused none was applied. The
+93 unknown outcomes were all connections to the node that died. The longest time without any commit
+was 1.35 s.

@@ -28,3 +28,16 @@ Rows are framed by hand, since its `DataRow` wants a buffer for each row.
 **Differences that follow.** An argument that is not valid for its type is reported after
 BindComplete, not instead of it. A commit that fails at Sync is reported instead of the
 statement's CommandComplete, not after it.
+
+**Measured** with `pgbench -S` at scale 1, 64 clients, no TLS, against one node with one worker
+thread, for 4 s each, once, on a machine busy with builds. Server CPU for each statement:
+
+| mode | user | system |
+| --- | --- | --- |
+| simple | 8.8 us | 8.8 us |
+| extended | 10.9 us | 9.4 us |
+| prepared | 9.4 us | 8.6 us |
+
+`strace -c` shows one `recvfrom` and one `writev` for each. The largest single item in user space
+is `memmove`, at 6.8% of all samples. The likely cause is that each nested `async fn` copies a
+future of 2 to 6 KB as it starts. Flattening those layers is the next thing to try here.

@@ -1,6 +1,6 @@
 //! Computing pure expressions.
 
-use rookery_value::{Array, Error, Result, SqlState, Value, cast};
+use rookery_value::{Array, Date, Error, Result, SqlState, Timestamp, Value, cast};
 use smallvec::SmallVec;
 
 use super::{Expr, Kind, Op};
@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::execute::Frame;
 
 const COMPOUND_BYTES_MAX: usize = 256 << 20;
+const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// The values that an expression reads.
 #[derive(Clone, Copy)]
@@ -150,6 +151,10 @@ impl Op {
             (Op::Fit { ty, typmod, context }, [value]) => {
                 cast::apply_typmod(value.clone(), *ty, *typmod, *context)?
             }
+            (Op::Shift { days }, [Value::Date(date)]) => Date(date.0.saturating_add(*days)).into(),
+            (Op::Shift { days }, [Value::Timestamp(at)]) => {
+                Timestamp(at.0.saturating_add(i64::from(*days) * MICROS_PER_DAY)).into()
+            }
             (Op::Subscript, [Value::Array(array), Value::Int(subscript)]) => {
                 let position = usize::try_from(subscript - i64::from(array.lower_bound)).ok();
                 position.and_then(|position| array.items.get(position)).cloned().unwrap_or_default()
@@ -168,9 +173,12 @@ impl Op {
 /// Passes values that are about to become one row or array. Copies of a value share its memory
 /// until they are written out, so a short query could otherwise ask for any amount.
 pub fn bounded(values: &[Value]) -> Result<&[Value]> {
-    let add = |bytes: usize, value: &Value| Some(bytes + value.memory_bytes()).filter(|&sum| sum <= COMPOUND_BYTES_MAX);
+    let add = |bytes: usize, value: &Value| {
+        Some(bytes + value.memory_bytes()).filter(|&sum| sum <= COMPOUND_BYTES_MAX)
+    };
     if values.iter().try_fold(0, add).is_none() {
-        let message = format!("a row or an array may take at most {} MiB", COMPOUND_BYTES_MAX >> 20);
+        let message =
+            format!("a row or an array may take at most {} MiB", COMPOUND_BYTES_MAX >> 20);
         return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     Ok(values)

@@ -26,6 +26,11 @@ pub enum Op {
         typmod: Typmod,
         context: CastContext,
     },
+    /// Moves a date or a timestamp without failing, for the edge of a scan. No time zone's clocks
+    /// have jumped by more than a day.
+    Shift {
+        days: i32,
+    },
     And,
     Or,
     Not,

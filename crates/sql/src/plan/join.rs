@@ -20,6 +20,8 @@ const MATCHES: f64 = 2.0;
 const HASHED_ROWS_MAX: f64 = 500_000.0;
 /// What is left of a join's cost if its first relation comes in the order that a LIMIT wants.
 const LIMITED_SHARE: f64 = 0.05;
+/// The guess at the rows that such a first relation gives.
+const LIMITED_ROWS: f64 = 200.0;
 
 /// One of the relations that inner joins connect.
 struct Member {
@@ -92,7 +94,7 @@ impl Planner<'_> {
                 direct: false,
             };
             let Planned { plan: right, ordered } = self.meet(member.relation, demand);
-            repeat = repeat.within(&member.defines, right.rows);
+            repeat = repeat.within(&member.defines, rows_read(&right, ordered, wish));
             joined = Some(match joined {
                 None => Planned { plan: right, ordered: ordered && wish.is_some() },
                 Some(Planned { plan: left, ordered }) => {
@@ -251,7 +253,7 @@ impl Planner<'_> {
             direct: false,
         };
         let Planned { plan: left, ordered } = self.meet(left, demand);
-        let repeat = above.repeat.within(&left_slots, left.rows);
+        let repeat = above.repeat.within(&left_slots, rows_read(&left, ordered, wish));
         let right =
             self.meet(right, Demand { conditions: on, needed, repeat, ..Demand::default() });
         let plan = nest(left, right.plan, Some(padding)).filter(late);
@@ -292,6 +294,12 @@ impl Wish<'_> {
     fn unless_it_reads(self, slots: &SlotSet) -> Option<Self> {
         (!self.order.iter().any(|key| key.expr.reads_any(slots))).then_some(self)
     }
+}
+
+/// How many rows of a join's first relation will be read, if a LIMIT can stop it early.
+fn rows_read(plan: &Plan, ordered: bool, wish: Option<Wish>) -> f64 {
+    let stops_early = wish.is_some_and(|wish| wish.limited && (ordered || wish.order.is_empty()));
+    if stops_early { plan.rows.min(LIMITED_ROWS) } else { plan.rows }
 }
 
 fn nest(left: Plan, right: Plan, padding: Option<Vec<Slot>>) -> Plan {

@@ -10,6 +10,8 @@ use crate::expr::{Comparison, Expr, Op, SlotSet};
 /// The share of an index that one more equal part leaves, and that one or two edges leave.
 const EQUAL_SHARE: f64 = 0.01;
 const EDGE_SHARES: [f64; 3] = [1.0, 0.25, 0.02];
+/// However large the table, an equality is taken to leave no more rows than this.
+const EQUAL_ROWS_MAX: f64 = 100.0;
 /// The guess at the length of a list that is not known until the plan runs.
 const LIST_ITEMS: f64 = 10.0;
 /// What a row costs through a secondary index, where reading it from the table costs one.
@@ -92,9 +94,11 @@ impl Span {
         if listed { LIST_ITEMS } else { 1.0 }
     }
 
-    fn share(&self) -> f64 {
+    fn rows(&self, table_rows: f64) -> f64 {
+        let ceiling = if self.equal.is_empty() { f64::MAX } else { EQUAL_ROWS_MAX / EQUAL_SHARE };
         let edges = usize::from(self.lower.is_some()) + usize::from(self.upper.is_some());
-        self.keys() * EQUAL_SHARE.powi(self.equal.len() as i32) * EDGE_SHARES[edges]
+        let share = EQUAL_SHARE.powi(self.equal.len() as i32) * EDGE_SHARES[edges];
+        self.keys() * table_rows.min(ceiling) * share
     }
 }
 
@@ -122,12 +126,13 @@ pub(super) fn choose(
     let mut best =
         Candidate { path, settled: Vec::new(), ordered, pointed: false, rows, cost_per_row: 1.0 };
     let own = source.row.slots();
+    let implied: Vec<_> = conditions.iter().flat_map(|test| implied_by(test, &own)).collect();
     for shape in &source.indexes {
         if !shape.predicate.iter().all(|term| is_implied(term, conditions)) {
             continue;
         }
         let matcher = Matcher { source, shape, own: &own, table_rows };
-        let (span, settled) = matcher.span(conditions.iter());
+        let (span, settled) = matcher.span(conditions.iter().chain(&implied));
         let unions = conditions.iter().filter_map(|or| matcher.union(or, conditions));
         for (spans, settled) in [(vec![span], settled)].into_iter().chain(unions) {
             let candidate = matcher.candidate(spans, settled, wish.order);
@@ -137,6 +142,33 @@ pub(super) fn choose(
         }
     }
     best
+}
+
+/// A date or a timestamp that is compared with a finer type is cast first, which hides it from its
+/// index. These are wider bounds on the column itself, within which the real test is then made.
+fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
+    let (comparison, cast, value) = match condition.as_apply() {
+        Some((Op::Compare(test), [left, right])) if left.reads_any(own) => (*test, left, right),
+        Some((Op::Compare(test), [left, right])) => (test.flipped(), right, left),
+        _ => return Vec::new(),
+    };
+    let Some((&Op::Cast { from, to }, [column])) = cast.as_apply() else { return Vec::new() };
+    if !matches!((from, to), (Type::Date | Type::Timestamp, Type::Timestamp | Type::Timestamptz)) {
+        return Vec::new();
+    }
+    let bound = |&(test, days): &(Comparison, i32)| {
+        let near = Expr::apply(Op::Cast { from: to, to: from }, vec![value.clone()], from);
+        let beyond = Expr::apply(Op::Shift { days }, vec![near], from);
+        Expr::apply(Op::Compare(test), vec![column.clone(), beyond], Type::Bool)
+    };
+    let bounds = [(Comparison::GreaterOrEqual, -1), (Comparison::LessOrEqual, 1)];
+    let bounds = match comparison {
+        Comparison::Equal => &bounds[..],
+        Comparison::Greater | Comparison::GreaterOrEqual => &bounds[..1],
+        Comparison::Less | Comparison::LessOrEqual => &bounds[1..],
+        Comparison::NotEqual => &[],
+    };
+    bounds.iter().map(bound).collect()
 }
 
 fn is_implied(term: &Expr, conditions: &[Expr]) -> bool {
@@ -164,7 +196,7 @@ impl Matcher<'_> {
         let partial = if self.shape.predicate.is_empty() { 1.0 } else { EDGE_SHARES[1] };
         let rows_in = |span: &Span| match span.is_point(index) {
             true => span.keys(),
-            false => self.table_rows * partial * span.share(),
+            false => span.rows(self.table_rows) * partial,
         };
         let rows: f64 = spans.iter().map(rows_in).sum();
         let single = pointed && rows <= 1.0;

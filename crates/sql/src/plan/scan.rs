@@ -15,15 +15,16 @@
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnSet};
+use rookery_value::Type;
 
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    Claim, Contention, JoinKind, Locks, Over, Plan, Planner, Relation, RowLock, Scan, Step,
+    Claim, Contention, JoinKind, Locks, Over, Plan, Planner, Relation, RowLock, Scan, Stage, Step,
     TableSource,
 };
 use crate::catalog::Index;
-use crate::expr::{Expr, SlotSet};
+use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 pub(super) struct OpenClaim {
     lock: RowLock,
@@ -125,6 +126,16 @@ fn apply_claim(scan: &mut Scan, claim: &RowLock, exact: bool) -> bool {
 fn add_conditions(relation: &Relation, conditions: &mut Vec<Expr>) {
     match relation {
         Relation::Table(_) | Relation::Source(_) | Relation::Join { kind: JoinKind::Full, .. } => {}
+        Relation::Stage(_, Stage::Group(_)) => {}
+        // What was computed from an unlocked row must be what the locked row would give.
+        Relation::Stage(input, Stage::Compute(values)) => {
+            conditions.extend(values.iter().map(|(slot, expr)| {
+                let differs = Op::Distinct(Box::new(Op::Compare(Comparison::Equal)));
+                Expr::apply(differs, vec![expr.in_slot(*slot), expr.clone()], Type::Bool)
+                    .negated_if(true)
+            }));
+            add_conditions(input, conditions);
+        }
         Relation::Join { kind: JoinKind::Left, left: input, .. } | Relation::Stage(input, _) => {
             add_conditions(input, conditions);
         }

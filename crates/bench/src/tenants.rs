@@ -10,6 +10,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use serde::Serialize;
 
 use crate::database::Database;
@@ -23,6 +26,7 @@ const TENANT_TPS: u32 = 10;
 /// Creation is reported for this many tenants at each end.
 const COHORT: usize = 1_000;
 const FILLERS: usize = 16;
+const SAMPLE_SEED: u64 = 1;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -50,15 +54,15 @@ pub async fn run(options: Options) -> Result<Report> {
     let nodes = status.processes()?;
     let meter = IdleMeter { empty_bytes: nodes.resident_bytes_of_each()?, options: &options };
 
-    let (tenants, creations) = create(&status.api(), &options)?;
+    let (mut tenants, creations) = create(&status.api(), &options)?;
     let cohort = COHORT.min(creations.len());
     let percentiles = |times: &[Duration]| Latencies::from_iter(times.to_vec()).percentiles();
     let fills = stream::iter(&tenants).map(Tenant::fill).buffer_unordered(FILLERS);
     let fills: Vec<Duration> = fills.try_collect().await?;
 
     // Both samples span old and new tenants, and share none.
-    let stride = (tenants.len() / options.wake as usize).max(2);
-    let sample = |offset| tenants.iter().skip(offset).step_by(stride).take(options.wake as usize);
+    tenants.shuffle(&mut SmallRng::seed_from_u64(SAMPLE_SEED));
+    let sample = |offset| tenants.iter().skip(offset).step_by(2).take(options.wake as usize);
     let mut wrong = Vec::new();
     let after_load = Phase {
         idle: meter.watch(&nodes).await?,

@@ -17,7 +17,7 @@ use crate::error::KvResult;
 use crate::execute::{Frame, Shape};
 use crate::expr::Expr;
 use crate::plan::TableRow;
-use crate::write::{IndexWriter, TableWriter, Uniqueness, describe_key, on_table};
+use crate::write::{IndexWriter, KnownParents, TableWriter, Uniqueness, describe_key, on_table};
 
 pub struct Job {
     pub table: Oid,
@@ -70,9 +70,9 @@ impl Job {
             Task::ForeignKey(oid) => {
                 for link in writer.parents.iter().filter(|link| link.key.oid == oid) {
                     let mut rows = Rows::of(table, table.rows, link.child_columns);
-                    let mut buffer = Vec::new();
+                    let mut known = KnownParents::default();
                     while rows.next(context).await?.is_some() {
-                        link.verify(context, &rows.values, &mut buffer).await?;
+                        link.verify(context, &rows.values, &mut known).await?;
                     }
                 }
             }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Scan, Sees};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Value};
+use rustc_hash::FxHashSet;
 
 use super::duty::Duty;
 use super::writer::Found;
@@ -20,6 +21,31 @@ use crate::error::KvResult;
 use crate::execute::Frame;
 
 const CHILDREN_PER_READ: usize = 256;
+const KNOWN_PARENTS_BYTES_MAX: usize = 16 << 20;
+/// What remembering a key costs beyond its bytes.
+const KNOWN_PARENT_OVERHEAD_BYTES: usize = 48;
+
+type Key = smallvec::SmallVec<[Value; 4]>;
+
+/// Parents that one pass over a table has found and locked. Most have many children.
+#[derive(Default)]
+pub struct KnownParents {
+    keys: FxHashSet<Vec<u8>>,
+    bytes: usize,
+    /// The key that is being checked.
+    buffer: Vec<u8>,
+}
+
+impl KnownParents {
+    fn remember(&mut self) {
+        if self.bytes >= KNOWN_PARENTS_BYTES_MAX {
+            self.keys.clear();
+            self.bytes = 0;
+        }
+        self.bytes += self.buffer.len() + KNOWN_PARENT_OVERHEAD_BYTES;
+        self.keys.insert(self.buffer.clone());
+    }
+}
 
 pub struct Link {
     pub key: ForeignKey,
@@ -100,8 +126,11 @@ impl Link {
         values: &[Value],
         buffer: &mut Vec<u8>,
     ) -> Result<()> {
-        let Some(key) = self.missing_parent(context, values, buffer).await? else { return Ok(()) };
-        let (table, constraint) = (self.child.oid, self.key.oid);
+        let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
+        if self.parent_exists(context, &key, buffer).await? {
+            return Ok(());
+        }
+        let (table, constraint, key) = (self.child.oid, self.key.oid, key.into_vec());
         context.owe(Duty::Orphan { table, constraint, row_key: row_key.to_vec(), key }).await
     }
 
@@ -126,12 +155,18 @@ impl Link {
         &self,
         context: &mut Context<'_>,
         values: &[Value],
-        buffer: &mut Vec<u8>,
+        known: &mut KnownParents,
     ) -> Result<()> {
-        match self.missing_parent(context, values, buffer).await? {
-            Some(key) => Err(self.orphan_error(context, &key)),
-            None => Ok(()),
+        let Some(key) = self.needed_parent(context, values)? else { return Ok(()) };
+        self.to_parent.encode(&key, &mut known.buffer);
+        if known.keys.contains(&known.buffer) {
+            return Ok(());
         }
+        if !self.parent_exists(context, &key, &mut known.buffer).await? {
+            return Err(self.orphan_error(context, &key));
+        }
+        known.remember();
+        Ok(())
     }
 
     /// Only NO ACTION can be deferred.
@@ -257,13 +292,8 @@ impl Link {
         }
     }
 
-    /// The key that a child refers to, if it needs a parent and has none.
-    async fn missing_parent(
-        &self,
-        context: &mut Context<'_>,
-        values: &[Value],
-        buffer: &mut Vec<u8>,
-    ) -> Result<Option<Vec<Value>>> {
+    /// The key that a child refers to, unless its NULLs excuse it.
+    fn needed_parent(&self, context: &Context<'_>, values: &[Value]) -> Result<Option<Key>> {
         match self.pairs.iter().filter(|&&(position, _)| values[position].is_null()).count() {
             0 => {}
             nulls if nulls < self.pairs.len() && self.key.match_full => {
@@ -272,15 +302,10 @@ impl Link {
             }
             _ => return Ok(None),
         }
-        let key = self.parent_key(context, values)?;
-        Ok((!self.parent_exists(context, &key, buffer).await?).then(|| key.into_vec()))
+        self.parent_key(context, values).map(Some)
     }
 
-    fn parent_key(
-        &self,
-        context: &Context<'_>,
-        values: &[Value],
-    ) -> Result<smallvec::SmallVec<[Value; 4]>> {
+    fn parent_key(&self, context: &Context<'_>, values: &[Value]) -> Result<Key> {
         let convert = |&(own, theirs): &(usize, usize)| {
             let (from, to) = (self.child.columns[own].ty, self.parent.columns[theirs].ty);
             match values[own].clone() {

@@ -27,7 +27,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 pub use assignment::{default_of, target_positions};
 pub use duty::Duties;
 pub use entry::{IndexWriter, Uniqueness};
-pub use link::Link;
+pub use link::{KnownParents, Link};
 pub use violation::{describe_key, on_table};
 pub use writer::{Buffers, TableWriter};
 

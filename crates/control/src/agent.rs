@@ -160,14 +160,22 @@ impl Agent {
         known.or_else(linked).map_or_else(|| id.to_string(), |node| node.name)
     }
 
+    fn describe(&self, id: NodeId) -> String {
+        let name = self.name_of(id);
+        if self.cluster.network().linked().iter().any(|node| node.name == name && node.id != id) {
+            return format!("node {name}'s former disk (see `rookery fleet forget`)");
+        }
+        format!("node {name}")
+    }
+
     pub async fn report(&self) -> Report {
         let status = self.cluster.status().await;
         let waiting_for = match &status.awaited[..] {
             _ if status.caught_up => self.unmet_duty().await,
             [] => Some("its replicas to catch up".into()),
             awaited => {
-                let names: Vec<String> = awaited.iter().map(|&node| self.name_of(node)).collect();
-                Some(format!("word from node {}", names.join(", ")))
+                let names: Vec<String> = awaited.iter().map(|&node| self.describe(node)).collect();
+                Some(format!("word from {}", names.join(" and ")))
             }
         };
         Report { waiting_for, replicas: status.replicas, leaders: status.leaders }

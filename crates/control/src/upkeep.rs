@@ -13,6 +13,7 @@ use crate::directory::{self, Request};
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 /// A creation that failed changes nothing in the directory, so only this finds what it left.
 const AUDIT_PAUSE_MAX: Duration = Duration::from_secs(30);
+/// How long work in the background waits for the directory. It is all tried again later.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 const STRANGERS_PER_REQUEST_MAX: usize = 256;
 

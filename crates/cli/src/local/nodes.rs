@@ -85,7 +85,10 @@ impl Home {
             });
             let Some((index, awaited)) = laggard else { return Ok(()) };
             if Instant::now() > deadline {
-                bail!("gave up on node {index}, which was still waiting for {awaited}");
+                bail!(
+                    "gave up on node {index}, which was waiting for {awaited}; `rookery local \
+                     start` starts a node without waiting"
+                );
             }
             sleep(POLL_PAUSE);
         }

@@ -127,6 +127,25 @@ fn a_node_on_an_old_copy_of_its_disk_is_up_only_once_it_has_what_it_missed() {
 }
 
 #[test]
+fn a_disk_that_was_replaced_comes_back_in_place_of_its_successor() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    let (disk, shelved) = (cluster.data_dir(0), cluster.dir.path().join("shelved"));
+    cluster.kill(0);
+    fs::rename(&disk, &shelved).unwrap();
+    cluster.restart(0);
+    cluster.await_up(0);
+    sql(&url, "INSERT INTO t VALUES (2)");
+
+    cluster.kill(0);
+    copy_dir(&shelved, &disk);
+    cluster.restart(0);
+    cluster.await_up(0);
+    cluster.kill(1);
+    assert_eq!(rows(&url), "1 2");
+}
+
+#[test]
 fn a_restarted_node_waits_for_a_dead_one_until_that_is_forgotten() {
     let cluster = Cluster::start();
     let url = shop(&cluster, "shop");

@@ -5,6 +5,7 @@
 
 mod feed;
 mod provision;
+mod reservation;
 mod roster;
 mod rows;
 mod steward;

@@ -13,6 +13,7 @@ use rookery_layout::{PartitionId, Quota, TenantId};
 use rookery_runtime::NodeId;
 
 use super::Office;
+use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::api::ResizeDatabase;
 use crate::credentials::Verifier;
@@ -56,7 +57,7 @@ impl Office {
             moves_done: 0,
         };
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
-        self.cluster().env().spawn(reservation.hand_to_mirror());
+        reservation.hand_to_mirror();
         Ok(record)
     }
 
@@ -125,35 +126,5 @@ impl Office {
             }
         }
         rows.conclude(Ok(orphans)).await
-    }
-}
-
-/// Counts new replicas as load until the mirror does, so that a burst of tenants spreads out.
-struct Reservation {
-    office: Office,
-    nodes: Vec<NodeId>,
-}
-
-impl Reservation {
-    fn new(office: Office, nodes: Vec<NodeId>) -> Reservation {
-        for &node in &nodes {
-            *office.directory.reserved.lock().entry(node).or_default() += 1;
-        }
-        Reservation { office, nodes }
-    }
-
-    async fn hand_to_mirror(self) {
-        // If it fails, the load is too low until the mirror next catches up, which does no harm.
-        _ = self.office.agent().mirror.catch_up(CREATE_PATIENCE).await;
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        let mut reserved = self.office.directory.reserved.lock();
-        for &node in &self.nodes {
-            reserved.entry(node).and_modify(|count| *count -= 1);
-        }
-        reserved.retain(|_, count| *count > 0);
     }
 }

@@ -3,16 +3,13 @@
 //! Each of these owns the roster's lock, and so waits for whoever is placing a replica. A mirror
 //! that catches up under that lock knows of every replica that a node has been given.
 
-use std::time::Duration;
-
 use rookery_runtime::{NodeId, NodeInfo};
 
 use super::Office;
 use super::rows::{EXCLUSIVE, Rows};
 use crate::record::{Change, Member, Subject};
+use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
-
-const MIRROR_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Office {
     pub(super) async fn register(&self, info: NodeInfo) -> Result<()> {
@@ -34,7 +31,7 @@ impl Office {
     pub(super) async fn drain(&self, name: &str, draining: bool) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
         let members = rows.members(EXCLUSIVE).await?;
-        self.agent().mirror.catch_up(MIRROR_PATIENCE).await?;
+        self.agent().mirror.catch_up(PATIENCE).await?;
         match self.drained(members, name, draining) {
             Ok(member) => rows.publish(&self.directory.feed, Change::Member(member)).await?,
             Err(refusal) => return rows.conclude(Err(refusal)).await,
@@ -67,7 +64,7 @@ impl Office {
     pub(super) async fn strike_off(&self, id: NodeId) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
         let members = rows.members(EXCLUSIVE).await?;
-        self.agent().mirror.catch_up(MIRROR_PATIENCE).await?;
+        self.agent().mirror.catch_up(PATIENCE).await?;
         let fleet = self.fleet(members);
         let is_free = fleet.nodes().any(|node| node.id() == id && node.is_gone() && node.load == 0);
         if !is_free {

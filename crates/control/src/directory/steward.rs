@@ -15,6 +15,7 @@ use rookery_transaction::Leader;
 use tokio::sync::{Notify, Semaphore};
 
 use super::Office;
+use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::placement::Fleet;
 use crate::record::{Change, Move, TenantRecord};
@@ -213,8 +214,12 @@ impl Office {
         if record.moving.as_deref() == Some(&wanted) {
             return rows.conclude(Ok(Some((record, wanted)))).await;
         }
+        let is_new = |voter: &&NodeId| record.holders().all(|holder| holder != **voter);
+        let newcomers = wanted.voters.iter().filter(is_new).copied().collect();
+        let reservation = Reservation::new(self.clone(), newcomers);
         record.moving = Some(Box::new(wanted.clone()));
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        reservation.hand_to_mirror();
         Ok(Some((record, wanted)))
     }
 

@@ -141,7 +141,9 @@ impl Host {
         if !held && listed && since >= known_since && !self.newborn {
             self.recall.begin(partition, promise.members.clone());
         }
-        if self.recall.is_open(partition) {
+        // A replica that was replaced takes no part, so it need not wait to hear from its successor.
+        let replaced = held && behind && !listed && since > known_since;
+        if self.recall.is_open(partition) && !replaced {
             let vouches = promise.vouches || self.newborn;
             self.recall.hear(partition, from, Promise { vouches, ..promise });
             return !held || since > known_since;

@@ -11,6 +11,7 @@
 //!
 //! This crate knows nothing of connections, and keeps nothing of a session between transactions.
 
+mod declared;
 pub mod parsing;
 pub mod protocol;
 mod rows;
@@ -31,6 +32,7 @@ use rookery_runtime::{Caller, ServiceId, SharedEnv, format};
 use rookery_transaction::{Leader, Resolution};
 use rookery_value::Error;
 
+pub use declared::resolve_layout;
 use protocol::{Action, Reply, Request, Step, Verdict};
 use shelf::Shelf;
 
@@ -58,6 +60,10 @@ impl LeaderService for Backend {
                 Action::Step(step) => reply = self.step(leader, caller.link, account, step).await,
                 Action::Cancel(step) => self.shelf.cancel(step),
                 Action::Rollback(transaction) => drop(self.shelf.take(transaction)),
+                Action::ResolveLayout(declaration, partitions) => {
+                    let scheme = declared::answer(&leader, account, &declaration, partitions);
+                    reply = format::encode(&scheme.await);
+                }
                 Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);
                     reply = format::encode(&leader.resolve(ticket).await.map(verdict));

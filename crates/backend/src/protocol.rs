@@ -7,7 +7,7 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::{BufMut, Bytes};
-use rookery_layout::{Account, PartitionId};
+use rookery_layout::{Account, Declaration, PartitionId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
 pub use rookery_sql::Drawn;
@@ -36,6 +36,8 @@ pub enum Action<S> {
     Rollback(StepId),
     /// Answered with a `kv::Result<Verdict>`.
     Resolve(Ticket),
+    /// From the control plane: see [`crate::resolve_layout`].
+    ResolveLayout(Declaration, Vec<PartitionId>),
 }
 
 /// A transaction goes by the id of its first step.

@@ -13,6 +13,7 @@
 //!
 //! While rows move, a layout holds two schemes, and a key may be with its owner in either.
 
+mod declaration;
 mod family;
 mod layout;
 mod placement;
@@ -21,6 +22,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use declaration::{
+    Declaration, DeclaredFamily, DeclaredMap, DeclaredPlacement, DeclaredRule, Literal,
+};
 pub use family::{Family, FamilyMap, Rule, Slot, Table};
 pub use layout::{Destination, Layout, LayoutVersion, Owners, Scheme};
 pub use placement::{Field, KeyColumn, Placement};

@@ -91,7 +91,8 @@ impl Worker<'_, '_> {
             *sent += 1;
             if !output.skip {
                 let columns = portal.rows.columns();
-                write_row(self.wire, &row, columns, &output.formats, &self.session.for_values)?;
+                let (sql, wire) = self.sql();
+                write_row(wire, &row, columns, &output.formats, &sql)?;
             }
         }
         Ok(Progress::Suspended { rows: *sent })
@@ -152,7 +153,7 @@ fn write_row(
     row: &[Value],
     columns: &[Column],
     formats: &Formats,
-    settings: &value::Settings,
+    sql: &sql::Context<'_>,
 ) -> Result<()> {
     let row_start = out.len();
     let frame = wire::open_frame(out, b'D');
@@ -163,7 +164,7 @@ fn write_row(
         match value {
             Value::Null => continue,
             _ if formats.is_binary(index) => value::binary::write(value, column.ty, out),
-            _ => value::text::write(value, column.ty, settings, out),
+            _ => sql.write_text(value, column.ty, out),
         }
         check_size(out, row_start)?;
         let length = (out.len() - start) as u32;

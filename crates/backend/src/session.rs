@@ -75,6 +75,10 @@ impl rookery_sql::Session for Session<'_> {
         self.search_path.as_ref().unwrap_or(&PUBLIC)
     }
 
+    fn all_settings(&self) -> Vec<(&str, &str)> {
+        self.view.settings.all()
+    }
+
     fn is_read_only(&self) -> bool {
         self.view.settings.is_read_only()
     }

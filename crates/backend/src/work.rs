@@ -158,6 +158,7 @@ impl Worker<'_, '_> {
             let value = match bytes {
                 None => Ok(Value::Null),
                 Some(bytes) if formats.is_binary(index) => value::binary::parse(bytes, *ty),
+                Some(bytes) if sql::is_named(*ty) => value::text::utf8(bytes).map(Value::text),
                 Some(bytes) => value::text::utf8(bytes)
                     .and_then(|text| value::text::parse(text, *ty, &self.session.for_values)),
             };

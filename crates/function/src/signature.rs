@@ -69,6 +69,11 @@ impl Signature {
         })
     }
 
+    /// `None` if it is polymorphic.
+    pub fn result_type(&self) -> Option<Type> {
+        if let Pattern::Exactly(ty) = self.result { Some(ty) } else { None }
+    }
+
     /// For each of `count` arguments, the parameter that it is given for, if they can be matched
     /// up. `names` are those of the last arguments.
     pub(crate) fn positions(&self, count: usize, names: &[&str]) -> Option<Vec<usize>> {

@@ -25,6 +25,7 @@ mod prepared;
 mod scheme;
 mod sequence;
 mod session;
+mod system;
 mod tree;
 mod write;
 
@@ -36,3 +37,4 @@ pub use outcome::{Outcome, Portal, Tag};
 pub use prepared::{OutputColumn, Prepared};
 pub use scheme::resolve_layout;
 pub use session::{Drawn, Session};
+pub use system::is_named;

@@ -15,6 +15,7 @@ use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
 use crate::plan::{Output, Query};
+use crate::system::is_named;
 use crate::write::{self, Write};
 use crate::{Context, Outcome, Portal, Tag, copy, ddl, tree};
 
@@ -129,11 +130,12 @@ impl Context<'_> {
         Ok(prepared)
     }
 
-    /// Runs a statement with values of the types that [`Prepared::parameters`] gave.
+    /// Runs a statement with values of the types that [`Prepared::parameters`] gave. One whose type
+    /// [`is_named`] may also be given as its text.
     pub async fn execute(
         &mut self,
         prepared: &Arc<Prepared>,
-        parameters: Vec<Value>,
+        mut parameters: Vec<Value>,
     ) -> Result<Outcome> {
         if parameters.len() != prepared.parameters().len() {
             let (given, needed) = (parameters.len(), prepared.parameters().len());
@@ -144,6 +146,11 @@ impl Context<'_> {
         self.state.written.clear();
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
+        for (value, &ty) in parameters.iter_mut().zip(prepared.parameters()) {
+            if let (true, Some(text)) = (is_named(ty), value.as_str()) {
+                *value = Box::pin(self.read_names(text, ty)).await?;
+            }
+        }
         if let Action::Utility = prepared.action {
             let arguments = ddl::Arguments { types: prepared.parameters(), values: parameters };
             let done = Box::pin(ddl::run(self, &prepared.statement, arguments)).await;

@@ -17,7 +17,7 @@ use rookery_value::{Error, Result, Settings, SqlState, Type, text};
 
 use crate::catalog::{Catalog, Entry, ForeignKey, Index, Oid, Table, row};
 use crate::error::KvResult;
-use crate::expr::relation_oid;
+use crate::system::Names;
 
 /// Where a table's rows go, once its names are known.
 #[derive(Clone)]
@@ -77,7 +77,8 @@ fn scheme(
 
 impl<'a> Resolver<'a> {
     fn table(&self, name: &str) -> Result<&'a Arc<Table>> {
-        match self.catalog.entry(relation_oid(self.catalog, &["public".to_owned()], name)?) {
+        let names = Names { catalog: self.catalog, search_path: &["public".to_owned()] };
+        match self.catalog.entry(names.oid_named(name, Type::Regclass)?) {
             Some(Entry::Table(table)) => Ok(table),
             _ => refuse(format!("{name} is not a table")),
         }

@@ -63,7 +63,7 @@ impl Context<'_> {
         })
     }
 
-    async fn open_sequence(&mut self, oid: Oid) -> Result<Arc<Sequence>> {
+    pub(crate) async fn open_sequence(&mut self, oid: Oid) -> Result<Arc<Sequence>> {
         // A client can give any number, and only real entries may lengthen the list of locks.
         if self.catalog().entry(oid).is_some() {
             self.rely_on(&[oid]).await?;

@@ -15,6 +15,9 @@ pub trait Session: rookery_function::Context + Send + Sync {
     /// Schema names, unquoted.
     fn search_path(&self) -> &Arc<[String]>;
 
+    /// The name and the value of each, as SHOW ALL gives them.
+    fn all_settings(&self) -> Vec<(&str, &str)>;
+
     fn is_read_only(&self) -> bool;
 
     /// Whether the statement stands between BEGIN and COMMIT, or among others in one query.

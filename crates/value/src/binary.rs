@@ -2,6 +2,7 @@
 
 use crate::datetime::out_of_range;
 use crate::text::{self, char_byte, char_value};
+use crate::types::oid_alias;
 use crate::{Array, Date, Error, Interval, MICROS_PER_DAY, Numeric, Result, Settings, SqlState};
 use crate::{Time, Timestamp, Type, Value};
 
@@ -117,9 +118,7 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
         Type::Int2 => i16::from_be_bytes(take(bytes)?).into(),
         Type::Int4 => take_i32(bytes)?.into(),
         Type::Int8 => take_i64(bytes)?.into(),
-        Type::Oid | Type::Regclass | Type::Regtype | Type::Regproc | Type::Regnamespace => {
-            u32::from_be_bytes(take(bytes)?).into()
-        }
+        Type::Oid | oid_alias!() => u32::from_be_bytes(take(bytes)?).into(),
         Type::Xid8 => Value::Xid8(u64::from_be_bytes(take(bytes)?)),
         Type::Float4 => f32::from_be_bytes(take(bytes)?).into(),
         Type::Float8 => f64::from_be_bytes(take(bytes)?).into(),

@@ -5,6 +5,7 @@
 //! rewrites nothing. Types too rare to deserve a form of their own keep their binary wire format.
 
 use crate::binary::{self, take, take_framed, write_framed};
+use crate::types::oid_alias;
 use crate::{Date, Error, Numeric, Result, SqlState, Time, Timestamp, Type, Value};
 
 /// In place of a numeric's scale: the wire format follows, rather than a coefficient.
@@ -68,9 +69,7 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
     Some(match ty {
         Type::Bool => Value::Bool(!bytes.is_empty()),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => Value::Int(read_i64(bytes)?),
-        Type::Regclass | Type::Regtype | Type::Regproc | Type::Regnamespace => {
-            Value::Int(read_i64(bytes)?)
-        }
+        oid_alias!() => Value::Int(read_i64(bytes)?),
         Type::Date => Date(read_i64(bytes)?.try_into().ok()?).into(),
         Type::Time => Time(read_i64(bytes)?).into(),
         Type::Timestamp | Type::Timestamptz => Timestamp(read_i64(bytes)?).into(),

@@ -7,6 +7,7 @@
 //! K4. Descending order is the same bytes inverted, which keeps K2 and K3.
 
 use crate::cell::corrupt;
+use crate::types::oid_alias;
 use crate::value::{ordered_bits, unpadded};
 use crate::{DAYS_PER_MONTH, Date, Interval, Json, MICROS_PER_DAY, Numeric, Result, Text, Time};
 use crate::{Timestamp, Type, Value};
@@ -221,9 +222,7 @@ impl<'b> Reader<'_, 'b> {
         Some(match ty {
             Type::Bool => Value::Bool(self.int()? != 0),
             Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => Value::Int(self.int()?),
-            Type::Regclass | Type::Regtype | Type::Regproc | Type::Regnamespace => {
-                Value::Int(self.int()?)
-            }
+            oid_alias!() => Value::Int(self.int()?),
             Type::Xid8 => Value::Xid8(self.int()? as u64),
             Type::Date => Date(self.int()?.try_into().ok()?).into(),
             Type::Time => Time(self.int()?).into(),

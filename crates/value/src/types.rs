@@ -115,6 +115,8 @@ types! {
     Regclass     2205  2210,   4 Numeric  "regclass"     "regclass";
     Regtype      2206  2211,   4 Numeric  "regtype"      "regtype";
     Regproc        24  1008,   4 Numeric  "regproc"      "regproc";
+    Regprocedure 2202  2207,   4 Numeric  "regprocedure" "regprocedure";
+    Regrole      4096  4097,   4 Numeric  "regrole"      "regrole";
     Regnamespace 4089  4090,   4 Numeric  "regnamespace" "regnamespace";
     Xid8         5069   271,   8 User     "xid8"         "xid8";
     Bytea          17  1001,  -1 User     "bytea"        "bytea";
@@ -131,6 +133,19 @@ types! {
     Int2Vector     22     0,  -1 Array    "int2vector"   "int2vector";
     OidVector      30     0,  -1 Array    "oidvector"    "oidvector";
 }
+
+/// The pattern of every type that [`Type::is_oid_alias`].
+macro_rules! oid_alias {
+    () => {
+        Type::Regclass
+            | Type::Regtype
+            | Type::Regproc
+            | Type::Regprocedure
+            | Type::Regrole
+            | Type::Regnamespace
+    };
+}
+pub(crate) use oid_alias;
 
 /// Spellings that the grammar would have rewritten, for names that arrive as strings.
 const ALIASES: &[(&str, Type)] = &[
@@ -227,7 +242,7 @@ impl Type {
 
     /// An OID that is shown as a name. Only the catalog knows the names, so here it is a number.
     pub const fn is_oid_alias(self) -> bool {
-        matches!(self, Type::Regclass | Type::Regtype | Type::Regproc | Type::Regnamespace)
+        matches!(self, oid_alias!())
     }
 
     /// Whether values can be compared, and so sorted, grouped and indexed.

@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod array;
+mod catalog;
 mod comparison;
 mod json;
 mod number;
@@ -20,6 +21,7 @@ pub use string::quote_identifier;
 pub fn register(r: &mut Registry) {
     aggregate::register(r);
     array::register(r);
+    catalog::register(r);
     comparison::register(r);
     json::register(r);
     number::register(r);

@@ -31,11 +31,17 @@ impl Binder<'_> {
     }
 
     /// A scalar or a set-returning function, or a cast that is written as a call.
-    fn function(&mut self, name: &str, mut arguments: Vec<Expr>, names: &[&str]) -> Result<Expr> {
+    pub(super) fn function(
+        &mut self,
+        name: &str,
+        mut arguments: Vec<Expr>,
+        names: &[&str],
+    ) -> Result<Expr> {
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         if Effect::named(name).next().is_some() && names.is_empty() {
             let choice = choose(name, Effect::named(name), &types)?;
             let arguments = self.convert_all(arguments, &choice.arguments)?;
+            self.rely_on_catalog_if(choice.overload.depends_on_catalog);
             self.effects |= !choice.overload.is_pure();
             self.volatiles += usize::from(!choice.overload.is_pure());
             return Ok(Expr::apply(Op::Effect(choice.overload), arguments, choice.result));
@@ -75,7 +81,7 @@ impl Binder<'_> {
                 function.name_fields(position, names.clone());
             }
         }
-        let arguments = self.convert_all(arguments, &function.arguments)?;
+        let arguments = self.convert_for(&mut function, arguments)?;
         Ok((function, arguments))
     }
 
@@ -132,6 +138,7 @@ impl Binder<'_> {
         }
         self.count_join()?;
         let slot = self.new_slot();
+        self.fields.insert(slot, function.columns());
         self.scope_mut().sets.push(SetCall { function, arguments, slots: vec![slot] });
         Ok(Expr::slot(slot, ty))
     }
@@ -220,6 +227,7 @@ fn function_name(node: &FuncCall) -> Result<&str> {
     }
     match tree::names(&node.funcname)[..] {
         [name] | ["pg_catalog", name] => Ok(name),
+        ["information_schema", name] if name.starts_with("_pg_") => Ok(name),
         ref names => fault(
             SqlState::UNDEFINED_FUNCTION,
             -1,

@@ -1,5 +1,6 @@
 //! Casts, written and implied. It is here that a literal or a parameter gets its type.
 
+use rookery_function::Call;
 use rookery_syntax::ast::{self, NodeEnum, TypeCast, TypeName, a_const};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{
@@ -8,7 +9,8 @@ use rookery_value::{
 
 use super::{Binder, Located, fault};
 use crate::catalog::Column;
-use crate::expr::{Effect, Expr, Kind, Op, relation_oid};
+use crate::expr::{Expr, Kind, Op};
+use crate::system::{self, Names, is_named};
 use crate::tree;
 
 /// PostgreSQL has these types, and we do not.
@@ -152,11 +154,8 @@ impl Binder<'_> {
                 literal
             }
             _ if cast::is_relabel(from, to) => Expr::new(expr.kind, to),
-            _ if from.is_string() && to == Type::Regclass => {
-                Effect::call("regclassin", self.convert(expr, Type::Text)?, to)
-            }
-            _ if from == Type::Regclass && to.is_string() => {
-                self.convert(Effect::call("regclassout", expr, Type::Text), to)?
+            _ if is_named(from) && is_textual(to) || is_textual(from) && is_named(to) => {
+                self.cast_names(expr, to)
             }
             Kind::Constant(value)
                 if cast::is_immutable(from, to)
@@ -172,12 +171,8 @@ impl Binder<'_> {
 
     /// Reads a quoted literal now, unless its value depends on the time or the time zone.
     fn literal(&mut self, literal: &str, to: Type) -> Result<Expr> {
-        if to == Type::Regclass {
-            let (catalog, search_path) = self.names();
-            // A view sees only the relations that it selects from.
-            let oid = relation_oid(catalog, search_path, literal)
-                .or_else(|_| relation_oid(self.catalog, search_path, literal))?;
-            return Ok(Expr::constant(oid.0.into(), to));
+        if is_named(to) {
+            return self.named_literal(literal, to);
         }
         let value = text::parse(literal, to, &Settings::default())?;
         if !cast::is_immutable(Type::Unknown, to) {
@@ -191,6 +186,50 @@ impl Binder<'_> {
         }
         Ok(Expr::constant(value, to))
     }
+
+    fn named_literal(&mut self, literal: &str, to: Type) -> Result<Expr> {
+        if to.is_array() || to == Type::Regrole {
+            return Ok(self.cast_names(Expr::constant(Value::text(literal), Type::Text), to));
+        }
+        // A view sees only the relations that it selects from.
+        let all = Names { catalog: self.catalog, ..self.names() };
+        let seen = self.names().oid_named(literal, to).ok().filter(|_| to == Type::Regclass);
+        let oid = seen.map_or_else(|| all.oid_named(literal, to), Ok)?;
+        match to {
+            Type::Regclass => {
+                self.relations.extend(self.catalog.relation(oid).map(|found| found.entry()))
+            }
+            _ => self.rely_on_catalog_if(system::depends_on_catalog(to)),
+        }
+        Ok(Expr::constant(oid.into(), to))
+    }
+
+    fn cast_names(&mut self, expr: Expr, to: Type) -> Expr {
+        let from = expr.ty;
+        self.rely_on_catalog_if([from, to].into_iter().any(system::depends_on_catalog));
+        Expr::apply(Op::CastNames { from, to }, vec![expr], to)
+    }
+
+    /// Converts arguments to what a function takes. One that makes text of any value is given names
+    /// in place of oids, since it could not look them up.
+    pub(super) fn convert_for(
+        &mut self,
+        function: &mut Call,
+        arguments: Vec<Expr>,
+    ) -> Result<Vec<Expr>> {
+        let arguments = self.convert_all(arguments, &function.arguments)?;
+        if !matches!(function.result, Type::Text | Type::Json | Type::Jsonb) {
+            return Ok(arguments);
+        }
+        for ty in function.arguments.iter_mut().filter(|ty| is_named(**ty)) {
+            *ty = if ty.is_array() { array_of(Type::Text)? } else { Type::Text };
+        }
+        self.convert_all(arguments, &function.arguments)
+    }
+}
+
+fn is_textual(ty: Type) -> bool {
+    ty.element().unwrap_or(ty).is_string()
 }
 
 fn cannot_cast<T>(from: Type, to: Type, location: i32) -> Result<T> {

@@ -53,8 +53,8 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let types: Vec<_> =
             operands.iter().map(|operand| self.learnt(operand.clone()).ty).collect();
-        let call = resolve_operator(symbol, &types).at(location)?;
-        let (operands, ty) = (self.convert_all(operands, &call.arguments)?, call.result);
+        let mut call = resolve_operator(symbol, &types).at(location)?;
+        let (operands, ty) = (self.convert_for(&mut call, operands)?, call.result);
         Ok(Expr::apply(call.into(), operands, ty))
     }
 

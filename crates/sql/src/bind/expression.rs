@@ -277,10 +277,35 @@ impl Binder<'_> {
             self.descend(1)?;
             expr = match &step.node {
                 Some(NodeEnum::AIndices(indices)) => self.subscript(expr, indices)?,
-                _ => return Err(Error::unsupported("selecting a field of a row")),
+                Some(NodeEnum::String(name)) => self.field(expr, &name.sval)?,
+                _ => return Err(Error::unsupported("selecting every field of a row")),
             };
         }
         Ok(expr)
+    }
+
+    /// A field of a table's whole row, or of what a set-returning function gave.
+    fn field(&self, row: Expr, name: &str) -> Result<Expr> {
+        let fields = row.as_slot().and_then(|slot| self.fields.get(&slot));
+        let found = match (row.as_apply(), fields) {
+            _ if row.ty != Type::Record => {
+                let message = format!(
+                    "column notation .{name} applied to type {}, which is not a composite type",
+                    row.ty
+                );
+                return fault(SqlState::WRONG_OBJECT_TYPE, row.location, message);
+            }
+            (Some((Op::Row { names, .. }, operands)), _) if !names.is_empty() => {
+                names.iter().position(|own| own == name).map(|position| operands[position].clone())
+            }
+            (_, Some(fields)) if !fields.is_empty() => {
+                let position = fields.iter().position(|field| field.0 == name);
+                position.map(|at| Expr::apply(Op::Field(at), vec![row.clone()], fields[at].1))
+            }
+            _ => return Err(Error::unsupported("selecting a field of this row")),
+        };
+        let message = format!("could not identify column \"{name}\" in record data type");
+        found.map_or_else(|| fault(SqlState::UNDEFINED_COLUMN, row.location, message), Ok)
     }
 
     fn subscript(&mut self, container: Expr, indices: &ast::AIndices) -> Result<Expr> {
@@ -289,6 +314,14 @@ impl Binder<'_> {
             if ty == Type::Jsonb && !indices.is_slice {
                 let key = self.typed(tree::given(indices.uidx.as_deref())?)?;
                 return self.operator("->", vec![container, key], location);
+            }
+            // A name is also its characters, counted from zero.
+            if ty == Type::Name && !indices.is_slice {
+                let operands =
+                    vec![self.child(&indices.uidx)?, Expr::constant(1.into(), Type::Int4)];
+                let (one, start) = (operands[1].clone(), self.operator("+", operands, location)?);
+                let character = self.function("substr", vec![container, start, one], &[])?;
+                return self.coerce(character, Type::Char, CastContext::Explicit);
             }
             let message =
                 format!("cannot subscript type {ty} because it does not support subscripting");

@@ -9,7 +9,7 @@
 //! The `position` of an error from here counts bytes, from one.
 //!
 //! Left out: grouping sets, ordered-set aggregates, frame exclusion, collations other than "C",
-//! arrays of several dimensions, and system columns.
+//! arrays of several dimensions, and system columns but a system table's `tableoid`.
 
 mod call;
 mod coerce;
@@ -27,7 +27,7 @@ mod table;
 mod window;
 mod with;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnId, ColumnSet, Transaction};
@@ -42,6 +42,7 @@ use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{
     CacheId, Claim, Contention, JoinKind, Plan, Planner, Query, Relation, Stage, TableRow,
 };
+use crate::system::Names;
 use crate::tree;
 use scope::Scope;
 
@@ -70,6 +71,8 @@ pub struct Binder<'a> {
     relative_literals: Vec<(i32, Expr)>,
     /// The writing WITH queries that have been mentioned.
     writes_read: Vec<CacheId>,
+    /// The fields of the rows that set-returning functions leave in slots.
+    fields: BTreeMap<Slot, &'static [(&'static str, Type)]>,
     writes: bool,
     effects: bool,
     /// Counts the volatile things bound, so that a caller can tell whether a part has any.
@@ -118,6 +121,7 @@ impl<'a> Binder<'a> {
             columns: BTreeSet::new(),
             relative_literals: Vec::new(),
             writes_read: Vec::new(),
+            fields: BTreeMap::new(),
             writes: false,
             effects: false,
             volatiles: 0,
@@ -203,8 +207,15 @@ impl<'a> Binder<'a> {
     }
 
     /// The catalog and the search path that names are looked up in just now.
-    fn names(&self) -> (&Catalog, &[String]) {
-        self.view.as_deref().map_or((self.catalog, self.search_path), |view| (&view.0, &view.1))
+    fn names(&self) -> Names<'_> {
+        let of_view = self.view.as_deref().map(|view| (&view.0, &*view.1));
+        let (catalog, search_path) = of_view.unwrap_or((self.catalog, self.search_path));
+        Names { catalog, search_path }
+    }
+
+    /// Notes that the statement reads what any change of the schema might alter.
+    fn rely_on_catalog_if(&mut self, it_does: bool) {
+        self.relations.extend(it_does.then_some(Oid::HEAD));
     }
 
     fn new_slots(&mut self, count: usize) -> Slot {

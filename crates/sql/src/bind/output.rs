@@ -7,6 +7,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 use super::scope::is_star;
 use super::{Binder, Clause, Located};
 use crate::plan::Output;
+use crate::system;
 use crate::tree::{self, each};
 
 /// As in PostgreSQL, and so within what the wire protocol can count.
@@ -53,6 +54,7 @@ impl Binder<'_> {
                 }
                 _ => self.known(output.expr.clone())?,
             };
+            self.rely_on_catalog_if(system::depends_on_catalog(output.expr.ty));
         }
         Ok(())
     }

@@ -57,6 +57,8 @@ pub(super) struct Item {
     /// What its columns can be qualified by. It is empty if they cannot.
     pub name: String,
     pub columns: Vec<Output>,
+    /// Columns that `*` leaves out.
+    pub hidden: Vec<Output>,
     /// Its columns are now reached through a join's, unless they are qualified.
     pub joined: bool,
     /// The table that it is.
@@ -193,7 +195,7 @@ impl Binder<'_> {
             }
             ([], false) => None,
         };
-        let Some(column) = found.cloned() else {
+        let Some(column) = found.or_else(|| self.hidden_column(&names)).cloned() else {
             return match &names[..] {
                 [_] if self.item(&names).is_ok() => self.whole_row(&names),
                 [.., "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid"] => {
@@ -214,6 +216,15 @@ impl Binder<'_> {
         };
         self.note_use(column.origin);
         Ok(Output { expr: column.expr.at(location), ..column })
+    }
+
+    fn hidden_column(&self, names: &[&str]) -> Option<&Output> {
+        match names.split_last()? {
+            (name, []) => {
+                only(self.scope().visible().iter().flat_map(|item| &item.hidden), name).ok()?
+            }
+            (name, qualifier) => only(self.item(qualifier).ok()?.hidden.iter(), name).ok()?,
+        }
     }
 
     /// The columns that `*` or `table.*` stands for.
@@ -246,7 +257,7 @@ impl Binder<'_> {
     fn item(&self, qualifier: &[&str]) -> Result<&Item> {
         let (schema, name) = match *qualifier {
             [name] => (None, name),
-            [schema, name] | [_, schema, name] => (Some(self.names().0.schema_named(schema)), name),
+            [schema, name] | [_, schema, name] => (Some(self.names().schema_named(schema)), name),
             _ => {
                 let message = "improper qualified name (too many dotted names)";
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));

@@ -1,4 +1,4 @@
-//! What a relation's name stands for: a table, a view, a sequence or a WITH query.
+//! What a relation's name stands for: a table, a view, a sequence, a system table or a WITH query.
 
 use std::sync::Arc;
 
@@ -10,11 +10,12 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 use super::scope::{Item, Lockable, Scope};
 use super::select::Select;
 use super::{Binder, Clause, Located, fault, unplaced};
-use crate::catalog::{self, Entry, Index, PartSource, Sequence, Table, View};
+use crate::catalog::{self, Catalog, Entry, Index, PartSource, Sequence, Table, View};
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::expr::Expr;
 use crate::plan::{Computed, IndexShape, Output, Relation, Rows, Step, TableRow, TableSource};
+use crate::system::{Class, Names, SystemTable};
 use crate::tree;
 
 /// The guess at the size of a relation whose rows are computed.
@@ -23,6 +24,10 @@ const COMPUTED_ROWS: f64 = 100.0;
 impl Binder<'_> {
     /// Looks up the table that a statement writes.
     pub fn table(&mut self, name: &RangeVar) -> Result<Arc<Table>> {
+        if self.system_table(name).is_some() {
+            let message = format!("permission denied for table {}", name.relname);
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
         match self.entry(name)? {
             Entry::Table(table) => Ok(table),
             Entry::View(view) => {
@@ -54,6 +59,9 @@ impl Binder<'_> {
         {
             return self.derived(Select { lockable: Lockable::default(), ..select });
         }
+        if let Some(table) = self.system_table(name) {
+            return self.system_rows(table);
+        }
         match self.entry(name)? {
             Entry::Table(table) => {
                 let row = self.table_row(&table);
@@ -76,8 +84,33 @@ impl Binder<'_> {
         }
     }
 
+    fn system_table(&self, name: &RangeVar) -> Option<&'static SystemTable> {
+        match self.names().resolve(&name.schemaname, &name.relname) {
+            Ok(Class::System(table)) => Some(table),
+            _ => None,
+        }
+    }
+
+    fn system_rows(&mut self, table: &'static SystemTable) -> Result<(Relation, Item)> {
+        self.rely_on_catalog_if(table.depends_on_catalog());
+        let columns = table.columns.iter().map(|column| (column.name, column.ty));
+        let mut select = match table.query() {
+            Some(sql) => self.stored_query(sql, (Catalog::empty(), Vec::new()))?,
+            None => {
+                let columns: Vec<_> = columns.chain([("tableoid", Type::Oid)]).collect();
+                self.computed(Arc::new(table), &columns)
+            }
+        };
+        for (output, column) in select.outputs.iter_mut().zip(&table.columns) {
+            column.name.clone_into(&mut output.name);
+        }
+        let (relation, mut item) = self.derived(select)?;
+        item.hidden = item.columns.split_off(table.columns.len());
+        Ok((relation, item))
+    }
+
     fn entry(&mut self, name: &RangeVar) -> Result<Entry> {
-        let (catalog, search_path) = self.names();
+        let Names { catalog, search_path } = self.names();
         let relation =
             catalog.resolve(search_path, &name.schemaname, &name.relname).at(name.location)?;
         let entry = match relation {
@@ -126,15 +159,20 @@ impl Binder<'_> {
         Ok(IndexShape { position, parts, predicate })
     }
 
-    fn view(&mut self, view: &View) -> Result<Select> {
-        let statement = rookery_syntax::parse(&view.sql)?;
+    /// Binds a query that was written for these names, and that sees nothing of the statement.
+    fn stored_query(&mut self, sql: &str, names: (Catalog, Vec<String>)) -> Result<Select> {
+        let statement = rookery_syntax::parse(sql)?;
         let Some(NodeEnum::SelectStmt(query)) = &statement.tree else { return tree::given(None) };
-        let names = Arc::new((self.catalog.as_seen_by(view), view.search_path.clone()));
-        let outer_names = self.view.replace(names);
+        let outer_names = self.view.replace(Arc::new(names));
         let outer_scopes = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
         let select = self.select(query);
         (self.view, self.scopes) = (outer_names, outer_scopes);
-        let mut select = select?;
+        select
+    }
+
+    fn view(&mut self, view: &View) -> Result<Select> {
+        let names = (self.catalog.as_seen_by(view), view.search_path.clone());
+        let mut select = self.stored_query(&view.sql, names)?;
         select.outputs.truncate(view.columns.len());
         for ((output, column), number) in select.outputs.iter_mut().zip(&view.columns).zip(1..) {
             output.name.clone_from(&column.name);
@@ -177,10 +215,17 @@ impl Rows for Sequence {
         &self.name
     }
 
-    async fn rows(&self, context: &mut Context<'_>) -> Result<Vec<Vec<Value>>> {
+    async fn batch(
+        &self,
+        context: &mut Context<'_>,
+        position: &mut u32,
+    ) -> Result<Option<Vec<Vec<Value>>>> {
+        if std::mem::replace(position, 1) > 0 {
+            return Ok(None);
+        }
         let state = context.kv.sequence_state(self.counter).await.sql()?;
         let (last_value, is_called) =
             state.map_or((self.rule.start, false), |state| (state.last_value, state.is_called));
-        Ok(vec![vec![last_value.into(), 0.into(), is_called.into()]])
+        Ok(Some(vec![vec![last_value.into(), 0.into(), is_called.into()]]))
     }
 }

@@ -12,6 +12,7 @@ pub mod row;
 mod table;
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use rookery_kv::{IndexId, Pair, cells};
@@ -21,8 +22,8 @@ use serde::{Deserialize, Serialize};
 
 pub use relation::{Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
 pub use table::{
-    Action, Check, Column, ColumnDefault, ForeignKey, Formula, Index, IndexPart, KeyConstraint,
-    PartSource, Table, Timing,
+    Action, Check, Column, ColumnDefault, Constraint, ForeignKey, Formula, Index, IndexPart,
+    KeyConstraint, PartSource, Table, Timing,
 };
 
 /// Names an object for as long as it lives, through renames and rewrites.
@@ -47,6 +48,8 @@ pub struct Catalog {
     schemas: BTreeMap<String, Oid>,
     /// For each schema, the entry that holds each relation.
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
+    /// The table that holds each index and each constraint.
+    holders: BTreeMap<Oid, Oid>,
     /// Oids and index ids are drawn from this one counter.
     next_id: u32,
     /// The size of its rows.
@@ -83,9 +86,9 @@ impl Catalog {
         Some(cells::single(&bytes))
     }
 
-    fn empty() -> Catalog {
-        let (entries, schemas, names) = Default::default();
-        Catalog { entries, schemas, names, next_id: Oid::FIRST_USER.0, stored_bytes: 0 }
+    pub(crate) fn empty() -> Catalog {
+        let (entries, schemas, names, holders) = Default::default();
+        Catalog { entries, schemas, names, holders, next_id: Oid::FIRST_USER.0, stored_bytes: 0 }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
@@ -94,6 +97,14 @@ impl Catalog {
 
     pub fn entry(&self, oid: Oid) -> Option<&Entry> {
         self.entries.get(&oid)
+    }
+
+    pub fn entry_after(&self, oid: Oid) -> Option<&Entry> {
+        self.entries.range((Bound::Excluded(oid), Bound::Unbounded)).next().map(|(_, entry)| entry)
+    }
+
+    pub fn schemas(&self) -> impl Iterator<Item = &Arc<Schema>> {
+        self.schemas.values().map(|&oid| self.schema(oid))
     }
 
     pub fn relations(&self) -> impl Iterator<Item = Relation<'_>> {
@@ -156,10 +167,13 @@ impl Catalog {
     }
 
     pub fn relation(&self, oid: Oid) -> Option<Relation<'_>> {
-        match self.entries.get(&oid) {
-            Some(entry) => entry.relations().next(),
-            None => self.relations().find(|relation| relation.oid() == oid),
-        }
+        let entry = self.entries.get(self.holders.get(&oid).unwrap_or(&oid))?;
+        entry.relations().find(|relation| relation.oid() == oid)
+    }
+
+    pub fn constraint(&self, oid: Oid) -> Option<(&Table, Constraint<'_>)> {
+        let table = self.table(*self.holders.get(&oid)?);
+        Some((table, table.constraints().find(|constraint| constraint.oid() == oid)?))
     }
 
     pub fn relation_in(&self, schema: Oid, name: &str) -> Option<Relation<'_>> {
@@ -249,6 +263,9 @@ impl Catalog {
         for relation in entry.relations() {
             self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
         }
+        if let Entry::Table(table) = &entry {
+            self.holders.extend(table.part_oids().map(|part| (part, oid)));
+        }
         self.entries.insert(oid, entry);
     }
 
@@ -256,6 +273,9 @@ impl Catalog {
         let Some(entry) = self.entries.remove(&oid) else { return };
         if let Entry::Schema(schema) = &entry {
             self.schemas.remove(&schema.name);
+        }
+        if let Entry::Table(table) = &entry {
+            table.part_oids().for_each(|part| _ = self.holders.remove(&part));
         }
         for relation in entry.relations() {
             self.names.entry(relation.schema()).or_default().remove(relation.name());

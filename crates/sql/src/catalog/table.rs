@@ -147,6 +147,14 @@ pub enum Action {
     SetDefault,
 }
 
+/// A table's constraint of any kind.
+#[derive(Clone, Copy)]
+pub enum Constraint<'a> {
+    Key(&'a Index, &'a KeyConstraint),
+    Check(&'a Check),
+    Foreign(&'a ForeignKey),
+}
+
 impl Table {
     /// Where a live column's value stands in a row.
     pub fn position(&self, id: ColumnId) -> usize {
@@ -194,11 +202,72 @@ impl Table {
         self.indexes.iter().filter(|index| index.entries != self.rows)
     }
 
+    pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
+        let keys = self
+            .indexes
+            .iter()
+            .filter_map(|index| Some(Constraint::Key(index, index.constraint.as_ref()?)));
+        keys.chain(self.checks.iter().map(Constraint::Check))
+            .chain(self.foreign_keys.iter().map(Constraint::Foreign))
+    }
+
     pub fn constraint_names(&self) -> impl Iterator<Item = &str> {
-        let keys = self.indexes.iter().filter(|index| index.constraint.is_some());
-        (keys.map(|index| index.name.as_str()))
-            .chain(self.checks.iter().map(|check| check.name.as_str()))
-            .chain(self.foreign_keys.iter().map(|key| key.name.as_str()))
+        self.constraints().map(Constraint::name)
+    }
+
+    /// Those of its indexes and its constraints.
+    pub(super) fn part_oids(&self) -> impl Iterator<Item = Oid> {
+        self.indexes.iter().map(|index| index.oid).chain(self.constraints().map(Constraint::oid))
+    }
+}
+
+impl<'a> Constraint<'a> {
+    pub fn oid(self) -> Oid {
+        match self {
+            Constraint::Key(_, key) => key.oid,
+            Constraint::Check(check) => check.oid,
+            Constraint::Foreign(key) => key.oid,
+        }
+    }
+
+    pub fn name(self) -> &'a str {
+        match self {
+            Constraint::Key(index, _) => &index.name,
+            Constraint::Check(check) => &check.name,
+            Constraint::Foreign(key) => &key.name,
+        }
+    }
+
+    pub fn columns(self) -> Vec<ColumnId> {
+        match self {
+            Constraint::Key(index, _) => index.inputs().collect(),
+            Constraint::Check(check) => check.condition.columns.clone(),
+            Constraint::Foreign(key) => key.columns.clone(),
+        }
+    }
+
+    pub fn timing(self) -> Timing {
+        match self {
+            Constraint::Key(_, key) => key.timing,
+            Constraint::Check(_) => Timing::NotDeferrable,
+            Constraint::Foreign(key) => key.timing,
+        }
+    }
+
+    pub fn is_validated(self) -> bool {
+        match self {
+            Constraint::Key(..) => true,
+            Constraint::Check(check) => check.validated,
+            Constraint::Foreign(key) => key.validated,
+        }
+    }
+
+    pub fn comment(self) -> Option<&'a str> {
+        match self {
+            Constraint::Key(_, key) => key.comment.as_deref(),
+            Constraint::Check(check) => check.comment.as_deref(),
+            Constraint::Foreign(key) => key.comment.as_deref(),
+        }
     }
 }
 

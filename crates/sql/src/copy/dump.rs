@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rookery_syntax::ast::{self, Node, NodeEnum};
-use rookery_value::{Error, Result, SqlState, Value, binary, text};
+use rookery_value::{Error, Result, SqlState, Value, binary};
 
 use super::BINARY_SIGNATURE;
 use super::format::{Format, Header, Kind};
@@ -167,7 +167,7 @@ impl CopyOut {
                 continue;
             }
             self.field.clear();
-            text::write(value, column.ty, context.session.settings(), &mut self.field);
+            context.write_text(value, column.ty, &mut self.field);
             self.format.push_field(&self.field, self.format.force_quote[place], out);
         }
         out.push(b'\n');

@@ -90,7 +90,7 @@ fn select_in(statement: &Statement) -> Result<&ast::SelectStmt> {
 }
 
 /// The extent of a quoted literal, as [`deparse`] writes one.
-fn literal_at(text: &str, location: i32) -> Option<Range<usize>> {
+pub fn literal_at(text: &str, location: i32) -> Option<Range<usize>> {
     let start = usize::try_from(location).ok()?;
     let literal = text.get(start..)?;
     let inside = literal.strip_prefix('E').unwrap_or(literal).strip_prefix('\'')?;
@@ -109,7 +109,7 @@ pub fn require_immutable(expr: &Expr, message: &str) -> Result<()> {
     Ok(())
 }
 
-fn deparse(select: ast::SelectStmt) -> Result<String> {
+pub fn deparse(select: ast::SelectStmt) -> Result<String> {
     let text = NodeEnum::SelectStmt(Box::new(select)).deparse(Default::default());
     text.map_err(|error| Error::unsupported(format!("keeping this expression ({error})")))
 }
@@ -149,6 +149,30 @@ pub fn relation_names(select: &ast::SelectStmt) -> Result<Vec<(String, String)>>
     let text = |name: &Json, field: &str| name[field].as_str().unwrap_or_default().to_owned();
     let names = nodes_of_kind(&tree, "RangeVar").into_iter();
     Ok(names.map(|name| (text(name, "schemaname"), text(name, "relname"))).collect())
+}
+
+/// Replaces each relation in a query for which `replace`, given its schema, its name and whether it
+/// has an alias, has something. A name that a WITH query shares is left alone.
+pub fn rewrite_relations(
+    sql: &str,
+    replace: impl Fn(&str, &str, bool) -> Option<String>,
+) -> Result<String> {
+    let tree = as_json(&rookery_syntax::parse(sql)?.tree)?;
+    let own: Vec<_> =
+        nodes_of_kind(&tree, "CommonTableExpr").iter().map(|cte| &cte["ctename"]).collect();
+    let replacements = nodes_of_kind(&tree, "RangeVar").into_iter().filter_map(|range| {
+        let (schema, name) = (range["schemaname"].as_str()?, &range["relname"]);
+        let new = replace(schema, name.as_str()?, !range["alias"].is_null());
+        Some((
+            range["location"].as_u64()? as usize,
+            new.filter(|_| !(schema.is_empty() && own.contains(&name)))?,
+        ))
+    });
+    let mut text = sql.to_owned();
+    for (start, new) in replacements.collect::<BTreeSet<_>>().into_iter().rev() {
+        text.replace_range(dotted_name_at(&text, start), &new);
+    }
+    Ok(text)
 }
 
 /// Replaces each reference to a column, qualified or not, with the bare name that `rename` gives.

@@ -14,7 +14,7 @@ mod constraint;
 mod dependency;
 mod drop;
 mod editor;
-mod formula;
+pub mod formula;
 mod index;
 mod job;
 mod maintenance;

@@ -36,24 +36,29 @@ impl Operator for Listing {
 
 pub(super) struct Computing {
     plan: Arc<Computed>,
-    rows: Option<std::vec::IntoIter<Vec<Value>>>,
+    position: u32,
+    rows: std::vec::IntoIter<Vec<Value>>,
 }
 
 impl Computing {
     pub fn new(plan: &Arc<Computed>) -> Computing {
-        Computing { plan: plan.clone(), rows: None }
+        Computing { plan: plan.clone(), position: 0, rows: Default::default() }
     }
 }
 
 #[async_trait]
 impl Operator for Computing {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if self.rows.is_none() {
-            self.rows = Some(self.plan.rows.rows(context).await?.into_iter());
+        loop {
+            if let Some(row) = self.rows.next() {
+                frame.fill(&self.plan.slots, row);
+                return Ok(true);
+            }
+            match self.plan.rows.batch(context, &mut self.position).await? {
+                Some(rows) => self.rows = rows.into_iter(),
+                None => return Ok(false),
+            }
         }
-        let Some(row) = self.rows.as_mut().and_then(Iterator::next) else { return Ok(false) };
-        frame.fill(&self.plan.slots, row);
-        Ok(true)
     }
 }
 

@@ -1,39 +1,41 @@
 //! The functions that need more than their arguments and the session: the catalog, or the
-//! transaction. A new one is an entry in [`table`]. All give NULL if an argument is NULL.
+//! transaction. A new one is an entry in [`table`], or in `crate::system` if it describes the
+//! schema. Unless it says otherwise, it gives NULL if an argument is NULL.
 
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use rookery_function::{Signature, quote_identifier};
+use rookery_function::Signature;
 use rookery_kv::{TransactionId, TransactionStatus};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::{Expr, Op, Volatility};
-use crate::catalog::{Catalog, Oid, Relation};
+use crate::catalog::Oid;
 use crate::context::Context;
 use crate::error::KvResult;
+use crate::system;
 
 /// Timers cannot be set arbitrarily far ahead, and nobody will be there to tell the difference.
 const SLEEP_SECONDS_MAX: f64 = 1e7;
 
-static TABLE: LazyLock<Vec<Effect>> = LazyLock::new(table);
+static TABLE: LazyLock<Vec<Effect>> =
+    LazyLock::new(|| table().into_iter().chain(system::functions()).collect());
 
 pub struct Effect {
     signature: Signature,
     pub(super) volatility: Volatility,
+    /// Whether a change of the schema can change its answer.
+    pub depends_on_catalog: bool,
+    is_strict: bool,
     body: Body,
 }
 
-enum Body {
-    Lookup(fn(&[Value], &mut Context<'_>) -> Result<Value>),
-    Action(for<'a> fn(&'a [Value], &'a mut Context<'_>) -> BoxFuture<'a, Result<Value>>),
-}
+pub type LookUp = fn(&[Value], &Context<'_>) -> Result<Value>;
 
-/// A function that looks something up without waiting, and gives one answer in a statement.
-fn lookup(line: &'static str, body: fn(&[Value], &mut Context<'_>) -> Result<Value>) -> Effect {
-    let (signature, body) = (Signature::parse(line), Body::Lookup(body));
-    Effect { signature, volatility: Volatility::Stable, body }
+enum Body {
+    Lookup(LookUp),
+    Action(for<'a> fn(&'a [Value], &'a mut Context<'_>) -> BoxFuture<'a, Result<Value>>),
 }
 
 /// A function that may wait, and may change something.
@@ -42,6 +44,8 @@ macro_rules! action {
         Effect {
             signature: Signature::parse($line),
             volatility: Volatility::Volatile,
+            depends_on_catalog: false,
+            is_strict: true,
             body: Body::Action(|$arguments, $context| Box::pin(async move { Ok($body.into()) })),
         }
     };
@@ -69,27 +73,35 @@ fn table() -> Vec<Effect> {
         action!("pg_xact_status(xid8) -> text", |a, c| status(&a[0], c).await?),
         action!("txid_status(int8) -> text", |a, c| status(&a[0], c).await?),
         action!("pg_sleep(float8) -> void", |a, c| sleep(&a[0], c).await),
-        lookup("current_schema() -> name", |_, c| Ok(schemas(c).next().into())),
-        lookup("current_schemas(bool) -> _name", |a, c| {
-            let implicit = (a[0] == Value::Bool(true)).then(|| Value::text("pg_catalog"));
-            Ok(Value::array(Type::Name, implicit.into_iter().chain(schemas(c)).collect()))
-        }),
-        lookup("regclassin(text) -> regclass", |a, c| {
-            Ok(relation_oid(c.catalog(), c.search_path(), text(&a[0]))?.0.into())
-        }),
-        lookup("to_regclass(text) -> regclass", |a, c| {
-            let found = relation_named(c.catalog(), c.search_path(), text(&a[0]));
-            Ok(found.ok().map(|relation| relation.oid().0).into())
-        }),
-        lookup("regclassout(regclass) -> text", |a, c| Ok(relation_name(oid(&a[0]), c).into())),
-        lookup("pg_get_serial_sequence(text, text) -> text", serial_sequence),
+        action!("pg_sequence_last_value(regclass) -> int8", |a, c| last_value(oid(&a[0]), c)
+            .await?),
     ]
 }
 
 impl Effect {
+    /// A function that looks something up without waiting, and gives one answer in a statement.
+    pub fn lookup(line: &'static str, body: LookUp) -> Effect {
+        let (signature, body) = (Signature::parse(line), Body::Lookup(body));
+        let volatility = Volatility::Stable;
+        Effect { signature, volatility, depends_on_catalog: false, is_strict: true, body }
+    }
+
+    /// A lookup in the tenant's own catalog.
+    pub fn of_catalog(line: &'static str, body: LookUp) -> Effect {
+        Effect { depends_on_catalog: true, ..Effect::lookup(line, body) }
+    }
+
+    pub fn taking_nulls(self) -> Effect {
+        Effect { is_strict: false, ..self }
+    }
+
+    pub fn all() -> impl Iterator<Item = &'static Effect> {
+        TABLE.iter()
+    }
+
     /// The overloads of a name.
     pub fn named(name: &str) -> impl Iterator<Item = &'static Effect> {
-        TABLE.iter().filter(move |effect| effect.signature.name == name)
+        Effect::all().filter(move |effect| effect.signature.name == name)
     }
 
     /// A call of one that has no other overload.
@@ -104,7 +116,7 @@ impl Effect {
 
     pub(super) fn look_up(&self, arguments: &[Value], context: &mut Context<'_>) -> Result<Value> {
         match self.body {
-            _ if arguments.iter().any(Value::is_null) => Ok(Value::Null),
+            _ if self.is_strict && arguments.iter().any(Value::is_null) => Ok(Value::Null),
             Body::Lookup(body) => body(arguments, context),
             Body::Action(_) => {
                 Err(Error::unsupported(format!("calling {} here", self.signature.name)))
@@ -146,8 +158,10 @@ fn oid(value: &Value) -> Oid {
     Oid(int(value) as u32)
 }
 
-fn text(value: &Value) -> &str {
-    value.as_str().unwrap_or_default()
+async fn last_value(sequence: Oid, context: &mut Context<'_>) -> Result<Option<i64>> {
+    let counter = context.open_sequence(sequence).await?.counter;
+    let state = context.kv.sequence_state(counter).await.sql()?;
+    Ok(state.filter(|state| state.is_called).map(|state| state.last_value))
 }
 
 async fn status(id: &Value, context: &mut Context<'_>) -> Result<Option<&'static str>> {
@@ -169,74 +183,4 @@ async fn sleep(seconds: &Value, context: &mut Context<'_>) -> Value {
         context.session.sleep(Duration::from_secs_f64(seconds.min(SLEEP_SECONDS_MAX))).await;
     }
     Value::Void
-}
-
-/// The schemas of the search path that exist.
-fn schemas<'a>(context: &'a Context<'_>) -> impl Iterator<Item = Value> + 'a {
-    let catalog = context.catalog();
-    context
-        .search_path()
-        .iter()
-        .filter(|name| catalog.schema_named(name).is_some())
-        .map(Value::text)
-}
-
-/// Reads a `regclass`: a number, or a name as it would be written in SQL.
-pub fn relation_oid(catalog: &Catalog, search_path: &[String], text: &str) -> Result<Oid> {
-    match text.parse() {
-        Ok(number) => Ok(Oid(number)),
-        Err(_) => relation_named(catalog, search_path, text).map(Relation::oid),
-    }
-}
-
-fn relation_named<'a>(catalog: &'a Catalog, path: &[String], text: &str) -> Result<Relation<'a>> {
-    match &split_name(text).unwrap_or_default()[..] {
-        [name] => catalog.resolve(path, "", name),
-        [schema, name] | [_, schema, name] => catalog.resolve(path, schema, name),
-        _ => Err(Error::new(SqlState::INVALID_NAME, "invalid name syntax")),
-    }
-}
-
-/// The parts of a dotted name, unquoted or folded to lower case.
-fn split_name(text: &str) -> Option<Vec<String>> {
-    let mut parts = vec![String::new()];
-    let mut characters = text.trim().chars().peekable();
-    let mut quoted = false;
-    while let Some(character) = characters.next() {
-        match character {
-            '"' if quoted && characters.next_if_eq(&'"').is_some() => parts.last_mut()?.push('"'),
-            '"' => quoted = !quoted,
-            _ if quoted => parts.last_mut()?.push(character),
-            '.' => parts.push(String::new()),
-            _ if character.is_whitespace() => return None,
-            _ => parts.last_mut()?.push(character.to_ascii_lowercase()),
-        }
-    }
-    (!quoted && !parts.iter().any(String::is_empty)).then_some(parts)
-}
-
-fn qualified_name(catalog: &Catalog, schema: Oid, name: &str) -> String {
-    format!("{}.{}", quote_identifier(&catalog.schema(schema).name), quote_identifier(name))
-}
-
-/// The shortest name that finds the relation, or its number if there is no such relation.
-fn relation_name(oid: Oid, context: &Context<'_>) -> String {
-    let catalog = context.catalog();
-    let Some(relation) = catalog.relation(oid) else { return oid.0.to_string() };
-    match catalog.find(context.search_path(), "", relation.name()) {
-        Some(found) if found.oid() == oid => quote_identifier(relation.name()).to_string(),
-        _ => qualified_name(catalog, relation.schema(), relation.name()),
-    }
-}
-
-fn serial_sequence(arguments: &[Value], context: &mut Context<'_>) -> Result<Value> {
-    let (catalog, name) = (context.catalog(), text(&arguments[1]));
-    let relation = relation_named(catalog, context.search_path(), text(&arguments[0]))?;
-    let Relation::Table(table) = relation else { return Ok(Value::Null) };
-    let Some(column) = table.columns.iter().find(|column| column.name == name) else {
-        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
-        return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
-    };
-    let owned = catalog.sequences().find(|sequence| sequence.owner == Some((table.oid, column.id)));
-    Ok(owned.map(|sequence| qualified_name(catalog, sequence.schema, &sequence.name)).into())
 }

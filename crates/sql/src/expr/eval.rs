@@ -148,6 +148,7 @@ impl Op {
             (Op::Cast { from, to }, [value]) => {
                 cast::cast(value.clone(), *from, *to, context.functions().settings())?
             }
+            (Op::CastNames { from, to }, [value]) => context.cast_names(value, *from, *to)?,
             (Op::Fit { ty, typmod, context }, [value]) => {
                 cast::apply_typmod(value.clone(), *ty, *typmod, *context)?
             }

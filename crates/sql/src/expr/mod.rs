@@ -18,7 +18,7 @@ use std::sync::Arc;
 pub use rookery_function::{Comparison, Volatility};
 use rookery_value::{Text, Type, Typmod, Value};
 
-pub use effect::{Effect, relation_oid};
+pub use effect::{Effect, LookUp};
 pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
 

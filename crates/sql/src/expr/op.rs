@@ -20,6 +20,11 @@ pub enum Op {
         from: Type,
         to: Type,
     },
+    /// A cast that looks names up, as from text to `regclass`.
+    CastNames {
+        from: Type,
+        to: Type,
+    },
     /// Fits a value to a length or a precision.
     Fit {
         ty: Type,
@@ -133,7 +138,7 @@ impl Op {
                 test.volatility()
             }
             Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
-            Op::Subquery(_) => Volatility::Stable,
+            Op::CastNames { .. } | Op::Subquery(_) => Volatility::Stable,
             _ => Volatility::Immutable,
         }
     }

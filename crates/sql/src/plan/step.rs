@@ -108,7 +108,12 @@ pub struct Values {
 pub trait Rows: Send + Sync {
     fn name(&self) -> &str;
 
-    async fn rows(&self, context: &mut Context<'_>) -> Result<Vec<Vec<Value>>>;
+    /// The next rows, until there are `None`. `position` starts at zero, and is its own to use.
+    async fn batch(
+        &self,
+        context: &mut Context<'_>,
+        position: &mut u32,
+    ) -> Result<Option<Vec<Vec<Value>>>>;
 }
 
 pub struct Computed {

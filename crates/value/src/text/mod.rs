@@ -8,6 +8,7 @@ mod interval;
 mod moment;
 
 use crate::scan::{Scanner, trim};
+use crate::types::oid_alias;
 use crate::{Error, Interval, Json, Result, Settings, SqlState, Text, Type, Typmod, Value, cast};
 
 const NAME_BYTES_MAX: usize = 63;
@@ -38,12 +39,10 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
         Type::Char => char_value(parse_char(text)),
         Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid(ty, text))?),
         Type::Int2 | Type::Int4 | Type::Int8 => parse_integer(text, ty, |int| fit(int, ty))?,
-        Type::Oid | Type::Regclass | Type::Regtype | Type::Regproc | Type::Regnamespace => {
-            parse_integer(text, ty, |int| {
-                let wrapped = i32::try_from(int).map(i32::cast_unsigned);
-                wrapped.or(u32::try_from(int)).ok().map(Value::from)
-            })?
-        }
+        Type::Oid | oid_alias!() => parse_integer(text, ty, |int| {
+            let wrapped = i32::try_from(int).map(i32::cast_unsigned);
+            wrapped.or(u32::try_from(int)).ok().map(Value::from)
+        })?,
         Type::Xid8 => parse_integer(text, ty, |int| int.try_into().ok().map(Value::Xid8))?,
         Type::Float4 | Type::Float8 => Value::Float(float::parse(text, ty)?),
         Type::Numeric => Value::Numeric(text.parse()?),

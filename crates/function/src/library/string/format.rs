@@ -12,7 +12,7 @@ use crate::registry::Registry;
 use crate::{Call, Context, limit};
 
 /// The keywords that cannot stand everywhere as a name.
-const RESERVED_WORDS: &str = "\
+pub const RESERVED_WORDS: &str = "\
     all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
     boolean both case cast char character check coalesce collate collation column concurrently \
     constraint create cross current_catalog current_date current_role current_schema \

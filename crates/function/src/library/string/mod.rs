@@ -13,7 +13,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use crate::registry::Registry;
 
-pub use format::quote_identifier;
+pub use format::{RESERVED_WORDS, quote_identifier};
 
 pub fn register(r: &mut Registry) {
     bytes::register(r);

@@ -1,0 +1,110 @@
+//! PostgreSQL's own tools, unmodified, reading the catalog.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::harness::{Cluster, connect, sql, success};
+use crate::reference::{Postgres, program};
+
+fn script(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/psql").join(name)
+}
+
+fn psql(url: &str, file: &Path) -> Command {
+    let mut command = program("psql");
+    command.args(["--no-psqlrc", "--quiet", "--no-align", url, "--file"]).arg(file);
+    command
+}
+
+fn load(url: &str, file: &Path) {
+    success(psql(url, file).arg("--set=ON_ERROR_STOP=1"));
+}
+
+/// What psql says of a database, errors included, with its owner's name taken out.
+fn description(url: &str) -> String {
+    let (mut said, writer) = std::io::pipe().unwrap();
+    let mut command = psql(url, &script("describe.sql"));
+    let mut child = command.stdout(writer.try_clone().unwrap()).stderr(writer).spawn().unwrap();
+    drop(command);
+    let mut text = String::new();
+    said.read_to_string(&mut text).unwrap();
+    assert!(child.wait().unwrap().success(), "{text}");
+    text.replace(&format!("|{}", sql(url, "SELECT current_user")), "|owner")
+}
+
+fn assert_same(ours: &str, theirs: &str) {
+    ours.lines().zip(theirs.lines()).for_each(|(ours, theirs)| assert_eq!(ours, theirs));
+    assert_eq!(ours, theirs);
+}
+
+#[test]
+fn psql_describes_a_schema_as_it_does_on_postgresql() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let [ours, theirs] = [cluster.create("shop"), postgres.create("shop")].map(|url| {
+        load(&url, &script("schema.sql"));
+        description(&url)
+    });
+    assert!(theirs.contains("Referenced by:"));
+    assert_same(&ours, &theirs);
+
+    let url = cluster.create("other");
+    let listed = success(program("psql").args(["--no-psqlrc", "-At", "--list", &url]));
+    assert!(listed.starts_with("other|") && listed.lines().count() == 1, "{listed}");
+}
+
+#[test]
+fn a_dump_restores_what_postgresqls_own_would() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let dump = |url: String, name: &str| {
+        load(&url, &script("schema.sql"));
+        sql(&url, "INSERT INTO customer (email) VALUES ('ann@example.com'), ('bo@example.com')");
+        sql(&url, "INSERT INTO purchase (line, customer_id, price) VALUES (1, 2, 9.5)");
+        let file = cluster.dir.path().join(name);
+        success(program("pg_dump").args(["--no-owner", &url, "--file"]).arg(&file));
+        file
+    };
+    let restore = |url: String, file: &Path| {
+        load(&url, file);
+        let rows = "SELECT email, tags, total, spent FROM customer, purchase, spending ORDER BY 1";
+        let drawn = "SELECT nextval('customer_id_seq'), nextval('purchase_id_seq')";
+        [description(&url), sql(&url, rows), sql(&url, drawn)].join("\n")
+    };
+    let ours = dump(cluster.create("source"), "ours.sql");
+    let theirs = dump(postgres.create("source"), "theirs.sql");
+    let expected = restore(postgres.create("reference"), &theirs);
+    assert!(expected.ends_with("bo@example.com|{}|-8.50|9.50\n3|11"));
+    assert_same(&restore(postgres.create("moved_out"), &ours), &expected);
+    assert_same(&restore(cluster.create("moved_in"), &theirs), &expected);
+    assert_same(&restore(cluster.create("copied"), &ours), &expected);
+}
+
+/// Each looks for the other's table, and makes its own if that is missing. No order of the two
+/// makes both.
+#[test]
+fn reading_the_catalog_is_serializable_with_changing_it() {
+    let cluster = Cluster::start();
+    let looks = [
+        "SELECT FROM pg_class WHERE relname = 'NAME'",
+        "SELECT FROM information_schema.columns WHERE table_name = 'NAME'",
+        "SELECT WHERE to_regclass('NAME') IS NOT NULL",
+    ];
+    for (number, look) in looks.iter().enumerate() {
+        let url = cluster.create(&format!("race{number}"));
+        let mut clients = [("left_t", "right_t"), ("right_t", "left_t")].map(|(own, other)| {
+            let mut client = connect(&url).unwrap();
+            client.batch_execute("BEGIN").unwrap();
+            assert!(client.query(&look.replace("NAME", other), &[]).unwrap().is_empty());
+            (client, format!("CREATE TABLE {own} (id int); COMMIT"))
+        });
+        let outcomes = std::thread::scope(|scope| {
+            let racers =
+                clients.each_mut().map(|(client, text)| scope.spawn(|| client.batch_execute(text)));
+            racers.map(|racer| racer.join().unwrap())
+        });
+        let states = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()?.code());
+        let states: Vec<_> = states.map(|state| state.code()).collect();
+        assert_eq!(states, ["40001"], "{look}");
+        assert_eq!(sql(&url, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'"), "1");
+    }
+}

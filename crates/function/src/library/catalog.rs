@@ -1,0 +1,43 @@
+//! The set-returning functions that clients use in their queries of the catalog.
+
+use std::sync::Arc;
+
+use rookery_value::{Array, Type, Value};
+
+use super::string::RESERVED_WORDS;
+use super::{fallible_rows, rows};
+use crate::argument::pure;
+use crate::registry::Registry;
+
+pub fn register(r: &mut Registry) {
+    let arrays =
+        [("int2vector", "int2"), ("oidvector", "oid"), ("_int2", "int2"), ("_int4", "int4")];
+    for (array, item) in arrays.into_iter().chain([("_oid", "oid"), ("_text", "text")]) {
+        r.set(
+            format!("_pg_expandarray({array}) -> (x {item}, n int4)"),
+            pure!(|a: Arc<Array>| fallible_rows((0..a.items.len()).map(move |at| {
+                Value::record([
+                    (a.element, a.items[at].clone()),
+                    (Type::Int4, Value::Int(at as i64 + 1)),
+                ])
+            }))),
+        );
+    }
+    r.set(
+        "pg_options_to_table(_text) -> (option_name text, option_value text)",
+        pure!(|a: Arc<Array>| fallible_rows((0..a.items.len()).map(move |at| {
+            let mut halves = a.items[at].as_str().unwrap_or_default().splitn(2, '=');
+            Value::record([halves.next(), halves.next()].map(|half| (Type::Text, half.into())))
+        }))),
+    );
+    // Only the words that must be quoted somewhere, which is what drivers want it for.
+    r.set("pg_get_keywords() -> (word text, catcode char)", |_, _, _| {
+        let row = |word: &str| Value::record([(Type::Text, word.into()), (Type::Char, "R".into())]);
+        Ok(fallible_rows(RESERVED_WORDS.split(' ').map(row)))
+    });
+    // No table is a partition of another.
+    r.set("pg_partition_ancestors(regclass) -> (relid regclass)", |_, _, _| {
+        Ok(rows(std::iter::empty()))
+    })
+    .stable();
+}

@@ -1,0 +1,324 @@
+//! The tables of what a tenant cannot change: types, functions, roles and the database itself.
+
+use std::sync::LazyLock;
+
+use rookery_function::{is_aggregate, is_set_returning, signatures};
+use rookery_value::{Error, Result, SqlState, Type, Value};
+
+use super::{Sheet, SystemTable, fixed, query, values};
+use crate::Context;
+use crate::catalog::Oid;
+use crate::expr::Effect;
+
+/// The role that owns what is built in. Nobody logs in as it.
+pub const OPERATOR: Oid = Oid(10);
+pub const DATABASE_OWNER: Oid = Oid(6171);
+/// The role of every session, which owns the database and all in it.
+pub const TENANT: Oid = Oid(16383);
+pub const DATABASE: Oid = Oid(16382);
+pub const HEAP: Oid = Oid(2);
+pub const BTREE: Oid = Oid(403);
+const ANY: u32 = 2276;
+const FIRST_PROCEDURE: u32 = 7000;
+const FIRST_OPERATOR_CLASS: u32 = 10000;
+const CODECS: [&str; 4] = ["in", "out", "recv", "send"];
+
+pub fn tables() -> Vec<SystemTable> {
+    vec![
+        fixed(
+            1247,
+            "pg_type",
+            "oid oid, typname name, typnamespace oid = 11, typowner oid = 10, typlen int2,
+             typbyval bool, typtype char, typcategory char, typispreferred bool,
+             typisdefined bool = t, typdelim char, typrelid oid = 0, typsubscript regproc,
+             typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc,
+             typsend regproc, typmodin regproc = 0, typmodout regproc = 0, typanalyze regproc = 0,
+             typalign char, typstorage char, typnotnull bool = f, typbasetype oid = 0,
+             typtypmod int4 = -1, typndims int4 = 0, typcollation oid, typdefaultbin text = null,
+             typdefault text = null, typacl _text = null",
+            pg_type,
+        ),
+        fixed(
+            1255,
+            "pg_proc",
+            "oid oid, proname name, pronamespace oid = 11, proowner oid = 10, prolang oid = 12,
+             procost float4 = 1, prorows float4 = 0, provariadic oid = 0, prosupport regproc = 0,
+             prokind char, prosecdef bool = f, proleakproof bool = f, proisstrict bool = null,
+             proretset bool, provolatile char = null, proparallel char = u, pronargs int2,
+             pronargdefaults int2 = 0, prorettype oid, proargtypes oidvector,
+             proallargtypes _oid = null, proargmodes _char = null, proargnames _text = null,
+             proargdefaults text = null, protrftypes _oid = null, prosrc text, probin text = null,
+             prosqlbody text = null, proconfig _text = null, proacl _text = null",
+            pg_proc,
+        ),
+        fixed(
+            2612,
+            "pg_language",
+            "oid oid = 12, lanname name = internal, lanowner oid = 10, lanispl bool = f,
+             lanpltrusted bool = f, lanplcallfoid oid = 0, laninline oid = 0, lanvalidator oid = 0,
+             lanacl _text = null",
+            |_, sheet| sheet.push([]),
+        ),
+        fixed(
+            2601,
+            "pg_am",
+            "oid oid, amname name, amhandler regproc = 0, amtype char",
+            |_, sheet| {
+                sheet.push(values![HEAP, "heap", "t"]);
+                sheet.push(values![BTREE, "btree", "i"]);
+            },
+        ),
+        fixed(
+            2616,
+            "pg_opclass",
+            "oid oid, opcmethod oid = 403, opcname name, opcnamespace oid = 11, opcowner oid = 10,
+             opcfamily oid = 0, opcintype oid, opcdefault bool = t, opckeytype oid = 0",
+            pg_opclass,
+        ),
+        fixed(
+            3456,
+            "pg_collation",
+            "oid oid, collname name, collnamespace oid = 11, collowner oid = 10, collprovider char,
+             collisdeterministic bool = t, collencoding int4 = -1, collcollate text, collctype text,
+             colliculocale text = null, collversion text = null",
+            |_, sheet| {
+                sheet.push(values![100, "default", "d", Value::Null, Value::Null]);
+                sheet.push(values![950, "C", "c", "C", "C"]);
+                sheet.push(values![951, "POSIX", "c", "POSIX", "POSIX"]);
+            },
+        ),
+    ]
+    .into_iter()
+    .chain(tables_of_the_session())
+    .collect()
+}
+
+fn tables_of_the_session() -> [SystemTable; 5] {
+    [
+        fixed(
+            1262,
+            "pg_database",
+            "oid oid, datname name, datdba oid, encoding int4 = 6, datlocprovider char = c,
+             datistemplate bool = f, datallowconn bool = t, datconnlimit int4 = -1,
+             datfrozenxid oid = 0, datminmxid oid = 0, dattablespace oid = 1663,
+             datcollate text = C, datctype text = C, daticulocale text = null,
+             datcollversion text = null, datacl _text = null",
+            |context, sheet| sheet.push(values![DATABASE, context.session.database(), TENANT]),
+        ),
+        fixed(
+            1213,
+            "pg_tablespace",
+            "oid oid = 1663, spcname name = pg_default, spcowner oid = 10, spcacl _text = null,
+             spcoptions _text = null",
+            |_, sheet| sheet.push([]),
+        ),
+        fixed(
+            12000,
+            "pg_roles",
+            "rolname name, rolsuper bool = f, rolinherit bool = t, rolcreaterole bool = f,
+             rolcreatedb bool = f, rolcanlogin bool, rolreplication bool = f,
+             rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz = null,
+             rolbypassrls bool = f, rolconfig _text = null, oid oid",
+            |context, sheet| {
+                roles(context)
+                    .into_iter()
+                    .for_each(|(oid, name)| sheet.push(values![name, oid == TENANT, oid]));
+            },
+        ),
+        query(
+            12014,
+            "pg_user",
+            "usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool,
+             usebypassrls bool, passwd text, valuntil timestamptz, useconfig _text",
+            "SELECT rolname, oid, rolcreatedb, rolsuper, rolreplication, rolbypassrls, rolpassword,
+                    rolvaliduntil, rolconfig
+             FROM pg_roles WHERE rolcanlogin",
+        ),
+        fixed(
+            12104,
+            "pg_settings",
+            "name text, setting text, unit text = null, category text = null,
+             short_desc text = null, extra_desc text = null, context text = null,
+             vartype text = null, source text = null, min_val text = null, max_val text = null,
+             enumvals _text = null, boot_val text = null, reset_val text = null,
+             sourcefile text = null, sourceline int4 = null, pending_restart bool = f",
+            |context, sheet| {
+                context
+                    .session
+                    .all_settings()
+                    .into_iter()
+                    .for_each(|(name, value)| sheet.push(values![name, value]));
+            },
+        ),
+    ]
+}
+
+fn roles<'a>(context: &'a Context<'_>) -> [(Oid, &'a str); 3] {
+    [(OPERATOR, "rookery"), (DATABASE_OWNER, "pg_database_owner"), (TENANT, context.session.user())]
+}
+
+pub fn role_name<'a>(context: &'a Context<'_>, oid: Oid) -> Option<&'a str> {
+    roles(context).into_iter().find(|role| role.0 == oid).map(|role| role.1)
+}
+
+pub fn role_named(context: &Context<'_>, name: &str) -> Result<Oid> {
+    let found = roles(context).into_iter().find(|role| role.1 == name).map(|role| role.0);
+    found.ok_or_else(|| {
+        Error::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"))
+    })
+}
+
+fn pg_type(_: &Context<'_>, sheet: &mut Sheet) {
+    let oid_of =
+        |name: &str| PROCEDURES.iter().find(|one| one.name == name).map_or(Oid(0), |one| one.oid);
+    for ty in Type::all() {
+        let Layout { by_value, alignment, storage, collation } = Layout::of(ty);
+        let is_pseudo =
+            matches!(ty.element().unwrap_or(ty), Type::Unknown | Type::Void | Type::Record);
+        let subscript = ty.element().map_or(Oid(0), |_| oid_of("array_subscript_handler"));
+        let [input, output, receive, send] = CODECS.map(|codec| oid_of(&codec_name(ty, codec)));
+        sheet.push(values![
+            ty.oid(),
+            ty.name(),
+            ty.length(),
+            by_value,
+            if is_pseudo { "p" } else { "b" },
+            ty.category().code().to_string(),
+            ty.is_preferred(),
+            ",",
+            subscript,
+            ty.element().map_or(0, Type::oid),
+            ty.array().map_or(0, Type::oid),
+            input,
+            output,
+            receive,
+            send,
+            alignment,
+            storage,
+            collation,
+        ]);
+    }
+}
+
+/// How PostgreSQL would hold a value of a type, which is what its clients expect to be told.
+pub struct Layout {
+    pub by_value: bool,
+    pub alignment: &'static str,
+    pub storage: &'static str,
+    pub collation: u32,
+}
+
+impl Layout {
+    pub fn of(ty: Type) -> Layout {
+        let item = if ty.is_array() { ty.element().unwrap_or(ty) } else { ty };
+        let alignment = match (item, item.length()) {
+            (Type::Interval | Type::Record, _) | (_, 8) => "d",
+            (_, -1 | 4) => "i",
+            _ if ty.is_array() => "i",
+            (_, 2) => "s",
+            _ => "c",
+        };
+        let storage = match ty {
+            Type::Numeric => "m",
+            Type::Int2Vector | Type::OidVector => "p",
+            _ if ty.length() == -1 => "x",
+            _ => "p",
+        };
+        let collation = match item {
+            Type::Name => 950,
+            _ if item.is_string() => 100,
+            _ => 0,
+        };
+        Layout { by_value: (1..=8).contains(&ty.length()), alignment, storage, collation }
+    }
+}
+
+/// Some drivers choose how to decode a type by the names of its functions.
+fn codec_name(ty: Type, codec: &str) -> String {
+    use Type::*;
+    match ty {
+        Array(_) => format!("array_{codec}"),
+        Numeric | Uuid | Date | Time | Timestamp | Timestamptz | Interval | Json | Jsonb | Void
+        | Record => {
+            format!("{}_{codec}", ty.name())
+        }
+        _ => format!("{}{codec}", ty.name()),
+    }
+}
+
+/// The operator class of an index on a type.
+pub fn operator_class(ty: Type) -> Oid {
+    let ty = if ty == Type::Varchar { Type::Text } else { ty };
+    Oid(FIRST_OPERATOR_CLASS + Type::all().take_while(|&other| other != ty).count() as u32)
+}
+
+fn pg_opclass(_: &Context<'_>, sheet: &mut Sheet) {
+    for ty in Type::all().filter(|&ty| ty.is_ordered() && ty != Type::Varchar) {
+        let name = format!("{}_ops", if ty.is_array() { "array" } else { ty.name() });
+        sheet.push(values![operator_class(ty), name, ty.oid()]);
+    }
+}
+
+pub struct Procedure {
+    pub oid: Oid,
+    pub name: String,
+    /// `None` is polymorphic.
+    pub parameters: Vec<Option<Type>>,
+    pub result: Option<Type>,
+}
+
+/// By oid, which differs from PostgreSQL's.
+pub static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
+    let mut codecs: Vec<_> =
+        Type::all().flat_map(|ty| CODECS.map(|codec| codec_name(ty, codec))).collect();
+    codecs.push("array_subscript_handler".into());
+    codecs.sort();
+    codecs.dedup();
+    let callable = signatures().chain(Effect::all().map(AsRef::as_ref));
+    let callable =
+        callable.filter(|one| one.name.starts_with(|first: char| first.is_ascii_lowercase()));
+    let callable = callable
+        .map(|one| (one.name.to_owned(), one.parameter_types().collect(), one.result_type()));
+    let all = codecs.into_iter().map(|name| (name, vec![None], None)).chain(callable);
+    let numbered = all.zip(FIRST_PROCEDURE..);
+    numbered
+        .map(|((name, parameters, result), oid)| Procedure {
+            oid: Oid(oid),
+            name,
+            parameters,
+            result,
+        })
+        .collect()
+});
+
+pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
+    PROCEDURES.get(oid.0.checked_sub(FIRST_PROCEDURE)? as usize)
+}
+
+impl Procedure {
+    pub fn arguments(&self, separator: &str) -> String {
+        self.parameters.iter().copied().map(type_name).collect::<Vec<_>>().join(separator)
+    }
+}
+
+pub fn type_name(ty: Option<Type>) -> String {
+    ty.map_or("\"any\"".into(), |ty| ty.to_string())
+}
+
+fn pg_proc(_: &Context<'_>, sheet: &mut Sheet) {
+    let oid_of = |ty: &Option<Type>| ty.map_or(ANY, Type::oid);
+    for Procedure { oid, name, parameters, result } in PROCEDURES.iter() {
+        let types =
+            Value::vector(Type::Oid, parameters.iter().map(|ty| oid_of(ty).into()).collect());
+        sheet.push(values![
+            *oid,
+            &**name,
+            if is_aggregate(name) { "a" } else { "f" },
+            is_set_returning(name),
+            parameters.len() as i64,
+            oid_of(result),
+            types,
+            &**name,
+        ]);
+    }
+}

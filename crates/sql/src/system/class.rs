@@ -1,0 +1,306 @@
+//! One view of every relation, the tenant's own and the built-in, and how names find them.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use rookery_function::quote_identifier;
+use rookery_kv::ColumnId;
+use rookery_value::{Error, Result, SqlState, Type, Typmod};
+
+use super::{FIRST_VIEW, PG_CATALOG, SCHEMAS, SystemTable, TABLES, builtin, spelling};
+use crate::Context;
+use crate::catalog::{
+    Catalog, Column, ColumnDefault, Entry, Index, Oid, PartSource, Relation, Table,
+};
+
+/// What `pg_class` has a row for.
+#[derive(Clone, Copy)]
+pub enum Class<'a> {
+    Own(Relation<'a>),
+    System(&'static SystemTable),
+}
+
+/// A column of any relation.
+pub(super) struct Attribute<'a> {
+    pub number: i16,
+    pub name: Cow<'a, str>,
+    pub ty: Type,
+    pub typmod: Typmod,
+    pub not_null: bool,
+    pub default: Option<&'a ColumnDefault>,
+    pub comment: Option<&'a str>,
+}
+
+/// What names mean to a session.
+#[derive(Clone, Copy)]
+pub struct Names<'a> {
+    pub catalog: &'a Catalog,
+    pub search_path: &'a [String],
+}
+
+impl<'a> Class<'a> {
+    pub fn oid(self) -> Oid {
+        match self {
+            Class::Own(relation) => relation.oid(),
+            Class::System(table) => table.oid,
+        }
+    }
+
+    pub(super) fn schema(self) -> Oid {
+        match self {
+            Class::Own(relation) => relation.schema(),
+            Class::System(table) => table.schema(),
+        }
+    }
+
+    pub(super) fn name(self) -> &'a str {
+        match self {
+            Class::Own(relation) => relation.name(),
+            Class::System(table) => table.name,
+        }
+    }
+
+    pub(super) fn owner(self) -> Oid {
+        if let Class::Own(_) = self { builtin::TENANT } else { builtin::OPERATOR }
+    }
+
+    /// `pg_class.relkind`.
+    pub(super) fn kind(self) -> &'static str {
+        match self {
+            Class::Own(Relation::Table(_)) => "r",
+            Class::Own(Relation::Index(..)) => "i",
+            Class::Own(Relation::Sequence(_)) => "S",
+            Class::System(table) if table.oid < FIRST_VIEW => "r",
+            Class::Own(Relation::View(_)) | Class::System(_) => "v",
+        }
+    }
+
+    pub(super) fn as_table(self) -> Option<&'a Table> {
+        if let Class::Own(Relation::Table(table)) = self { Some(table) } else { None }
+    }
+
+    pub(super) fn comment(self) -> Option<&'a str> {
+        match self {
+            Class::Own(Relation::Table(table)) => table.comment.as_deref(),
+            Class::Own(Relation::Index(_, index)) => index.comment.as_deref(),
+            Class::Own(Relation::Sequence(sequence)) => sequence.comment.as_deref(),
+            Class::Own(Relation::View(view)) => view.comment.as_deref(),
+            Class::System(_) => None,
+        }
+    }
+
+    /// Its live columns.
+    pub(super) fn attributes(self, context: &Context<'_>) -> Vec<Attribute<'a>> {
+        let unnumbered: Vec<_> = match self {
+            Class::Own(Relation::Table(table)) => {
+                return table.columns.iter().map(Attribute::of).collect();
+            }
+            Class::Own(Relation::Index(table, index)) => index_attributes(context, table, index),
+            Class::Own(Relation::Sequence(_)) => {
+                let columns = [
+                    ("last_value", Type::Int8),
+                    ("log_cnt", Type::Int8),
+                    ("is_called", Type::Bool),
+                ];
+                columns
+                    .map(|(name, ty)| Attribute { not_null: true, ..Attribute::plain(name, ty) })
+                    .into()
+            }
+            Class::Own(Relation::View(view)) => (view.columns.iter())
+                .map(|column| Attribute {
+                    typmod: column.typmod,
+                    comment: column.comment.as_deref(),
+                    ..Attribute::plain(&*column.name, column.ty)
+                })
+                .collect(),
+            Class::System(table) => {
+                table.columns.iter().map(|c| Attribute::plain(c.name, c.ty)).collect()
+            }
+        };
+        unnumbered.into_iter().zip(1..).map(|(rest, number)| Attribute { number, ..rest }).collect()
+    }
+}
+
+fn index_attributes<'a>(
+    context: &Context<'_>,
+    table: &'a Arc<Table>,
+    index: &Index,
+) -> Vec<Attribute<'a>> {
+    let stored = |id: ColumnId| {
+        let column = table.column(id);
+        Attribute { typmod: column.typmod, ..Attribute::plain(&*column.name, column.ty) }
+    };
+    let parts = index.parts.iter().map(|part| match &part.source {
+        PartSource::Column(id) => stored(*id),
+        PartSource::Expression(formula) => {
+            let (name, ty) = spelling::name_and_type(context, table, formula);
+            Attribute::plain(name, ty)
+        }
+    });
+    parts.chain(index.include.iter().copied().map(stored)).collect()
+}
+
+impl<'a> Attribute<'a> {
+    pub fn plain(name: impl Into<Cow<'a, str>>, ty: Type) -> Attribute<'a> {
+        let (name, typmod) = (name.into(), Typmod::NONE);
+        Attribute { number: 0, name, ty, typmod, not_null: false, default: None, comment: None }
+    }
+
+    fn of(column: &'a Column) -> Attribute<'a> {
+        Attribute {
+            number: number(column.id),
+            typmod: column.typmod,
+            not_null: column.not_null,
+            default: column.default.as_ref(),
+            comment: column.comment.as_deref(),
+            ..Attribute::plain(&*column.name, column.ty)
+        }
+    }
+
+    /// Its default or its generating expression, as `pg_get_expr` takes it.
+    pub fn stored_default(&self) -> Option<String> {
+        match self.default? {
+            ColumnDefault::Expression(formula) | ColumnDefault::Generated(formula) => {
+                Some(spelling::stored(&formula.sql, self.ty))
+            }
+            ColumnDefault::Sequence(oid) => {
+                Some(spelling::stored(&format!("nextval('{}')", oid.0), self.ty))
+            }
+            ColumnDefault::Identity { .. } => None,
+        }
+    }
+}
+
+/// `pg_attribute.attnum`. A table has at most 1600 columns.
+pub(super) fn number(id: ColumnId) -> i16 {
+    id.0 as i16
+}
+
+impl Context<'_> {
+    pub(super) fn names(&self) -> Names<'_> {
+        Names { catalog: self.catalog(), search_path: self.search_path() }
+    }
+}
+
+impl<'a> Names<'a> {
+    /// Looks a name up in `schema`, or along the search path if `schema` is empty.
+    pub fn resolve(self, schema: &str, name: &str) -> Result<Class<'a>> {
+        let found = match schema {
+            "" => self.searched().find_map(|schema| self.find_in(schema, name)),
+            _ => self.find_in(schema, name),
+        };
+        found.map_or_else(|| self.catalog.resolve(&[], schema, name).map(Class::Own), Ok)
+    }
+
+    /// The search path, which begins with `pg_catalog` unless it names it.
+    fn searched(self) -> impl Iterator<Item = &'a str> {
+        let named = self.search_path.iter().map(String::as_str);
+        let implicit = Some("pg_catalog").filter(|own| !named.clone().any(|name| name == *own));
+        implicit.into_iter().chain(named)
+    }
+
+    /// Those of the search path that exist, with or without one that it only implies.
+    pub(super) fn schemas_searched(self, implicit: bool) -> impl Iterator<Item = &'a str> {
+        let is_named = move |schema: &str| self.search_path.iter().any(|name| name == schema);
+        self.searched()
+            .filter(move |name| self.schema_named(name).is_some() && (implicit || is_named(name)))
+    }
+
+    fn find_in(self, schema: &str, name: &str) -> Option<Class<'a>> {
+        match self.schema_named(schema)? {
+            schema if is_system_schema(schema) => TABLES
+                .iter()
+                .find(|table| table.name == name && table.schema() == schema)
+                .map(Class::System),
+            schema => self.catalog.relation_in(schema, name).map(Class::Own),
+        }
+    }
+
+    pub(super) fn class(self, oid: Oid) -> Option<Class<'a>> {
+        match TABLES.binary_search_by_key(&oid, |table| table.oid) {
+            Ok(position) => Some(Class::System(&TABLES[position])),
+            Err(_) => self.catalog.relation(oid).map(Class::Own),
+        }
+    }
+
+    pub fn schema_named(self, name: &str) -> Option<Oid> {
+        let system = SCHEMAS.iter().find(|schema| schema.1 == name);
+        system.map(|schema| schema.0).or_else(|| self.catalog.schema_named(name))
+    }
+
+    pub(super) fn require_schema(self, name: &str) -> Result<Oid> {
+        self.schema_named(name).map_or_else(|| self.catalog.require_schema(name), Ok)
+    }
+
+    /// The oid, name and comment of each.
+    pub(super) fn schemas(self) -> impl Iterator<Item = (Oid, &'a str, Option<&'a str>)> {
+        let own = self.catalog.schemas().map(|one| (one.oid, &*one.name, one.comment.as_deref()));
+        let comment = |oid| (oid == PG_CATALOG).then_some("system catalog schema");
+        SCHEMAS.into_iter().map(move |(oid, name)| (oid, name, comment(oid))).chain(own)
+    }
+
+    pub(super) fn schema_name(self, oid: Oid) -> Option<&'a str> {
+        match self.catalog.entry(oid) {
+            Some(Entry::Schema(schema)) => Some(&schema.name),
+            _ => SCHEMAS.iter().find(|schema| schema.0 == oid).map(|schema| schema.1),
+        }
+    }
+
+    pub(super) fn is_visible(self, class: Class<'_>) -> bool {
+        self.resolve("", class.name()).is_ok_and(|found| found.oid() == class.oid())
+    }
+
+    pub(super) fn qualified(self, class: Class<'_>) -> String {
+        let schema = self.schema_name(class.schema()).unwrap_or_default();
+        format!("{}.{}", quote_identifier(schema), quote_identifier(class.name()))
+    }
+
+    /// The shortest name that finds it.
+    pub(super) fn shortest(self, class: Class<'_>) -> String {
+        if self.is_visible(class) {
+            quote_identifier(class.name()).into()
+        } else {
+            self.qualified(class)
+        }
+    }
+
+    /// The relation that `text` names, written as it would be in SQL.
+    pub(super) fn written(self, text: &str) -> Result<Class<'a>> {
+        match &split_name(text)?[..] {
+            [name] => self.resolve("", name),
+            [schema, name] | [_, schema, name] => {
+                self.require_schema(schema).and_then(|_| self.resolve(schema, name))
+            }
+            _ => {
+                let message = format!("improper relation name (too many dotted names): {text}");
+                Err(Error::new(SqlState::SYNTAX_ERROR, message))
+            }
+        }
+    }
+}
+
+pub(super) fn is_system_schema(oid: Oid) -> bool {
+    SCHEMAS.iter().any(|schema| schema.0 == oid)
+}
+
+/// The parts of a dotted name, unquoted or folded to lower case.
+pub(super) fn split_name(text: &str) -> Result<Vec<String>> {
+    let invalid = || Err(Error::new(SqlState::INVALID_NAME, "invalid name syntax"));
+    let (mut parts, mut part, mut quoted) = (Vec::new(), String::new(), false);
+    let mut characters = text.trim().chars().peekable();
+    while let Some(character) = characters.next() {
+        match character {
+            '"' if quoted && characters.next_if_eq(&'"').is_some() => part.push('"'),
+            '"' => quoted = !quoted,
+            _ if quoted => part.push(character),
+            '.' if !part.is_empty() => parts.push(std::mem::take(&mut part)),
+            _ if character == '.' || character.is_whitespace() => return invalid(),
+            _ => part.push(character.to_ascii_lowercase()),
+        }
+    }
+    if quoted || part.is_empty() {
+        return invalid();
+    }
+    parts.push(part);
+    Ok(parts)
+}

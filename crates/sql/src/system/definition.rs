@@ -1,0 +1,220 @@
+//! Indexes, constraints and views, written as the SQL that would make them again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rookery_function::quote_identifier;
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::NodeEnum;
+use rookery_value::{Result, Type};
+
+use super::class::{Class, Names};
+use super::{function, spelling};
+use crate::Context;
+use crate::bind::Binder;
+use crate::catalog::{
+    Action, Constraint, ForeignKey, Formula, Index, IndexPart, PartSource, Relation, Table, Timing,
+    View, ViewSource,
+};
+use crate::ddl::formula;
+use crate::expr::Kind;
+use crate::tree;
+
+pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: bool) -> String {
+    let (names, class) = (context.names(), Class::Own(Relation::Table(table)));
+    let parts = index.parts.iter().map(|part| {
+        let order = match (part.descending, part.nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, true) => " DESC",
+            (true, false) => " DESC NULLS LAST",
+        };
+        index_part(context, table, part, pretty) + order
+    });
+    let predicate =
+        index.predicate.as_ref().map(|predicate| spell(context, table, predicate, pretty));
+    format!(
+        "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
+        if index.unique { "UNIQUE " } else { "" },
+        quote_identifier(&index.name),
+        if pretty { names.shortest(class) } else { names.qualified(class) },
+        parts.collect::<Vec<_>>().join(", "),
+        included(table, index),
+        nulls(index),
+        predicate.map_or(String::new(), |predicate| format!(" WHERE {predicate}")),
+    )
+}
+
+/// One column of an index, counted from zero.
+pub fn index_column(
+    context: &Context<'_>,
+    table: &Table,
+    index: &Index,
+    position: usize,
+    pretty: bool,
+) -> String {
+    match index.parts.get(position) {
+        Some(part) => index_part(context, table, part, pretty),
+        None => columns(table, index.include.get(position - index.parts.len()).copied().as_slice()),
+    }
+}
+
+fn index_part(context: &Context<'_>, table: &Table, part: &IndexPart, pretty: bool) -> String {
+    match &part.source {
+        PartSource::Column(id) => columns(table, &[*id]),
+        PartSource::Expression(formula) if spelling::is_call(formula) => {
+            spell(context, table, formula, pretty)
+        }
+        PartSource::Expression(formula) => format!("({})", spell(context, table, formula, pretty)),
+    }
+}
+
+fn spell(context: &Context<'_>, table: &Table, formula: &Formula, pretty: bool) -> String {
+    spelling::spell(context, table.oid, &spelling::stored(&formula.sql, Type::Text), pretty)
+}
+
+fn columns(table: &Table, ids: &[ColumnId]) -> String {
+    list(ids.iter().map(|&id| &*table.column(id).name))
+}
+
+fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    names.map(quote_identifier).collect::<Vec<_>>().join(", ")
+}
+
+fn included(table: &Table, index: &Index) -> String {
+    if index.include.is_empty() {
+        String::new()
+    } else {
+        format!(" INCLUDE ({})", columns(table, &index.include))
+    }
+}
+
+fn nulls(index: &Index) -> &'static str {
+    if index.nulls_distinct { "" } else { " NULLS NOT DISTINCT" }
+}
+
+pub fn constraint(
+    context: &Context<'_>,
+    table: &Table,
+    constraint: Constraint<'_>,
+    pretty: bool,
+) -> String {
+    let own = columns(table, &constraint.columns());
+    let rule = match constraint {
+        Constraint::Key(index, key) if key.primary => {
+            format!("PRIMARY KEY ({own}){}", included(table, index))
+        }
+        Constraint::Key(index, _) => {
+            format!("UNIQUE{} ({own}){}", nulls(index), included(table, index))
+        }
+        Constraint::Check(check) => {
+            format!("CHECK ({})", spell(context, table, &check.condition, pretty))
+        }
+        Constraint::Foreign(key) => {
+            format!("FOREIGN KEY ({own}) {}", references(context.names(), table, key))
+        }
+    };
+    let timing = match constraint.timing() {
+        Timing::NotDeferrable => "",
+        Timing::InitiallyImmediate => " DEFERRABLE",
+        Timing::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
+    };
+    rule + timing + if constraint.is_validated() { "" } else { " NOT VALID" }
+}
+
+fn references(names: Names<'_>, table: &Table, key: &ForeignKey) -> String {
+    let parent = names.catalog.table(key.parent);
+    let name = names.shortest(Class::Own(Relation::Table(parent)));
+    let mut text = format!("REFERENCES {name}({})", columns(parent, &key.parent_columns));
+    if key.match_full {
+        text += " MATCH FULL";
+    }
+    for (event, consequence) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
+        if consequence != Action::Refuse {
+            text += &format!(" ON {event} {}", action(consequence));
+        }
+    }
+    if !key.delete_sets.is_empty() {
+        text += &format!(" ({})", columns(table, &key.delete_sets));
+    }
+    text
+}
+
+pub fn action(action: Action) -> &'static str {
+    match action {
+        Action::Refuse => "NO ACTION",
+        Action::Restrict => "RESTRICT",
+        Action::Cascade => "CASCADE",
+        Action::SetNull => "SET NULL",
+        Action::SetDefault => "SET DEFAULT",
+    }
+}
+
+/// A view's query is kept as it was written, in the names of that time. This gives one that means
+/// the same now, though it is not laid out as PostgreSQL would.
+pub fn view(context: &Context<'_>, class: Class<'_>) -> Option<String> {
+    match class {
+        Class::Own(Relation::View(view)) => {
+            restated(context.names(), view).ok().map(|sql| format!(" {sql};"))
+        }
+        Class::System(table) => table.query().map(|sql| format!(" {sql};")),
+        Class::Own(_) => None,
+    }
+}
+
+fn restated(names: Names<'_>, view: &View) -> Result<String> {
+    let then = names.catalog.as_seen_by(view);
+    let mut sql = formula::rewrite_relations(&view.sql, |schema, name, has_alias| {
+        let oid = then.find(&view.search_path, schema, name)?.oid();
+        let source = view.sources.iter().find(|source| source.oid == oid)?;
+        let (now, is_renamed) = source_now(names, source)?;
+        Some(if is_renamed && !has_alias {
+            format!("{now} {}", quote_identifier(name))
+        } else {
+            now
+        })
+    })?;
+    let statement = rookery_syntax::parse(&sql)?;
+    let Some(NodeEnum::SelectStmt(select)) = &statement.tree else { return tree::given(None) };
+    let mut binder = Binder::new(names.catalog, names.search_path, &[]);
+    let query = binder.query(select, &[])?;
+    let pinned: BTreeMap<_, _> = binder.finish()?.relative_literals.into_iter().collect();
+    for (location, literal) in pinned.into_iter().rev() {
+        if let (Kind::Constant(value), Type::Regclass) = (&literal.kind, literal.ty)
+            && let Some(class) = names.class(function::oid(value))
+            && let Some(place) = formula::literal_at(&sql, location)
+        {
+            sql.replace_range(place, &format!("'{}'", names.shortest(class).replace('\'', "''")));
+        }
+    }
+    let wanted = view.columns.iter().map(|column| &*column.name);
+    if query.outputs.iter().map(|output| &*output.name).eq(wanted.clone()) {
+        return Ok(sql);
+    }
+    Ok(format!("SELECT * FROM ({sql}) {}({})", quote_identifier(&view.name), list(wanted)))
+}
+
+/// What gives a source's columns as they were, and whether that goes by another name.
+fn source_now(names: Names<'_>, source: &ViewSource) -> Option<(String, bool)> {
+    let relation = names.catalog.relation(source.oid)?;
+    let now: Vec<(ColumnId, &str)> = match relation {
+        Relation::Table(table) => {
+            table.columns.iter().map(|column| (column.id, &*column.name)).collect()
+        }
+        Relation::View(view) => {
+            (1..).map(ColumnId).zip(view.columns.iter().map(|column| &*column.name)).collect()
+        }
+        _ => Vec::new(),
+    };
+    let name = names.shortest(Class::Own(relation));
+    if now.iter().copied().eq(source.columns.iter().map(|(id, name)| (*id, &**name))) {
+        return Some((name, relation.name() != source.name));
+    }
+    let kept = source.columns.iter().filter_map(|(id, then)| {
+        let (_, now) = now.iter().find(|column| column.0 == *id)?;
+        let alias =
+            if now == then { String::new() } else { format!(" AS {}", quote_identifier(then)) };
+        Some(format!("{}{alias}", quote_identifier(now)))
+    });
+    Some((format!("(SELECT {} FROM {name})", kept.collect::<Vec<_>>().join(", ")), true))
+}

@@ -1,0 +1,135 @@
+//! The tables that point at objects of any kind, each by its own table's oid and its own.
+
+use super::class::{Class, number};
+use super::relation::default_oid;
+use super::{Sheet, SystemTable, each, values};
+use crate::Context;
+use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Table};
+
+pub const PG_CLASS: Oid = Oid(1259);
+pub const PG_CONSTRAINT: Oid = Oid(2606);
+pub const PG_NAMESPACE: Oid = Oid(2615);
+const PG_ATTRDEF: Oid = Oid(2604);
+const PG_REWRITE: Oid = Oid(2618);
+
+/// A system table, a row of it, and the number of a column or zero.
+type Address = (Oid, Oid, i16);
+
+pub fn tables() -> Vec<SystemTable> {
+    vec![
+        each(
+            2608,
+            "pg_depend",
+            "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4,
+             deptype char",
+            pg_depend,
+        ),
+        each(
+            2609,
+            "pg_description",
+            "objoid oid, classoid oid, objsubid int4, description text",
+            pg_description,
+        ),
+        // A view's one rule has the view's own oid.
+        each(
+            2618,
+            "pg_rewrite",
+            "oid oid, rulename name = _RETURN, ev_class oid, ev_type char = 1, ev_enabled char = O,
+             is_instead bool = t, ev_qual text = <>, ev_action text",
+            |_, class, sheet| {
+                if let Class::Own(Relation::View(view)) = class {
+                    sheet.push(values![view.oid, view.oid, &*view.sql]);
+                }
+            },
+        ),
+    ]
+}
+
+fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let mut describe = |(table, oid, column): Address, comment: Option<&str>| {
+        comment.into_iter().for_each(|comment| sheet.push(values![oid, table, column, comment]));
+    };
+    if class.oid() == PG_NAMESPACE {
+        context
+            .names()
+            .schemas()
+            .for_each(|(oid, _, comment)| describe((PG_NAMESPACE, oid, 0), comment));
+    }
+    describe((PG_CLASS, class.oid(), 0), class.comment());
+    if matches!(class, Class::Own(Relation::Table(_) | Relation::View(_))) {
+        for attribute in class.attributes(context) {
+            describe((PG_CLASS, class.oid(), attribute.number), attribute.comment);
+        }
+    }
+    for constraint in class.as_table().into_iter().flat_map(Table::constraints) {
+        describe((PG_CONSTRAINT, constraint.oid(), 0), constraint.comment());
+    }
+}
+
+fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let Class::Own(relation) = class else { return };
+    let mut depend = |from: Address, to: Address, kind: &str| {
+        sheet.push(values![from.0, from.1, from.2, to.0, to.1, to.2, kind]);
+    };
+    let own = (PG_CLASS, relation.oid(), 0);
+    match relation {
+        Relation::Index(table, index) => {
+            if let Some(constraint) = &index.constraint {
+                return depend(own, (PG_CONSTRAINT, constraint.oid, 0), "i");
+            }
+            let columns = index.inputs().chain(index.include.iter().copied());
+            return columns.for_each(|id| depend(own, (PG_CLASS, table.oid, number(id)), "a"));
+        }
+        Relation::Table(table) => parts_depend(table, &mut depend),
+        Relation::Sequence(sequence) => {
+            if let Some((table, id)) = sequence.owner {
+                let default = &context.catalog().table(table).column(id).default;
+                let is_identity = matches!(default, Some(ColumnDefault::Identity { sequence, .. }) if *sequence == own.1);
+                depend(own, (PG_CLASS, table, number(id)), if is_identity { "i" } else { "a" });
+            }
+        }
+        Relation::View(view) => {
+            let rule = (PG_REWRITE, view.oid, 0);
+            depend(rule, own, "i");
+            for source in &view.sources {
+                let columns = source
+                    .used
+                    .iter()
+                    .copied()
+                    .map(number)
+                    .chain(source.used.is_empty().then_some(0));
+                columns.for_each(|column| depend(rule, (PG_CLASS, source.oid, column), "n"));
+            }
+        }
+    }
+    depend(own, (PG_NAMESPACE, relation.schema(), 0), "n");
+}
+
+fn parts_depend(table: &Table, depend: &mut impl FnMut(Address, Address, &str)) {
+    for column in &table.columns {
+        let kind = match column.default {
+            None | Some(ColumnDefault::Identity { .. }) => continue,
+            Some(ColumnDefault::Generated(_)) => "i",
+            Some(_) => "a",
+        };
+        let default = (PG_ATTRDEF, default_oid(table.oid, number(column.id)), 0);
+        depend(default, (PG_CLASS, table.oid, number(column.id)), kind);
+        column
+            .sequences()
+            .iter()
+            .for_each(|&sequence| depend(default, (PG_CLASS, sequence, 0), "n"));
+    }
+    for constraint in table.constraints() {
+        let own = (PG_CONSTRAINT, constraint.oid(), 0);
+        constraint
+            .columns()
+            .into_iter()
+            .for_each(|id| depend(own, (PG_CLASS, table.oid, number(id)), "a"));
+        if let Constraint::Foreign(key) = constraint {
+            key.parent_columns
+                .iter()
+                .for_each(|&id| depend(own, (PG_CLASS, key.parent, number(id)), "n"));
+            depend(own, (PG_CLASS, key.parent_index, 0), "n");
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! The functions that look things up in the catalog.
+
+use rookery_value::{Result, SqlState, Type, Typmod, Value};
+
+use super::builtin::{self, Procedure};
+use super::class::Class;
+use super::dependency::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE};
+use super::{definition, information_schema, privilege, relation, spelling};
+use crate::Context;
+use crate::catalog::{Oid, Relation};
+use crate::expr::Effect;
+
+/// These describe kinds of object of which there are none, so no oid finds anything.
+const OF_ABSENT_OBJECTS: [&str; 18] = [
+    "pg_get_triggerdef(oid, bool = false) -> text",
+    "pg_get_ruledef(oid, bool = false) -> text",
+    "pg_get_partkeydef(oid) -> text",
+    "pg_get_partition_constraintdef(oid) -> text",
+    "pg_get_statisticsobjdef(oid) -> text",
+    "pg_get_statisticsobjdef_columns(oid) -> text",
+    "pg_get_function_sqlbody(oid) -> text",
+    "pg_get_replica_identity_index(regclass) -> regclass",
+    "pg_partition_root(regclass) -> regclass",
+    "pg_statistics_obj_is_visible(oid) -> bool",
+    "pg_operator_is_visible(oid) -> bool",
+    "pg_opfamily_is_visible(oid) -> bool",
+    "pg_conversion_is_visible(oid) -> bool",
+    "pg_ts_config_is_visible(oid) -> bool",
+    "pg_ts_dict_is_visible(oid) -> bool",
+    "pg_ts_parser_is_visible(oid) -> bool",
+    "pg_ts_template_is_visible(oid) -> bool",
+    "shobj_description(oid, name) -> text",
+];
+
+pub fn functions() -> Vec<Effect> {
+    let absent = OF_ABSENT_OBJECTS.map(|line| Effect::lookup(line, |_, _| Ok(Value::Null)));
+    [
+        of_names(),
+        of_definitions(),
+        of_sizes(),
+        of_what_is_built_in(),
+        privilege::functions(),
+        absent.into(),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
+}
+
+fn of_names() -> Vec<Effect> {
+    vec![
+        Effect::of_catalog("current_schema() -> name", |_, c| {
+            Ok(c.names().schemas_searched(false).next().into())
+        }),
+        Effect::of_catalog("current_schemas(bool) -> _name", |a, c| {
+            Ok(Value::array(
+                Type::Name,
+                c.names().schemas_searched(flag(a, 0)).map(Value::text).collect(),
+            ))
+        }),
+        Effect::of_catalog("to_regclass(text) -> regclass", |a, c| if_named(a, c, Type::Regclass)),
+        Effect::of_catalog("to_regnamespace(text) -> regnamespace", |a, c| {
+            if_named(a, c, Type::Regnamespace)
+        }),
+        Effect::lookup("to_regtype(text) -> regtype", |a, c| if_named(a, c, Type::Regtype)),
+        Effect::lookup("to_regrole(text) -> regrole", |a, c| if_named(a, c, Type::Regrole)),
+        Effect::lookup("to_regproc(text) -> regproc", |a, c| if_named(a, c, Type::Regproc)),
+        Effect::lookup("to_regprocedure(text) -> regprocedure", |a, c| {
+            if_named(a, c, Type::Regprocedure)
+        }),
+        Effect::of_catalog("pg_table_is_visible(oid) -> bool", |a, c| {
+            Ok(class(a, c).map(|class| c.names().is_visible(class)).into())
+        }),
+        Effect::of_catalog("pg_get_serial_sequence(text, text) -> text", serial_sequence),
+        Effect::of_catalog("pg_relation_is_publishable(regclass) -> bool", |a, c| {
+            Ok(class(a, c).map(|class| class.as_table().is_some()).into())
+        }),
+    ]
+}
+
+fn of_definitions() -> Vec<Effect> {
+    vec![
+        Effect::of_catalog("pg_get_expr(text, oid, bool = false) -> text", |a, c| {
+            Ok(spelling::spell(c, oid(&a[1]), text(&a[0]), flag(a, 2)).into())
+        }),
+        Effect::of_catalog("pg_get_constraintdef(oid, bool = false) -> text", |a, c| {
+            let found = c.catalog().constraint(oid(&a[0]));
+            Ok(found
+                .map(|(table, constraint)| definition::constraint(c, table, constraint, flag(a, 1)))
+                .into())
+        }),
+        Effect::of_catalog("pg_get_indexdef(oid, int4 = 0, bool = false) -> text", |a, c| {
+            let Some(Class::Own(Relation::Index(table, index))) = class(a, c) else {
+                return Ok(Value::Null);
+            };
+            Ok(Value::from(match a.get(1).and_then(Value::as_int).unwrap_or(0) {
+                0 => definition::index(c, table, index, flag(a, 2)),
+                number => {
+                    definition::index_column(c, table, index, (number - 1) as usize, flag(a, 2))
+                }
+            }))
+        }),
+        Effect::of_catalog("pg_get_viewdef(oid, bool = false) -> text", view_definition),
+        Effect::of_catalog("pg_get_viewdef(oid, int4) -> text", view_definition),
+        Effect::of_catalog("pg_get_viewdef(text, bool = false) -> text", |a, c| {
+            Ok(definition::view(c, c.names().written(text(&a[0]))?).into())
+        }),
+        Effect::of_catalog("obj_description(oid, name = null) -> text", |a, c| {
+            Ok(description(a, c).into())
+        }),
+        Effect::of_catalog("col_description(oid, int4) -> text", |a, c| {
+            let attributes = class(a, c).map(|class| class.attributes(c)).unwrap_or_default();
+            Ok(attributes
+                .iter()
+                .find(|one| a[1] == one.number.into())
+                .and_then(|one| one.comment)
+                .into())
+        }),
+    ]
+}
+
+/// Like the planner's statistics, they are as last committed and take no lock on the rows.
+fn of_sizes() -> Vec<Effect> {
+    vec![
+        Effect::of_catalog("pg_relation_size(regclass, text = 'main') -> int8", |a, c| {
+            let is_main = a.get(1).is_none_or(|fork| text(fork) == "main");
+            Ok(class(a, c)
+                .map(|class| if is_main { relation::size(c, class).bytes } else { 0 })
+                .into())
+        }),
+        Effect::of_catalog("pg_table_size(regclass) -> int8", |a, c| {
+            Ok(class(a, c).map(|class| relation::size(c, class).bytes).into())
+        }),
+        Effect::of_catalog("pg_indexes_size(regclass) -> int8", |a, c| {
+            Ok(class(a, c).map(|class| index_bytes(c, class)).into())
+        }),
+        Effect::of_catalog("pg_total_relation_size(regclass) -> int8", |a, c| {
+            Ok(class(a, c)
+                .map(|class| relation::size(c, class).bytes + index_bytes(c, class))
+                .into())
+        }),
+        Effect::lookup("pg_database_size(name) -> int8", database_bytes),
+        Effect::lookup("pg_database_size(oid) -> int8", database_bytes),
+    ]
+}
+
+fn of_what_is_built_in() -> Vec<Effect> {
+    use information_schema::{lengths, precision, time_precision};
+    vec![
+        Effect::lookup("format_type(oid, int4) -> text", |a, _| Ok(format_type(a).into()))
+            .taking_nulls(),
+        Effect::lookup("pg_type_is_visible(oid) -> bool", |a, _| {
+            Ok(Type::from_oid(oid(&a[0]).0).map(|_| true).into())
+        }),
+        Effect::lookup("pg_function_is_visible(oid) -> bool", |a, _| {
+            Ok(procedure(a).map(|_| true).into())
+        }),
+        Effect::lookup("pg_collation_is_visible(oid) -> bool", |_, _| Ok(true.into())),
+        Effect::lookup("pg_opclass_is_visible(oid) -> bool", |_, _| Ok(true.into())),
+        Effect::lookup("pg_get_function_arguments(oid) -> text", |a, _| {
+            Ok(procedure(a).map(|p| p.arguments(", ")).into())
+        }),
+        Effect::lookup("pg_get_function_identity_arguments(oid) -> text", |a, _| {
+            Ok(procedure(a).map(|found| found.arguments(", ")).into())
+        }),
+        Effect::lookup("pg_get_function_result(oid) -> text", |a, _| {
+            Ok(procedure(a).map(|found| builtin::type_name(found.result)).into())
+        }),
+        Effect::lookup("pg_get_userbyid(oid) -> name", |a, c| {
+            let role = oid(&a[0]);
+            Ok(builtin::role_name(c, role)
+                .map_or_else(|| format!("unknown (OID={})", role.0), String::from)
+                .into())
+        }),
+        Effect::lookup("acldefault(char, oid) -> _text", |a, c| Ok(default_grants(a, c))),
+        Effect::lookup("pg_encoding_to_char(int4) -> name", |a, _| {
+            Ok(if a[0] == 6.into() { "UTF8" } else { "" }.into())
+        }),
+        Effect::lookup("pg_tablespace_location(oid) -> text", |_, _| Ok("".into())),
+        Effect::lookup("pg_my_temp_schema() -> oid", |_, _| Ok(0.into())),
+        Effect::lookup("pg_is_other_temp_schema(oid) -> bool", |_, _| Ok(false.into())),
+        Effect::lookup("_pg_char_max_length(oid, int4) -> int4", |a, _| Ok(measure(a, lengths, 0))),
+        Effect::lookup("_pg_char_octet_length(oid, int4) -> int4", |a, _| {
+            Ok(measure(a, lengths, 1))
+        }),
+        Effect::lookup("_pg_numeric_precision(oid, int4) -> int4", |a, _| {
+            Ok(measure(a, precision, 0))
+        }),
+        Effect::lookup("_pg_numeric_precision_radix(oid, int4) -> int4", |a, _| {
+            Ok(measure(a, precision, 1))
+        }),
+        Effect::lookup("_pg_numeric_scale(oid, int4) -> int4", |a, _| Ok(measure(a, precision, 2))),
+        Effect::lookup("_pg_datetime_precision(oid, int4) -> int4", |a, _| {
+            Ok(measure(a, time_precision, 0))
+        }),
+    ]
+}
+
+pub fn oid(value: &Value) -> Oid {
+    Oid(value.as_int().unwrap_or_default() as u32)
+}
+
+pub fn text(value: &Value) -> &str {
+    value.as_str().unwrap_or_default()
+}
+
+fn flag(arguments: &[Value], position: usize) -> bool {
+    arguments.get(position) == Some(&Value::Bool(true))
+}
+
+/// The relation of the first argument.
+fn class<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<Class<'a>> {
+    context.names().class(oid(&arguments[0]))
+}
+
+fn procedure(arguments: &[Value]) -> Option<&'static Procedure> {
+    builtin::procedure(oid(&arguments[0]))
+}
+
+fn if_named(arguments: &[Value], context: &Context<'_>, ty: Type) -> Result<Value> {
+    let name = text(&arguments[0]);
+    match context.oid_named(name, ty) {
+        Err(error) if [SqlState::INVALID_NAME, SqlState::SYNTAX_ERROR].contains(&error.state) => {
+            Err(error)
+        }
+        found => Ok(found.ok().filter(|_| name.parse::<u32>().is_err()).into()),
+    }
+}
+
+fn serial_sequence(arguments: &[Value], context: &Context<'_>) -> Result<Value> {
+    let (names, name) = (context.names(), text(&arguments[1]));
+    let Some(table) = names.written(text(&arguments[0]))?.as_table() else {
+        return Ok(Value::Null);
+    };
+    let owner = Some((table.oid, table.columns[table.require(name)?].id));
+    let owned = names.catalog.sequences().find(|sequence| sequence.owner == owner);
+    Ok(owned.map(|sequence| names.qualified(Class::Own(Relation::Sequence(sequence)))).into())
+}
+
+fn view_definition(arguments: &[Value], context: &Context<'_>) -> Result<Value> {
+    Ok(class(arguments, context).and_then(|class| definition::view(context, class)).into())
+}
+
+fn description<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<&'a str> {
+    let (names, object) = (context.names(), oid(&arguments[0]));
+    let asked =
+        arguments.get(1).map(|table| names.resolve("pg_catalog", text(table)).map(Class::oid).ok());
+    let comments = [
+        (PG_CLASS, names.class(object).and_then(Class::comment)),
+        (
+            PG_CONSTRAINT,
+            names.catalog.constraint(object).and_then(|(_, constraint)| constraint.comment()),
+        ),
+        (
+            PG_NAMESPACE,
+            names.schemas().find(|schema| schema.0 == object).and_then(|schema| schema.2),
+        ),
+    ];
+    comments
+        .into_iter()
+        .filter(|(table, _)| asked.is_none_or(|asked| asked == Some(*table)))
+        .find_map(|found| found.1)
+}
+
+fn index_bytes(context: &Context<'_>, class: Class<'_>) -> i64 {
+    let indexes = class.as_table().into_iter().flat_map(|table| table.secondary());
+    indexes.map(|index| context.kv.size(index.entries).bytes).sum()
+}
+
+fn database_bytes(arguments: &[Value], context: &Context<'_>) -> Result<Value> {
+    let sizes =
+        context.catalog().relations().map(|one| relation::size(context, Class::Own(one)).bytes);
+    Ok(privilege::database(&arguments[0], context)?.map(|_| sizes.sum::<i64>()).into())
+}
+
+fn format_type(arguments: &[Value]) -> Option<String> {
+    Some(match (arguments[0].as_int()? as u32, arguments[1].as_int()) {
+        (oid, Some(typmod)) if let Some(ty) = Type::from_oid(oid) => {
+            ty.format(Typmod(typmod as i32))
+        }
+        (oid, None) if let Some(ty) = Type::from_oid(oid) => ty.to_string(),
+        (0, _) => "-".into(),
+        _ => "???".into(),
+    })
+}
+
+fn measure<const N: usize>(
+    arguments: &[Value],
+    measures: fn(Type, Typmod) -> [Value; N],
+    which: usize,
+) -> Value {
+    let typmod = Typmod(arguments[1].as_int().unwrap_or_default() as i32);
+    Type::from_oid(oid(&arguments[0]).0).map(|ty| measures(ty, typmod)[which].clone()).into()
+}
+
+/// What a null list of grants stands for.
+fn default_grants(arguments: &[Value], context: &Context<'_>) -> Value {
+    let (to_all, to_owner) = match text(&arguments[0]) {
+        "r" => ("", "arwdDxt"),
+        "s" => ("", "rwU"),
+        "n" => ("", "UC"),
+        "d" => ("Tc", "CTc"),
+        "f" => ("X", "X"),
+        "l" | "T" => ("U", "U"),
+        _ => ("", ""),
+    };
+    let owner = builtin::role_name(context, oid(&arguments[1])).unwrap_or_default();
+    let grants = [("", to_all), (owner, to_owner)].into_iter().filter(|grant| !grant.1.is_empty());
+    Value::array(
+        Type::Text,
+        grants.map(|(role, rights)| format!("{role}={rights}/{owner}").into()).collect(),
+    )
+}

@@ -1,0 +1,208 @@
+//! `pg_catalog` and `information_schema`: tables that are computed from the [`Catalog`] as they are
+//! read, and the functions and casts that go with them. Nothing of them is stored or kept for a
+//! tenant. A new table is one entry, such as
+//!
+//! ```text
+//! each(2604, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", pg_attrdef)
+//! ```
+//!
+//! A column that is declared with `= value` is the same in every row, and the rows leave it out.
+//!
+//! A statement that reads what a change of the schema could alter relies on the catalog's head
+//! (C1 and C2 in `crate::context`), which puts it wholly before or after every such change.
+//!
+//! Left out: the row types of tables, and the types `aclitem`, `pg_node_tree` and `xid`, for which
+//! `text` and `oid` stand in.
+//!
+//! [`Catalog`]: crate::catalog::Catalog
+
+mod builtin;
+mod class;
+mod definition;
+mod dependency;
+mod function;
+mod information_schema;
+mod name;
+mod privilege;
+mod relation;
+mod spelling;
+
+use std::sync::LazyLock;
+
+use async_trait::async_trait;
+use rookery_value::{Result, Settings, Type, Value, text};
+
+pub use class::{Class, Names};
+pub use function::functions;
+pub use name::{depends_on_catalog, is_named};
+
+use crate::Context;
+use crate::catalog::Oid;
+use crate::plan::Rows;
+
+pub const PG_CATALOG: Oid = Oid(11);
+pub const INFORMATION_SCHEMA: Oid = Oid(13000);
+const SCHEMAS: [(Oid, &str); 2] =
+    [(PG_CATALOG, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")];
+/// From here up, PostgreSQL too has its views.
+const FIRST_VIEW: Oid = Oid(12000);
+
+static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
+    let lists = [builtin::tables, relation::tables, dependency::tables, information_schema::tables];
+    let mut tables: Vec<_> = lists.iter().flat_map(|list| list()).chain(empty_tables()).collect();
+    tables.sort_by_key(|table| table.oid);
+    assert!(tables.is_sorted_by(|a, b| a.oid < b.oid), "two system tables have one oid");
+    tables
+});
+
+pub struct SystemTable {
+    pub oid: Oid,
+    pub name: &'static str,
+    pub columns: Vec<SystemColumn>,
+    body: Body,
+}
+
+pub struct SystemColumn {
+    pub name: &'static str,
+    pub ty: Type,
+    constant: Option<Value>,
+}
+
+#[derive(Clone, Copy)]
+enum Body {
+    /// Rows that no change of the schema alters.
+    Fixed(fn(&Context<'_>, &mut Sheet)),
+    Whole(fn(&Context<'_>, &mut Sheet)),
+    /// The rows that each relation gives.
+    Each(fn(&Context<'_>, Class<'_>, &mut Sheet)),
+    /// A query over other system tables.
+    Query(&'static str),
+}
+
+fn fixed(
+    oid: u32,
+    name: &'static str,
+    columns: &'static str,
+    fill: fn(&Context<'_>, &mut Sheet),
+) -> SystemTable {
+    SystemTable::new(oid, name, columns, Body::Fixed(fill))
+}
+
+fn whole(
+    oid: u32,
+    name: &'static str,
+    columns: &'static str,
+    fill: fn(&Context<'_>, &mut Sheet),
+) -> SystemTable {
+    SystemTable::new(oid, name, columns, Body::Whole(fill))
+}
+
+fn each(
+    oid: u32,
+    name: &'static str,
+    columns: &'static str,
+    fill: fn(&Context<'_>, Class<'_>, &mut Sheet),
+) -> SystemTable {
+    SystemTable::new(oid, name, columns, Body::Each(fill))
+}
+
+fn query(oid: u32, name: &'static str, columns: &'static str, sql: &'static str) -> SystemTable {
+    SystemTable::new(oid, name, columns, Body::Query(sql))
+}
+
+fn empty_tables() -> impl Iterator<Item = SystemTable> {
+    include_str!("empty.txt").split("\n\n").skip(1).map(|paragraph| {
+        let (heading, columns) = paragraph.split_once('\n').expect(paragraph);
+        let (oid, name) = heading.split_once(' ').expect(heading);
+        fixed(oid.parse().expect(heading), name, columns, |_, _| {})
+    })
+}
+
+impl SystemTable {
+    fn new(oid: u32, name: &'static str, columns: &'static str, body: Body) -> SystemTable {
+        let column = |declaration: &'static str| {
+            let words: Vec<_> = declaration.split_whitespace().collect();
+            let ty = Type::from_name(words[1]).expect(declaration);
+            let constant = words.get(3).map(|&constant| match constant {
+                "null" => Value::Null,
+                _ => text::parse(constant.trim_matches('\''), ty, &Settings::default())
+                    .expect(declaration),
+            });
+            SystemColumn { name: words[0], ty, constant }
+        };
+        SystemTable { oid: Oid(oid), name, columns: columns.split(',').map(column).collect(), body }
+    }
+
+    pub fn schema(&self) -> Oid {
+        if self.oid > INFORMATION_SCHEMA { INFORMATION_SCHEMA } else { PG_CATALOG }
+    }
+
+    /// What to bind in its place, if it is defined by a query.
+    pub fn query(&self) -> Option<&'static str> {
+        if let Body::Query(sql) = self.body { Some(sql) } else { None }
+    }
+
+    pub fn depends_on_catalog(&self) -> bool {
+        matches!(self.body, Body::Whole(_) | Body::Each(_))
+    }
+}
+
+/// Each row ends with the table's own oid, which is the hidden column `tableoid`.
+#[async_trait]
+impl Rows for &'static SystemTable {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    /// What is built in comes first, and then one entry of the catalog at a time.
+    async fn batch(
+        &self,
+        context: &mut Context<'_>,
+        position: &mut u32,
+    ) -> Result<Option<Vec<Vec<Value>>>> {
+        let mut sheet = Sheet { table: self, rows: Vec::new() };
+        match (self.body, std::mem::replace(position, 1)) {
+            (Body::Fixed(fill) | Body::Whole(fill), 0) => fill(context, &mut sheet),
+            (Body::Each(fill), 0) => {
+                TABLES.iter().for_each(|table| fill(context, Class::System(table), &mut sheet));
+            }
+            (Body::Each(fill), last) => {
+                context.kv.yield_now().await;
+                let Some(entry) = context.catalog().entry_after(Oid(last)) else { return Ok(None) };
+                entry.relations().for_each(|one| fill(context, Class::Own(one), &mut sheet));
+                *position = entry.oid().0;
+            }
+            _ => return Ok(None),
+        }
+        Ok(Some(sheet.rows))
+    }
+}
+
+/// The rows of a system table, as they are written.
+struct Sheet {
+    table: &'static SystemTable,
+    rows: Vec<Vec<Value>>,
+}
+
+impl Sheet {
+    fn push(&mut self, values: impl IntoIterator<Item = Value>) {
+        let mut values = values.into_iter();
+        let cells = self.table.columns.iter().map(|column| {
+            column.constant.clone().or_else(|| values.next()).expect("a row has every column")
+        });
+        self.rows.push(cells.chain([self.table.oid.into()]).collect());
+        assert!(values.next().is_none(), "a row of {} is too long", self.table.name);
+    }
+}
+
+/// An array of values, from anything that converts to one.
+macro_rules! values {
+    ($($value:expr),* $(,)?) => { [$(rookery_value::Value::from($value)),*] };
+}
+use values;
+
+impl From<Oid> for Value {
+    fn from(oid: Oid) -> Value {
+        oid.0.into()
+    }
+}

@@ -1,0 +1,176 @@
+//! `regclass` and its kin: oids that are read and written as the names of what they stand for.
+
+use rookery_function::quote_identifier;
+use rookery_syntax::ast::NodeEnum;
+use rookery_value::{Error, Result, SqlState, Type, Typmod, Value, cast, text};
+
+use super::builtin::{self, PROCEDURES};
+use super::class::{Class, Names, split_name};
+use crate::Context;
+use crate::bind::Binder;
+use crate::catalog::Oid;
+use crate::tree;
+
+/// Whether the text of a value has names in it that the value itself does not know.
+pub fn is_named(ty: Type) -> bool {
+    ty.element().unwrap_or(ty).is_oid_alias()
+}
+
+/// Whether a change of the schema can change those names.
+pub fn depends_on_catalog(ty: Type) -> bool {
+    matches!(ty.element().unwrap_or(ty), Type::Regclass | Type::Regnamespace)
+}
+
+impl Context<'_> {
+    /// Appends a value's text, as a client sees it.
+    #[inline]
+    pub fn write_text(&self, value: &Value, ty: Type, out: &mut Vec<u8>) {
+        if is_named(ty) {
+            return text::write(
+                &self.as_names(value, ty),
+                Type::Text,
+                self.session.settings(),
+                out,
+            );
+        }
+        text::write(value, ty, self.session.settings(), out);
+    }
+
+    /// Reads the text of a value whose type [`is_named`], and keeps those names true to the end of
+    /// the transaction.
+    pub(crate) async fn read_names(&mut self, text: &str, ty: Type) -> Result<Value> {
+        let read = |context: &Self| context.cast_names(&Value::text(text), Type::Text, ty);
+        // The one relation that `nextval($1)` names is all that it need hold still.
+        if ty == Type::Regclass
+            && let Ok(Class::Own(relation)) = self.names().written(text)
+        {
+            let (oid, entry) = (relation.oid(), relation.entry());
+            self.rely_on(&[entry]).await?;
+            if read(self).is_ok_and(|now| now == oid.into()) {
+                return Ok(oid.into());
+            }
+        }
+        if depends_on_catalog(ty) {
+            self.rely_on(&[Oid::HEAD]).await?;
+        }
+        read(self)
+    }
+
+    /// A cast between strings and a type that [`is_named`], or between arrays of them.
+    pub(crate) fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value> {
+        let settings = self.session.settings();
+        let texts_like =
+            |ty: Type| Type::Text.array().filter(|_| ty.is_array()).unwrap_or(Type::Text);
+        if is_named(from) {
+            return cast::cast(self.as_names(value, from), texts_like(from), to, settings);
+        }
+        let ty = to.element().unwrap_or(to);
+        let texts = cast::cast(value.clone(), from, texts_like(to), settings)?;
+        let read = |value: &Value| value.as_str().map(|text| self.oid_named(text, ty)).transpose();
+        let Some(array) = texts.as_array() else { return Ok(read(&texts)?.into()) };
+        let oids = array.items.iter().map(|item| Ok(read(item)?.into()));
+        Ok(Value::array_from(array.lower_bound, ty, oids.collect::<Result<_>>()?))
+    }
+
+    fn as_names(&self, value: &Value, ty: Type) -> Value {
+        match (value, ty.element()) {
+            (Value::Array(array), Some(element)) => {
+                let names = array.items.iter().map(|item| self.as_names(item, element));
+                Value::array_from(array.lower_bound, Type::Text, names.collect())
+            }
+            (Value::Int(0), _) => "-".into(),
+            (&Value::Int(oid), _) => {
+                self.name_of(Oid(oid as u32), ty).unwrap_or_else(|| oid.to_string()).into()
+            }
+            _ => Value::Null,
+        }
+    }
+
+    fn name_of(&self, oid: Oid, ty: Type) -> Option<String> {
+        let names = self.names();
+        Some(match ty {
+            Type::Regclass => names.shortest(names.class(oid)?),
+            Type::Regnamespace => quote_identifier(names.schema_name(oid)?).into(),
+            Type::Regrole => quote_identifier(builtin::role_name(self, oid)?).into(),
+            Type::Regtype => Type::from_oid(oid.0)?.to_string(),
+            Type::Regproc => builtin::procedure(oid)?.name.clone(),
+            _ => builtin::procedure(oid)
+                .map(|found| format!("{}({})", found.name, found.arguments(",")))?,
+        })
+    }
+
+    pub(super) fn oid_named(&self, text: &str, ty: Type) -> Result<Oid> {
+        match ty {
+            Type::Regrole if number(text).is_none() => builtin::role_named(self, &lone_name(text)?),
+            _ => self.names().oid_named(text, ty),
+        }
+    }
+}
+
+impl Names<'_> {
+    /// Reads a number, or a name as it would be written in SQL. Only a session knows its roles.
+    pub fn oid_named(self, text: &str, ty: Type) -> Result<Oid> {
+        match (number(text), ty) {
+            (Some(oid), _) => Ok(oid),
+            (None, Type::Regclass) => self.written(text).map(Class::oid),
+            (None, Type::Regnamespace) => self.require_schema(&lone_name(text)?),
+            (None, Type::Regtype) => self.type_named(text).map(|(ty, _)| Oid(ty.oid())),
+            (None, _) => self.procedure_named(text, ty),
+        }
+    }
+
+    fn type_named(self, text: &str) -> Result<(Type, Typmod)> {
+        let statement = rookery_syntax::parse(&format!("SELECT CAST(NULL AS {text})"));
+        let tree = statement.as_ref().ok().and_then(|statement| statement.tree.as_ref());
+        if let Some(NodeEnum::SelectStmt(select)) = tree
+            && let [target] = tree::each!(ResTarget in select.target_list).collect::<Vec<_>>()[..]
+            && let Some(NodeEnum::TypeCast(cast)) = tree::inner(&target.val)
+        {
+            let mut binder = Binder::new(self.catalog, self.search_path, &[]);
+            return binder.type_name(tree::given(cast.type_name.as_ref())?).map_err(|mut error| {
+                error.position = None;
+                error
+            });
+        }
+        Err(Error::new(SqlState::SYNTAX_ERROR, format!("invalid type name \"{text}\"")))
+    }
+
+    fn procedure_named(self, text: &str, ty: Type) -> Result<Oid> {
+        let (name, wanted) =
+            match text.trim().strip_suffix(')').and_then(|rest| rest.split_once('(')) {
+                Some((name, list)) if ty == Type::Regprocedure => {
+                    let written = list.split(',').filter(|item| !item.trim().is_empty());
+                    let types = written.map(|item| self.type_named(item).map(|(ty, _)| Some(ty)));
+                    (name, Some(types.collect::<Result<Vec<_>>>()?))
+                }
+                _ => (text, None),
+            };
+        let path = split_name(name)?;
+        let name = path.strip_prefix(&["pg_catalog".to_owned()]).unwrap_or(&path);
+        let mut found = PROCEDURES.iter().filter(|one| {
+            name == [&*one.name] && wanted.as_ref().is_none_or(|wanted| *wanted == one.parameters)
+        });
+        match (found.next(), found.next()) {
+            (Some(only), None) => Ok(only.oid),
+            (None, _) => Err(Error::new(
+                SqlState::UNDEFINED_FUNCTION,
+                format!("function \"{text}\" does not exist"),
+            )),
+            _ => Err(Error::new(
+                SqlState::AMBIGUOUS_FUNCTION,
+                format!("more than one function named \"{text}\""),
+            )),
+        }
+    }
+}
+
+fn number(text: &str) -> Option<Oid> {
+    if text == "-" { Some(Oid(0)) } else { text.parse().ok().map(Oid) }
+}
+
+fn lone_name(text: &str) -> Result<String> {
+    match <[String; 1]>::try_from(split_name(text)?) {
+        Ok([name]) => Ok(name),
+        Err(_) => Err(Error::new(SqlState::INVALID_NAME, "invalid name syntax")),
+    }
+}

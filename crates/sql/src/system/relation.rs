@@ -1,0 +1,332 @@
+//! The tables of `pg_catalog` that describe schemas, relations and their parts.
+
+use rookery_kv::{ColumnId, IndexSize};
+use rookery_value::{Type, Value};
+
+use super::builtin::{self, BTREE, DATABASE_OWNER, HEAP, Layout, OPERATOR, TENANT};
+use super::class::{Attribute, Class, is_system_schema, number};
+use super::{Sheet, SystemTable, each, query, spelling, values, whole};
+use crate::Context;
+use crate::catalog::{Action, ColumnDefault, Constraint, Oid, PartSource, Relation, Timing};
+
+const PAGE_BYTES: i64 = 8192;
+
+pub fn tables() -> Vec<SystemTable> {
+    let tables = [
+        whole(2615, "pg_namespace", "oid oid, nspname name, nspowner oid, nspacl _text", pg_namespace),
+        each(
+            1259,
+            "pg_class",
+            "oid oid, relname name, relnamespace oid, reltype oid = 0, reloftype oid = 0,
+             relowner oid, relam oid, relfilenode oid = 0, reltablespace oid = 0, relpages int4,
+             reltuples float4, relallvisible int4 = 0, reltoastrelid oid = 0, relhasindex bool,
+             relisshared bool = f, relpersistence char = p, relkind char, relnatts int2,
+             relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool = f,
+             relrowsecurity bool = f, relforcerowsecurity bool = f, relispopulated bool = t,
+             relreplident char, relispartition bool = f, relrewrite oid = 0, relfrozenxid oid = 0,
+             relminmxid oid = 0, relacl _text = null, reloptions _text = null,
+             relpartbound text = null",
+            pg_class,
+        ),
+        each(
+            1249,
+            "pg_attribute",
+            "attrelid oid, attname name, atttypid oid, attstattarget int4 = -1, attlen int2,
+             attnum int2, attndims int4, attcacheoff int4 = -1, atttypmod int4, attbyval bool,
+             attalign char, attstorage char, attcompression char = '', attnotnull bool,
+             atthasdef bool, atthasmissing bool = f, attidentity char, attgenerated char,
+             attisdropped bool, attislocal bool = t, attinhcount int4 = 0, attcollation oid,
+             attacl _text = null, attoptions _text = null, attfdwoptions _text = null,
+             attmissingval _text = null",
+            pg_attribute,
+        ),
+        each(2604, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", pg_attrdef),
+        each(
+            2610,
+            "pg_index",
+            "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
+             indnullsnotdistinct bool, indisprimary bool, indisexclusion bool = f,
+             indimmediate bool, indisclustered bool = f, indisvalid bool = t, indcheckxmin bool = f,
+             indisready bool = t, indislive bool = t, indisreplident bool = f, indkey int2vector,
+             indcollation oidvector, indclass oidvector, indoption int2vector, indexprs text,
+             indpred text",
+            pg_index,
+        ),
+        each(
+            2606,
+            "pg_constraint",
+            "oid oid, conname name, connamespace oid, contype char, condeferrable bool,
+             condeferred bool, convalidated bool, conrelid oid, contypid oid = 0, conindid oid,
+             conparentid oid = 0, confrelid oid, confupdtype char, confdeltype char,
+             confmatchtype char, conislocal bool = t, coninhcount int4 = 0, connoinherit bool,
+             conkey _int2, confkey _int2, conpfeqop _oid = null, conppeqop _oid = null,
+             conffeqop _oid = null, confdelsetcols _int2, conexclop _oid = null, conbin text",
+            pg_constraint,
+        ),
+        each(
+            2224,
+            "pg_sequence",
+            "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8,
+             seqcache int8, seqcycle bool",
+            pg_sequence,
+        ),
+    ];
+    tables.into_iter().chain(views()).collect()
+}
+
+fn views() -> [SystemTable; 4] {
+    [
+        query(
+            12028,
+            "pg_views",
+            "schemaname name, viewname name, viewowner name, definition text",
+            "SELECT nspname, relname, pg_get_userbyid(relowner), pg_get_viewdef(c.oid)
+             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v'",
+        ),
+        query(
+            12033,
+            "pg_tables",
+            "schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool,
+             hasrules bool, hastriggers bool, rowsecurity bool",
+            "SELECT nspname, relname, pg_get_userbyid(relowner), NULL::name, relhasindex,
+                    relhasrules, relhastriggers, relrowsecurity
+             FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r'",
+        ),
+        query(
+            12043,
+            "pg_indexes",
+            "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
+            "SELECT nspname, t.relname, i.relname, NULL::name, pg_get_indexdef(i.oid)
+             FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid
+             JOIN pg_namespace n ON n.oid = t.relnamespace",
+        ),
+        query(
+            12048,
+            "pg_sequences",
+            "schemaname name, sequencename name, sequenceowner name, data_type regtype,
+             start_value int8, min_value int8, max_value int8, increment_by int8, cycle bool,
+             cache_size int8, last_value int8",
+            "SELECT nspname, relname, pg_get_userbyid(relowner), seqtypid::regtype, seqstart,
+                    seqmin, seqmax, seqincrement, seqcycle, seqcache, pg_sequence_last_value(c.oid)
+             FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+             JOIN pg_namespace n ON n.oid = relnamespace",
+        ),
+    ]
+}
+
+pub fn schema_owner(schema: Oid) -> Oid {
+    match schema {
+        Oid::PUBLIC => DATABASE_OWNER,
+        _ if is_system_schema(schema) => OPERATOR,
+        _ => TENANT,
+    }
+}
+
+fn pg_namespace(context: &Context<'_>, sheet: &mut Sheet) {
+    for (oid, name, _) in context.names().schemas() {
+        let grants = values!["pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"];
+        let grants = (oid == Oid::PUBLIC).then(|| Value::array(Type::Text, grants.into()));
+        sheet.push(values![oid, name, schema_owner(oid), grants]);
+    }
+}
+
+/// As last committed. A primary key takes no room of its own, since it holds the rows.
+pub fn size(context: &Context<'_>, class: Class<'_>) -> IndexSize {
+    match class {
+        Class::Own(Relation::Table(table)) => context.kv.size(table.rows),
+        Class::Own(Relation::Index(table, index)) => {
+            let size = context.kv.size(index.entries);
+            IndexSize { bytes: if index.entries == table.rows { 0 } else { size.bytes }, ..size }
+        }
+        _ => IndexSize::default(),
+    }
+}
+
+fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let (table, kind, size) = (class.as_table(), class.kind(), size(context, class));
+    let method = match kind {
+        "r" => HEAP,
+        "i" => BTREE,
+        _ => Oid(0),
+    };
+    let width = match class {
+        Class::Own(Relation::Table(table)) => usize::from(table.next_column.0) - 1,
+        Class::Own(Relation::Index(_, index)) => index.parts.len() + index.include.len(),
+        _ => class.attributes(context).len(),
+    };
+    // PostgreSQL enforces foreign keys with triggers, and psql looks for none without them.
+    let is_linked = table.is_some_and(|table| {
+        !table.foreign_keys.is_empty()
+            || context.catalog().references_to(table.oid).next().is_some()
+    });
+    sheet.push(values![
+        class.oid(),
+        class.name(),
+        class.schema(),
+        class.owner(),
+        method,
+        (size.bytes / PAGE_BYTES).min(i32::MAX.into()),
+        size.rows as f32,
+        table.is_some_and(|table| !table.indexes.is_empty()),
+        kind,
+        width as i64,
+        table.map_or(0, |table| table.checks.len()) as i64,
+        kind == "v",
+        is_linked,
+        if table.is_some() { "d" } else { "n" },
+    ]);
+}
+
+fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let mut live = class.attributes(context).into_iter().peekable();
+    let last = class.as_table().map_or(live.len() as i16, |table| number(table.next_column) - 1);
+    for number in 1..=last {
+        let found = live.next_if(|attribute| attribute.number == number);
+        let is_dropped = found.is_none();
+        let dropped =
+            || Attribute::plain(format!("........pg.dropped.{number}........"), Type::Void);
+        let Attribute { name, ty, typmod, not_null, default, .. } = found.unwrap_or_else(dropped);
+        let (has_default, identity, generated) = match default {
+            None => (false, "", ""),
+            Some(ColumnDefault::Identity { always, .. }) => {
+                (false, if *always { "a" } else { "d" }, "")
+            }
+            Some(ColumnDefault::Generated(_)) => (true, "", "s"),
+            Some(_) => (true, "", ""),
+        };
+        let Layout { by_value, alignment, storage, collation } = Layout::of(ty);
+        sheet.push(values![
+            class.oid(),
+            &*name,
+            if is_dropped { 0 } else { ty.oid() },
+            ty.length(),
+            number,
+            i32::from(ty.is_array()),
+            typmod.0,
+            by_value,
+            alignment,
+            storage,
+            not_null,
+            has_default,
+            identity,
+            generated,
+            is_dropped,
+            collation,
+        ]);
+    }
+}
+
+/// A default has no oid of its own, so one is made of its table's and its column's.
+pub fn default_oid(table: Oid, number: i16) -> Oid {
+    Oid(table.0.rotate_left(11) ^ number as u32)
+}
+
+fn pg_attrdef(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let Some(table) = class.as_table() else { return };
+    for attribute in class.attributes(context) {
+        if let Some(stored) = attribute.stored_default() {
+            sheet.push(values![
+                default_oid(table.oid, attribute.number),
+                table.oid,
+                attribute.number,
+                stored
+            ]);
+        }
+    }
+}
+
+fn pg_index(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let Class::Own(Relation::Index(table, index)) = class else { return };
+    let attributes = class.attributes(context);
+    let keys =
+        index.parts.iter().map(|part| part.column()).chain(index.include.iter().copied().map(Some));
+    let keys = keys.map(|id| id.map_or(0, number).into()).collect();
+    let types = || attributes[..index.parts.len()].iter().map(|attribute| attribute.ty);
+    let collations = types().map(|ty| Layout::of(ty).collation.into()).collect();
+    let classes = types().map(|ty| builtin::operator_class(ty).into()).collect();
+    let options = index
+        .parts
+        .iter()
+        .map(|p| (i16::from(p.descending) | i16::from(p.nulls_first) << 1).into());
+    let formulas = index.parts.iter().filter_map(|part| match &part.source {
+        PartSource::Expression(formula) => Some(&*formula.sql),
+        PartSource::Column(_) => None,
+    });
+    let formulas = Some(formulas.collect::<Vec<_>>().join(", ")).filter(|list| !list.is_empty());
+    sheet.push(values![
+        index.oid,
+        table.oid,
+        attributes.len() as i64,
+        index.parts.len() as i64,
+        index.unique,
+        !index.nulls_distinct,
+        index.is_primary(),
+        index.timing() == Timing::NotDeferrable,
+        Value::vector(Type::Int2, keys),
+        Value::vector(Type::Oid, collations),
+        Value::vector(Type::Oid, classes),
+        Value::vector(Type::Int2, options.collect()),
+        formulas.map(|list| spelling::stored(&list, Type::Text)),
+        index.predicate.as_ref().map(|formula| spelling::stored(&formula.sql, Type::Bool)),
+    ]);
+}
+
+fn pg_constraint(_: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let Some(table) = class.as_table() else { return };
+    let numbers = |ids: &[ColumnId]| {
+        (!ids.is_empty())
+            .then(|| Value::array(Type::Int2, ids.iter().map(|&id| number(id).into()).collect()))
+    };
+    let letter = |action| match action {
+        Action::Refuse => "a",
+        Action::Restrict => "r",
+        Action::Cascade => "c",
+        Action::SetNull => "n",
+        Action::SetDefault => "d",
+    };
+    for constraint in table.constraints() {
+        let (kind, index, key, condition) = match constraint {
+            Constraint::Key(index, key) => {
+                (if key.primary { "p" } else { "u" }, index.oid, None, None)
+            }
+            Constraint::Check(check) => ("c", Oid(0), None, Some(&check.condition)),
+            Constraint::Foreign(key) => ("f", key.parent_index, Some(key), None),
+        };
+        let timing = constraint.timing();
+        sheet.push(values![
+            constraint.oid(),
+            constraint.name(),
+            table.schema,
+            kind,
+            timing != Timing::NotDeferrable,
+            timing == Timing::InitiallyDeferred,
+            constraint.is_validated(),
+            table.oid,
+            index,
+            key.map_or(Oid(0), |key| key.parent),
+            key.map_or(" ", |key| letter(key.on_update)),
+            key.map_or(" ", |key| letter(key.on_delete)),
+            key.map_or(" ", |key| if key.match_full { "f" } else { "s" }),
+            condition.is_none(),
+            numbers(&constraint.columns()),
+            key.and_then(|key| numbers(&key.parent_columns)),
+            key.and_then(|key| numbers(&key.delete_sets)),
+            condition.map(|formula| spelling::stored(&formula.sql, Type::Bool)),
+        ]);
+    }
+}
+
+fn pg_sequence(_: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let Class::Own(Relation::Sequence(sequence)) = class else { return };
+    let (ty, rule) = (sequence.ty.oid(), sequence.rule);
+    sheet.push(values![
+        sequence.oid,
+        ty,
+        rule.start,
+        rule.increment,
+        rule.max,
+        rule.min,
+        sequence.cache,
+        rule.cycle
+    ]);
+}

@@ -1,0 +1,354 @@
+//! Stored expressions, spelled as PostgreSQL spells them: `(price > (0)::numeric)` for `price > 0`.
+//!
+//! Migration tools compare and parse this text. It is made from the parse tree, with the types
+//! that the binder finds for each node. Rarer forms are shown as they were written.
+
+use std::sync::Arc;
+
+use rookery_function::quote_identifier;
+use rookery_syntax::Statement;
+use rookery_syntax::ast::{
+    self, AExprKind, BoolExprType, CoercionForm, MinMaxOp, Node, NodeEnum, NullTestType, a_const,
+};
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{Error, Result, Type, Typmod};
+
+use crate::Context;
+use crate::bind::{Binder, Clause};
+use crate::catalog::{Formula, Oid, Relation, Table};
+use crate::ddl::formula::deparse;
+use crate::expr::{Expr, Kind};
+use crate::tree::{self, each};
+
+/// Each node is bound afresh with all beneath it, so the work grows with the square of the depth.
+/// An expression that would take more is shown as it was written.
+const NODES_BOUND_MAX: u32 = 50_000;
+
+/// What stands for a `pg_node_tree`: the type that a bare literal takes, and the expressions.
+pub fn stored(sql: &str, ty: Type) -> String {
+    format!("{}:{sql}", ty.oid())
+}
+
+/// `pg_get_expr`. With `pretty`, only the parentheses that are needed.
+pub fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: bool) -> String {
+    let Some((oid, sql)) = stored.split_once(':') else { return stored.to_owned() };
+    let ty = oid.parse().ok().and_then(Type::from_oid);
+    let mut binder = Binder::new(context.catalog(), context.search_path(), &[]);
+    if let Some(Relation::Table(table)) = context.catalog().relation(relation) {
+        binder.add_table(table, None);
+    }
+    let mut speller = Speller { context, binder, pretty, nodes_bound: 0 };
+    ty.and_then(|ty| speller.list(sql, ty).ok()).unwrap_or_else(|| sql.to_owned())
+}
+
+/// What an index calls the column that holds a formula, and its type.
+pub fn name_and_type(
+    context: &Context<'_>,
+    table: &Arc<Table>,
+    formula: &Formula,
+) -> (String, Type) {
+    let mut binder = Binder::new(context.catalog(), context.search_path(), &[]);
+    binder.add_table(table, None);
+    let output = parse(&formula.sql)
+        .and_then(|statement| binder.outputs(targets(&statement), Clause::Index));
+    match output.ok().and_then(|mut outputs| outputs.pop()) {
+        Some(output) => (output.name.replace("?column?", "expr"), output.expr.ty),
+        None => ("expr".into(), Type::Text),
+    }
+}
+
+/// Whether it needs no parentheses as a part of an index.
+pub fn is_call(formula: &Formula) -> bool {
+    parse(&formula.sql).is_ok_and(|statement| {
+        let mut nodes =
+            each!(ResTarget in targets(&statement)).map(|target| tree::inner(&target.val));
+        matches!(
+            nodes.next(),
+            Some(Some(NodeEnum::FuncCall(_) | NodeEnum::CoalesceExpr(_) | NodeEnum::MinMaxExpr(_)))
+        )
+    })
+}
+
+fn parse(sql: &str) -> Result<Arc<Statement>> {
+    rookery_syntax::parse(&format!("SELECT {sql}"))
+}
+
+fn targets(statement: &Statement) -> &[Node] {
+    if let Some(NodeEnum::SelectStmt(select)) = &statement.tree { &select.target_list } else { &[] }
+}
+
+struct Speller<'a, 'c> {
+    context: &'a Context<'c>,
+    binder: Binder<'a>,
+    pretty: bool,
+    nodes_bound: u32,
+}
+
+/// Text without any parentheses around the whole, and how tightly it holds together.
+struct Phrase(String, Grip);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Grip {
+    /// Always in parentheses.
+    None,
+    Or,
+    And,
+    Not,
+    Operator,
+    Sum,
+    Product,
+    /// Never in parentheses.
+    Whole,
+}
+
+impl Speller<'_, '_> {
+    fn list(&mut self, sql: &str, ty: Type) -> Result<String> {
+        let (statement, mut spelled) = (parse(sql)?, Vec::new());
+        for target in each!(ResTarget in targets(&statement)) {
+            let node = tree::given(target.val.as_deref())?;
+            let own = self.bound(node)?.ty;
+            let phrase = self.converted(node, if own == Type::Unknown { ty } else { own })?;
+            spelled.push(self.within(phrase, Grip::None));
+        }
+        Ok(spelled.join(", "))
+    }
+
+    fn bound(&mut self, node: &Node) -> Result<Expr> {
+        let expr = self.binder.expr(node, Clause::Check)?;
+        self.nodes_bound = self.nodes_bound.saturating_add(expr.size());
+        if self.nodes_bound > NODES_BOUND_MAX {
+            return Err(Error::unsupported("spelling so large an expression"));
+        }
+        Ok(expr)
+    }
+
+    /// The phrase in a place where those of less than `least` grip would fall apart.
+    fn within(&self, Phrase(text, grip): Phrase, least: Grip) -> String {
+        if grip == Grip::Whole || self.pretty && grip >= least { text } else { format!("({text})") }
+    }
+
+    /// The node as a value of type `to`.
+    fn converted(&mut self, node: &Node, to: Type) -> Result<Phrase> {
+        match self.bound(node)?.ty {
+            Type::Unknown => self.literal(node, to, Typmod::NONE),
+            ty if ty == to => self.phrase(node),
+            _ => self.phrase(node).map(|phrase| self.cast(phrase, to.format(Typmod::NONE))),
+        }
+    }
+
+    fn cast(&self, phrase: Phrase, to: String) -> Phrase {
+        let text = self.within(phrase, Grip::Whole);
+        Phrase(
+            if self.pretty { format!("{text}::{to}") } else { format!("({text})::{to}") },
+            Grip::Whole,
+        )
+    }
+
+    fn literal(&mut self, node: &Node, ty: Type, typmod: Typmod) -> Result<Phrase> {
+        let expr = self.bound(node)?;
+        let expr = self.binder.coerce(expr, ty, CastContext::Explicit)?;
+        let (mut text, name) = (Vec::new(), ty.format(typmod));
+        match (&expr.kind, &node.node) {
+            (Kind::Constant(value), _) if !value.is_null() => {
+                self.context.write_text(value, ty, &mut text)
+            }
+            (
+                _,
+                Some(NodeEnum::AConst(ast::AConst {
+                    val: Some(a_const::Val::Sval(written)), ..
+                })),
+            ) => {
+                text.extend(written.sval.bytes());
+            }
+            _ => return Ok(Phrase(format!("NULL::{name}"), Grip::Whole)),
+        }
+        let text = String::from_utf8_lossy(&text);
+        let is_unsigned = text.starts_with(|first: char| first.is_ascii_digit());
+        let spelled = match ty {
+            Type::Bool => (text == "t").to_string(),
+            Type::Int4 if is_unsigned => text.into(),
+            Type::Numeric if is_unsigned && text.contains('.') && typmod.is_none() => text.into(),
+            _ => format!("'{}'::{name}", text.replace('\'', "''")),
+        };
+        Ok(Phrase(spelled, Grip::Whole))
+    }
+
+    fn phrase(&mut self, node: &Node) -> Result<Phrase> {
+        let expr = self.bound(node)?;
+        match tree::given(node.node.as_ref())? {
+            NodeEnum::AConst(_) => self.literal(node, expr.ty, Typmod::NONE),
+            NodeEnum::TypeCast(cast) => self.written_cast(cast, &expr),
+            NodeEnum::AExpr(operation) => self.operation(node, operation),
+            NodeEnum::BoolExpr(logic) => self.logic(logic),
+            NodeEnum::NullTest(test) => {
+                let tested = self.phrase(tree::given(test.arg.as_deref())?)?;
+                let not = if test.nulltesttype() == NullTestType::IsNull { "" } else { " NOT" };
+                Ok(Phrase(
+                    format!("{} IS{not} NULL", self.within(tested, Grip::Whole)),
+                    Grip::Operator,
+                ))
+            }
+            NodeEnum::FuncCall(call) if call.funcformat() != CoercionForm::CoerceSqlSyntax => {
+                let operands = expr.as_apply().map_or(&[][..], |(_, operands)| operands);
+                let is_named = each!(NamedArgExpr in call.args).next().is_some();
+                let name = tree::names(&call.funcname).pop().unwrap_or_default();
+                if operands.len() != call.args.len() || is_named {
+                    return as_written(node, Grip::Whole);
+                }
+                let arguments =
+                    self.arguments(&call.args, operands.iter().map(|operand| operand.ty))?;
+                Ok(Phrase(format!("{}({arguments})", quote_identifier(name)), Grip::Whole))
+            }
+            NodeEnum::CoalesceExpr(pick) => self.alike("COALESCE(", &pick.args, expr.ty, ")"),
+            NodeEnum::MinMaxExpr(pick) if pick.op() == MinMaxOp::IsGreatest => {
+                self.alike("GREATEST(", &pick.args, expr.ty, ")")
+            }
+            NodeEnum::MinMaxExpr(pick) => self.alike("LEAST(", &pick.args, expr.ty, ")"),
+            NodeEnum::AArrayExpr(array) => {
+                self.alike("ARRAY[", &array.elements, tree::given(expr.ty.element())?, "]")
+            }
+            NodeEnum::SqlvalueFunction(_) => {
+                as_written(node, Grip::Whole).map(|p| Phrase(p.0.to_uppercase(), p.1))
+            }
+            NodeEnum::ColumnRef(_) | NodeEnum::FuncCall(_) | NodeEnum::CaseExpr(_) => {
+                as_written(node, Grip::Whole)
+            }
+            _ => as_written(node, Grip::None),
+        }
+    }
+
+    fn written_cast(&mut self, cast: &ast::TypeCast, whole: &Expr) -> Result<Phrase> {
+        let (node, name) = (tree::given(cast.arg.as_deref())?, whole.ty.format(whole.typmod));
+        if let (Some(NodeEnum::AArrayExpr(array)), Some(element)) = (&node.node, whole.ty.element())
+        {
+            let closing = if array.elements.is_empty() || !whole.typmod.is_none() {
+                format!("]::{name}")
+            } else {
+                "]".into()
+            };
+            return self.alike("ARRAY[", &array.elements, element, &closing);
+        }
+        match self.bound(node)? {
+            inner if inner.ty == Type::Unknown => self.literal(node, whole.ty, whole.typmod),
+            inner if (inner.ty, inner.typmod) == (whole.ty, whole.typmod) => self.phrase(node),
+            _ => self.phrase(node).map(|phrase| self.cast(phrase, name)),
+        }
+    }
+
+    fn arguments(&mut self, nodes: &[Node], types: impl Iterator<Item = Type>) -> Result<String> {
+        let mut spelled = Vec::new();
+        for (node, ty) in nodes.iter().zip(types) {
+            let phrase = self.converted(node, ty)?;
+            spelled.push(self.within(phrase, Grip::None));
+        }
+        Ok(spelled.join(", "))
+    }
+
+    /// Items of one type.
+    fn alike(&mut self, opening: &str, nodes: &[Node], ty: Type, closing: &str) -> Result<Phrase> {
+        Ok(Phrase(
+            format!("{opening}{}{closing}", self.arguments(nodes, std::iter::repeat(ty))?),
+            Grip::Whole,
+        ))
+    }
+
+    fn logic(&mut self, logic: &ast::BoolExpr) -> Result<Phrase> {
+        let terms = logic.args.iter().map(|node| self.converted(node, Type::Bool));
+        let mut terms = terms.collect::<Result<Vec<_>>>()?;
+        Ok(match logic.boolop() {
+            BoolExprType::AndExpr => self.junction(terms, Grip::And),
+            BoolExprType::OrExpr => self.junction(terms, Grip::Or),
+            _ => Phrase(
+                format!("NOT {}", self.within(tree::given(terms.pop())?, Grip::Operator)),
+                Grip::Not,
+            ),
+        })
+    }
+
+    fn junction(&self, terms: Vec<Phrase>, grip: Grip) -> Phrase {
+        let terms: Vec<_> = terms.into_iter().map(|term| self.within(term, grip)).collect();
+        Phrase(terms.join(if grip == Grip::And { " AND " } else { " OR " }), grip)
+    }
+
+    fn operation(&mut self, node: &Node, operation: &ast::AExpr) -> Result<Phrase> {
+        use AExprKind::*;
+        let symbol = tree::names(&operation.name).pop().unwrap_or_default();
+        let (Some(left), Some(right)) = (operation.lexpr.as_deref(), operation.rexpr.as_deref())
+        else {
+            return as_written(node, Grip::None);
+        };
+        let items =
+            if let Some(NodeEnum::List(list)) = &right.node { &list.items[..] } else { &[] };
+        match (operation.kind(), items) {
+            (AexprOp | AexprLike | AexprIlike, _) => self.binary(left, symbol, right),
+            (AexprIn, [only]) => self.binary(left, symbol, only),
+            (AexprIn, _) => self.membership(left, symbol, items),
+            (AexprOpAny | AexprOpAll, _) => {
+                let (tested, array) = (self.bound(left)?.ty, self.bound(right)?.ty);
+                let [tested, item] =
+                    operand_types(symbol, tested, array.element().unwrap_or(array))?;
+                let (left, right) = (
+                    self.converted(left, tested)?,
+                    self.converted(right, tree::given(item.array())?)?,
+                );
+                Ok(self.quantified(left, symbol, operation.kind() == AexprOpAll, right))
+            }
+            (AexprBetween, [low, high]) => {
+                let terms = vec![self.binary(left, ">=", low)?, self.binary(left, "<=", high)?];
+                Ok(self.junction(terms, Grip::And))
+            }
+            (AexprNotBetween, [low, high]) => {
+                let terms = vec![self.binary(left, "<", low)?, self.binary(left, ">", high)?];
+                Ok(self.junction(terms, Grip::Or))
+            }
+            _ => as_written(node, Grip::None),
+        }
+    }
+
+    fn binary(&mut self, left: &Node, symbol: &str, right: &Node) -> Result<Phrase> {
+        let types = operand_types(symbol, self.bound(left)?.ty, self.bound(right)?.ty)?;
+        let (grip, leasts) = match symbol {
+            "+" | "-" => (Grip::Sum, [Grip::Sum, Grip::Product]),
+            "*" | "/" | "%" => (Grip::Product, [Grip::Product, Grip::Whole]),
+            _ => (Grip::Operator, [Grip::Whole; 2]),
+        };
+        let (left, right) = (self.converted(left, types[0])?, self.converted(right, types[1])?);
+        Ok(Phrase(
+            format!("{} {symbol} {}", self.within(left, leasts[0]), self.within(right, leasts[1])),
+            grip,
+        ))
+    }
+
+    /// IN is ANY of an array.
+    fn membership(&mut self, left: &Node, symbol: &str, items: &[Node]) -> Result<Phrase> {
+        let types = std::iter::once(left).chain(items).map(|node| Ok(self.bound(node)?.ty));
+        let types = types.collect::<Result<Vec<_>>>()?;
+        let common = cast::common_type("IN", types.iter().copied())?;
+        let [tested, item] = operand_types(symbol, types[0], common)?;
+        let mut array = self.alike("ARRAY[", items, common, "]")?;
+        if item != common {
+            array = self.cast(array, format!("{item}[]"));
+        }
+        let left = self.converted(left, tested)?;
+        Ok(self.quantified(left, symbol, symbol == "<>", array))
+    }
+
+    fn quantified(&self, left: Phrase, symbol: &str, all: bool, array: Phrase) -> Phrase {
+        let (left, array) = (self.within(left, Grip::Whole), self.within(array, Grip::Whole));
+        Phrase(format!("{left} {symbol} {} ({array})", if all { "ALL" } else { "ANY" }), Grip::None)
+    }
+}
+
+/// PostgreSQL has an operator for each pair of integers, where we may widen one.
+fn operand_types(symbol: &str, left: Type, right: Type) -> Result<[Type; 2]> {
+    if left.is_integer() && right.is_integer() {
+        return Ok([left, right]);
+    }
+    let call = rookery_function::resolve_operator(symbol, &[left, right])?;
+    tree::given(call.arguments.try_into().ok())
+}
+
+fn as_written(node: &Node, grip: Grip) -> Result<Phrase> {
+    let select = deparse(tree::select_of([node.clone()]))?;
+    Ok(Phrase(select.strip_prefix("SELECT ").unwrap_or(&select).to_owned(), grip))
+}

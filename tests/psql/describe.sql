@@ -1,0 +1,29 @@
+\d
+\dt
+\dt *.event
+\di
+\ds
+\dv
+\dn
+\d customer
+\d+ customer
+\d purchase
+\d+ purchase
+\d audit.event
+\d spending
+\d ticket
+\d purchase_id_seq
+\d by_email
+\d purchase_pkey
+\d purchase_customer_id_due_price_idx
+\dd
+\df
+\dT
+\dD
+\dm
+\dp
+\dy
+\dRp
+\dX
+\sv no_such_view
+\d no_such_table

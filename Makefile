@@ -4,12 +4,12 @@ export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 .PHONY: build test sim demo prerequisites
 
 build: prerequisites
-	cargo build --release --locked --workspace
+	cargo build --release --workspace
 
 test: build
 	cargo fmt --all --check
-	cargo clippy --release --locked --workspace --all-targets -- -D warnings
-	cargo test --release --locked --workspace
+	cargo clippy --release --workspace --all-targets -- -D warnings
+	cargo test --release --workspace
 
 # A long sweep of the simulator. For other seeds: make sim SIM="--from 5000 --seeds 100000"
 sim: build

@@ -21,3 +21,17 @@ empty disk while the directory is down, which is exactly when `fleet forget` is 
 
 **Founding** needs every node of `--join`, not a majority: two machines with new disks are a majority
 of three, and would found a second directory beside the one that the third remembers.
+
+## Figures
+Three local nodes with `--disk fsync=2ms --node-cores 4`, over HTTP, on a machine that was busy with
+other work (load about 30 on 32 cores).
+
+| creating | at once | p50 | p99 |
+| --- | --- | --- | --- |
+| the first 300 | 1 | 15.9 ms | 25.5 ms |
+| the next 4,000 | 16 | 23.6 ms | 31.5 ms |
+| the next 2,000 | 4 | 22.4 ms | 26.7 ms |
+
+The first version had a p99 of 51.7 ms with 16 at once: the order of the voters was the same for every
+tenant, so one node led all 9,000. In that version the last 300 of 9,000 took as long as the first 300
+(p50 18.8 ms and 18.2 ms).

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -104,6 +105,25 @@ fn every_disk_is_replaced_by_an_empty_one_in_turn() {
     }
     urls.iter().for_each(|url| assert_eq!(rows(url), "1"));
     assert_eq!(cluster.replicas("db0"), [0, 1, 2]);
+}
+
+#[test]
+fn a_disk_is_lost_again_at_every_stage_of_being_rebuilt() {
+    let cluster = Cluster::start_with("--disk fsync=20ms");
+    let url = shop(&cluster, "shop");
+    let wipe = || {
+        cluster.kill(2);
+        fs::remove_dir_all(cluster.data_dir(2)).unwrap();
+        cluster.restart(2);
+    };
+    for delay_ms in (0..400).step_by(50) {
+        wipe();
+        eventually("the rebuilding to begin", || (cluster.loads()[2] > 0).then_some(()));
+        thread::sleep(Duration::from_millis(delay_ms));
+    }
+    cluster.await_up(2);
+    cluster.kill(0);
+    assert_eq!(rows(&url), "1");
 }
 
 #[test]

@@ -223,10 +223,23 @@ impl Office {
         Ok(Some((record, wanted)))
     }
 
+    /// Gives up as soon as one of the new voters falls silent, since the move may then not fit.
     async fn reshape(&self, partition: PartitionId, hints: &[NodeId], to: &Move) -> Result<()> {
-        let reshaped =
-            self.cluster().reshape(partition, hints, &to.voters, to.lead, RESHAPE_PATIENCE);
-        reshaped.await.map_err(|error| Error::Unavailable(error.to_string()))
+        let cluster = self.cluster();
+        let linked = || &self.agent().linked() & &to.voters.iter().copied().collect();
+        let at_first = linked();
+        let setback = async {
+            while linked().is_superset(&at_first) {
+                cluster.env().sleep(ROUND_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = cluster.reshape(partition, hints, &to.voters, to.lead, RESHAPE_PATIENCE) => {
+                done.map_err(|error| Error::Unavailable(error.to_string()))
+            }
+            () = setback => Err(Error::Unavailable("one of its nodes fell silent".into())),
+        }
     }
 }
 

@@ -217,7 +217,7 @@ impl Replica {
         self.raft.propose_conf_change(Vec::new(), change).expect("no other change is pending");
     }
 
-    /// Adds before it removes, so that there are never fewer copies than the goal asks for.
+    /// Copies before it removes, so that there are never fewer copies than the goal asks for.
     fn next_change(&self, goal: &[NodeId], out: &Outside) -> Option<(ConfChangeType, NodeId)> {
         let members = self.members();
         let keeps_up = |node: NodeId| {
@@ -229,12 +229,22 @@ impl Replica {
                             && self.last().index - progress.matched <= PROMOTION_LAG_ENTRIES_MAX
                     })
         };
+        // A leader is removed by its heir: Raft would have it go on leading from outside.
+        let extra = members.voters.iter().filter(|&&node| !goal.contains(&node) && node != out.me);
+        let removable = extra.copied().min_by_key(|&node| out.is_alive(node)).filter(|&extra| {
+            let able = members.voters.iter().filter(|&&node| node != extra && keeps_up(node));
+            able.count() > (members.voters.len() - 1) / 2
+        });
         if let Some(&learner) = members.learners.first() {
             // A learner that nobody vouches for might wait for ever to recall, so it starts over.
             if !goal.contains(&learner) || !self.vouches_for(learner, out) {
                 return Some((ConfChangeType::RemoveNode, learner));
             }
-            return keeps_up(learner).then_some((ConfChangeType::AddNode, learner));
+            // A dead voter goes first. Among four, it and the newcomer would be enough to lose the
+            // quorum for good, and they are often two disks of one failing machine.
+            let dead = removable.filter(|&extra| !out.is_alive(extra));
+            let change = dead.map(|dead| (ConfChangeType::RemoveNode, dead));
+            return keeps_up(learner).then(|| change.unwrap_or((ConfChangeType::AddNode, learner)));
         }
         let mut missing = goal.iter().filter(|&&node| !members.contains(node)).peekable();
         if missing.peek().is_some() {
@@ -242,11 +252,7 @@ impl Replica {
                 .find(|&&node| out.is_alive(node))
                 .map(|&node| (ConfChangeType::AddLearnerNode, node));
         }
-        // A leader is removed by its heir: Raft would have it go on leading from outside.
-        let extra = members.voters.iter().filter(|&&node| !goal.contains(&node) && node != out.me);
-        let extra = *extra.min_by_key(|&&node| out.is_alive(node))?;
-        let able = members.voters.iter().filter(|&&node| node != extra && keeps_up(node)).count();
-        (able > (members.voters.len() - 1) / 2).then_some((ConfChangeType::RemoveNode, extra))
+        removable.map(|extra| (ConfChangeType::RemoveNode, extra))
     }
 
     pub(super) fn tick_leadership(&mut self, out: &mut Outside) -> bool {

@@ -74,7 +74,8 @@ impl Party {
             }
         }
         let mut here = here.expect("the anchor is a member");
-        if others.is_empty() {
+        // A leader takes up a new layout only from a prepared commit, even with nobody else to ask.
+        if others.is_empty() && self.terms.version.is_some() {
             anchorage.into_iter().for_each(|anchorage| here.moor(anchorage));
             return here.commit_counting(receipt, tally).await;
         }

@@ -159,13 +159,15 @@ impl Coordinator {
     }
 }
 
+fn copied(scheme: &Scheme) -> Vec<IndexId> {
+    let listed = scheme.placements.iter().filter(|it| *it.1 == Placement::Copied);
+    listed.map(|(&index, _)| index).collect()
+}
+
 impl Party {
     async fn begin_move(&mut self, scheme: Scheme) -> kv::Result<()> {
         let old = self.layout.clone();
-        let copied = |scheme: &Scheme| {
-            let listed = scheme.placements.iter().filter(|it| *it.1 == Placement::Copied);
-            listed.map(|(&index, _)| index).collect::<Vec<_>>()
-        };
+
         let (mut leaving, mut uncopied) = (old.scheme.clone(), copied(&old.scheme));
         uncopied.retain(|&index| *scheme.placement(index) != Placement::Copied);
         leaving.placements.extend(uncopied.iter().map(|&index| (index, Placement::Whole(Slot(0)))));
@@ -225,6 +227,9 @@ impl Party {
             let report: PartitionReport =
                 self.terms.coordinator.ask(retiring, &Request::Report).await?;
             self.tally += report.tally;
+            for index in copied(&new.scheme) {
+                self.post(retiring, Op::Discard(index)).await?;
+            }
         }
         self.broadcast(&all, Op::SetLayout(Box::new(new))).await?;
         self.commit(None).await

@@ -86,7 +86,8 @@ pub trait Transaction: Send {
     fn size(&self, index: IndexId) -> IndexSize;
 
     /// A number below 2^63 that this tenant never gives out again, whatever aborts or crashes.
-    /// Later ones are larger, so rows without a primary key are kept in the order they came.
+    /// Until the tenant is first split, later ones are larger, so rows without a primary key are
+    /// kept in the order they came.
     fn unique_id(&mut self) -> Result<u64>;
 
     /// Draws from a sequence, outside the transaction: no rollback or crash gives a value back.

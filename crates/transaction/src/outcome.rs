@@ -18,7 +18,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::buffer::Pending;
+use crate::leader::Shared;
 use crate::locks::Claim;
+use crate::prepared::STUCK_AFTER;
 use crate::read::Reader;
 use crate::{Leader, LocalTransaction, expiry};
 
@@ -179,10 +181,17 @@ impl Leader {
     }
 
     pub async fn status_of(&self, id: TransactionId) -> kv::Result<TransactionStatus> {
-        let (running, next_id, view) = {
-            let mut shared = self.lock()?;
-            (shared.running.contains(&id), self.unique_id(&mut shared)?, self.view(&mut shared))
+        let give_up = self.env.now() + STUCK_AFTER;
+        // Its client may have been told that a prepared transaction committed, so "in progress" is
+        // no answer for one.
+        let look = |shared: &mut Shared| match shared.is_prepared(id) {
+            true => (self.env.now() >= give_up).then_some(Err(kv::Error::LeaderLost)),
+            false => Some(
+                self.unique_id(shared)
+                    .map(|next_id| (shared.running.contains(&id), next_id, self.view(shared))),
+            ),
         };
+        let (running, next_id, view) = self.until(look).await??;
         self.confirm().await?;
         let reader = Reader { env: &self.env, view: &view, layers: &[] };
         Ok(if running {

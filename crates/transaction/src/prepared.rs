@@ -251,6 +251,13 @@ impl Leader {
 }
 
 impl Shared {
+    pub fn is_prepared(&self, id: TransactionId) -> bool {
+        self.prepared
+            .values()
+            .filter_map(|it| it.record.intent.as_ref())
+            .any(|it| it.id == Some(id))
+    }
+
     pub fn waits_for_prepared(&self, owner: Owner) -> bool {
         self.locks.waits().any(|it| it.waiter == owner && self.prepared.contains_key(&it.blocker))
     }

@@ -1,0 +1,204 @@
+//! Clients at `kv::Transaction`, on nodes that have a `Cluster` and a `Coordinator` and no more.
+//! The stack does the control plane's work itself: it places replicas, and remembers where a split
+//! is going.
+
+mod cut;
+mod service;
+mod session;
+mod steps;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use rookery_cluster::{Cluster, RouteError};
+use rookery_coordinator::Coordinator;
+use rookery_kv as kv;
+use rookery_layout::{PartitionId, Placement, Scheme};
+use rookery_runtime::{NodeId, ServiceId, format};
+use tracing::info;
+
+use super::{Hardware, Session, Stack};
+use crate::fleet::{Fleet, Node};
+use crate::scenario::Scenario;
+pub use cut::Cut;
+use service::{Inspection, KvService, Reply, Request};
+use session::KvSession;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+const RESHAPE_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct KvStack {
+    scenario: Scenario,
+    forgotten: Mutex<Vec<NodeId>>,
+    /// The latest on each machine.
+    coordinators: Mutex<BTreeMap<usize, Arc<Coordinator>>>,
+    tenants: Vec<Mutex<Tenant>>,
+}
+
+struct Tenant {
+    /// What it has, or is on its way to.
+    scheme: Scheme,
+    moving: bool,
+    /// Created with the tenant, and never yet part of its layout.
+    spare: Vec<PartitionId>,
+}
+
+/// Calls `at`, or whoever leads, from the node on `machine`.
+async fn call(
+    fleet: &Fleet,
+    machine: usize,
+    partition: PartitionId,
+    at: Option<NodeId>,
+    request: &Request,
+) -> Result<(NodeId, kv::Result<Reply>), RouteError> {
+    fleet.node(machine).ok_or(RouteError::Unavailable)?;
+    let request = format::encode(request).into();
+    let hints = [fleet.id(fleet.any_machine())];
+    let called = fleet.on(machine, |Node { cluster, .. }| async move {
+        match at {
+            Some(at) => {
+                Ok((at, cluster.call_at(at, partition, ServiceId::Backend, request).await?))
+            }
+            None => cluster.call(partition, &hints, ServiceId::Backend, request, PATIENCE).await,
+        }
+    });
+    let (leader, reply) = called.await.ok_or(RouteError::Lost)??;
+    Ok((leader, format::decode(&reply).expect("the service encoded it")))
+}
+
+async fn inspect(fleet: &Fleet, partition: PartitionId) -> Option<Inspection> {
+    match call(fleet, fleet.any_machine(), partition, None, &Request::Inspect).await {
+        Ok((_, Ok(Reply::Inspection(inspection)))) => Some(inspection),
+        _ => None,
+    }
+}
+
+/// The home first.
+fn partitions(scenario: &Scenario, tenant: usize) -> Vec<PartitionId> {
+    let first = 1 + tenant * scenario.partitions;
+    (first..first + scenario.partitions).map(|id| PartitionId(id as u64)).collect()
+}
+
+impl KvStack {
+    pub fn new(scenario: &Scenario) -> KvStack {
+        let tenant = |tenant| {
+            let mut home = partitions(scenario, tenant);
+            let spare = home.split_off(1);
+            Mutex::new(Tenant { scheme: Scheme::hashed(home), moving: false, spare })
+        };
+        let (forgotten, coordinators) = Default::default();
+        let tenants = (0..scenario.tenants).map(tenant).collect();
+        KvStack { scenario: scenario.clone(), forgotten, coordinators, tenants }
+    }
+}
+
+#[async_trait]
+impl Stack for KvStack {
+    fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
+        let Hardware { env, network, log, store, newborn } = hardware;
+        let cluster = Cluster::start(env.clone(), network, log, store, newborn);
+        let coordinator = Coordinator::start(&cluster);
+        cluster.serve(ServiceId::Backend, Arc::new(KvService::new(env, coordinator.clone())));
+        self.coordinators.lock().insert(machine, coordinator);
+        self.forgotten.lock().iter().for_each(|&node| cluster.forget(node));
+        cluster
+    }
+
+    async fn retire(&self, fleet: &Fleet, machine: usize) {
+        fleet.on(machine, |node| async move { node.cluster.retire().await }).await;
+    }
+
+    async fn found(&self, fleet: &Arc<Fleet>) {
+        for partition in (0..self.scenario.tenants).flat_map(|tenant| self.partitions(tenant)) {
+            let ids = fleet.machines().map(|machine| fleet.id(machine));
+            let voters = fleet.dice().several(self.scenario.replicas, ids);
+            let created = fleet.on(fleet.any_machine(), |node| async move {
+                node.cluster.create(partition, &voters, RESHAPE_PATIENCE).await
+            });
+            assert_eq!(created.await, Some(Ok(())), "a sound fleet could not create {partition}");
+        }
+    }
+
+    fn partitions(&self, tenant: usize) -> Vec<PartitionId> {
+        partitions(&self.scenario, tenant)
+    }
+
+    fn session(&self, fleet: &Arc<Fleet>, tenant: usize) -> Box<dyn Session> {
+        Box::new(KvSession::new(fleet, &self.scenario, self.partitions(tenant)[0]))
+    }
+
+    async fn voters(&self, fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>> {
+        Some(inspect(fleet, partition).await?.voters)
+    }
+
+    async fn reshape(
+        &self,
+        fleet: &Fleet,
+        partition: PartitionId,
+        voters: Vec<NodeId>,
+        lead: Option<NodeId>,
+    ) -> Option<()> {
+        let reshaped = fleet.on(fleet.any_machine(), |node| async move {
+            node.cluster.reshape(partition, &[], &voters, lead, RESHAPE_PATIENCE).await
+        });
+        reshaped.await?.ok()
+    }
+
+    async fn forget(&self, fleet: &Fleet, gone: NodeId) -> Option<()> {
+        self.forgotten.lock().push(gone);
+        fleet.machines().filter_map(|it| fleet.node(it)).for_each(|node| node.cluster.forget(gone));
+        Some(())
+    }
+
+    async fn repair(&self, fleet: &Fleet, partition: PartitionId) -> Option<()> {
+        let present = self.voters(fleet, partition).await?;
+        let mut voters: Vec<NodeId> = fleet.machines().map(|machine| fleet.id(machine)).collect();
+        voters.sort_by_key(|node| !present.contains(node));
+        voters.truncate(self.scenario.replicas);
+        self.reshape(fleet, partition, voters, None).await
+    }
+
+    fn order_split(&self, tenant: usize, cut: Cut) {
+        let Tenant { scheme, moving, spare } = &mut *self.tenants[tenant].lock();
+        if !std::mem::replace(moving, true) {
+            let mut partitions = scheme.partitions.clone();
+            partitions.truncate(cut.kept.min(cut.partitions));
+            partitions.extend(spare.drain(..spare.len().min(cut.partitions - partitions.len())));
+            *scheme = cut.over(partitions);
+            info!(tenant, ?scheme, "a split is ordered");
+        }
+    }
+
+    async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
+        let (machine, tenant) = (fleet.any_machine(), &self.tenants[tenant]);
+        let Some(target) = Some(tenant.lock()).filter(|it| it.moving).map(|it| it.scheme.clone())
+        else {
+            return Some(());
+        };
+        let (coordinator, asked) = (self.coordinators.lock()[&machine].clone(), target.clone());
+        let progress =
+            fleet.on(machine, |_| async move { coordinator.relayout(&asked, &[]).await });
+        progress.await?.ok().filter(|progress| progress.done)?;
+        let mut tenant = tenant.lock();
+        if tenant.scheme == target && std::mem::take(&mut tenant.moving) {
+            info!("a split is done");
+        }
+        Some(())
+    }
+
+    async fn check_remains(&self, fleet: &Fleet, tenant: usize, counts: [usize; 2]) -> Option<()> {
+        let mut held = [0; 2];
+        for partition in self.partitions(tenant) {
+            let counts = inspect(fleet, partition).await.filter(|it| it.at_rest)?.counts;
+            held = [held[0] + counts[0] as usize, held[1] + counts[1] as usize];
+        }
+        let scheme = self.tenants[tenant].lock().scheme.clone();
+        let copied = *scheme.placement(steps::ROWS) == Placement::Copied;
+        let copies = if copied { scheme.partitions.len() } else { 1 };
+        assert_eq!(held, [counts[0] * copies, counts[1]], "rows and witnesses in all partitions");
+        Some(())
+    }
+}

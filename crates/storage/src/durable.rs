@@ -13,7 +13,6 @@ pub(crate) mod files;
 pub(crate) mod log;
 mod seal;
 mod store;
-mod warmth;
 
 use std::fs::{self, File};
 use std::io;

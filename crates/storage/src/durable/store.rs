@@ -19,7 +19,6 @@ use rocksdb::{
     LogLevel, MergeOperands, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions,
 };
 
-use super::warmth::Warmth;
 use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
 use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, Visit};
@@ -52,7 +51,6 @@ pub struct DurableStore {
 struct Shared {
     db: DB,
     admission: Mutex<Admission>,
-    warmth: Warmth,
 }
 
 struct Admission {
@@ -94,12 +92,7 @@ impl DurableStore {
         unlogged.disable_wal(true); // S1
         let admission = Mutex::new(Admission { since: Instant::now(), bytes: 0 });
         let stamp = Mutex::new(stamp.map_or(0, u64::from_le_bytes));
-        Ok(DurableStore {
-            shared: Arc::new(Shared { db, admission, warmth: Warmth::default() }),
-            unlogged,
-            progress,
-            stamp,
-        })
+        Ok(DurableStore { shared: Arc::new(Shared { db, admission }), unlogged, progress, stamp })
     }
 
     pub fn stamp(&self) -> u64 {
@@ -254,18 +247,9 @@ impl View<'_> {
 
 impl Snapshot for DurableSnapshot {
     fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>> {
-        let (Shared { db, warmth, .. }, view) = (&**self.borrow_owner(), self.borrow_dependent());
-        let get = |reach: Reach| {
-            let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
-            Ok(db.get_pinned_opt(key, options)?.map(|value| value.to_vec()))
-        };
-        if reach == Reach::Memory {
-            match get(Reach::Memory) {
-                Err(Error::NotInMemory) if warmth.is_warm() => {}
-                answer => return answer,
-            }
-        }
-        warmth.time(|| get(Reach::Disk))
+        let view = self.borrow_dependent();
+        let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
+        Ok(self.borrow_owner().db.get_pinned_opt(key, options)?.map(|value| value.to_vec()))
     }
 
     fn scan(

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
+use rookery_history::{Answer, AttemptId, Counter, Failure, History, Key, LISTS, Mark, Step};
 use tracing::debug;
 
 use crate::fleet::Fleet;
-use crate::history::{Answer, AttemptId, Counter, Failure, History, Key, LISTS, Mark, Step};
 use crate::scenario::Scenario;
 use crate::stack::Session;
 

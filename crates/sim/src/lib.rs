@@ -11,7 +11,6 @@
 
 mod client;
 mod fleet;
-mod history;
 mod nemesis;
 mod run;
 mod scenario;

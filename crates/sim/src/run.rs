@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use rookery_history::{Answer, Status, Step};
 use tracing::info;
 
 use crate::client::{Client, Crowd, Mood};
 use crate::fleet::{Fleet, PROGRESS_MAX};
-use crate::history::{Answer, Status, Step};
 use crate::nemesis::Nemesis;
 use crate::scenario::{Scenario, Workload};
 use crate::world::{Process, Weather, World};

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use crate::history::Key;
+use rookery_history::Key;
+
 use crate::nemesis::Fault;
 use crate::world::Dice;
 

@@ -12,12 +12,12 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_history::{Answer, AttemptId, Failure, Key, Mark, Step};
 use rookery_runtime::NodeId;
 use tokio::sync::{Mutex, oneshot};
 
 use crate::client::{Client, Crowd};
 use crate::fleet::{Disk, Fleet};
-use crate::history::{Answer, AttemptId, Failure, Key, Mark, Step};
 use crate::run;
 use crate::scenario::{Scenario, Workload};
 use crate::trace::{self, Trace};

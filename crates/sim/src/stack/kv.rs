@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, RouteError};
+use rookery_history::{Answer, Failure, Step};
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, ServiceId, format};
@@ -16,7 +17,6 @@ use tracing::info;
 use super::kv_service::{KvService, Order, Reply, Request};
 use super::{Hardware, Session, Stack};
 use crate::fleet::{Fleet, Node};
-use crate::history::{Answer, Failure, Step};
 use crate::scenario::Scenario;
 
 const PATIENCE: Duration = Duration::from_secs(3);

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_cluster::LeaderService;
+use rookery_history::{Answer, AttemptId, Counter, Key, LISTS, Mark, Row, Status, Step};
 use rookery_kv::{
     self as kv, Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, SequenceId,
     SequenceRule, Transaction, TransactionId, TransactionStatus, cells,
@@ -17,8 +18,6 @@ use rookery_runtime::{Caller, NodeId, SharedEnv, format};
 use rookery_transaction::{Leader, LocalTransaction, Receipt, Resolution, Ticket};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-
-use crate::history::{Answer, AttemptId, Counter, Key, LISTS, Mark, Row, Status, Step};
 
 /// Ends a transaction whose rollback overtook its first step.
 const IDLE_MAX: Duration = Duration::from_secs(20);

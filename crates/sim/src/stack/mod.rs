@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use rookery_cluster::Cluster;
+use rookery_history::{Answer, Failure, Step};
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, SharedEnv, SharedNetwork};
 use rookery_storage::{Log, Store};
 
 use crate::fleet::Fleet;
-use crate::history::{Answer, Failure, Step};
 use crate::scenario::{Scenario, Workload};
 
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {

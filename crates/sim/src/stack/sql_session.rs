@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use rookery_history::{Answer, Counter, Failure, LISTS, Row, Status, Step};
 use tokio::sync::oneshot;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use super::Session;
 use super::sql::Listing;
 use crate::fleet::Fleet;
-use crate::history::{Answer, Counter, Failure, LISTS, Row, Status, Step};
 
 /// A list is text: each item, followed by a space.
 pub const SCHEMA: &str = "

@@ -13,6 +13,9 @@
 //! 4. `graph` adds the order in real time, and looks for a cycle, as Elle does.
 //!
 //! Transactions that failed or rolled back take part as readers, since R3 covers them.
+//!
+//! It knows nothing of the database, so the simulator and the test of real processes share it. Its
+//! memory grows with the square of a history's length: keep one to some thousands of transactions.
 
 mod graph;
 mod outcomes;
@@ -127,7 +130,7 @@ pub enum Failure {
     Unknown,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
     pub step: Step,
     pub sent: Tick,
@@ -136,7 +139,7 @@ pub struct Exchange {
 }
 
 /// One try at a transaction.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Attempt {
     pub tenant: usize,
     pub started: Tick,
@@ -146,7 +149,7 @@ pub struct Attempt {
     pub outcome: Option<(Tick, Result<(), Failure>)>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct History {
     /// For each tenant, the last of them must read every row and count the witnesses.
     pub attempts: Vec<Attempt>,

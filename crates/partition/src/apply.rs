@@ -5,15 +5,18 @@
 //! A2. Publishing staged runs is the exception: it takes many batches, and the state comes last.
 //!     Replaying it is harmless, since the runs are dropped only together with that last write,
 //!     and nobody sees it half done, since views are taken only between jobs.
-//! A3. Applying reads no row, so a follower's cache holds nothing for it.
+//! A3. A run is not copied into an index that is empty. The index adopts it where it lies, so a
+//!     bulk load, a new index or a rewritten table is written once and published at no cost.
+//! A4. Applying an ordinary commit reads no row, so a follower's cache holds nothing for it.
 
 use std::ops::ControlFlow;
 
+use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
-use rookery_runtime::format;
+
 use rookery_storage::{self as storage, Entry, Order, Reach, Store, StoreBatch, StoreWrite};
 
-use crate::state::Prefix;
+use crate::state::{Prefix, decode};
 use crate::{Change, Command, Commit, Position, RunId, State};
 
 const PUBLISH_BATCH_BYTES: usize = 1 << 20;
@@ -38,10 +41,7 @@ impl Applier<'_> {
             if entry.get_entry_type() != raft::eraftpb::EntryType::EntryNormal {
                 self.state.members.follow(entry);
             } else if !entry.data.is_empty() {
-                self.command(format::decode(&entry.data).map_err(|error| {
-                    let (index, partition) = (entry.index, self.partition);
-                    storage::Error::Damaged(format!("entry {index} of {partition}: {error}"))
-                })?)?;
+                self.command(decode(&entry.data, "an entry", self.partition)?)?;
                 commands += 1;
             }
             self.state.applied = Position { term: entry.term, index: entry.index };
@@ -70,10 +70,9 @@ impl Applier<'_> {
             self.state.write(self.partition, self.batch);
             self.store.write(std::mem::take(self.batch))?;
             commit.runs.iter().try_for_each(|&run| self.publish(run))?;
-            self.unstage(&commit.runs);
         }
         for write in &commit.writes {
-            let key = self.rows().index(write.index).then(write.key);
+            let key = self.state.prefix(self.partition, write.index).then(write.key);
             push(self.batch, &key, write.change);
         }
         for &(index, growth) in &commit.growth {
@@ -82,9 +81,11 @@ impl Applier<'_> {
             size.bytes += growth.bytes;
         }
         for index in &commit.discards {
+            let prefix = self.state.prefix(self.partition, *index);
+            let holds_rows = self.state.sizes.remove(index).is_some_and(|size| size.rows != 0);
             // Range tombstones slow every read, so an index that is empty gets none.
-            if self.state.sizes.remove(index).is_some_and(|size| size.rows != 0) {
-                self.rows().index(*index).erase(self.batch);
+            if self.state.adopted.remove(index).is_some() || holds_rows {
+                prefix.erase(self.batch);
             }
         }
         self.state.schema.0 += u64::from(commit.changes_schema);
@@ -94,12 +95,41 @@ impl Applier<'_> {
         Ok(())
     }
 
-    fn publish(&self, run: RunId) -> storage::Result<()> {
-        let staged = self.rows().run(run);
+    fn publish(&mut self, run: RunId) -> storage::Result<()> {
+        let whole = self.rows().run(run);
+        let mut rest = whole.bytes().to_vec();
+        while let Some(key) = self.first_key(&rest, &whole.end())? {
+            let id =
+                key[whole.bytes().len()..].first_chunk().expect("a staged key names its index");
+            let index = IndexId(u32::from_be_bytes(*id));
+            let (staged, committed) =
+                (whole.clone().index(index), self.state.prefix(self.partition, index));
+            if self.first_key(committed.bytes(), &committed.end())?.is_none() {
+                self.state.adopted.insert(index, run);
+            } else {
+                self.copy(&staged, &committed)?;
+                staged.erase(self.batch);
+            }
+            rest = staged.end();
+        }
+        self.state.staged.remove(&run);
+        Ok(())
+    }
+
+    fn first_key(&self, start: &[u8], end: &[u8]) -> storage::Result<Option<Vec<u8>>> {
+        let mut first = None;
+        self.store.snapshot().scan(start..end, Order::Ascending, Reach::Disk, &mut |key, _| {
+            first = Some(key.to_vec());
+            ControlFlow::Break(())
+        })?;
+        Ok(first)
+    }
+
+    fn copy(&self, staged: &Prefix, committed: &Prefix) -> storage::Result<()> {
         let (mut batch, mut written) = (StoreBatch::default(), Ok(()));
         let keys = staged.bytes()..&staged.end();
         self.store.snapshot().scan(keys, Order::Ascending, Reach::Disk, &mut |key, value| {
-            let key = self.rows().then(&key[staged.bytes().len()..]);
+            let key = committed.clone().then(&key[staged.bytes().len()..]);
             push(&mut batch, &key, Change::from_staged(value));
             if batch.size_bytes() >= PUBLISH_BATCH_BYTES {
                 written = self.store.write(std::mem::take(&mut batch));

@@ -31,12 +31,23 @@ pub struct State {
     pub sizes: BTreeMap<IndexId, IndexSize>,
     /// The runs that are staged, and whether each is pinned.
     pub(crate) staged: BTreeMap<RunId, bool>,
+    /// Indexes that were empty when a run was published to them, and so simply took it over.
+    pub(crate) adopted: BTreeMap<IndexId, RunId>,
     pub(crate) generation: Generation,
 }
 
 impl State {
     pub fn used_bytes(&self) -> u64 {
         self.sizes.values().map(|size| size.bytes.max(0) as u64).sum()
+    }
+
+    /// Where an index's rows are.
+    pub(crate) fn prefix(&self, partition: PartitionId, index: IndexId) -> Prefix {
+        let rows = Prefix::rows(partition, self.generation);
+        match self.adopted.get(&index) {
+            Some(&run) => rows.run(run).index(index),
+            None => rows.index(index),
+        }
     }
 
     /// The state of a replica that has applied nothing yet.
@@ -49,9 +60,8 @@ impl State {
         partition: PartitionId,
         store: &dyn Snapshot,
     ) -> storage::Result<Option<State>> {
-        let damaged = |error| storage::Error::Damaged(format!("the state of {partition}: {error}"));
         let bytes = store.get(&state_key(partition), Reach::Disk)?;
-        bytes.map(|bytes| format::decode(&bytes).map_err(damaged)).transpose()
+        bytes.map(|bytes| decode(&bytes, "the state", partition)).transpose()
     }
 
     pub(crate) fn write(&self, partition: PartitionId, batch: &mut StoreBatch) {
@@ -61,6 +71,21 @@ impl State {
     pub(crate) fn delete(partition: PartitionId, batch: &mut StoreBatch) {
         batch.push(StoreWrite::Delete { key: &state_key(partition) });
     }
+}
+
+/// A newer format is not damage: the disk must be left as it is, for a newer build.
+pub(crate) fn decode<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    what: &str,
+    partition: PartitionId,
+) -> storage::Result<T> {
+    format::decode(bytes).map_err(|error| {
+        let message = format!("{what} of {partition}: {error}");
+        match error {
+            format::FormatError::Newer(_) => storage::Error::Newer(message),
+            format::FormatError::Malformed => storage::Error::Damaged(message),
+        }
+    })
 }
 
 fn state_key(partition: PartitionId) -> [u8; 9] {

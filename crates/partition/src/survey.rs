@@ -5,12 +5,12 @@
 //! the log always continues where the store ends.
 
 use rookery_layout::PartitionId;
-use rookery_runtime::format;
+
 use rookery_storage::{self as storage, Log, Store, StoreBatch};
 
 use crate::State;
 use crate::record::{Record, Standing};
-use crate::state::Prefix;
+use crate::state::{Prefix, decode};
 
 pub struct Survey {
     pub(crate) records: Vec<(PartitionId, Record)>,
@@ -23,9 +23,7 @@ impl Survey {
         for group in log.groups() {
             let partition = PartitionId(group.0);
             let bytes = log.record(group).unwrap_or_default();
-            let mut record: Record = format::decode(&bytes).map_err(|error| {
-                storage::Error::Damaged(format!("the record of {partition}: {error}"))
-            })?;
+            let mut record: Record = decode(&bytes, "the record", partition)?;
             let state = State::read(partition, &*snapshot)?;
             if record.standing != Standing::Member || record.is_blank() {
                 state.inspect(|_| Prefix::partition(partition).erase(&mut leftovers));

@@ -8,7 +8,7 @@ use rookery_layout::PartitionId;
 use rookery_storage::{self as storage, Order, Reach, Snapshot};
 
 use crate::state::Prefix;
-use crate::{RunId, State};
+use crate::{Change, RunId, State};
 
 /// A scan returns at most this much at once, plus one row.
 const SCAN_BYTES_MAX: usize = 256 << 10;
@@ -31,7 +31,12 @@ pub enum Space {
 
 impl View {
     pub fn get(&self, space: Space, key: &[u8], reach: Reach) -> storage::Result<Option<Vec<u8>>> {
-        self.snapshot.get(self.prefix(space).then(key).bytes(), reach)
+        let value = self.snapshot.get(self.prefix(space).then(key).bytes(), reach)?;
+        Ok(if self.is_adopted(space) {
+            value.and_then(|it| unmark(&it).map(Vec::from))
+        } else {
+            value
+        })
     }
 
     /// The first rows of `range`, and whether they are all of them.
@@ -43,7 +48,7 @@ impl View {
         rows_max: usize,
         reach: Reach,
     ) -> storage::Result<(Vec<Pair>, bool)> {
-        let prefix = self.prefix(space);
+        let (prefix, adopted) = (self.prefix(space), self.is_adopted(space));
         let start = prefix.clone().then(&range.start);
         let end =
             range.end.as_ref().map_or_else(|| prefix.end(), |end| [prefix.bytes(), end].concat());
@@ -53,6 +58,9 @@ impl View {
         };
         let (mut rows, mut bytes, mut complete) = (Vec::new(), 0, true);
         self.snapshot.scan(start.bytes()..&end, order, reach, &mut |key, value| {
+            let Some(value) = (if adopted { unmark(value) } else { Some(value) }) else {
+                return ControlFlow::Continue(());
+            };
             rows.push((key[prefix.bytes().len()..].to_vec(), value.to_vec()));
             bytes += key.len() + value.len();
             complete = rows.len() < rows_max && bytes < SCAN_BYTES_MAX;
@@ -61,11 +69,24 @@ impl View {
         Ok((rows, complete))
     }
 
+    fn is_adopted(&self, space: Space) -> bool {
+        matches!(space, Space::Committed(index) if self.state.adopted.contains_key(&index))
+    }
+
     fn prefix(&self, space: Space) -> Prefix {
-        let rows = Prefix::rows(self.partition, self.state.generation);
         match space {
-            Space::Committed(index) => rows.index(index),
-            Space::Staged(run, index) => rows.run(run).index(index),
+            Space::Committed(index) => self.state.prefix(self.partition, index),
+            Space::Staged(run, index) => {
+                Prefix::rows(self.partition, self.state.generation).run(run).index(index)
+            }
         }
+    }
+}
+
+/// An index that adopted a run holds staged changes among the plain rows written since.
+fn unmark(value: &[u8]) -> Option<&[u8]> {
+    match Change::from_staged(value) {
+        Change::Put(row) | Change::Patch(row) => Some(row),
+        Change::Delete => None,
     }
 }

@@ -27,6 +27,8 @@ pub enum Error {
     NotInMemory,
     #[error("stored data is damaged: {0}")]
     Damaged(String),
+    #[error("stored data cannot be read: {0}")]
+    Newer(String),
     #[error("the disk failed: {0}")]
     Io(String),
 }

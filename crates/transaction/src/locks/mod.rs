@@ -504,3 +504,6 @@ impl LockTable {
 fn weight(claim: &Claim) -> usize {
     if matches!(claim.span, Span::Key(_)) { 1 } else { RANGE_WEIGHT }
 }
+
+#[cfg(test)]
+mod stories;

@@ -1,0 +1,25 @@
+# Transactions larger than memory
+
+**Problem.** `pgbench -i -s 100` writes ten million rows in one transaction, and then rewrites them
+under a primary key, in under 1 GiB a node. The transaction must read its own writes, roll back to
+savepoints, and appear all at once.
+
+**Decision.** Writes lie in layers, one for each savepoint and one for the running statement. Past
+8 MiB, layers are *staged* from the bottom up: logged in chunks and applied to a key range that only
+that transaction reads. Its commit entry names the runs to publish. The statement's own layer is also
+what keeps `UPDATE` and `INSERT ... SELECT` from meeting their own output, with no buffering in SQL.
+
+**Publishing.** At first a run was always copied to its place, so every row was written twice and the
+partition applied nothing else meanwhile. The options were:
+
+1. Write straight into an index that the transaction created. SQL would have to say which those are,
+   and savepoints and a statement's own reads need exceptions.
+2. Build an SST file and ingest it. With the store's own log off, an ingested file is durable before
+   the writes that precede it.
+3. Let an index that is empty at the commit *adopt* the run, by noting where its rows now are.
+
+We took the third. Nothing above the applier knows of it, and it also covers the common case of a table
+that was created in one transaction and loaded in the next. A run for an index that has rows is still
+copied, and the tenant's other commits wait for that.
+
+MEASURED

@@ -1,0 +1,20 @@
+# A snapshot across partitions, with no clock
+
+**Problem.** A long reader must not hold writers up, and must not be aborted either. Within one
+partition it keeps a view. Across several, views taken one after another can show half a commit, or a
+commit without one that it depended on.
+
+**Options.** Stored versions with a sequencer for each tenant would make snapshots free, and put a
+round trip to one node into every commit of a split tenant. Gates cost a commit one look at a flag,
+and cost each snapshot a pause of the tenant's writers for about one commit. Only gates were built.
+
+**Decision.** Gates, and a snapshot only when a writer has actually waited for the reader, or the
+reader has waited 100 ms for a writer. Most readers finish under their locks and pause nobody.
+
+**One order is easy to get wrong.** A partition that a transaction only read proves that its locks
+still stand *after* the transaction has passed the gate. The other way round, that partition could fail
+over in between; a writer there overwrites what was read, and commits; a snapshot then holds the writer
+and not the transaction that came before it.
+
+**The price.** A snapshot needs every partition of the tenant. If one is down, a reader that is asked
+to give way gets 40001 instead.

@@ -22,4 +22,5 @@ We took the third. Nothing above the applier knows of it, and it also covers the
 that was created in one transaction and loaded in the next. A run for an index that has rows is still
 copied, and the tenant's other commits wait for that.
 
-MEASURED
+**Measured**, one run each on a machine with a load of 25 to 45, so only roughly: `pgbench -i -s 100`
+took 104 s with copying and 68 s with adoption. The peak memory of a node was 233 MB in the second.

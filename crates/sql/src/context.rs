@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use rookery_kv::{self as kv, Access, IndexId, Transaction, Wait};
+use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, Wait};
 use rookery_value::{Error, Result, SqlState};
 use smallvec::SmallVec;
 
@@ -18,6 +18,9 @@ use crate::catalog::{Catalog, Oid};
 use crate::error::KvResult;
 use crate::write::Duties;
 use crate::{Cache, Session};
+
+/// An entry's one cell. A reader that gave way, and later writes, finds out by it what has changed.
+const DEFINITION: Access = Access::read(ColumnSet::of(ColumnId(0)));
 
 /// All that one request works with.
 pub struct Context<'a> {
@@ -115,10 +118,7 @@ impl Context<'_> {
     pub(crate) async fn rely_on(&mut self, entries: &[Oid]) -> Result<()> {
         for &oid in entries {
             if let Err(place) = self.state.locked.binary_search(&oid) {
-                self.kv
-                    .lock(IndexId::CATALOG, &oid.key(), Access::EXISTS, Wait::Yes)
-                    .await
-                    .sql()?;
+                self.kv.lock(IndexId::CATALOG, &oid.key(), DEFINITION, Wait::Yes).await.sql()?;
                 self.state.locked.insert(place, oid);
             }
         }

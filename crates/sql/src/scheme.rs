@@ -110,7 +110,10 @@ impl<'a> Resolver<'a> {
                 match table.foreign_keys.iter().filter(is_meant).collect::<Vec<_>>()[..] {
                     [key] => Home::WithParent(key),
                     [] => {
-                        return refuse(format!("table {} has no foreign key to {name}", table.name));
+                        return refuse(format!(
+                            "table {} has no foreign key to {name}",
+                            table.name
+                        ));
                     }
                     _ => {
                         let table = &table.name;

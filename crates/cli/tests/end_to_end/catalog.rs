@@ -108,3 +108,23 @@ fn reading_the_catalog_is_serializable_with_changing_it() {
         assert_eq!(sql(&url, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'"), "1");
     }
 }
+
+/// The reader misses the change, so it comes first; the change misses its row, so it comes last.
+#[test]
+fn a_reader_that_gave_way_to_a_change_of_the_schema_cannot_then_write() {
+    let cluster = Cluster::start();
+    let stories = [
+        ("SELECT FROM pg_class WHERE relname = 'new'", "CREATE TABLE new (id int)"),
+        ("SELECT to_regclass('new')", "ALTER TABLE old RENAME TO new"),
+        ("SELECT * FROM old", "ALTER TABLE old ADD more int"),
+    ];
+    for (number, (look, change)) in stories.iter().enumerate() {
+        let url = cluster.create(&format!("story{number}"));
+        sql(&url, "CREATE TABLE old (id int); CREATE TABLE log (id int)");
+        let mut reader = connect(&url).unwrap();
+        reader.batch_execute(&format!("BEGIN; {look}")).unwrap();
+        assert_eq!(sql(&url, &format!("{change}; SELECT count(*) FROM log")), "0");
+        let refusal = reader.batch_execute("INSERT INTO log VALUES (1); COMMIT").expect_err(look);
+        assert_eq!(refusal.code().unwrap().code(), "40001");
+    }
+}

@@ -16,7 +16,8 @@ use crate::tree;
 /// PostgreSQL has these types, and we do not.
 const MISSING_TYPES: &str = "timetz money bit varbit inet cidr macaddr macaddr8 xml point line \
     lseg box path polygon circle tsvector tsquery jsonpath pg_lsn tid xid int4range int8range \
-    numrange tsrange tstzrange daterange";
+    numrange tsrange tstzrange daterange regoper regoperator regconfig regdictionary \
+    regcollation aclitem pg_node_tree";
 
 impl Binder<'_> {
     pub fn type_name(&mut self, name: &TypeName) -> Result<(Type, Typmod)> {

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::error::KvResult;
 use crate::expr::Expr;
 use crate::plan::{Computed, IndexShape, Output, Relation, Rows, Step, TableRow, TableSource};
-use crate::system::{Class, Names, SystemTable};
+use crate::system::{self, Class, Names, SystemTable};
 use crate::tree;
 
 /// The guess at the size of a relation whose rows are computed.
@@ -111,8 +111,13 @@ impl Binder<'_> {
 
     fn entry(&mut self, name: &RangeVar) -> Result<Entry> {
         let Names { catalog, search_path } = self.names();
-        let relation =
-            catalog.resolve(search_path, &name.schemaname, &name.relname).at(name.location)?;
+        let relation = match catalog.resolve(search_path, &name.schemaname, &name.relname) {
+            Err(_) if system::is_absent(&name.schemaname, &name.relname) => {
+                Err(Error::unsupported(format!("the system table {}", name.relname)))
+            }
+            found => found,
+        };
+        let relation = relation.at(name.location)?;
         let entry = match relation {
             catalog::Relation::Table(table) => Entry::Table(table.clone()),
             catalog::Relation::View(view) => Entry::View(view.clone()),

@@ -49,6 +49,8 @@ impl<'a, 'c> Editor<'a, 'c> {
         for oid in neighbours.chain(changed.iter().copied()).collect::<BTreeSet<_>>() {
             lock(self.context, oid).await?;
         }
+        // Those who read the whole catalog rely on the head, so every change must show in it.
+        self.catalog.new_oid()?;
         // The first rows to be written must include the schema that an empty catalog implies.
         for oid in changed.iter().copied().chain([Oid::HEAD, Oid::PUBLIC]) {
             self.write(oid).await?;

@@ -24,8 +24,8 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
     }
     let access = match lock.mode {
         ACCESS_EXCLUSIVE => Access::EXCLUSIVE,
-        SHARE => Access::read(ColumnSet::of(ColumnId(0))),
-        SHARE_UPDATE_EXCLUSIVE.. => Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(0))),
+        SHARE => Access::read(ColumnSet::of(ColumnId(1))),
+        SHARE_UPDATE_EXCLUSIVE.. => Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(1))),
         _ => Access::EXISTS,
     };
     // A read-only transaction may be on a snapshot, which no writer disturbs.

@@ -110,6 +110,7 @@ async fn edit(
         NodeEnum::DropStmt(statement) => editor.drop_named(statement)?,
         NodeEnum::RenameStmt(rename) => editor.rename(rename)?,
         NodeEnum::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
+        NodeEnum::AlterOwnerStmt(alter) => editor.set_schema_owner(alter)?,
         NodeEnum::CommentStmt(comment) => editor.comment(comment)?,
         _ => return Err(Error::internal("a statement has a tag and no meaning")),
     }
@@ -139,6 +140,7 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::AlterSeqStmt(_) => "ALTER SEQUENCE",
         NodeEnum::AlterTableStmt(statement) => alter(statement.objtype())?,
         NodeEnum::AlterObjectSchemaStmt(statement) => alter(statement.object_type())?,
+        NodeEnum::AlterOwnerStmt(statement) => alter(statement.object_type())?,
         NodeEnum::RenameStmt(rename) if rename.rename_type() == ObjectType::ObjectColumn => {
             alter(rename.relation_type())?
         }

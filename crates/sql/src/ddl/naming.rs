@@ -8,6 +8,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::editor::{Editor, refuse_other_database};
 use crate::catalog::{Entry, Oid, Schema, Table};
+use crate::tree;
 
 const NAME_BYTES_MAX: usize = 63;
 
@@ -28,6 +29,12 @@ impl Editor<'_, '_> {
         let schema = Schema { oid: self.catalog.new_oid()?, name, comment: None };
         self.catalog.put(Entry::Schema(Arc::new(schema)));
         Ok(())
+    }
+
+    pub fn set_schema_owner(&self, alter: &ast::AlterOwnerStmt) -> Result<()> {
+        let path = tree::dotted(tree::given(alter.object.as_deref())?);
+        self.catalog.require_schema(tree::given(path.first())?)?;
+        self.admit_owner(tree::given(alter.newowner.as_ref())?)
     }
 
     /// A database has one user, who owns everything in it.

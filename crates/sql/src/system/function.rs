@@ -176,6 +176,9 @@ fn of_what_is_built_in() -> Vec<Effect> {
         Effect::lookup("pg_encoding_to_char(int4) -> name", |a, _| {
             Ok(if a[0] == 6.into() { "UTF8" } else { "" }.into())
         }),
+        Effect::lookup("pg_char_to_encoding(name) -> int4", |a, _| {
+            Ok(if text(&a[0]) == "UTF8" { 6 } else { -1 }.into())
+        }),
         Effect::lookup("pg_tablespace_location(oid) -> text", |_, _| Ok("".into())),
         Effect::lookup("pg_my_temp_schema() -> oid", |_, _| Ok(0.into())),
         Effect::lookup("pg_is_other_temp_schema(oid) -> bool", |_, _| Ok(false.into())),

@@ -47,6 +47,12 @@ const SCHEMAS: [(Oid, &str); 2] =
 /// From here up, PostgreSQL too has its views.
 const FIRST_VIEW: Oid = Oid(12000);
 
+/// PostgreSQL has these tables, and we do not. A star stands for any ending.
+const ABSENT: &str = "\
+    pg_authid pg_available_extension* pg_cursors pg_group pg_largeobject pg_locks pg_prepared_* \
+    pg_publication_tables pg_replication_* pg_rules pg_shadow pg_shseclabel pg_stat* \
+    pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
+
 static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     let lists = [builtin::tables, relation::tables, dependency::tables, information_schema::tables];
     let mut tables: Vec<_> = lists.iter().flat_map(|list| list()).chain(empty_tables()).collect();
@@ -108,6 +114,15 @@ fn each(
 
 fn query(oid: u32, name: &'static str, columns: &'static str, sql: &'static str) -> SystemTable {
     SystemTable::new(oid, name, columns, Body::Query(sql))
+}
+
+/// Whether a name that was not found is unsupported, and not misspelt.
+pub fn is_absent(schema: &str, name: &str) -> bool {
+    let is_meant = |entry: &str| {
+        entry.strip_suffix('*').map_or(name == entry, |start| name.starts_with(start))
+    };
+    schema == "information_schema"
+        || matches!(schema, "" | "pg_catalog") && ABSENT.split(' ').any(is_meant)
 }
 
 fn empty_tables() -> impl Iterator<Item = SystemTable> {

@@ -71,7 +71,7 @@ pub fn tables() -> Vec<SystemTable> {
             pg_sequence,
         ),
     ];
-    tables.into_iter().chain(views()).collect()
+    tables.into_iter().chain(views()).chain(statistics()).collect()
 }
 
 fn views() -> [SystemTable; 4] {
@@ -112,6 +112,39 @@ fn views() -> [SystemTable; 4] {
              JOIN pg_namespace n ON n.oid = relnamespace",
         ),
     ]
+}
+
+/// Only rows are counted, so the other figures are null.
+fn statistics() -> [SystemTable; 4] {
+    let usage = "relid oid, schemaname name, relname name, seq_scan int8 = null,
+        seq_tup_read int8 = null, idx_scan int8 = null, idx_tup_fetch int8 = null,
+        n_tup_ins int8 = null, n_tup_upd int8 = null, n_tup_del int8 = null,
+        n_tup_hot_upd int8 = null, n_live_tup int8, n_dead_tup int8 = 0,
+        n_mod_since_analyze int8 = 0, n_ins_since_vacuum int8 = 0, last_vacuum timestamptz = null,
+        last_autovacuum timestamptz = null, last_analyze timestamptz = null,
+        last_autoanalyze timestamptz = null, vacuum_count int8 = 0, autovacuum_count int8 = 0,
+        analyze_count int8 = 0, autoanalyze_count int8 = 0";
+    let blocks = "relid oid, schemaname name, relname name, heap_blks_read int8 = null,
+        heap_blks_hit int8 = null, idx_blks_read int8 = null, idx_blks_hit int8 = null,
+        toast_blks_read int8 = null, toast_blks_hit int8 = null, tidx_blks_read int8 = null,
+        tidx_blks_hit int8 = null";
+    [
+        each(12142, "pg_stat_all_tables", usage, pg_stat_tables),
+        each(12161, "pg_stat_user_tables", usage, pg_stat_tables),
+        each(12170, "pg_statio_all_tables", blocks, pg_statio_tables),
+        each(12179, "pg_statio_user_tables", blocks, pg_statio_tables),
+    ]
+}
+
+fn pg_stat_tables(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let Some(table) = class.as_table() else { return };
+    let schema = context.names().schema_name(table.schema);
+    sheet.push(values![table.oid, schema, class.name(), size(context, class).rows]);
+}
+
+fn pg_statio_tables(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let Some(table) = class.as_table() else { return };
+    sheet.push(values![table.oid, context.names().schema_name(table.schema), class.name()]);
 }
 
 pub fn schema_owner(schema: Oid) -> Oid {

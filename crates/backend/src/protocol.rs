@@ -200,6 +200,8 @@ pub enum Fate {
 pub struct Effects {
     /// The statement's text made no sense, which PostgreSQL would have said in answer to Parse.
     pub rejected: bool,
+    /// If it committed, it may hold its locks, that of its ticket's lane too, a moment longer.
+    pub lingers: bool,
     pub notices: Vec<Notice>,
     pub settings: Vec<Change>,
     pub drawn: Option<Drawn>,

@@ -115,7 +115,11 @@ impl Backend {
                     // The last message may be half written.
                     wire.clear();
                 }
-                let (fate, effects) = (Fate::RolledBack, session.into_effects());
+                if result.is_err() {
+                    open.kv.abandon_statement();
+                }
+                let (fate, mut effects) = (Fate::RolledBack, session.into_effects());
+                effects.lingers = open.kv.is_split();
                 Ok((open, Reply { wire: Default::default(), result, fate, effects }))
             }
         }

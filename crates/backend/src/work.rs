@@ -32,6 +32,7 @@ impl Worker<'_, '_> {
         let commits = matches!(then, Then::Commit(_));
         self.open.kv.set_lock_timeout(self.session.settings().timeout("lock_timeout"));
         self.catch_up(backlog);
+        self.open.kv.open_statement().await.map_err(kv_error)?;
         // Under a savepoint, READ ONLY could still be undone.
         if self.begins && self.open.savepoints.is_empty() && self.session.settings().is_read_only()
         {
@@ -68,6 +69,7 @@ impl Worker<'_, '_> {
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.sql().0.before_commit().await?;
         }
+        self.open.kv.close_statement(commits).await.map_err(kv_error)?;
         Ok(progress)
     }
 

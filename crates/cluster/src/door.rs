@@ -23,6 +23,11 @@ const ELECTION_WAIT_MAX: Duration = Duration::from_millis(300);
 #[async_trait]
 pub trait LeaderService: Send + Sync + 'static {
     async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes;
+
+    /// Whether a leader that is about to hand over needs these requests to finish what it has begun.
+    fn serves_while_draining(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone)]
@@ -108,7 +113,8 @@ impl Service for Door {
             self.cluster.found(partition, &request);
             return Verdict::Answered(Bytes::new()).seal();
         }
-        match self.cluster.find_leader(partition, knock).await {
+        let pressing = knock == Knock::Continuing || self.service.serves_while_draining();
+        match self.cluster.find_leader(partition, knock, pressing).await {
             Found::Here(leader) if leader.open().await.is_err() => Verdict::Elsewhere(None),
             Found::Here(leader) => {
                 Verdict::Answered(self.service.answer(leader, caller, request).await)
@@ -126,12 +132,12 @@ impl Cluster {
         self.network.serve(id, Arc::new(Door { cluster: self.clone(), service }));
     }
 
-    async fn find_leader(&self, partition: PartitionId, knock: Knock) -> Found {
+    async fn find_leader(&self, partition: PartitionId, knock: Knock, pressing: bool) -> Found {
         let found = {
             // Held until the request is listed, so that a leader cannot appear unnoticed between.
             let leaders = self.leaders.read();
             match (leaders.get(&partition), knock) {
-                (Some(leader), _) if knock == Knock::Continuing || !leader.is_draining() => {
+                (Some(leader), _) if pressing || !leader.is_draining() => {
                     return Found::Here(leader.clone());
                 }
                 (None, Knock::Continuing) => return Found::Elsewhere(None),

@@ -50,7 +50,13 @@ impl Party {
             self.terms.site.leader.count(tally);
             return Ok(());
         }
-        self.broadcast(&self.members_that(|_, it| it.has_queued_writes()), Op::Flush).await?;
+        self.flush().await?;
+        // With every write undone the anchor logs nothing, and then its commit proves nothing.
+        if self.members_that(|it, member| it != anchor && member.wrote).is_empty()
+            && !self.here()?.has_writes()
+        {
+            self.confirm().await?;
+        }
         // Otherwise all that it writes is its own id, on which nothing that it read depends.
         if self.mode == Mode::Writing {
             self.anchorage.as_ref().expect("it is not doomed").pass_gate().await?;
@@ -143,17 +149,21 @@ impl Coordinator {
         let request = Request::Inquire(owner);
         let standings = join_all(writers.iter().map(async |&partition| {
             match self.locate(partition, &[], &request, SEARCH_MAX).await {
-                Ok((_, standing)) => standing,
-                Err(RouteError::Gone) => Ok(Standing::Absent),
+                Ok((_, standing)) => standing.map(Some),
+                Err(RouteError::Gone) => Ok(None),
                 Err(_) => Err(kv::Error::LeaderLost),
             }
         }));
         let standings = standings.await;
         // A partition that committed may have forgotten, but only after all had committed, and
         // then no decision finds anything left to do.
-        let commits = standings.contains(&Ok(Standing::Committed))
-            || !standings.contains(&Ok(Standing::Absent))
-                && standings.into_iter().try_for_each(|it| it.map(drop)).map(|()| true)?;
+        let any = |standing| standings.contains(&Ok(standing));
+        let commits = any(Some(Standing::Committed))
+            || !any(Some(Standing::Absent)) && {
+                // One that was destroyed may have committed first, which only the rest can tell.
+                standings.iter().cloned().try_for_each(|it| it.map(drop))?;
+                !any(None)
+            };
         self.conclude(leader, owner, writers, commits).await
     }
 

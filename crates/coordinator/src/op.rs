@@ -87,6 +87,8 @@ pub(crate) enum Answer {
     /// With what is left of the range.
     Rows(Vec<Pair>, KeyRange),
     Id(TransactionId),
+    /// To a request that would join: the leader has handed over, and did nothing.
+    Departed,
 }
 
 impl Answer {
@@ -128,6 +130,22 @@ impl Op {
         }
     }
 
+    /// Whether it may take a lock on what it shows.
+    pub fn reads(&self) -> bool {
+        use Op::*;
+        let blind = matches!(self, Insert { .. } | Update { .. } | Delete { .. } | Discard(_));
+        !blind && self.locks()
+    }
+
+    /// Whether it picks a statement's rows without locking them, as SKIP LOCKED does.
+    fn glances(&self) -> bool {
+        let (Op::Get(Lookup { access, sees, .. }) | Op::Scan(Scan { access, sees, .. })) = self
+        else {
+            return false;
+        };
+        (*access, *sees) == (Access::UNLOCKED, Sees::EarlierStatements)
+    }
+
     pub fn writes(&self) -> bool {
         use Op::*;
         matches!(
@@ -147,6 +165,9 @@ impl Op {
 
     pub async fn apply(self, at: &mut LocalTransaction) -> kv::Result<Answer> {
         let done = |()| Answer::Done;
+        if self.glances() {
+            at.leader().await_rows().await?;
+        }
         match self {
             Op::Mark(mark) => {
                 mark.apply(at);

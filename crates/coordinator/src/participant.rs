@@ -1,6 +1,7 @@
 //! What a partition's leader does for the tenant's other partitions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -40,6 +41,8 @@ pub(crate) enum Request {
 pub(crate) struct Join {
     pub account: Option<Account>,
     pub version: Option<LayoutVersion>,
+    /// How long ago the transaction began.
+    pub age: Duration,
 }
 
 /// A notice may be lost. Each is either repeated or made up for by a site's watcher.
@@ -72,7 +75,7 @@ impl LeaderService for Services {
             }),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
-            Request::Waits => reply(Ok(leader.waits(std::time::Duration::ZERO))),
+            Request::Waits => reply(Ok(leader.waits(Duration::ZERO))),
             Request::Sizes => reply(Ok(&leader.state().sizes)),
             Request::Report => reply(crate::report::own(&leader).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
@@ -81,10 +84,17 @@ impl LeaderService for Services {
             Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
             Request::StatusOf(id) => reply(leader.status_of(id).await),
             Request::Relayout(target) => reply(coordinator.pursue(&site, target).await),
+            Request::Move { .. } if leader.is_draining() => {
+                reply(Err::<(), _>(kv::Error::LeaderLost))
+            }
             Request::Move { version, index, start } => {
                 reply(coordinator.move_batch(&site, version, index, start).await)
             }
         }
+    }
+
+    fn serves_while_draining(&self) -> bool {
+        true
     }
 }
 
@@ -118,7 +128,11 @@ impl Coordinator {
         join: Option<Join>,
         (queued, op): (Vec<Op>, Op),
     ) -> kv::Result<Answer> {
-        if let Some(Join { account, version }) = join {
+        if let Some(Join { account, version, age }) = join {
+            site.leader.await_wave(age).await;
+            if site.leader.is_deposed() {
+                return Ok(Answer::Departed);
+            }
             let mut transaction = site.leader.join(owner, account, version).await?;
             transaction.tether(self.nudge(caller.node, owner))?;
             site.admit_guest(caller, transaction);

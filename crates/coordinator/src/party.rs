@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rookery_cluster::RouteError;
 use rookery_kv as kv;
-use rookery_layout::{Account, Layout, LayoutVersion, PartitionId};
-use rookery_runtime::NodeId;
+use rookery_layout::{Account, Layout, LayoutVersion, Owners, PartitionId};
+use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{Anchorage, LocalTransaction, Owner, Tally};
 
 use crate::op::{Answer, Mark, Op};
@@ -20,6 +21,8 @@ use crate::snapshot::Signals;
 use crate::{Coordinator, SEARCH_MAX};
 
 const QUEUE_BYTES_MAX: usize = 256 << 10;
+/// A member that is asked nothing is still sent its savepoints, once it has missed this many.
+const QUEUE_MARKS_MAX: usize = 1024;
 /// A transaction that has only read waits this long for a writer, and then reads around it.
 const READER_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -33,8 +36,6 @@ pub(crate) struct Party {
     /// The savepoints and the setting that a new member must start with.
     savepoints: usize,
     lock_timeout: Option<Duration>,
-    /// Something has been locked since the members last showed that their locks stand.
-    unconfirmed: bool,
     /// What to count when it commits.
     pub tally: Tally,
     /// Set when the members may no longer agree on what the transaction has done.
@@ -49,6 +50,7 @@ pub(crate) struct Terms {
     pub account: Option<Account>,
     /// `None` for the transaction that changes the layout.
     pub version: Option<LayoutVersion>,
+    began: Moment,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +67,10 @@ pub(crate) struct Member {
     /// The transaction depends on this partition. Reading a copy at the anchor does not count.
     pub touched: bool,
     pub wrote: bool,
+    /// It holds locks on something that was read. The anchor always does: on the layout.
+    read: bool,
+    /// It has shown that its locks stand, and no other member has read anything since.
+    confirmed: bool,
 }
 
 pub(crate) enum Place {
@@ -75,7 +81,8 @@ pub(crate) enum Place {
 
 impl Member {
     fn new(place: Place) -> Member {
-        Member { place, queue: Vec::new(), queue_bytes: 0, touched: false, wrote: false }
+        let (queue, queue_bytes, touched, wrote, read, confirmed) = Default::default();
+        Member { place, queue, queue_bytes, touched, wrote, read, confirmed }
     }
 
     pub fn has_queued_writes(&self) -> bool {
@@ -87,14 +94,15 @@ impl Member {
         self.wrote |= op.writes();
     }
 
-    /// The outer error means that the member is lost.
+    /// Also says whether it read. The outer error means that the member is lost.
     async fn call(
         &mut self,
         terms: &Terms,
         partition: PartitionId,
         op: Op,
-    ) -> kv::Result<kv::Result<Answer>> {
+    ) -> kv::Result<(kv::Result<Answer>, bool)> {
         self.note(&op);
+        let reads = op.reads();
         let (owner, queued, finds) =
             (terms.owner, std::mem::take(&mut self.queue), matches!(op, Op::Find(_)));
         self.queue_bytes = 0;
@@ -106,24 +114,39 @@ impl Member {
             }
             Place::Unjoined => {
                 let account = terms.account.map(|account| terms.site.share(account, partition));
-                let join = Some(Join { account, version: terms.version });
+                let age = terms.coordinator.env.now() - terms.began;
+                let join = Some(Join { account, version: terms.version, age });
                 let request = Request::Work { owner, join, queued, op };
-                let joined = terms.coordinator.locate(partition, &[], &request, SEARCH_MAX).await;
-                joined.map(|(node, answer)| {
+                terms.join(partition, &request).await.map(|(node, answer)| {
                     self.place = Place::At(node);
                     answer
                 })
             }
         };
-        self.touched |= finds && !matches!(answer, Ok(Ok(Answer::Flag(false))));
+        let reads = reads || finds && !matches!(answer, Ok(Ok(Answer::Flag(false))));
+        self.touched |= reads;
+        self.read |= reads;
         match answer.unwrap_or(Err(kv::Error::LeaderLost)) {
             Err(lost @ (kv::Error::LeaderLost | kv::Error::StaleLayout)) => Err(lost),
-            answer => Ok(answer.map_err(|error| terms.restate(error))),
+            answer => Ok((answer.map_err(|error| terms.restate(error)), reads)),
         }
     }
 }
 
 impl Terms {
+    async fn join(
+        &self,
+        partition: PartitionId,
+        request: &Request,
+    ) -> Result<(NodeId, kv::Result<Answer>), RouteError> {
+        loop {
+            match self.coordinator.locate(partition, &[], request, SEARCH_MAX).await? {
+                (_, Ok(Answer::Departed)) => {}
+                joined => return Ok(joined),
+            }
+        }
+    }
+
     /// Members are held to their share of the tenant's size, and the client hears of the whole.
     fn restate(&self, error: kv::Error) -> kv::Error {
         match (error, self.account) {
@@ -145,16 +168,17 @@ impl Party {
         let (mut transaction, anchorage) = anchored;
         let (owner, layout) = (transaction.owner(), anchorage.layout().clone());
         transaction.tether(coordinator.nudge(coordinator.me(), owner))?;
+        let (version, began) = (Some(layout.version), coordinator.env.now());
+        let anchor = Member { read: true, ..Member::new(Place::Here(Box::new(transaction))) };
         Ok(Party {
-            terms: Terms { coordinator, site, owner, account, version: Some(layout.version) },
+            terms: Terms { coordinator, site, owner, account, version, began },
             layout,
             anchorage: Some(anchorage),
-            members: [(owner.anchor, Member::new(Place::Here(Box::new(transaction))))].into(),
+            members: [(owner.anchor, anchor)].into(),
             mode: Mode::Reading,
             signals: Arc::default(),
             savepoints: 0,
             lock_timeout: None,
-            unconfirmed: true,
             tally: Tally { committed: u64::from(account.is_some()), ..Tally::default() },
             doom: None,
         })
@@ -212,7 +236,6 @@ impl Party {
     /// Sends a write, though maybe not yet.
     pub async fn post(&mut self, partition: PartitionId, op: Op) -> kv::Result<()> {
         self.intend_to_write().await?;
-        self.unconfirmed = true;
         let member = self.member(partition);
         if matches!(member.place, Place::Here(_)) || member.queue_bytes >= QUEUE_BYTES_MAX {
             return self.call(partition, op).await.map(drop);
@@ -257,9 +280,9 @@ impl Party {
     pub async fn attempt(&mut self, ops: Vec<(PartitionId, Op)>) -> kv::Result<Vec<Answer>> {
         self.check()?;
         assert!(ops.is_sorted_by(|one, next| one.0 < next.0));
-        for (partition, op) in &ops {
-            self.unconfirmed |= op.locks() || matches!(op, Op::Find(_));
-            self.member(*partition);
+        let asked: Owners = ops.iter().map(|it| it.0).collect();
+        for &partition in &asked {
+            self.member(partition);
         }
         // If this future is dropped, a request may be left running that a later one would overtake.
         self.doom = ops.iter().any(|it| it.0 != self.anchor()).then_some(kv::Error::Interrupted);
@@ -271,7 +294,13 @@ impl Party {
         let calls: Vec<_> = calls.collect();
         let answers = join_all(calls).await.into_iter().collect::<kv::Result<Vec<_>>>();
         self.doom = None;
-        answers.inspect_err(|lost| self.disband(lost.clone()))?.into_iter().collect()
+        let answers = answers.inspect_err(|lost| self.disband(lost.clone()))?;
+        let readers = asked.into_iter().zip(&answers).filter(|(_, (_, read))| *read);
+        let readers: Owners = readers.map(|(partition, _)| partition).collect();
+        for (partition, member) in &mut self.members {
+            member.confirmed &= readers.iter().all(|reader| reader == partition);
+        }
+        answers.into_iter().map(|(answer, _)| answer).collect()
     }
 
     pub async fn intend_to_write(&mut self) -> kv::Result<()> {
@@ -283,7 +312,10 @@ impl Party {
                 remote.for_each(|member| member.queue.push(Op::IntendToWrite));
                 kv::Transaction::intend_to_write(self.here()?).await
             }
-            Mode::Snapshot => Box::pin(self.leave_snapshot()).await,
+            Mode::Snapshot => {
+                self.members.values_mut().for_each(|member| member.confirmed = false);
+                Box::pin(self.leave_snapshot()).await
+            }
         }
     }
 
@@ -291,20 +323,36 @@ impl Party {
         self.members.iter().filter(|&(&it, member)| test(it, member)).map(|(&it, _)| it).collect()
     }
 
-    /// Shows that all that has been read is from one state: at one moment after the last read,
-    /// every partition still had its leader, and so the transaction's locks (hazard H2).
+    /// Sends the queued writes, so that all locks are held.
+    pub async fn flush(&mut self) -> kv::Result<()> {
+        self.broadcast(&self.members_that(|_, it| it.has_queued_writes()), Op::Flush)
+            .await
+            .map(drop)
+    }
+
+    /// Drops the queued writes of a statement that has failed, which could only wait or fail too.
+    pub fn abandon_writes(&mut self) {
+        self.members.values_mut().for_each(|member| member.queue.retain(|op| !op.writes()));
+    }
+
+    /// Sends the queued writes, and shows that all that has been read is from one state (hazard H2).
+    ///
+    /// For that, each member that has read must still have had its locks after the last read at any
+    /// *other*. The one that read last may then be a deposed leader and not know it, but what it
+    /// showed was true at a moment when all the rest were too. So a transaction that keeps to one
+    /// partition asks it once, and one that only writes at a partition never does.
     pub async fn confirm(&mut self) -> kv::Result<()> {
-        let anchor = self.anchor();
-        let depended = self.members_that(|partition, member| member.touched || partition == anchor);
-        if self.mode == Mode::Snapshot || depended.len() == 1 {
-            return self.here()?.confirm().await;
-        }
-        // Queued writes take their locks first, but what they find is not shown to anyone.
-        if self.unconfirmed {
-            self.broadcast(&depended, Op::Reconfirm).await?;
-            self.unconfirmed = false;
-        }
-        self.check()
+        let locking = self.mode != Mode::Snapshot;
+        let ops = self.members.iter().filter_map(|(&partition, member)| {
+            if locking && member.read && !member.confirmed {
+                return Some((partition, Op::Reconfirm));
+            }
+            let due = member.has_queued_writes() || member.queue.len() >= QUEUE_MARKS_MAX;
+            due.then_some((partition, Op::Flush))
+        });
+        self.attempt(ops.collect()).await?;
+        self.members.values_mut().for_each(|member| member.confirmed = locking && member.read);
+        Ok(())
     }
 
     /// Ends the transaction at one partition.

@@ -58,7 +58,11 @@ impl Coordinator {
             if let Some(cell) = cell.upgrade()
                 && !cell.signals.nudged.swap(true, Ordering::Relaxed)
             {
-                cell.party.lock().await.give_way().await.ok();
+                let mut party = cell.party.lock().await;
+                // It will not be nudged again, so if it cannot give way it must go.
+                if let Err(error) = party.give_way().await {
+                    party.disband(error);
+                }
             }
         });
     }

@@ -43,6 +43,7 @@ pub(crate) struct SplitTransaction {
 enum Unsent {
     Mark(Mark),
     Discard(IndexId),
+    Abandon,
 }
 
 struct Router {
@@ -87,6 +88,14 @@ impl SplitTransaction {
         std::mem::replace(&mut self.router.mooring, Mooring::Fast)
     }
 
+    pub async fn await_schema(&self) -> kv::Result<()> {
+        self.site.leader.await_schema().await
+    }
+
+    pub fn abandon_writes(&mut self) {
+        self.unsent.push(Unsent::Abandon);
+    }
+
     pub fn mark(&mut self, mark: Mark) {
         self.router.merges.clear();
         self.unsent.push(Unsent::Mark(mark));
@@ -103,6 +112,7 @@ impl SplitTransaction {
         while let Some(unsent) = self.unsent.first() {
             match *unsent {
                 Unsent::Mark(mark) => party.mark(mark),
+                Unsent::Abandon => party.abandon_writes(),
                 Unsent::Discard(index) => {
                     for partition in party.layout.partitions() {
                         party

@@ -99,13 +99,42 @@ impl TenantTransaction {
         }
     }
 
-    /// Call it after every statement, before its result goes out. It also reports the errors of
-    /// the statement's last writes.
+    /// Call it before a statement is planned, which reads the catalog without locks.
+    pub async fn open_statement(&mut self) -> kv::Result<()> {
+        match &self.0 {
+            Kind::Whole(_) => Ok(()),
+            Kind::Split(split) => Box::pin(split.await_schema()).await,
+        }
+    }
+
+    /// Waits for the statement's last writes, so that their waits and errors are the statement's.
+    /// Unless the transaction `commits` next, the same round does the work of confirming it.
+    pub async fn close_statement(&mut self, commits: bool) -> kv::Result<()> {
+        let Kind::Split(split) = &mut self.0 else { return Ok(()) };
+        Box::pin(async {
+            let mut party = split.party().await?;
+            if commits { party.flush().await } else { party.confirm().await }
+        })
+        .await
+    }
+
+    /// For a statement that has failed, and whose writes will therefore be rolled back.
+    pub fn abandon_statement(&mut self) {
+        if let Kind::Split(split) = &mut self.0 {
+            split.abandon_writes();
+        }
+    }
+
+    /// Call it after every statement, before its result goes out.
     pub async fn confirm(&mut self) -> kv::Result<()> {
         match &mut self.0 {
             Kind::Whole(whole) => whole.confirm().await,
             Kind::Split(split) => Box::pin(async { split.party().await?.confirm().await }).await,
         }
+    }
+
+    pub fn is_split(&self) -> bool {
+        matches!(self.0, Kind::Split(_))
     }
 
     pub fn has_writes(&self) -> bool {

@@ -247,7 +247,7 @@ impl Session {
         let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
         let watch = Watch { env, signal, deadline: self.statement_deadline };
         let reply = self.remote.step(view, work, ending, watch, &mut self.client).await?;
-        let Effects { rejected, notices, settings, drawn } = reply.effects;
+        let Effects { rejected, notices, settings, drawn, .. } = reply.effects;
         if let Some(parse_complete) = self.unvouched_parse.take().filter(|_| rejected) {
             self.client.output.truncate(parse_complete);
             self.statements.remove("");

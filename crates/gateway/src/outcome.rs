@@ -168,7 +168,7 @@ impl Remote {
             };
         }
         if let Some(ticket) = ticket.filter(|_| reply.fate != Fate::Unknown) {
-            lanes.settle(ticket);
+            lanes.settle(ticket, reply.effects.lingers);
         }
         if let (Some(alarm), Err(error)) = (alarm, &mut reply.result)
             && (error.state == SqlState::QUERY_CANCELED || is_retryable(error))

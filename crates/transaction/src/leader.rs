@@ -25,6 +25,7 @@ const TRANSACTIONS_MAX: usize = 4096;
 const REST_AFTER: Duration = Duration::from_secs(3);
 /// Whoever waits for the leader's state to change looks again this often, for its own deadlines.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
+const WAVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A unique id is the term followed by a count. Raft gives a term one leader, so none repeats.
 const COUNT_BITS: u32 = 38;
 const TERM_BITS: u32 = 63 - COUNT_BITS;
@@ -53,7 +54,7 @@ pub(crate) struct Kept {
 
 pub(crate) struct Shared {
     deposed: bool,
-    draining: bool,
+    draining_since: Option<Moment>,
     pub state: Arc<State>,
     pub layout: Arc<Layout>,
     /// Always present while entries are in flight, when the store may run ahead of `state`.
@@ -109,7 +110,7 @@ impl Leader {
     ) -> Arc<Leader> {
         let shared = Mutex::new(Shared {
             deposed: false,
-            draining: false,
+            draining_since: None,
             state,
             layout: Arc::new(Layout::whole(partition)),
             view: None,
@@ -501,11 +502,23 @@ impl Leader {
 
     /// Asks that no new work be sent here, ahead of a handover.
     pub fn drain(&self) {
-        self.shared.lock().draining = true;
+        self.shared.lock().draining_since.get_or_insert(self.env.now());
     }
 
     pub fn is_draining(&self) -> bool {
-        self.shared.lock().draining
+        self.shared.lock().draining_since.is_some()
+    }
+
+    /// Waits until a transaction that began `age` ago at another partition may join this one, or
+    /// the leadership has ended. A leader that drains cannot shut them all out, since its own may
+    /// be waiting for their locks. It lets them in by waves, and hands over in the lull after one.
+    pub async fn await_wave(&self, age: Duration) {
+        let Some(since) = self.shared.lock().draining_since else { return };
+        let drained_us = (self.env.now() - since).as_micros();
+        let since_wave = Duration::from_micros((drained_us % WAVE_INTERVAL.as_micros()) as u64);
+        if age < since_wave {
+            self.env.timeout(WAVE_INTERVAL - since_wave, self.deposed()).await.ok();
+        }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -9,6 +9,8 @@
 //! C2. A leader that says a transaction is absent has first made sure that it can never prepare.
 //! C3. A committed row is kept until all the partitions have committed, so that "absent" never
 //!     reaches one that is still in doubt about a commit.
+//! C4. A client hears of a commit before it is applied. Whoever reads under a lock waits for that
+//!     anyway, and whoever reads without one must wait for it too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +62,8 @@ struct Intent {
 pub(crate) struct Prepared {
     record: Arc<Record>,
     holds: [Option<Hold>; 2],
+    /// It has yet to apply a change of the catalog.
+    changes_schema: bool,
     /// An entry that changes the record is in flight.
     busy: bool,
     /// `None` if it was found in the rows, and so is nobody's business until somebody makes it.
@@ -95,6 +99,7 @@ impl LocalTransaction {
         let ranges =
             staged.chain(all.discards.iter().map(|&index| (index, KeyRange::ALL))).collect();
         let commit = all.to_commit(tally);
+        let changes_schema = commit.changes_schema;
         let intent = Intent { id, ranges, commit: format::encode(&commit).into() };
         let record = Arc::new(Record { writers, intent: Some(intent) });
         let (key, row) = (owner.key(), cells::single(&format::encode(&*record)));
@@ -108,10 +113,10 @@ impl LocalTransaction {
             let mut shared = leader.lock()?;
             shared.check_unwounded(owner)?;
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
-            shared.prepared.insert(
-                owner,
-                Prepared { record, holds, busy: true, since: Some(leader.env.now()) },
-            );
+            let since = Some(leader.env.now());
+            shared
+                .prepared
+                .insert(owner, Prepared { record, holds, changes_schema, busy: true, since });
             leader.propose_locked(&mut shared, command, Sequel::Prepared(owner))
         };
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
@@ -137,9 +142,13 @@ impl Leader {
             let (owner, record) = (Owner::from_key(&key), Arc::<Record>::new(decode(&row)?));
             let hold = record.intent.as_ref().map(|it| shared.relock(owner, it)).transpose()?;
             shared.harbour.anchor(owner, true);
-            shared
-                .prepared
-                .insert(owner, Prepared { record, holds: [hold, None], busy: false, since: None });
+            let commit = record.intent.as_ref().map(Intent::commit).transpose()?;
+            let (holds, changes_schema) =
+                ([hold, None], commit.is_some_and(|it| it.changes_schema));
+            shared.prepared.insert(
+                owner,
+                Prepared { record, holds, changes_schema, busy: false, since: None },
+            );
         }
         Ok(())
     }
@@ -152,6 +161,37 @@ impl Leader {
             .iter()
             .filter(|(_, it)| it.since.is_none_or(|since| now - since >= age));
         old.map(|(&owner, it)| (owner, it.record.writers.clone())).collect()
+    }
+
+    /// Waits until the view has every commit that a client may have been told of (C4).
+    pub async fn await_rows(&self) -> kv::Result<()> {
+        self.await_decided(|_| true).await
+    }
+
+    /// The same, for the commits that change the catalog.
+    pub async fn await_schema(&self) -> kv::Result<()> {
+        self.await_decided(|prepared| prepared.changes_schema).await
+    }
+
+    async fn await_decided(&self, matters: impl Fn(&Prepared) -> bool) -> kv::Result<()> {
+        let mut awaited: Vec<Owner> = {
+            let shared = self.lock()?;
+            shared.prepared.iter().filter(|(_, it)| matters(it)).map(|(&owner, _)| owner).collect()
+        };
+        if awaited.is_empty() {
+            return Ok(());
+        }
+        let give_up = self.env.now() + STUCK_AFTER;
+        let decided = |shared: &mut Shared| {
+            awaited.retain(|owner| {
+                shared.prepared.get(owner).is_some_and(|it| it.record.intent.is_some())
+            });
+            match awaited.is_empty() {
+                true => Some(Ok(())),
+                false => (self.env.now() >= give_up).then_some(Err(kv::Error::LeaderLost)),
+            }
+        };
+        self.until(decided).await?
     }
 
     pub async fn inquire(&self, owner: Owner) -> kv::Result<Standing> {
@@ -232,7 +272,7 @@ impl Leader {
         let prepared = shared.prepared.get_mut(&owner).expect("a busy record stays");
         prepared.record =
             Arc::new(Record { writers: prepared.record.writers.clone(), intent: None });
-        prepared.busy = false;
+        (prepared.busy, prepared.changes_schema) = (false, false);
         for hold in std::mem::take(&mut prepared.holds).into_iter().flatten() {
             self.let_go(shared, hold);
         }

@@ -27,6 +27,8 @@ const TETHERED_PATIENCE: Duration = Duration::from_millis(5);
 /// A transaction that has only read waits this long for a writer, and then reads around it. It is
 /// the longer of the two because one that goes on to write does better to have waited.
 const READER_PATIENCE: Duration = Duration::from_millis(100);
+/// One that would not wait for a lock waits this long for a holder that is on its way out.
+const PASSING_MAX: Duration = Duration::from_millis(500);
 /// A transaction that reads more than this after giving way can no longer go on to write.
 const UNLOCKED_READS_MAX: usize = 4096;
 /// Writes beyond this are staged in the store.
@@ -273,6 +275,28 @@ impl LocalTransaction {
         self.intend_to_write().await?;
         let claim = Claim::key(index, key, Access::EXCLUSIVE);
         Ok(self.leader.lock()?.locks.try_acquire(self.owner, claim).is_ok())
+    }
+
+    /// Takes a lock unless a running writer has it. SKIP LOCKED should notice neither a transaction
+    /// that has only read nor one that has committed, so across partitions those are waited for.
+    async fn lock_unless_taken(&mut self, claim: Claim) -> kv::Result<bool> {
+        let (leader, owner, mut give_up) = (&self.leader, self.owner, None);
+        let attempt = |shared: &mut Shared| {
+            if shared.locks.try_acquire(owner, claim.clone()).is_ok() {
+                return Some(true);
+            }
+            shared.locks.clear_readers(owner, &claim);
+            let granted = shared.locks.try_acquire(owner, claim.clone()).is_ok();
+            leader.announce(shared);
+            let leaving =
+                |(holder, writes): (Owner, bool)| !writes || shared.prepared.contains_key(&holder);
+            let mut holders = shared.locks.holders(owner, &claim).peekable();
+            let (passing, now) =
+                (holders.peek().is_some() && holders.all(leaving), leader.env.now());
+            (granted || !passing || now >= *give_up.get_or_insert(now + PASSING_MAX))
+                .then_some(granted)
+        };
+        leader.until(attempt).await
     }
 
     async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {
@@ -574,13 +598,7 @@ impl Transaction for LocalTransaction {
             return self.acquire(claim).await.map(|_| true);
         }
         self.intend_to_write().await?;
-        let mut shared = self.leader.lock()?;
-        let Err(claim) = shared.locks.try_acquire(self.owner, claim) else { return Ok(true) };
-        // Transactions that have only read hold no lock that SKIP LOCKED should notice.
-        shared.locks.clear_readers(self.owner, &claim);
-        let granted = shared.locks.try_acquire(self.owner, claim).is_ok();
-        self.leader.announce(&mut shared);
-        Ok(granted)
+        self.lock_unless_taken(claim).await
     }
 
     async fn lock_range(

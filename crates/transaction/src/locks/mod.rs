@@ -309,6 +309,11 @@ impl LockTable {
         self.reconsider(unblocked);
     }
 
+    /// Who holds a lock that conflicts with `claim`, and whether each is a writer.
+    pub fn holders(&self, owner: Owner, claim: &Claim) -> impl Iterator<Item = (Owner, bool)> {
+        self.conflicting(owner, claim).map(|it| (it.owner, self.is_writer(it.owner)))
+    }
+
     pub fn shrink(&mut self) {
         self.indexes.retain(|_, locks| !locks.keys.is_empty() || !locks.ranges.is_empty());
         self.indexes.shrink_to_fit();

@@ -16,7 +16,7 @@ const OFFLOAD_THREADS_MAX: usize = 512;
 
 pub fn runtime(cores: usize) -> std::io::Result<Runtime> {
     Builder::new_multi_thread()
-        .worker_threads(cores)
+        .worker_threads(cores.min(1))
         .max_blocking_threads(OFFLOAD_THREADS_MAX)
         .thread_stack_size(STACK_BYTES)
         .thread_name("rookery")
@@ -27,11 +27,14 @@ pub fn runtime(cores: usize) -> std::io::Result<Runtime> {
 pub struct TokioEnv {
     runtime: Handle,
     started: Instant,
+    scheduler: std::sync::Arc<crate::scheduler::Scheduler>,
 }
 
 impl TokioEnv {
-    pub fn current() -> TokioEnv {
-        TokioEnv { runtime: Handle::current(), started: Instant::now() }
+    pub fn current(cores: usize) -> TokioEnv {
+        let scheduler =
+            crate::scheduler::Scheduler::start(&Handle::current(), cores - 1, STACK_BYTES);
+        TokioEnv { runtime: Handle::current(), started: Instant::now(), scheduler }
     }
 }
 
@@ -50,7 +53,7 @@ impl Env for TokioEnv {
     }
 
     fn spawn_boxed(&self, mut task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(poll_fn(move |context| poll_vital(&mut task, context)));
+        self.scheduler.spawn(Box::pin(poll_fn(move |context| poll_vital(&mut task, context))));
     }
 
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>) {

@@ -11,6 +11,7 @@ mod network;
 mod node;
 mod port;
 mod process;
+mod scheduler;
 mod secret;
 mod server;
 

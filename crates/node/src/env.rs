@@ -16,7 +16,7 @@ const OFFLOAD_THREADS_MAX: usize = 512;
 
 pub fn runtime(cores: usize) -> std::io::Result<Runtime> {
     Builder::new_multi_thread()
-        .worker_threads(cores.min(1))
+        .worker_threads(cores)
         .max_blocking_threads(OFFLOAD_THREADS_MAX)
         .thread_stack_size(STACK_BYTES)
         .thread_name("rookery")
@@ -27,14 +27,11 @@ pub fn runtime(cores: usize) -> std::io::Result<Runtime> {
 pub struct TokioEnv {
     runtime: Handle,
     started: Instant,
-    scheduler: std::sync::Arc<crate::scheduler::Scheduler>,
 }
 
 impl TokioEnv {
-    pub fn current(cores: usize) -> TokioEnv {
-        let scheduler =
-            crate::scheduler::Scheduler::start(&Handle::current(), cores - 1, STACK_BYTES);
-        TokioEnv { runtime: Handle::current(), started: Instant::now(), scheduler }
+    pub fn current() -> TokioEnv {
+        TokioEnv { runtime: Handle::current(), started: Instant::now() }
     }
 }
 
@@ -53,7 +50,7 @@ impl Env for TokioEnv {
     }
 
     fn spawn_boxed(&self, mut task: BoxFuture<'static, ()>) {
-        self.scheduler.spawn(Box::pin(poll_fn(move |context| poll_vital(&mut task, context))));
+        self.runtime.spawn(poll_fn(move |context| poll_vital(&mut task, context)));
     }
 
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>) {

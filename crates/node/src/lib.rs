@@ -11,7 +11,6 @@ mod network;
 mod node;
 mod port;
 mod process;
-mod scheduler;
 mod secret;
 mod server;
 

@@ -85,7 +85,7 @@ impl Server {
             "node {name} ({id}): nodes at {listening}, SQL at {sql}, API at http://{api}"
         );
 
-        let env: SharedEnv = Arc::new(TokioEnv::current(cores));
+        let env: SharedEnv = Arc::new(TokioEnv::current());
         let info = NodeInfo { id, name, zone: config.zone };
         let seeds = config.join.iter().map(complete).collect();
         let network = TcpNetwork::new(env.clone(), info, address, credentials, seeds);
@@ -160,7 +160,7 @@ impl Doors {
         let serve_sql = async {
             loop {
                 // Not through the `Env`: a panic here ends one connection, not the process.
-                node.cluster.env().spawn(node.gateway.clone().serve(port::accept(&sql).await));
+                tokio::spawn(node.gateway.clone().serve(port::accept(&sql).await));
             }
         };
         let serve_api = axum::serve(api, http::router(node.control.clone())).into_future();

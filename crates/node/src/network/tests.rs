@@ -59,7 +59,7 @@ impl Node {
         let _entered = runtime.enter();
         let port = Port::claim("node", address.parse().unwrap()).unwrap();
         let network = TcpNetwork::new(
-            Arc::new(TokioEnv::current(1)),
+            Arc::new(TokioEnv::current()),
             NodeInfo { id: NodeId(id), name: id.to_string(), zone: None },
             port.address().to_string(),
             Credentials::derive(secret.as_bytes()).unwrap(),

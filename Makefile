@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test sim demo prerequisites
+.PHONY: build test sim chaos demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -15,6 +15,10 @@ test: build
 sim: build
 	target/release/rookery-sim --workload kv $(SIM)
 	target/release/rookery-sim --workload sql $(SIM)
+
+# Real processes under load and faults. For a longer run: make chaos CHAOS="--seconds 3600"
+chaos: build
+	@scripts/chaos $(CHAOS)
 
 demo: build
 	@scripts/demo

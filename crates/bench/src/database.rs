@@ -4,6 +4,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use tokio::task::AbortHandle;
 use tokio_postgres::config::Host;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Error, NoTls};
@@ -37,11 +38,13 @@ impl Database {
     }
 
     pub async fn connect(&self) -> Result<Client> {
-        let connected = self.config.connect(NoTls).await;
-        let (client, socket) =
-            connected.with_context(|| format!("connect to {}", self.address()))?;
-        tokio::spawn(socket);
-        Ok(client)
+        Ok(self.open().await.with_context(|| format!("connect to {}", self.address()))?.0)
+    }
+
+    /// A client, and the means to hang up on it at any moment.
+    pub async fn open(&self) -> Result<(Client, AbortHandle), Error> {
+        let (client, socket) = self.config.connect(NoTls).await?;
+        Ok((client, tokio::spawn(socket).abort_handle()))
     }
 
     /// Keeps trying, for a server that may be restarting.
@@ -55,7 +58,7 @@ impl Database {
         }
     }
 
-    fn address(&self) -> String {
+    pub fn address(&self) -> String {
         let port = self.config.get_ports().first().unwrap_or(&DEFAULT_PORT);
         match self.config.get_hosts().first() {
             Some(Host::Tcp(host)) => format!("{host}:{port}"),

@@ -1,13 +1,14 @@
 //! Workloads that measure a database from outside, and check every answer.
 //!
 //! This crate knows only what a customer or an operator knows: PostgreSQL URLs, the HTTP API and
-//! the `rookery` command. It links no other part of Rookery, so that a workload which needs only a
+//! the `rookery` command. It links no part of the server, so that a workload which needs only a
 //! URL runs unchanged against PostgreSQL itself.
 //!
 //! A workload is a module with its `Options` and a `run` that returns a [`report::Report`]. The
 //! report lists the wrong answers that were seen, and any one of them fails the command. Figures
 //! never do, since they depend on the machine.
 
+pub mod chaos;
 pub mod database;
 pub mod driver;
 pub mod failover;

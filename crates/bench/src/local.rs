@@ -55,8 +55,7 @@ impl LocalCluster {
     /// Kills the nodes at the same moment, with no warning, and says when that was.
     pub async fn kill(&self, nodes: &[Node]) -> Result<Instant> {
         for node in nodes {
-            let pid = Pid::from_raw(node.pid()?).context("a process id is positive")?;
-            kill_process(pid, Signal::KILL).with_context(|| format!("kill node {}", node.index))?;
+            node.signal(Signal::KILL)?;
         }
         let killed = Instant::now();
         while nodes.iter().any(Node::has_threads) {
@@ -78,16 +77,28 @@ impl LocalCluster {
         }
     }
 
-    async fn local(&self, arguments: &[&str]) -> Result<Vec<u8>> {
-        let program = self.rookery.path()?;
-        let mut command = Command::new(&program);
-        command.arg("local").args(arguments).arg("--dir").arg(&self.dir);
-        let output =
-            command.output().await.with_context(|| format!("run {}", program.display()))?;
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "rookery local {}: {}", arguments[0], complaint.trim());
-        Ok(output.stdout)
+    /// What `rookery` prints as JSON, given these words and this cluster's API.
+    pub async fn operate(&self, status: &Status, words: &str) -> Result<serde_json::Value> {
+        let mut command = Command::new(self.rookery.path()?);
+        command.env("ROOKERY_API", &status.api).env("ROOKERY_TOKEN", &status.token);
+        let printed = output(command.args(words.split(' ')).arg("--json")).await;
+        Ok(serde_json::from_slice(&printed.with_context(|| format!("rookery {words}"))?)?)
     }
+
+    async fn local(&self, arguments: &[&str]) -> Result<Vec<u8>> {
+        let mut command = Command::new(self.rookery.path()?);
+        let printed =
+            output(command.arg("local").args(arguments).arg("--dir").arg(&self.dir)).await;
+        printed.with_context(|| format!("rookery local {}", arguments[0]))
+    }
+}
+
+async fn output(command: &mut Command) -> Result<Vec<u8>> {
+    let output = command.kill_on_drop(true).output().await;
+    let output =
+        output.with_context(|| format!("run {}", command.as_std().get_program().display()))?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(output.stdout)
 }
 
 #[derive(Deserialize)]
@@ -120,6 +131,7 @@ pub struct Node {
     pub index: usize,
     pid: Option<i32>,
     pub up: bool,
+    pub data_dir: PathBuf,
     /// Its own address, which serves every tenant.
     pub sql: String,
 }
@@ -129,8 +141,13 @@ impl Node {
         self.pid.with_context(|| format!("node {} does not run", self.index))
     }
 
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        let pid = Pid::from_raw(self.pid()?).context("a process id is positive")?;
+        kill_process(pid, signal).with_context(|| format!("signal node {}", self.index))
+    }
+
     /// A killed process holds its ports and locks until its last thread has gone.
-    fn has_threads(&self) -> bool {
+    pub fn has_threads(&self) -> bool {
         let stat = self.pid.and_then(|pid| procfs::process::Process::new(pid).ok()?.stat().ok());
         stat.is_some_and(|stat| stat.state != 'Z' || stat.num_threads > 1)
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rookery_bench::report::Format;
-use rookery_bench::{failover, pgbench, tenants, tpcc};
+use rookery_bench::{chaos, failover, pgbench, tenants, tpcc};
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
 #[derive(Parser)]
@@ -29,6 +29,8 @@ enum Command {
     Tenants(tenants::Options),
     /// Kill a local cluster's leader under load, and then all its nodes.
     Failover(failover::Options),
+    /// Record what clients are told while faults strike, and hold it against every promise.
+    Chaos(chaos::Options),
 }
 
 #[tokio::main]
@@ -49,6 +51,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
         Command::Tpcc(options) => format.publish(&tpcc::run(*options).await?),
         Command::Tenants(options) => format.publish(&tenants::run(options).await?),
+        Command::Chaos(options) => format.publish(&chaos::run(options).await?),
         Command::Failover(options) => format.publish(&failover::run(options).await?),
     }
 }

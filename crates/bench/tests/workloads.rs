@@ -8,6 +8,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const BENCH: &str = env!("CARGO_BIN_EXE_rookery-bench");
+const RECORDS: &str = concat!("--records ", env!("CARGO_TARGET_TMPDIR"), "/chaos-records");
 const PORTS_PER_BLOCK: u16 = 50;
 
 #[test]
@@ -53,6 +54,35 @@ fn killing_nodes_loses_and_doubles_nothing() {
     let cluster = Cluster::start();
     let report = passes(&format!("failover --leader-kills 1 {}", cluster.dir()));
     assert_eq!(report["kills"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn faults_under_load_break_no_promise() {
+    let cluster = Cluster::start();
+    let dir = cluster.dir();
+    let report = passes(&format!("chaos --seed 1 --seconds 20 --clients 4 {dir} {RECORDS}"));
+    assert!(!report["faults"].as_object().unwrap().is_empty());
+}
+
+#[test]
+fn chaos_on_a_bare_url_notices_data_that_is_tampered_with() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let run = format!("chaos --seed 1 --seconds 2 --url {url} {RECORDS}");
+    passes(&run);
+
+    let mut tampered = bench(&run).spawn().unwrap();
+    while tampered.try_wait().unwrap().is_none() {
+        // These may lose a conflict, and are then repeated by the loop.
+        let lose_commits = "DELETE FROM chaos_witnesses";
+        let break_a_key = "UPDATE chaos_birds SET ring = 2000 WHERE ring = 0";
+        let psql = ["-X", &url, "-c", lose_commits, "-c", break_a_key];
+        Command::new("psql").args(psql).output().unwrap();
+    }
+    let complaints = wrong(&tampered.wait_with_output().unwrap());
+    for sign in ["LostWrite", "FROM chaos_birds"] {
+        assert!(complaints.iter().any(|it| it.contains(sign)), "{sign}: {complaints:?}");
+    }
 }
 
 fn bench(words: &str) -> Command {

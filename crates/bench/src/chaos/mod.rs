@@ -1,0 +1,273 @@
+//! Attacks the promises in `docs/promises.md` from outside, knowing nothing of how they are kept.
+//!
+//! Clients of several tenants enter through every address and run two kinds of transaction. Those
+//! on `lists` go on record, and the `audit` searches the record for what no correct database could
+//! have said. Those under `laws` are judged at once, as is every error (`errors`). Meanwhile one
+//! client changes the `schema`, and on a local cluster an `operator` moves, splits and merges
+//! while the `nemesis` strikes. Given bare URLs, both of those are left to someone else.
+//!
+//! A seed fixes the faults and each client's dice, but not how real processes interleave, so a
+//! failing run keeps its record instead of promising a replay.
+//!
+//! Left out: network cuts, power loss, clock jumps and failing disks, which need either separate
+//! machines or the simulator.
+
+mod audit;
+mod errors;
+mod laws;
+mod lists;
+mod logbook;
+mod nemesis;
+mod operator;
+mod round;
+mod schema;
+mod session;
+mod steps;
+mod tenant;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use futures::future::{join_all, try_join_all};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde::Serialize;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use self::logbook::Logbook;
+use self::nemesis::{Fault, Nemesis};
+use self::operator::{Operator, Treatment};
+use self::session::Session;
+use self::tenant::{Patience, Tenant};
+use crate::database::Database;
+use crate::local::{LocalCluster, Program};
+use crate::report;
+
+const TENANT_SIZE_BYTES: u64 = 10 << 30;
+const ERROR_PAUSE: Duration = Duration::from_millis(2);
+const SCHEMA_REST_MILLIS: std::ops::Range<u64> = 200..2_000;
+/// Tenants take these in turn, each with a target rate. The last runs far above its own.
+const KINDS: [(Treatment, u32); 4] = [
+    (Treatment::SplitAgainAndAgain, 100_000),
+    (Treatment::SplitOnce, 100_000),
+    (Treatment::KeptWhole, 100_000),
+    (Treatment::SplitAgainAndAgain, 20),
+];
+const LOCAL_PATIENCE: Patience = Patience { limit: Duration::from_secs(90), is_promised: true };
+/// A machine that has lost power or is cut off closes no connection.
+const REMOTE_PATIENCE: Patience = Patience { limit: Duration::from_secs(15), is_promised: false };
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The directory of a local cluster, in which to create tenants and cause faults.
+    #[arg(long, required_unless_present = "urls", conflicts_with_all = ["urls", "addresses"])]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    rookery: Program,
+    /// How many tenants to create.
+    #[arg(long, default_value_t = KINDS.len())]
+    tenants: usize,
+    /// Which faults to cause [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Option<Vec<Fault>>,
+    /// A database to use while someone else causes faults, once for each tenant. Its tables named
+    /// chaos_* are replaced. The faults must end when the time is up, or within a minute of it.
+    #[arg(long = "url", value_name = "URL")]
+    urls: Vec<Database>,
+    /// Further addresses that serve those databases. All must serve again in the end.
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
+    addresses: Vec<String>,
+    /// For each tenant.
+    #[arg(long, default_value_t = 8)]
+    clients: usize,
+    #[arg(long, default_value_t = 300)]
+    seconds: u64,
+    /// [default: a random one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Where to keep the record of each round that fails.
+    #[arg(long, default_value = "chaos/records")]
+    records: PathBuf,
+}
+
+pub async fn run(options: Options) -> Result<Report> {
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let (mut dice, logbook) = (StdRng::seed_from_u64(seed), Arc::new(Logbook::new()));
+    let rookery = options.rookery.clone();
+    let cluster = options.dir.clone().map(|dir| LocalCluster { dir, rookery });
+    let tenants = match &cluster {
+        Some(cluster) => create_tenants(cluster, options.tenants, seed, &logbook).await?,
+        None => adopt_tenants(&options, &logbook)?,
+    };
+    try_join_all(tenants.iter().map(async |tenant| {
+        Session::new(tenant, seed).insist("create the tables", schema::create).await
+    }))
+    .await?;
+
+    logbook.note(format_args!("the load starts, with seed {seed}"));
+    let deadline = Instant::now() + Duration::from_secs(options.seconds);
+    let (leaving, mut clients) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
+    for tenant in &tenants {
+        for _ in 0..options.clients {
+            clients.spawn(work(Session::new(tenant, dice.random()), leaving.clone()));
+        }
+        clients.spawn(change_schema(Session::new(tenant, dice.random()), leaving.clone()));
+    }
+    if let Some(cluster) = &cluster {
+        let faults = options.faults.as_deref().unwrap_or(Fault::value_variants());
+        let attacked = attack(cluster, &tenants, &logbook, faults, deadline, &mut dice).await;
+        attacked.unwrap_or_else(|error| logbook.wrong(format_args!("{error:#}")));
+    } else {
+        tokio::time::sleep_until(deadline.into()).await;
+    }
+    leaving.store(true, Ordering::Relaxed);
+    clients.join_all().await;
+
+    logbook.note("the load has stopped, and the audit starts");
+    let seconds = logbook.seconds();
+    let tenants = join_all(tenants.iter().map(|tenant| judge(tenant, &options))).await;
+    let logbook::Pages { timeline, wrong, faults, changes, errors } = logbook.pages();
+    Ok(Report { seed, seconds, tenants, faults, changes, errors, timeline, wrong })
+}
+
+async fn create_tenants(
+    cluster: &LocalCluster,
+    count: usize,
+    seed: u64,
+    logbook: &Arc<Logbook>,
+) -> Result<Vec<Arc<Tenant>>> {
+    let status = cluster.all_up().await?;
+    let addresses: Vec<String> = status.nodes.iter().map(|node| node.sql.clone()).collect();
+    let create = |(index, &(_, tps))| {
+        let name = format!("chaos_{seed}_{index}");
+        let database = status.api().create(&name, TENANT_SIZE_BYTES, tps)?;
+        Ok(Tenant::new(name, doors(&database, &addresses)?, LOCAL_PATIENCE, logbook))
+    };
+    (0..count).zip(KINDS.iter().cycle()).map(create).collect()
+}
+
+fn adopt_tenants(options: &Options, logbook: &Arc<Logbook>) -> Result<Vec<Arc<Tenant>>> {
+    let adopt = |(index, database)| {
+        let doors = doors(database, &options.addresses)?;
+        Ok(Tenant::new(format!("tenant_{index}"), doors, REMOTE_PATIENCE, logbook))
+    };
+    options.urls.iter().enumerate().map(adopt).collect()
+}
+
+fn doors(database: &Database, addresses: &[String]) -> Result<Vec<Database>> {
+    let others = addresses.iter().map(|address| database.at(address));
+    others.chain([Ok(database.clone())]).collect()
+}
+
+/// An error is not retried: the next transaction is as good a test as the same one again.
+async fn work(mut session: Session, leaving: Arc<AtomicBool>) {
+    while !leaving.load(Ordering::Relaxed) {
+        let outcome = match session.below(3) {
+            0 => laws::improvise(&mut session).await,
+            _ => lists::improvise(&mut session).await,
+        };
+        if outcome.is_err() {
+            sleep(ERROR_PAUSE).await;
+        }
+    }
+}
+
+async fn change_schema(mut session: Session, leaving: Arc<AtomicBool>) {
+    while !leaving.load(Ordering::Relaxed) {
+        _ = schema::change(&mut session).await;
+        sleep(Duration::from_millis(session.dice.random_range(SCHEMA_REST_MILLIS))).await;
+    }
+}
+
+async fn attack(
+    cluster: &LocalCluster,
+    tenants: &[Arc<Tenant>],
+    logbook: &Logbook,
+    faults: &[Fault],
+    deadline: Instant,
+    dice: &mut StdRng,
+) -> Result<()> {
+    let status = &cluster.status().await?;
+    let nemesis = Nemesis::new(cluster, tenants, logbook, dice.random())?;
+    let operators: Vec<_> =
+        tenants.iter().map(|tenant| Operator { cluster, status, tenant }).collect();
+    let treated = operators.iter().zip(KINDS.iter().cycle());
+    let meddling =
+        treated.map(|(operator, &(treatment, _))| operator.meddle(treatment, dice.random()));
+    tokio::select! {
+        struck = nemesis.run(faults, deadline) => struck?,
+        _ = join_all(meddling) => {}
+    }
+    try_join_all(operators.iter().map(Operator::await_moves)).await.map(drop)
+}
+
+async fn judge(tenant: &Arc<Tenant>, options: &Options) -> TenantReport {
+    let transactions = tenant.attempts.load(Ordering::Relaxed);
+    let committed = tenant.commits.load(Ordering::Relaxed);
+    let longest_stall_seconds = tenant.longest_stall().as_secs_f64();
+    if committed <= 1 {
+        tenant.wrong("nothing was committed but the tables' creation");
+    }
+    let audited = audit::audit(tenant, &options.records).await;
+    let rounds = audited.inspect_err(|error| tenant.wrong(format_args!("{error:#}"))).unwrap_or(0);
+    TenantReport {
+        name: tenant.name.clone(),
+        transactions,
+        committed,
+        rounds,
+        longest_stall_seconds,
+    }
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    seed: u64,
+    seconds: f64,
+    tenants: Vec<TenantReport>,
+    faults: BTreeMap<String, u64>,
+    changes: BTreeMap<String, u64>,
+    errors: BTreeMap<String, u64>,
+    timeline: Vec<String>,
+    wrong: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct TenantReport {
+    name: String,
+    transactions: u64,
+    committed: u64,
+    rounds: usize,
+    /// Between two acknowledged writes.
+    longest_stall_seconds: f64,
+}
+
+impl report::Report for Report {
+    fn wrong(&self) -> &[String] {
+        &self.wrong
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "seed {}, {:.0} s", self.seed, self.seconds)?;
+        writeln!(f, "{:<24} transactions committed rounds longest stall", "tenant")?;
+        for it in &self.tenants {
+            write!(f, "{:<24} {:>12} {:>9}", it.name, it.transactions, it.committed)?;
+            writeln!(f, " {:>6} {:>11.1} s", it.rounds, it.longest_stall_seconds)?;
+        }
+        let tallies =
+            [("faults", &self.faults), ("changes", &self.changes), ("errors", &self.errors)];
+        for (heading, tally) in tallies {
+            writeln!(f, "{heading}: {}", tally.values().sum::<u64>())?;
+            tally.iter().try_for_each(|(kind, count)| writeln!(f, "{count:>9}  {kind}"))?;
+        }
+        writeln!(f, "broken promises: {}", self.wrong.len())
+    }
+}

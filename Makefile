@@ -14,6 +14,7 @@ test: build
 # A long sweep of the simulator. For other seeds: make sim SIM="--from 5000 --seeds 100000"
 sim: build
 	target/release/rookery-sim --workload kv $(SIM)
+	target/release/rookery-sim --workload split $(SIM)
 	target/release/rookery-sim --workload sql $(SIM)
 
 # Real processes under load and faults. For a longer run: make chaos CHAOS="--seconds 3600"

@@ -96,6 +96,12 @@ pub enum Step {
     },
 }
 
+impl Step {
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Step::Get { .. } | Step::Scan { .. } | Step::CountWitnesses)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Counter {
     Sequence,
@@ -155,6 +161,8 @@ pub struct History {
     pub attempts: Vec<Attempt>,
     /// Wall clocks have jumped so far that outcomes may be forgotten.
     pub outcomes_may_expire: bool,
+    /// Tenants are split, and each partition then has unique ids of its own to give out.
+    pub unique_ids_may_fall: bool,
     clock: Tick,
 }
 

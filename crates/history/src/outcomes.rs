@@ -198,8 +198,12 @@ fn check_counters(history: &History) -> Result<(), Anomaly> {
                 return RepeatedNumber
                     .among(&[earlier, id], format!("{counter:?} gave {number} twice"));
             }
-            if counter != Counter::TransactionId && told < history.attempts[latest_started].started
-            {
+            let grows = match counter {
+                Counter::Sequence => true,
+                Counter::UniqueId => !history.unique_ids_may_fall,
+                Counter::TransactionId => false,
+            };
+            if grows && told < history.attempts[latest_started].started {
                 let detail = format!("{counter:?} gave {number}, and later less");
                 return FallingNumber.among(&[id, latest_started], detail);
             }

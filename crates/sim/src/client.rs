@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use rookery_history::{Answer, AttemptId, Counter, Failure, History, Key, LISTS, Mark, Step};
 use tracing::debug;
@@ -59,6 +60,7 @@ impl Crowd {
     pub fn new(fleet: Arc<Fleet>, scenario: Scenario) -> Arc<Crowd> {
         let mut ledger = Ledger { ids: vec![Vec::new(); scenario.tenants], ..Ledger::default() };
         ledger.history.outcomes_may_expire = scenario.outcomes_may_expire();
+        ledger.history.unique_ids_may_fall = scenario.partitions > 1;
         Arc::new(Crowd { fleet, scenario, ledger: Mutex::new(ledger) })
     }
 
@@ -100,6 +102,16 @@ impl Crowd {
                 client.session.enter_by(fleet.any_machine());
             }
         }
+    }
+
+    /// Reads that wait for no earlier one, and so reach a node just as it wakes or is cut off.
+    pub async fn glance(self: &Arc<Self>, machine: usize) {
+        let reads = (0..self.scenario.tenants).map(async |tenant| {
+            let mut client = Client::new(self, tenant);
+            client.session.enter_by(machine);
+            drop(client.alone(self.scan_all()).await);
+        });
+        join_all(reads.collect::<Vec<_>>()).await;
     }
 
     fn any_key(&self) -> Key {

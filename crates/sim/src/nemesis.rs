@@ -8,13 +8,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
+use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 use tracing::info;
 
 use crate::client::{Crowd, Mood};
 use crate::fleet::{Disk, Fleet};
+use crate::stack::Cut;
 use crate::world::{Dice, Process, Weather};
 
 const SPELL: Range<Duration> = Duration::from_millis(20)..Duration::from_secs(12);
@@ -52,10 +54,14 @@ pub enum Fault {
     /// Clients rest, so that replicas sleep, are truncated and leave memory.
     Lull,
     LongOutage,
+    /// A leader is cut off and stops, steady clock and all. It wakes up believing that it leads.
+    FrozenLeader,
+    /// Rows move to another layout. Only runs with split tenants have it.
+    Relayout,
 }
 
 impl Fault {
-    pub const ALL: [Fault; 19] = {
+    pub const ALL: [Fault; 20] = {
         use Fault::*;
         [
             Storm,
@@ -77,6 +83,7 @@ impl Fault {
             ClockJump,
             Lull,
             LongOutage,
+            FrozenLeader,
         ]
     };
 }
@@ -94,7 +101,7 @@ struct State {
     /// Identities that are gone, of which the fleet has yet to be told.
     unforgotten: Vec<NodeId>,
     backups: Vec<Disk>,
-    moving: BTreeSet<usize>,
+    moving: BTreeSet<PartitionId>,
 }
 
 impl Nemesis {
@@ -134,8 +141,15 @@ impl Nemesis {
             fleet.insist("forget a node", || fleet.stack.forget(fleet, node)).await;
         }
         for tenant in 0..self.crowd.scenario.tenants {
+            for partition in fleet.stack.partitions(tenant) {
+                fleet
+                    .insist(&format!("repair {partition}"), || fleet.stack.repair(fleet, partition))
+                    .await;
+            }
             fleet
-                .insist(&format!("repair tenant {tenant}"), || fleet.stack.repair(fleet, tenant))
+                .insist(&format!("split tenant {tenant}"), || {
+                    fleet.stack.pursue_split(fleet, tenant)
+                })
                 .await;
         }
         for machine in fleet.machines() {
@@ -165,6 +179,7 @@ impl Nemesis {
         let other = (machine + 1 + dice.below(fleet.machines().len() - 1)) % fleet.machines().len();
         let some = dice.several(1 + dice.below(fleet.machines().len()), fleet.machines());
         let tenant = dice.below(self.crowd.scenario.tenants);
+        let partition = dice.pick(&fleet.stack.partitions(tenant));
         match fault {
             Fault::Storm => self.storm().await,
             Fault::ConnectionReset => fleet.wires.reset(machine, other),
@@ -179,9 +194,8 @@ impl Nemesis {
             Fault::Pause | Fault::SlowDisk | Fault::ColdStore => self.hinder(machine, fault).await,
             Fault::Crash => self.crash_at_a_bad_time(machine).await,
             Fault::CrashMany => {
-                let victims = if dice.one_in(2) { some } else { fleet.machines().collect() };
-                victims.iter().for_each(|&victim| fleet.crash(victim));
-                join_all(victims.iter().map(|&victim| self.restart_later(victim))).await;
+                self.cut_power(if dice.one_in(2) { some } else { fleet.machines().collect() })
+                    .await;
             }
             Fault::Retire => {
                 fleet.stack.retire(fleet, machine).await;
@@ -189,13 +203,15 @@ impl Nemesis {
                 self.restart_later(machine).await;
             }
             Fault::OldDisk => self.old_disk(machine).await,
-            Fault::OldDiskMeetsLaggard => drop(self.old_disk_meets_laggard(tenant).await),
+            Fault::OldDiskMeetsLaggard => drop(self.old_disk_meets_laggard(partition).await),
             Fault::EmptyDisk => self.empty_disk(machine).await,
-            Fault::Move | Fault::Handover => self.reshape(tenant, fault == Fault::Move).await,
+            Fault::Move | Fault::Handover => self.reshape(partition, fault == Fault::Move).await,
             Fault::ClockJump => {
                 let limit = self.crowd.scenario.clock_error_max.as_micros() as i64;
                 fleet.set_clock_error(machine, dice.below(2 * limit as usize) as i64 - limit);
             }
+            Fault::FrozenLeader => drop(self.freeze_leader(partition).await),
+            Fault::Relayout => self.relayout(tenant).await,
             Fault::Lull => self.lull(dice.spread(LULL)).await,
             Fault::LongOutage => {
                 fleet.crash(machine);
@@ -242,6 +258,32 @@ impl Nemesis {
         set(false);
     }
 
+    async fn freeze_leader(&self, partition: PartitionId) -> Option<()> {
+        let fleet = &self.fleet;
+        let leads = |machine| {
+            Some((
+                machine,
+                fleet.node(machine).filter(|it| it.cluster.leader(partition).is_some())?,
+            ))
+        };
+        let (machine, node) = fleet.machines().find_map(leads)?;
+        let wires = self.around(&[machine]);
+        wires.iter().for_each(|&(from, to)| fleet.wires.cut(from, to));
+        node.process.freeze(self.dice().spread(SPELL.end / 8..SPELL.end / 2)).await;
+        join(self.crowd.glance(machine), self.cut(wires)).await;
+        Some(())
+    }
+
+    /// The disks are slow just before, so that there are writes for the power cut to catch.
+    async fn cut_power(&self, victims: Vec<usize>) {
+        let slowness = self.dice().spread(Process::JOB_TIME_USUAL..SPELL.end / 12);
+        let nodes = victims.iter().filter_map(|&victim| self.fleet.node(victim));
+        nodes.for_each(|node| node.process.set_job_time_max(slowness));
+        self.fleet.outside.sleep(slowness).await;
+        victims.iter().for_each(|&victim| self.fleet.crash(victim));
+        join_all(victims.iter().map(|&victim| self.restart_later(victim))).await;
+    }
+
     async fn crash_at_a_bad_time(&self, machine: usize) {
         if let Some(node) = self.fleet.node(machine) {
             let _ = self.fleet.outside.timeout(SPELL.end, node.process.next_job_finished()).await;
@@ -281,9 +323,9 @@ impl Nemesis {
         self.restart_later(machine).await;
     }
 
-    async fn old_disk_meets_laggard(&self, tenant: usize) -> Option<()> {
+    async fn old_disk_meets_laggard(&self, partition: PartitionId) -> Option<()> {
         let fleet = &self.fleet;
-        let voters = fleet.stack.voters(fleet, tenant).await?;
+        let voters = fleet.stack.voters(fleet, partition).await?;
         let voters = voters.into_iter().filter_map(|voter| fleet.machine_of(voter));
         let [holder, forgetter, laggard] = self.dice().several(3, voters).try_into().ok()?;
         let backup = self.back_up(forgetter);
@@ -306,8 +348,8 @@ impl Nemesis {
         }
     }
 
-    async fn reshape(&self, tenant: usize, moves: bool) {
-        if !self.state.lock().moving.insert(tenant) {
+    async fn reshape(&self, partition: PartitionId, moves: bool) {
+        if !self.state.lock().moving.insert(partition) {
             return;
         }
         let (fleet, dice) = (&self.fleet, self.dice());
@@ -315,16 +357,28 @@ impl Nemesis {
             true => Some(
                 dice.several(self.crowd.scenario.replicas, fleet.machines().map(|it| fleet.id(it))),
             ),
-            false => fleet.stack.voters(fleet, tenant).await,
+            false => fleet.stack.voters(fleet, partition).await,
         };
         if let Some(voters) = voters {
             let lead = (!moves || dice.one_in(2)).then(|| dice.pick(&voters));
-            info!(tenant, ?voters, ?lead, "a partition is asked to change shape");
-            if fleet.stack.reshape(fleet, tenant, voters, lead).await.is_some() {
-                info!(tenant, "a partition has changed shape under faults");
+            info!(%partition, ?voters, ?lead, "a partition is asked to change shape");
+            if fleet.stack.reshape(fleet, partition, voters, lead).await.is_some() {
+                info!(%partition, "a partition has changed shape under faults");
             }
         }
-        self.state.lock().moving.remove(&tenant);
+        self.state.lock().moving.remove(&partition);
+    }
+
+    /// What is left undone, the next recovery finishes.
+    pub async fn relayout(&self, tenant: usize) {
+        let fleet = &self.fleet;
+        fleet.stack.order_split(tenant, Cut::draw(self.dice()));
+        let pursuit = async {
+            while fleet.stack.pursue_split(fleet, tenant).await.is_none() {
+                self.wait(SPELL.start..SPELL.start * 10).await;
+            }
+        };
+        let _ = fleet.outside.timeout(SPELL.end, pursuit).await;
     }
 
     pub async fn lull(&self, duration: Duration) {

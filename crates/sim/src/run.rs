@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rookery_history::{Answer, Status, Step};
+use rookery_layout::PartitionId;
 use tracing::info;
 
 use crate::client::{Client, Crowd, Mood};
@@ -88,6 +89,9 @@ async fn live(crowd: Arc<Crowd>) {
     fleet.stack.found(fleet).await;
     fleet.wires.set_weather(Weather::default());
     let faults = async {
+        if crowd.scenario.workload == Workload::Split {
+            join_all((0..crowd.scenario.tenants).map(|tenant| nemesis.relayout(tenant))).await;
+        }
         for _ in 0..crowd.scenario.rounds {
             nemesis.round().await;
             // Traffic hides a replica that makes progress only when something else is written.
@@ -118,26 +122,42 @@ pub(crate) async fn audit(crowd: &Arc<Crowd>) {
             };
             fleet.insist(&format!("learn the outcome of #{attempt}"), settled).await;
         }
-        let voters = fleet.insist("list the voters", || fleet.stack.voters(fleet, tenant)).await;
-        let mut copies = Vec::new();
-        for &voter in &voters {
-            let hand_over = || fleet.stack.reshape(fleet, tenant, voters.clone(), Some(voter));
-            fleet.insist(&format!("have {voter} lead tenant {tenant}"), hand_over).await;
-            copies.push(fleet.insist("read every row", || read_all(crowd, tenant)).await);
+        let counts = compare_replicas(crowd, tenant).await;
+        let at_rest = || fleet.stack.check_remains(fleet, tenant, counts);
+        fleet.insist(&format!("end every transaction of tenant {tenant}"), at_rest).await;
+        for partition in fleet.stack.partitions(tenant) {
+            fleet
+                .insist(&format!("erase what {partition} left behind"), || tidy(fleet, partition))
+                .await;
         }
-        assert!(copies.iter().all(|it| *it == copies[0]), "the replicas of tenant {tenant} differ");
-        fleet
-            .insist(&format!("erase the replicas that tenant {tenant} left"), || {
-                tidy(fleet, tenant)
-            })
-            .await;
     }
 }
 
-/// Whether the tenant's replicas are on its voters and nowhere else.
-async fn tidy(fleet: &Fleet, tenant: usize) -> Option<()> {
-    let (voters, partition) =
-        (fleet.stack.voters(fleet, tenant).await?, fleet.stack.partition(tenant));
+/// Has each replica lead in turn, and returns how many rows and witnesses they all hold.
+async fn compare_replicas(crowd: &Arc<Crowd>, tenant: usize) -> [usize; 2] {
+    let (fleet, mut copies) = (&*crowd.fleet, Vec::new());
+    for turn in 0..crowd.scenario.replicas {
+        for partition in fleet.stack.partitions(tenant) {
+            let hand_over = || async move {
+                let mut voters = fleet.stack.voters(fleet, partition).await?;
+                voters.sort();
+                let lead = *voters.get(turn)?;
+                fleet.stack.reshape(fleet, partition, voters, Some(lead)).await
+            };
+            fleet.insist(&format!("hand {partition} over"), hand_over).await;
+        }
+        copies.push(fleet.insist("read every row", || read_all(crowd, tenant)).await);
+    }
+    assert!(copies.iter().all(|it| *it == copies[0]), "the replicas of tenant {tenant} differ");
+    let [Answer::Rows(rows), Answer::Witnesses(witnesses)] = &copies[0] else {
+        unreachable!("that is what was asked for");
+    };
+    [rows.len(), witnesses.iter().map(|(_, count)| count).sum()]
+}
+
+/// Whether the partition's replicas are on its voters and nowhere else.
+async fn tidy(fleet: &Fleet, partition: PartitionId) -> Option<()> {
+    let voters = fleet.stack.voters(fleet, partition).await?;
     for machine in fleet.machines() {
         let hosted = fleet.on(machine, |node| async move { node.cluster.hosted().await }).await?;
         (hosted.contains(&partition) == voters.contains(&fleet.id(machine))).then_some(())?;

@@ -15,6 +15,8 @@ use crate::world::Dice;
 pub enum Workload {
     /// At `kv::Transaction`, with replicas moved by hand.
     Kv,
+    /// The same, on tenants that are split, split again and merged.
+    Split,
     /// At the PostgreSQL protocol, on whole nodes, whose control plane moves the replicas.
     Sql,
 }
@@ -26,6 +28,8 @@ pub struct Scenario {
     /// Of each tenant.
     pub replicas: usize,
     pub tenants: usize,
+    /// How many each tenant can use over its life.
+    pub partitions: usize,
     pub keys: Key,
     pub clients: usize,
     /// The longest that a client waits between transactions.
@@ -47,18 +51,24 @@ pub struct Scenario {
 impl Scenario {
     pub fn draw(workload: Workload, dice: &Dice) -> Scenario {
         let (machines, replicas) = dice.pick(&[(3, 3), (3, 3), (4, 3), (4, 3), (5, 3), (6, 5)]);
+        let splits = workload == Workload::Split;
+        let mut faults = dice.several(1 + dice.below(Fault::ALL.len()), Fault::ALL);
+        if splits {
+            faults.extend(vec![Fault::Relayout; dice.below(2 + faults.len() / 2)]);
+        }
         Scenario {
             workload,
             machines,
             // The control plane always keeps three.
             replicas: if workload == Workload::Sql { 3 } else { replicas },
-            tenants: 1 + dice.below(3),
+            tenants: 1 + dice.below(if splits { 2 } else { 3 }),
+            partitions: if splits { 2 + dice.below(6) } else { 1 },
             keys: dice.pick(&[2, 4, 8, 16]),
             clients: 2 + dice.below(6),
             pause_max: Duration::from_millis(dice.pick(&[100, 400, 2000])),
             hasty_odds: 20,
             bulk_loads: dice.pick(&[0, 0, 0, 0, 1, 3]),
-            faults: dice.several(1 + dice.below(Fault::ALL.len()), Fault::ALL),
+            faults,
             rounds: 1 + dice.below(3),
             faults_per_round: 2 + dice.below(12),
             fault_gap_max: Duration::from_millis(dice.pick(&[500, 3000, 8000])),

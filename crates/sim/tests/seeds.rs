@@ -16,13 +16,18 @@ fn transactions_survive_faults() {
 }
 
 #[test]
+fn split_tenants_survive_faults() {
+    sweep(Workload::Split, 0..40);
+}
+
+#[test]
 fn whole_nodes_survive_faults() {
     sweep(Workload::Sql, 0..25);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    for workload in [Workload::Kv, Workload::Sql] {
+    for workload in [Workload::Kv, Workload::Split, Workload::Sql] {
         let [first, again, other] = [1, 1, 2].map(|seed| run(workload, seed, true));
         assert_eq!(first.fingerprint, again.fingerprint);
         assert!(first.trace == again.trace && first.trace.contains("a transaction commits"));

@@ -1,9 +1,8 @@
 //! What runs on each node, and how clients and operators reach it.
 
 mod kv;
-mod kv_service;
+
 mod sql;
-mod sql_session;
 
 use std::sync::Arc;
 
@@ -17,9 +16,11 @@ use rookery_storage::{Log, Store};
 use crate::fleet::Fleet;
 use crate::scenario::{Scenario, Workload};
 
+pub use kv::Cut;
+
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
-        Workload::Kv => Box::new(kv::KvStack::new(scenario)),
+        Workload::Kv | Workload::Split => Box::new(kv::KvStack::new(scenario)),
         Workload::Sql => Box::new(sql::SqlStack::new(scenario.tenants)),
     }
 }
@@ -44,17 +45,18 @@ pub trait Stack: Send + Sync {
     /// Creates the tenants, on a fleet that has just started.
     async fn found(&self, fleet: &Arc<Fleet>);
 
-    fn partition(&self, tenant: usize) -> PartitionId;
+    /// All that exist for the tenant, whether or not they hold rows.
+    fn partitions(&self, tenant: usize) -> Vec<PartitionId>;
 
     fn session(&self, fleet: &Arc<Fleet>, tenant: usize) -> Box<dyn Session>;
 
-    async fn voters(&self, fleet: &Fleet, tenant: usize) -> Option<Vec<NodeId>>;
+    async fn voters(&self, fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>>;
 
-    /// Asks that the tenant's voters be `voters`, and that `lead` lead them.
+    /// Asks that the partition's voters be `voters`, and that `lead` lead them.
     async fn reshape(
         &self,
         fleet: &Fleet,
-        tenant: usize,
+        partition: PartitionId,
         voters: Vec<NodeId>,
         lead: Option<NodeId>,
     ) -> Option<()>;
@@ -62,8 +64,27 @@ pub trait Stack: Send + Sync {
     /// Says that a disk is gone for good.
     async fn forget(&self, fleet: &Fleet, node: NodeId) -> Option<()>;
 
-    /// Replaces the tenant's replicas on disks that are gone. Succeeds once there are none.
-    async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
+    /// Replaces the replicas on disks that are gone. Succeeds once there are none.
+    async fn repair(&self, fleet: &Fleet, partition: PartitionId) -> Option<()>;
+
+    /// Ignored while another split is under way, and by a stack whose tenants stay whole.
+    fn order_split(&self, _tenant: usize, _cut: Cut) {}
+
+    /// Succeeds once the last split that was ordered is done.
+    async fn pursue_split(&self, _fleet: &Fleet, _tenant: usize) -> Option<()> {
+        Some(())
+    }
+
+    /// Succeeds once nothing is open or prepared, and asserts that the partitions then hold these
+    /// many rows and witnesses and no strays. It is for a stack that can see inside them.
+    async fn check_remains(
+        &self,
+        _fleet: &Fleet,
+        _tenant: usize,
+        _counts: [usize; 2],
+    ) -> Option<()> {
+        Some(())
+    }
 }
 
 /// One client's way to one tenant. After a failure, or a call that was dropped, comes `abandon`.

@@ -13,8 +13,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_runtime::{
-    CallError, Caller, Env, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo, Service, ServiceId,
-    SharedNetwork,
+    CallError, Caller, Env, Link, MESSAGE_BYTES_MAX, Moment, Network, NodeId, NodeInfo, Service,
+    ServiceId, SharedNetwork,
 };
 
 use super::{Process, World};
@@ -67,7 +67,7 @@ struct End {
     peer: Arc<Port>,
     near: Link,
     far: Link,
-    heard: Duration,
+    heard: Moment,
 }
 
 impl Wires {
@@ -98,7 +98,7 @@ impl Wires {
         let port =
             Arc::new(Port { wires: self.clone(), machine, info, process, services, connections });
         self.state.lock().ports.insert(machine, port.clone());
-        let (near, far, heard) = (Link::default(), Link::default(), self.world.now());
+        let (near, far, heard) = (Link::default(), Link::default(), port.process.now());
         port.connections.lock().insert(port.info.id, End { peer: port.clone(), near, far, heard });
         Arc::new(Handle(port))
     }
@@ -178,12 +178,12 @@ impl Port {
     }
 
     fn connect(self: &Arc<Self>, peer: &Arc<Port>) {
-        let (mine, theirs, heard) = (Link::default(), Link::default(), self.wires.world.now());
+        let (mine, theirs, heard) = (Link::default(), Link::default(), peer.process.now());
         let end = End { peer: self.clone(), near: theirs.clone(), far: mine.clone(), heard };
         if let Some(replaced) = peer.connections.lock().insert(self.info.id, end) {
             peer.sever_soon(&replaced.near);
         }
-        let end = End { peer: peer.clone(), near: mine, far: theirs, heard };
+        let end = End { peer: peer.clone(), near: mine, far: theirs, heard: self.process.now() };
         self.connections.lock().insert(peer.info.id, end);
     }
 
@@ -201,7 +201,7 @@ impl Port {
         if self.process.is_paused() {
             return;
         }
-        let now = self.wires.world.now();
+        let now = self.process.now();
         for end in self.connections.lock().values_mut() {
             if Arc::ptr_eq(&end.peer, self) || (end.peer.is_heard_by(self) && !end.far.is_broken())
             {

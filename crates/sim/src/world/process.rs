@@ -28,8 +28,11 @@ pub struct Process {
 struct State {
     alive: bool,
     paused: bool,
+    frozen: bool,
     job_time_max: Duration,
     wall_clock_error_micros: i64,
+    /// How long the steady clock has stood still.
+    frozen_for: Duration,
 }
 
 impl Process {
@@ -37,7 +40,14 @@ impl Process {
 
     pub fn new(world: &Arc<World>, name: String) -> Arc<Process> {
         let job_time_max = Process::JOB_TIME_USUAL;
-        let state = State { alive: true, paused: false, job_time_max, wall_clock_error_micros: 0 };
+        let state = State {
+            alive: true,
+            paused: false,
+            frozen: false,
+            job_time_max,
+            wall_clock_error_micros: 0,
+            frozen_for: Duration::ZERO,
+        };
         Arc::new_cyclic(|me| Process {
             name,
             world: world.clone(),
@@ -64,11 +74,22 @@ impl Process {
     }
 
     pub fn is_paused(&self) -> bool {
-        self.state.lock().paused
+        let state = self.state.lock();
+        state.paused || state.frozen
     }
 
     pub fn set_paused(&self, paused: bool) {
         self.state.lock().paused = paused;
+        self.world.unpark();
+    }
+
+    /// A pause that the process cannot notice, as when its virtual machine is suspended.
+    pub async fn freeze(&self, duration: Duration) {
+        if !std::mem::replace(&mut self.state.lock().frozen, true) {
+            self.world.sleep(duration).await;
+            let mut state = self.state.lock();
+            (state.frozen, state.frozen_for) = (false, state.frozen_for + duration);
+        }
         self.world.unpark();
     }
 
@@ -98,7 +119,10 @@ impl Process {
 
 impl Env for Process {
     fn now(&self) -> Moment {
-        Moment(self.steady_start + self.world.now() * self.steady_percent / 100)
+        Moment(
+            self.steady_start
+                + (self.world.now() - self.state.lock().frozen_for) * self.steady_percent / 100,
+        )
     }
 
     fn wall_clock(&self) -> UnixMicros {

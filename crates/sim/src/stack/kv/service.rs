@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_cluster::LeaderService;
 use rookery_coordinator::{Begun, Coordinator};
+use rookery_history::{Answer, Step};
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_runtime::{Caller, NodeId, SharedEnv, format};
@@ -17,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::steps::{ROWS, Running, WITNESSES};
-use crate::history::{Answer, Step};
 
 /// Ends a transaction whose rollback overtook its first step.
 const IDLE_MAX: Duration = Duration::from_secs(20);

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use rookery_history::{Answer, Counter, Failure, LISTS, Row, Status, Step};
 use tokio::sync::oneshot;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use super::Listing;
 use crate::fleet::Fleet;
-use crate::history::{Answer, Counter, Failure, LISTS, Row, Status, Step};
 use crate::stack::Session;
 
 /// A list is text: each item, followed by a space.

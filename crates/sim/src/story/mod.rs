@@ -1,18 +1,21 @@
 //! Scripted faults. Each script in `stories/` must read the same under several schedules, and its
 //! history is audited and checked like that of any run.
 //!
-//! A story has four machines and one tenant, with rows 0 and 1. Its replicas start on machines 0, 1
+//! A story has four machines and one tenant, with rows 0, 1 and 2. Its replicas start on machines 0, 1
 //! and 2, and 0 leads. After a fault it waits two seconds before it expects an answer, since a request
 //! sent down a link that is not yet known to be dead is rightly refused.
 //!
 //! Run with `UPDATE_GOLDENFILES=1` to rewrite a script, and review the difference.
+
+mod crash_points;
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_history::{Answer, AttemptId, Failure, Key, Mark, Step};
+use rookery_history::{Answer, AttemptId, Counter, Failure, Key, Mark, Step};
+use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 use tokio::sync::{Mutex, oneshot};
 
@@ -20,9 +23,13 @@ use crate::client::{Client, Crowd};
 use crate::fleet::{Disk, Fleet};
 use crate::run;
 use crate::scenario::{Scenario, Workload};
+use crate::stack::Cut;
 use crate::trace::{self, Trace};
 use crate::world::{Process, World};
 
+const HOME: PartitionId = PartitionId(1);
+/// Of the home and the two partitions that a split adds, each with its leader first.
+const PLACES: [[usize; 3]; 3] = [[0, 1, 2], [1, 2, 0], [2, 0, 1]];
 const SCHEDULES: u64 = 8;
 /// Above the marks that scripts use.
 const BIRTH: Mark = 1000;
@@ -31,11 +38,15 @@ const BIRTH: Mark = 1000;
 enum Command {
     /// A statement that commits by itself, entering by the machine `via`.
     Append(Key, Mark, #[arg(key = "via")] usize),
-    Read(Key, #[arg(key = "via")] usize),
-    /// These five are the steps of a named transaction.
+    Read(Key, #[arg(key = "via")] usize, #[arg(key = "list", optional)] usize),
+    /// What became of a transaction that has drawn an id.
+    Ask(String, #[arg(key = "via")] usize),
+    /// These seven are the steps of a named transaction.
     Begin(String, #[arg(key = "via")] usize),
     Get(String, Key),
-    Put(String, Key, Mark),
+    Put(String, Key, Mark, #[arg(key = "list", optional)] usize),
+    DrawId(String),
+    Claim(String, u32),
     /// Sends the commit, and goes on.
     Commit(String),
     Outcome(String),
@@ -49,6 +60,11 @@ enum Command {
     /// Forgets the disk that was wiped, and replaces its replica.
     Repair,
     Move(Vec<usize>),
+    /// Gives row `n` a partition of its own, led by machine `n`.
+    Split,
+    Merge,
+    AwaitSplit,
+    Cut(usize, usize),
     /// Nothing gets from the machine to any other, or from any other to it.
     Mute(usize),
     Deafen(usize),
@@ -61,6 +77,7 @@ struct Stage {
     crowd: Arc<Crowd>,
     open: BTreeMap<String, (AttemptId, Client)>,
     committing: BTreeMap<String, oneshot::Receiver<Result<(), Failure>>>,
+    ids: BTreeMap<String, Step>,
     outside: Arc<Process>,
     backup: Option<Disk>,
     wiped: Option<NodeId>,
@@ -69,17 +86,26 @@ struct Stage {
 fn tell(outcome: Result<Answer, Failure>) -> String {
     match outcome {
         Ok(Answer::Rows(rows)) => {
-            format!("row {} is {:?}\n", rows[0].key, rows[0].lists[0].as_deref().unwrap())
+            format!("row {} is {:?}\n", rows[0].key, rows[0].lists.iter().flatten().next().unwrap())
         }
+        Ok(Answer::Status(status)) => format!("its status is {status:?}\n"),
         Ok(_) => "committed\n".into(),
+        Err(Failure::AlreadyCommitted) => "the key is taken\n".into(),
         Err(Failure::Unknown) => "outcome unknown\n".into(),
         Err(_) => "refused\n".into(),
     }
 }
 
-async fn reshape(fleet: &Fleet, machines: &[usize]) {
+async fn reshape(fleet: &Fleet, partition: PartitionId, machines: &[usize]) {
     let voters: Vec<NodeId> = machines.iter().map(|&machine| fleet.id(machine)).collect();
-    fleet.insist("move", || fleet.stack.reshape(fleet, 0, voters.clone(), Some(voters[0]))).await;
+    fleet
+        .insist("move", || fleet.stack.reshape(fleet, partition, voters.clone(), Some(voters[0])))
+        .await;
+}
+
+async fn split(fleet: &Fleet, slots: Vec<u8>) {
+    fleet.stack.order_split(0, Cut::by_row(slots));
+    fleet.insist("split", || fleet.stack.pursue_split(fleet, 0)).await;
 }
 
 impl Stage {
@@ -87,16 +113,18 @@ impl Stage {
         let fleet = &crowd.fleet;
         run::start(fleet).await;
         fleet.stack.found(fleet).await;
-        reshape(fleet, &[0, 1, 2]).await;
+        for (partition, machines) in fleet.stack.partitions(0).into_iter().zip(PLACES) {
+            reshape(fleet, partition, &machines).await;
+        }
         let mut client = Client::new(&crowd, 0);
         let attempt = client.begin(false);
-        for key in [0, 1] {
+        for key in [0, 1, 2] {
             client.step(Step::Insert { key, birth: BIRTH + Mark::from(key) }).await.unwrap();
         }
         client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.unwrap();
         client.commit().await.unwrap();
-        let (open, committing) = Default::default();
-        Stage { crowd, open, committing, outside, backup: None, wiped: None }
+        let (open, committing, ids) = Default::default();
+        Stage { crowd, open, committing, ids, outside, backup: None, wiped: None }
     }
 
     fn client(&self, via: usize) -> Client {
@@ -106,18 +134,33 @@ impl Stage {
     }
 
     async fn play(&mut self, command: Command) -> String {
-        let get = |key| Step::Get { key, lists: [true, false] };
-        let append = |key, mark| Step::Append { key, list: 0, mark };
+        let get = |key, list| Step::Get { key, lists: [list == 0, list == 1] };
+        let append = |key, list, mark| Step::Append { key, list, mark };
         match command {
             Command::Append(key, mark, via) => {
-                tell(self.client(via).alone(append(key, mark)).await)
+                tell(self.client(via).alone(append(key, 0, mark)).await)
             }
-            Command::Read(key, via) => tell(self.client(via).alone(get(key)).await),
+            Command::Read(key, via, list) => tell(self.client(via).alone(get(key, list)).await),
+            Command::Ask(name, via) => tell(self.client(via).alone(self.ids[&name].clone()).await),
+            Command::DrawId(name) => {
+                let (attempt, client) = self.open.get_mut(&name).unwrap();
+                let Ok(Answer::Number(id)) = client.step(Step::Draw(Counter::TransactionId)).await
+                else {
+                    panic!("no id")
+                };
+                self.ids.insert(name, Step::AskStatus { attempt: *attempt, id });
+                String::new()
+            }
+            Command::Claim(name, key) => {
+                let claimed =
+                    self.open.get_mut(&name).unwrap().1.step(Step::ClaimIdempotencyKey(key)).await;
+                claimed.map_or_else(|failure| tell(Err(failure)), |_| String::new())
+            }
             Command::Get(name, key) => {
-                tell(self.open.get_mut(&name).unwrap().1.step(get(key)).await)
+                tell(self.open.get_mut(&name).unwrap().1.step(get(key, 0)).await)
             }
-            Command::Put(name, key, mark) => {
-                tell(self.open.get_mut(&name).unwrap().1.step(append(key, mark)).await)
+            Command::Put(name, key, mark, list) => {
+                tell(self.open.get_mut(&name).unwrap().1.step(append(key, list, mark)).await)
             }
             Command::Begin(name, via) => {
                 let mut client = self.client(via);
@@ -159,9 +202,17 @@ impl Stage {
             Command::Wipe(machine) => self.wiped = Some(fleet.wipe(machine)),
             Command::Repair => {
                 fleet.stack.forget(fleet, self.wiped.unwrap()).await.unwrap();
-                fleet.insist("repair", || fleet.stack.repair(fleet, 0)).await;
+                for partition in fleet.stack.partitions(0) {
+                    fleet.insist("repair", || fleet.stack.repair(fleet, partition)).await;
+                }
             }
-            Command::Move(machines) => reshape(fleet, &machines).await,
+            Command::Move(machines) => reshape(fleet, HOME, &machines).await,
+            Command::Split => split(fleet, vec![0, 1, 2]).await,
+            Command::Merge => split(fleet, vec![0]).await,
+            Command::AwaitSplit => {
+                fleet.insist("split", || fleet.stack.pursue_split(fleet, 0)).await
+            }
+            Command::Cut(from, to) => fleet.wires.cut(from, to),
             Command::Mute(machine) => {
                 others(machine).for_each(|other| fleet.wires.cut(machine, other))
             }
@@ -182,13 +233,19 @@ impl Stage {
         let (fleet, mut lines) = (&self.crowd.fleet, String::new());
         for machine in fleet.machines() {
             let status = fleet.on(machine, |node| async move { node.cluster.status().await }).await;
+            let hosted = fleet
+                .on(machine, |node| async move { node.cluster.hosted().await })
+                .await
+                .unwrap_or_default();
             let awaited = status.iter().flat_map(|it| &it.awaited).map(|&id| fleet.machine_of(id));
             let mut awaited: Vec<_> =
                 awaited.map(|it| it.map_or("a lost disk".into(), |it| it.to_string())).collect();
             awaited.sort();
             let state = match status {
                 None => "is down".into(),
-                Some(status) if status.caught_up && status.replicas == 0 => "holds nothing".into(),
+                Some(status) if status.caught_up && !hosted.contains(&HOME) => {
+                    "holds nothing".into()
+                }
                 Some(status) if status.caught_up => "has caught up".into(),
                 Some(_) => format!("waits for {}", awaited.join(" and ")),
             };
@@ -211,9 +268,16 @@ impl goldenscript::Runner for Runner {
         command: &Command,
         _: &goldenscript::Context,
     ) -> Result<String, Box<dyn Error>> {
-        let (stage, command) = (self.stage.clone(), command.clone());
-        let play = async move { stage.lock().await.play(command).await };
-        Ok(self.outside.world.block_on(&self.outside, play))
+        Ok(self.play(command.clone()))
+    }
+}
+
+impl Runner {
+    fn play(&self, command: Command) -> String {
+        let stage = self.stage.clone();
+        self.outside
+            .world
+            .block_on(&self.outside, async move { stage.lock().await.play(command).await })
     }
 }
 
@@ -227,28 +291,35 @@ impl Drop for TellOnFailure {
     }
 }
 
+/// Sets a stage, lets `act` play on it, and then audits and checks all that happened.
+fn perform<T>(seed: u64, act: impl FnOnce(&mut Runner) -> T) -> T {
+    let world = World::new(seed);
+    let (trace, _recording) = trace::record(&world, true);
+    let _told = TellOnFailure(trace);
+    let drawn = Scenario::draw(Workload::Kv, &world.dice);
+    let scenario = Scenario {
+        machines: 4,
+        replicas: 3,
+        tenants: 1,
+        partitions: 3,
+        keys: 3,
+        hasty_odds: 0,
+        ..drawn
+    };
+    let (outside, crowd) = run::populate(&world, scenario);
+    let stage = world.block_on(&outside, Stage::set(outside.clone(), crowd.clone()));
+    let result = act(&mut Runner { outside: outside.clone(), stage: Arc::new(Mutex::new(stage)) });
+    let audited = crowd.clone();
+    world.block_on(&outside, async move { run::audit(&audited).await });
+    let verdict = crowd.ledger().history.check();
+    verdict.unwrap_or_else(|anomaly| panic!("{}", crowd.ledger().history.explain(&anomaly)));
+    run::end(&crowd.fleet);
+    result
+}
+
 fn story(name: &str) {
     for seed in 0..SCHEDULES {
-        let world = World::new(seed);
-        let (trace, _recording) = trace::record(&world, true);
-        let _told = TellOnFailure(trace);
-        let drawn = Scenario::draw(Workload::Kv, &world.dice);
-        let scenario =
-            Scenario { machines: 4, replicas: 3, tenants: 1, keys: 2, hasty_odds: 0, ..drawn };
-        let (outside, crowd) = run::populate(&world, scenario);
-        let stage = Arc::new(Mutex::new(
-            world.block_on(&outside, Stage::set(outside.clone(), crowd.clone())),
-        ));
-        goldenscript::run(
-            &mut Runner { outside: outside.clone(), stage },
-            format!("stories/{name}"),
-        )
-        .unwrap();
-        let audited = crowd.clone();
-        world.block_on(&outside, async move { run::audit(&audited).await });
-        let verdict = crowd.ledger().history.check();
-        verdict.unwrap_or_else(|anomaly| panic!("{}", crowd.ledger().history.explain(&anomaly)));
-        run::end(&crowd.fleet);
+        perform(seed, |runner| goldenscript::run(runner, format!("stories/{name}")).unwrap());
     }
 }
 
@@ -272,4 +343,9 @@ stories! {
     debt_to_a_lost_log
     removed_while_away
     removal_outlives_a_power_cut
+    doomed_reader
+    commit_in_doubt
+    reader_gives_way
+    two_columns_of_one_row
+    outcomes_survive_moves
 }

@@ -222,10 +222,24 @@ impl Binder<'_> {
         if !matches!(function.result, Type::Text | Type::Json | Type::Jsonb) {
             return Ok(arguments);
         }
-        for ty in function.arguments.iter_mut().filter(|ty| is_named(**ty)) {
-            *ty = if ty.is_array() { array_of(Type::Text)? } else { Type::Text };
+        let arguments = arguments.into_iter().map(|argument| self.with_names(argument));
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        function.arguments = arguments.iter().map(|argument| argument.ty).collect();
+        Ok(arguments)
+    }
+
+    fn with_names(&mut self, expr: Expr) -> Result<Expr> {
+        match expr.as_apply() {
+            _ if is_named(expr.ty) && expr.ty.is_array() => {
+                self.convert(expr, array_of(Type::Text)?)
+            }
+            _ if is_named(expr.ty) => self.convert(expr, Type::Text),
+            Some((Op::Row { names, types }, fields)) if types.iter().copied().any(is_named) => {
+                let fields = fields.iter().map(|field| self.with_names(field.clone()));
+                Ok(Expr::named_row(fields.collect::<Result<_>>()?, names.clone()))
+            }
+            _ => Ok(expr),
         }
-        self.convert_all(arguments, &function.arguments)
     }
 }
 

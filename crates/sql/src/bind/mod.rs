@@ -207,7 +207,7 @@ impl<'a> Binder<'a> {
     }
 
     /// The catalog and the search path that names are looked up in just now.
-    fn names(&self) -> Names<'_> {
+    fn names(&self) -> Names<'_, '_> {
         let of_view = self.view.as_deref().map(|view| (&view.0, &*view.1));
         let (catalog, search_path) = of_view.unwrap_or((self.catalog, self.search_path));
         Names { catalog, search_path }

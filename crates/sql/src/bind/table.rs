@@ -84,7 +84,7 @@ impl Binder<'_> {
         }
     }
 
-    fn system_table(&self, name: &RangeVar) -> Option<&'static SystemTable> {
+    pub fn system_table(&self, name: &RangeVar) -> Option<&'static SystemTable> {
         match self.names().resolve(&name.schemaname, &name.relname) {
             Ok(Class::System(table)) => Some(table),
             _ => None,

@@ -93,6 +93,18 @@ impl Dump {
 
 fn select_from_table(binder: &mut Binder<'_>, copy: &ast::CopyStmt) -> Result<ast::SelectStmt> {
     let name = tree::given(copy.relation.as_ref())?;
+    let select = |columns: Vec<&str>| {
+        let from_clause = vec![Node { node: Some(NodeEnum::RangeVar(name.clone())) }];
+        ast::SelectStmt {
+            from_clause,
+            ..tree::select_of(columns.into_iter().map(tree::column_ref))
+        }
+    };
+    match binder.system_table(name) {
+        Some(_) if !copy.attlist.is_empty() => return Ok(select(tree::names(&copy.attlist))),
+        Some(table) => return Ok(select(table.columns.iter().map(|column| column.name).collect())),
+        None => {}
+    }
     let table = binder.table(name).map_err(|mut error| {
         if error.state == SqlState::FEATURE_NOT_SUPPORTED {
             let message = format!("cannot copy from view \"{}\"", name.relname);
@@ -100,10 +112,8 @@ fn select_from_table(binder: &mut Binder<'_>, copy: &ast::CopyStmt) -> Result<as
         }
         error
     })?;
-    let targets = super::positions(&table, copy)?.into_iter();
-    let targets = targets.map(|position| tree::column_ref(&table.columns[position].name));
-    let from_clause = vec![Node { node: Some(NodeEnum::RangeVar(name.clone())) }];
-    Ok(ast::SelectStmt { from_clause, ..tree::select_of(targets) })
+    let positions = super::positions(&table, copy)?.into_iter();
+    Ok(select(positions.map(|position| &*table.columns[position].name).collect()))
 }
 
 impl CopyOut {

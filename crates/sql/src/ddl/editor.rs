@@ -12,6 +12,7 @@ use crate::Context;
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Entry, Oid, Relation, Table};
 use crate::error::KvResult;
+use crate::system::{Class, Names};
 
 /// A tenant's whole schema is in its leader's memory, and is copied for every change.
 const ENTRIES_MAX: usize = 20_000;
@@ -175,10 +176,17 @@ pub fn find<'a>(
     name: &ast::RangeVar,
 ) -> Result<Relation<'a>> {
     refuse_other_database(context, name)?;
+    let names = Names { catalog, search_path: context.search_path() };
     if !name.schemaname.is_empty() {
-        catalog.require_schema(&name.schemaname)?;
+        names.require_schema(&name.schemaname)?;
     }
-    catalog.resolve(context.search_path(), &name.schemaname, &name.relname)
+    match names.resolve(&name.schemaname, &name.relname)? {
+        Class::Own(relation) => Ok(relation),
+        Class::System(table) => {
+            let message = format!("must be owner of table {}", table.name);
+            Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+        }
+    }
 }
 
 pub fn refuse_other_database(context: &Context<'_>, name: &ast::RangeVar) -> Result<()> {

@@ -33,9 +33,9 @@ pub(super) struct Attribute<'a> {
 
 /// What names mean to a session.
 #[derive(Clone, Copy)]
-pub struct Names<'a> {
+pub struct Names<'a, 'p> {
     pub catalog: &'a Catalog,
-    pub search_path: &'a [String],
+    pub search_path: &'p [String],
 }
 
 impl<'a> Class<'a> {
@@ -177,12 +177,12 @@ pub(super) fn number(id: ColumnId) -> i16 {
 }
 
 impl Context<'_> {
-    pub(super) fn names(&self) -> Names<'_> {
+    pub(super) fn names(&self) -> Names<'_, '_> {
         Names { catalog: self.catalog(), search_path: self.search_path() }
     }
 }
 
-impl<'a> Names<'a> {
+impl<'a, 'p> Names<'a, 'p> {
     /// Looks a name up in `schema`, or along the search path if `schema` is empty.
     pub fn resolve(self, schema: &str, name: &str) -> Result<Class<'a>> {
         let found = match schema {
@@ -193,14 +193,14 @@ impl<'a> Names<'a> {
     }
 
     /// The search path, which begins with `pg_catalog` unless it names it.
-    fn searched(self) -> impl Iterator<Item = &'a str> {
+    fn searched(self) -> impl Iterator<Item = &'p str> {
         let named = self.search_path.iter().map(String::as_str);
         let implicit = Some("pg_catalog").filter(|own| !named.clone().any(|name| name == *own));
         implicit.into_iter().chain(named)
     }
 
     /// Those of the search path that exist, with or without one that it only implies.
-    pub(super) fn schemas_searched(self, implicit: bool) -> impl Iterator<Item = &'a str> {
+    pub(super) fn schemas_searched(self, implicit: bool) -> impl Iterator<Item = &'p str> {
         let is_named = move |schema: &str| self.search_path.iter().any(|name| name == schema);
         self.searched()
             .filter(move |name| self.schema_named(name).is_some() && (implicit || is_named(name)))
@@ -228,7 +228,7 @@ impl<'a> Names<'a> {
         system.map(|schema| schema.0).or_else(|| self.catalog.schema_named(name))
     }
 
-    pub(super) fn require_schema(self, name: &str) -> Result<Oid> {
+    pub fn require_schema(self, name: &str) -> Result<Oid> {
         self.schema_named(name).map_or_else(|| self.catalog.require_schema(name), Ok)
     }
 

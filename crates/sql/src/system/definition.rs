@@ -122,7 +122,7 @@ pub fn constraint(
     rule + timing + if constraint.is_validated() { "" } else { " NOT VALID" }
 }
 
-fn references(names: Names<'_>, table: &Table, key: &ForeignKey) -> String {
+fn references(names: Names<'_, '_>, table: &Table, key: &ForeignKey) -> String {
     let parent = names.catalog.table(key.parent);
     let name = names.shortest(Class::Own(Relation::Table(parent)));
     let mut text = format!("REFERENCES {name}({})", columns(parent, &key.parent_columns));
@@ -162,7 +162,7 @@ pub fn view(context: &Context<'_>, class: Class<'_>) -> Option<String> {
     }
 }
 
-fn restated(names: Names<'_>, view: &View) -> Result<String> {
+fn restated(names: Names<'_, '_>, view: &View) -> Result<String> {
     let then = names.catalog.as_seen_by(view);
     let mut sql = formula::rewrite_relations(&view.sql, |schema, name, has_alias| {
         let oid = then.find(&view.search_path, schema, name)?.oid();
@@ -195,7 +195,7 @@ fn restated(names: Names<'_>, view: &View) -> Result<String> {
 }
 
 /// What gives a source's columns as they were, and whether that goes by another name.
-fn source_now(names: Names<'_>, source: &ViewSource) -> Option<(String, bool)> {
+fn source_now(names: Names<'_, '_>, source: &ViewSource) -> Option<(String, bool)> {
     let relation = names.catalog.relation(source.oid)?;
     let now: Vec<(ColumnId, &str)> = match relation {
         Relation::Table(table) => {

@@ -107,7 +107,7 @@ impl Context<'_> {
     }
 }
 
-impl Names<'_> {
+impl Names<'_, '_> {
     /// Reads a number, or a name as it would be written in SQL. Only a session knows its roles.
     pub fn oid_named(self, text: &str, ty: Type) -> Result<Oid> {
         match (number(text), ty) {

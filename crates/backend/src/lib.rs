@@ -45,6 +45,7 @@ pub struct Backend {
 impl Backend {
     /// Serves [`ServiceId::Backend`] for every partition that this node leads.
     pub fn start(cluster: &Arc<Cluster>, coordinator: Arc<Coordinator>) {
+        coordinator.evaluate_with(rookery_sql::evaluate_fragment);
         let env = cluster.env().clone();
         let backend = Backend { shelf: Shelf::new(env.clone()), env, coordinator };
         cluster.serve(ServiceId::Backend, Arc::new(backend));

@@ -12,7 +12,7 @@
 //!
 //! Rows move by the same transactions (`relayout`, `mover`), so a move needs no recovery of its own.
 //!
-//! Left out: filters and aggregates are not pushed down, and a transaction keeps its first anchor,
+//! Left out: a transaction keeps its first anchor,
 //! so a later statement whose rows lie elsewhere pays a round trip for each read.
 
 mod commit;
@@ -30,7 +30,7 @@ mod split;
 mod tenant;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,16 +57,23 @@ pub struct Coordinator {
     sites: Mutex<BTreeMap<PartitionId, Arc<site::Site>>>,
     /// The split transactions that are anchored on this node.
     anchored: Mutex<BTreeMap<Owner, Weak<snapshot::Cell>>>,
+    evaluator: OnceLock<kv::Evaluator>,
 }
 
 impl Coordinator {
     pub fn start(cluster: &Arc<Cluster>) -> Arc<Coordinator> {
-        let (env, (sites, anchored)) = (cluster.env().clone(), Default::default());
-        let coordinator = Arc::new(Coordinator { cluster: cluster.clone(), env, sites, anchored });
+        let (env, (sites, anchored, evaluator)) = (cluster.env().clone(), Default::default());
+        let coordinator =
+            Arc::new(Coordinator { cluster: cluster.clone(), env, sites, anchored, evaluator });
         let service = Arc::new(participant::Services(coordinator.clone()));
         cluster.serve(ServiceId::Participant, service.clone());
         cluster.network().serve(ServiceId::Coordinator, service);
         coordinator
+    }
+
+    /// Says who runs the fragments that scans bring along, which this crate cannot read.
+    pub fn evaluate_with(&self, evaluator: kv::Evaluator) {
+        self.evaluator.get_or_init(|| evaluator);
     }
 
     /// Asks a partition's leader, and says which node that was.

@@ -12,6 +12,8 @@ use crate::party::Party;
 pub(crate) struct Merge {
     /// The scan as it was last handed back.
     expected: Scan,
+    /// What each partition sifts its rows with.
+    fragment: Option<Vec<u8>>,
     sources: Vec<Source>,
 }
 
@@ -22,16 +24,21 @@ struct Source {
 }
 
 impl Merge {
-    pub fn new(scan: &Scan, owners: &[PartitionId]) -> Merge {
+    pub fn new(scan: &Scan, fragment: Option<&[u8]>, owners: &[PartitionId]) -> Merge {
         let source =
             |&partition| Source { partition, rows: VecDeque::new(), rest: scan.range.clone() };
-        Merge { expected: scan.clone(), sources: owners.iter().map(source).collect() }
+        Merge {
+            expected: scan.clone(),
+            fragment: fragment.map(<[u8]>::to_vec),
+            sources: owners.iter().map(source).collect(),
+        }
     }
 
-    pub fn continues(&self, scan: &Scan) -> bool {
+    pub fn continues(&self, scan: &Scan, fragment: Option<&[u8]>) -> bool {
         let Scan { index, range, direction, access, sees, .. } = &self.expected;
         (index, range, direction, access, sees)
             == (&scan.index, &scan.range, &scan.direction, &scan.access, &scan.sees)
+            && self.fragment.as_deref() == fragment
     }
 
     pub fn scan(&self) -> &Scan {
@@ -85,7 +92,11 @@ impl Merge {
         let at_once = if scan.access.writes().is_empty() { usize::MAX } else { 1 };
         for sources in dry.chunks_mut(at_once) {
             let op = |it: &&mut Source| {
-                (it.partition, Op::Scan(Scan { range: it.rest.clone(), ..scan.clone() }))
+                let scan = Scan { range: it.rest.clone(), ..scan.clone() };
+                match &self.fragment {
+                    Some(fragment) => (it.partition, Op::Evaluate(scan, fragment.clone().into())),
+                    None => (it.partition, Op::Scan(scan)),
+                }
             };
             let answers = party.call_each(sources.iter().map(op).collect()).await?;
             for (source, answer) in sources.iter_mut().zip(answers) {

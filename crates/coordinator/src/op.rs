@@ -11,6 +11,8 @@ use rookery_transaction::LocalTransaction;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::Coordinator;
+
 /// Goes to every part of a transaction, in order, and cannot fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Mark {
@@ -29,6 +31,8 @@ pub(crate) enum Op {
     /// Like `Get` if the row is here. If it is not, the answer is `Flag(false)` and nothing is locked.
     Find(Lookup),
     Scan(Scan),
+    /// A scan whose rows go through a fragment: see [`kv::Spread`].
+    Evaluate(Scan, ByteBuf),
     Lock(Lookup, Wait),
     LockRange(IndexId, KeyRange, Access),
     Insert {
@@ -122,9 +126,9 @@ impl Op {
     /// Whether it may take a lock. A `Find` is known to have only from its answer.
     pub fn locks(&self) -> bool {
         match self {
-            Op::Get(Lookup { access, .. }) | Op::Scan(Scan { access, .. }) => {
-                *access != Access::UNLOCKED
-            }
+            Op::Get(Lookup { access, .. })
+            | Op::Scan(Scan { access, .. })
+            | Op::Evaluate(Scan { access, .. }, _) => *access != Access::UNLOCKED,
             Op::Lock(..) | Op::LockRange(..) => true,
             _ => self.writes(),
         }
@@ -163,7 +167,11 @@ impl Op {
         }
     }
 
-    pub async fn apply(self, at: &mut LocalTransaction) -> kv::Result<Answer> {
+    async fn apply(
+        self,
+        at: &mut LocalTransaction,
+        coordinator: &Coordinator,
+    ) -> kv::Result<Answer> {
         let done = |()| Answer::Done;
         if self.glances() {
             at.leader().await_rows().await?;
@@ -182,6 +190,11 @@ impl Op {
                 }
             }
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
+            Op::Evaluate(mut scan, fragment) => {
+                // Without one, the node is still starting.
+                let evaluate = coordinator.evaluator.get().ok_or(kv::Error::LeaderLost)?;
+                Ok(Answer::Rows(evaluate(at, &mut scan, &fragment).await?, scan.range))
+            }
             Op::Lock(it, wait) => {
                 at.lock(it.index, &it.key, it.access, wait).await.map(Answer::Flag)
             }
@@ -229,12 +242,13 @@ impl Op {
         queued: Vec<Op>,
         last: Op,
         at: &mut LocalTransaction,
+        coordinator: &Coordinator,
     ) -> kv::Result<Answer> {
         let mut result = Ok(Answer::Done);
         for op in queued.into_iter().chain([last]) {
             match op {
                 Op::Mark(mark) => mark.apply(at),
-                op if result.is_ok() => result = op.apply(at).await,
+                op if result.is_ok() => result = op.apply(at, coordinator).await,
                 _ => {}
             }
         }

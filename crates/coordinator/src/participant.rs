@@ -138,7 +138,7 @@ impl Coordinator {
             site.admit_guest(caller, transaction);
         }
         let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
-        let answer = Op::apply_all(queued, op, &mut transaction).await;
+        let answer = Op::apply_all(queued, op, &mut transaction, self).await;
         site.return_guest(transaction, self.env.now());
         answer
     }

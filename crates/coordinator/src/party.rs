@@ -107,7 +107,9 @@ impl Member {
             (terms.owner, std::mem::take(&mut self.queue), matches!(op, Op::Find(_)));
         self.queue_bytes = 0;
         let answer = match &mut self.place {
-            Place::Here(transaction) => Ok(Op::apply_all(queued, op, transaction).await),
+            Place::Here(transaction) => {
+                Ok(Op::apply_all(queued, op, transaction, &terms.coordinator).await)
+            }
             Place::At(node) => {
                 let request = Request::Work { owner, join: None, queued, op };
                 terms.coordinator.ask_at(*node, partition, &request).await

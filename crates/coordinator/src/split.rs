@@ -9,8 +9,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Savepoint, Scan, SchemaVersion, Sees,
-    SequenceId, SequenceRule, SequenceState, Transaction, TransactionId, TransactionStatus, Wait,
-    cells,
+    SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId, TransactionStatus,
+    Wait, cells,
 };
 use rookery_layout::{Destination, Layout, Owners, PartitionId};
 use rustc_hash::FxHashMap;
@@ -131,6 +131,44 @@ impl SplitTransaction {
         self.wrote = true;
         self.router.merges.retain(|merge| merge.scan().sees == Sees::EarlierStatements);
         self.enter().await
+    }
+
+    async fn read(&mut self, scan: &mut Scan, fragment: Option<&[u8]>) -> kv::Result<Vec<Pair>> {
+        if scan.range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut party, router) = self.enter().await?;
+        let Scan { index, access, sees, .. } = *scan;
+        if !access.writes().is_empty() {
+            party.intend_to_write().await?;
+        }
+        let owners = router.layout.owners_of_range(index, &scan.range);
+        if router.layout.is_copied(index) {
+            if !router.reads_copy(index, access) {
+                router.route(&owners)?;
+                party
+                    .lock_each(&owners, access, Op::LockRange(index, scan.range.clone(), access))
+                    .await?;
+            }
+            let rows;
+            (rows, scan.range) = party.read_copy(Op::Scan(scan.clone())).await?.into_rows();
+            return Ok(rows);
+        }
+        router.route(&owners)?;
+        let known = router.merges.iter().position(|merge| merge.continues(scan, fragment));
+        let mut merge = known
+            .map_or_else(|| Merge::new(scan, fragment, &owners), |at| router.merges.remove(at));
+        let rows = merge.next(&mut party, scan).await?;
+        if !scan.range.is_empty() {
+            router.merges.truncate(MERGES_MAX - 1);
+            router.merges.insert(0, merge);
+        }
+        if router.may_remember(index, access, sees)
+            && rows.first().is_some_and(|it| router.layout.owners_of_key(index, &it.1.0).len() > 1)
+        {
+            rows.iter().for_each(|(partition, (key, _))| router.remember(index, key, *partition));
+        }
+        Ok(rows.into_iter().map(|(_, row)| row).collect())
     }
 
     pub async fn call_home(&mut self, op: Op) -> kv::Result<Answer> {
@@ -394,41 +432,11 @@ impl Transaction for SplitTransaction {
     }
 
     async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
-        if scan.range.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (mut party, router) = self.enter().await?;
-        let Scan { index, access, sees, .. } = *scan;
-        if !access.writes().is_empty() {
-            party.intend_to_write().await?;
-        }
-        let owners = router.layout.owners_of_range(index, &scan.range);
-        if router.layout.is_copied(index) {
-            if !router.reads_copy(index, access) {
-                router.route(&owners)?;
-                party
-                    .lock_each(&owners, access, Op::LockRange(index, scan.range.clone(), access))
-                    .await?;
-            }
-            let rows;
-            (rows, scan.range) = party.read_copy(Op::Scan(scan.clone())).await?.into_rows();
-            return Ok(rows);
-        }
-        router.route(&owners)?;
-        let known = router.merges.iter().position(|merge| merge.continues(scan));
-        let mut merge =
-            known.map_or_else(|| Merge::new(scan, &owners), |at| router.merges.remove(at));
-        let rows = merge.next(&mut party, scan).await?;
-        if !scan.range.is_empty() {
-            router.merges.truncate(MERGES_MAX - 1);
-            router.merges.insert(0, merge);
-        }
-        if router.may_remember(index, access, sees)
-            && rows.first().is_some_and(|it| router.layout.owners_of_key(index, &it.1.0).len() > 1)
-        {
-            rows.iter().for_each(|(partition, (key, _))| router.remember(index, key, *partition));
-        }
-        Ok(rows.into_iter().map(|(_, row)| row).collect())
+        self.read(scan, None).await
+    }
+
+    fn spread(&mut self) -> Option<&mut dyn Spread> {
+        Some(self)
     }
 
     async fn lock(
@@ -593,5 +601,45 @@ impl Transaction for SplitTransaction {
 
     async fn yield_now(&mut self) {
         self.coordinator.env.yield_now().await;
+    }
+}
+
+#[async_trait]
+impl Spread for SplitTransaction {
+    fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
+        let Router { layout, anchor, .. } = &self.router;
+        !layout.is_copied(index) && layout.owners_of_range(index, range)[..] != [*anchor]
+    }
+
+    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> kv::Result<Vec<Pair>> {
+        self.read(scan, Some(fragment)).await
+    }
+
+    async fn fold(
+        &mut self,
+        scan: &Scan,
+        fragment: &[u8],
+        rests: &mut Vec<KeyRange>,
+    ) -> kv::Result<Vec<Pair>> {
+        // The first call locks the whole range at each partition, so no row can move from one that
+        // has counted it to one that has not.
+        assert!(scan.limit.is_none() && scan.access.writes().is_empty());
+        let (mut party, router) = self.enter().await?;
+        let owners = router.layout.owners_of_range(scan.index, &scan.range);
+        router.route(&owners)?;
+        rests.resize(owners.len(), scan.range.clone());
+        let open: Vec<_> =
+            owners.into_iter().zip(rests).filter(|(_, rest)| !rest.is_empty()).collect();
+        let ops = open.iter().map(|(partition, rest)| {
+            let scan = Scan { range: KeyRange::clone(rest), ..scan.clone() };
+            (*partition, Op::Evaluate(scan, fragment.to_vec().into()))
+        });
+        let answers = party.call_each(ops.collect()).await?;
+        let rows = open.into_iter().zip(answers).flat_map(|((_, rest), answer)| {
+            let rows;
+            (rows, *rest) = answer.into_rows();
+            rows
+        });
+        Ok(rows.collect())
     }
 }

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use rookery_value::{Result, Value};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::{Accumulator, Call, Context, Rows, Signature, library};
 
@@ -32,7 +33,7 @@ pub enum Kind {
 
 /// An operator that is exactly [`Value`]'s order on its two arguments, so that keys and hash
 /// tables can answer it. The arguments may be integers, or floats, of different widths.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Comparison {
     Equal,
     NotEqual,

@@ -11,6 +11,7 @@ pub mod cells;
 mod columns;
 mod error;
 mod range;
+mod spread;
 mod transaction;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use columns::{Access, ColumnId, ColumnSet};
 pub use error::{Error, Result};
 pub use range::{Direction, KeyRange};
+pub use spread::{Evaluator, Spread};
 pub use transaction::{
     IndexSize, Pair, Savepoint, Scan, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
     TransactionId, TransactionStatus, Wait,

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Direction, IndexId, KeyRange, Result, SchemaVersion};
+use crate::{Access, Direction, IndexId, KeyRange, Result, SchemaVersion, Spread};
 
 /// A strictly serializable transaction.
 ///
@@ -33,6 +33,11 @@ pub trait Transaction: Send {
 
     /// Returns the next rows of a scan and moves it past them. No rows means that it is over.
     async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>>;
+
+    /// Only a split tenant has this.
+    fn spread(&mut self) -> Option<&mut dyn Spread> {
+        None
+    }
 
     /// Locks a key without reading it. Returns false only under [`Wait::No`].
     async fn lock(

@@ -33,6 +33,7 @@ pub use cache::Cache;
 pub use context::{Context, Savepoint, TransactionState};
 pub use copy::{CopyIn, CopyOut};
 pub use error::kv_error;
+pub use execute::evaluate_fragment;
 pub use outcome::{Outcome, Portal, Tag};
 pub use prepared::{OutputColumn, Prepared};
 pub use scheme::resolve_layout;

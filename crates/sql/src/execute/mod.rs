@@ -6,13 +6,16 @@
 //!
 //! Steps stream unless they must hold rows back. Those that do charge the frame for the memory,
 //! and fail with 53200 at its limit: nothing spills to disk. Every step counts its rows towards
-//! giving other tenants a turn.
+//! giving other tenants a turn. In a split tenant a scan sends its filter, and the sort or the
+//! grouping just above it, to the partitions that have the rows (`pushdown`, `fragment`).
 
 mod explain;
+mod fragment;
 mod frame;
 mod group;
 mod join;
 mod lock;
+mod pushdown;
 mod range;
 mod scan;
 mod set;
@@ -26,6 +29,7 @@ use async_trait::async_trait;
 use rookery_value::{Result, Value};
 
 pub use explain::describe;
+pub use fragment::evaluate_fragment;
 pub use frame::{Frame, Shape};
 
 use crate::context::Context;
@@ -88,6 +92,10 @@ impl Plan {
             Step::Sort(plan) => Box::new(sort::Sorting::new(plan, appetite)),
             Step::Lock(plan) => Box::new(lock::Locking::new(plan, appetite)),
         };
+        self.cursor(operator)
+    }
+
+    fn cursor(&self, operator: Box<dyn Operator>) -> Cursor {
         Cursor { operator, step: std::ptr::from_ref(self).addr() }
     }
 }

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use rookery_kv::{self as kv, Access, IndexId, Pair, Sees, Wait};
+use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Sees, Wait};
 use rookery_value::{Error, Result, SqlState, Value};
 
+use super::pushdown::Packer;
 use super::range::{self, Stretch, Stretches};
 use super::{Appetite, Frame, Operator, all_hold};
 use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::plan::Scan;
+use crate::plan::{Over, Scan, SortKey};
 
 /// A reader that has come back for this many rows is given the rest without a limit.
 const LIMITED_BATCH_ROWS_MAX: usize = 4096;
@@ -23,6 +24,10 @@ pub(super) struct Scanning {
     open: Option<kv::Scan>,
     batch: std::vec::IntoIter<Pair>,
     batch_rows: Option<usize>,
+    /// The sort that its rows go straight to, and how many of them will be read from there.
+    pub best: Option<(Arc<Over<Vec<SortKey>>>, usize)>,
+    /// What other partitions sift their rows with.
+    fragment: Option<Vec<u8>>,
 }
 
 impl Scanning {
@@ -32,16 +37,47 @@ impl Scanning {
             Appetite::AtMost(rows) | Appetite::About(rows) => Some(rows.max(1)),
         };
         let batch = Vec::new().into_iter();
-        Scanning { plan: plan.clone(), stretches: None, open: None, batch, batch_rows }
+        let (stretches, open, best, fragment) = Default::default();
+        Scanning { plan: plan.clone(), stretches, open, batch, batch_rows, best, fragment }
     }
 
     /// The index that the path runs through, and the lock to take on it.
     fn index(&self) -> (IndexId, Access) {
-        let Scan { row, path, .. } = &*self.plan;
-        match path.index.map(|position| row.table.indexes[position].entries) {
-            Some(entries) if entries != row.table.rows => (entries, self.plan.entry_access),
-            _ => (row.table.rows, self.plan.access),
+        let plan = &*self.plan;
+        (plan.index(), if plan.reads_entries() { plan.entry_access } else { plan.access })
+    }
+
+    fn kv_scan(&self, range: KeyRange) -> kv::Scan {
+        let ((index, access), direction) = (self.index(), self.plan.path.direction);
+        kv::Scan { index, range, direction, access, sees: Sees::EarlierStatements, limit: None }
+    }
+
+    /// Works out what to read, and says whether a range of it may be at another partition.
+    pub async fn start(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        let stretches = self.stretches.insert(range::stretches(&self.plan, context, frame).await?);
+        let Some(spread) = context.kv.spread() else { return Ok(false) };
+        let index = self.plan.index();
+        Ok(stretches
+            .iter()
+            .any(|it| matches!(it, Stretch::Range(range) if spread.is_remote(index, range))))
+    }
+
+    pub fn push_down(&mut self, context: &mut Context<'_>, frame: &Frame) {
+        let best = self.best.as_ref().map(|(sort, count)| (&sort.task[..], *count));
+        self.fragment = Packer::new(&self.plan, context, frame).sift(best);
+    }
+
+    /// Leaves the ranges for the caller to read, and keeps only the points.
+    pub fn take_ranges(&mut self) -> Vec<kv::Scan> {
+        let (mut points, mut scans) = (Stretches::new(), Vec::new());
+        for stretch in self.stretches.take().unwrap_or_default() {
+            match stretch {
+                Stretch::Range(range) => scans.push(self.kv_scan(range)),
+                point => points.push(point),
+            }
         }
+        self.stretches = Some(points);
+        scans
     }
 
     async fn next_entry(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
@@ -55,7 +91,11 @@ impl Scanning {
                 if self.plan.impatient {
                     probe(scan, &self.plan.row.table, context).await?;
                 }
-                self.batch = context.kv.scan(scan).await.sql()?.into_iter();
+                let batch = match self.fragment.as_ref().zip(context.kv.spread()) {
+                    Some((fragment, spread)) => spread.sift(scan, fragment).await,
+                    None => context.kv.scan(scan).await,
+                };
+                self.batch = batch.sql()?.into_iter();
                 if self.batch.len() > 0 {
                     let doubled = self.batch_rows.map(|rows| rows.saturating_mul(2));
                     self.batch_rows = doubled.filter(|&rows| rows <= LIMITED_BATCH_ROWS_MAX);
@@ -70,11 +110,7 @@ impl Scanning {
                         return Ok(Some((key, entry)));
                     }
                 }
-                Some(Stretch::Range(range)) => {
-                    let (direction, sees) = (self.plan.path.direction, Sees::EarlierStatements);
-                    self.open =
-                        Some(kv::Scan { index, range, direction, access, sees, limit: None });
-                }
+                Some(Stretch::Range(range)) => self.open = Some(self.kv_scan(range)),
             }
         }
     }
@@ -83,14 +119,14 @@ impl Scanning {
 #[async_trait]
 impl Operator for Scanning {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        if self.stretches.is_none() {
-            self.stretches = Some(range::stretches(&self.plan, context, frame).await?);
+        if self.stretches.is_none() && self.start(context, frame).await? {
+            self.push_down(context, frame);
         }
         while let Some((key, entry)) = self.next_entry(context).await? {
             let plan = &*self.plan;
             let (table, mut key, mut stored) = (&plan.row.table, &key[..], &entry[..]);
             let fetched;
-            if self.index().0 != table.rows {
+            if plan.reads_entries() {
                 key = row::pointer(&entry);
                 // The entry's lock is enough to vouch that its row exists.
                 if plan.access != Access::EXISTS {

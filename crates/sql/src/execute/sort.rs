@@ -10,9 +10,10 @@ use rookery_value::key::Order;
 use rookery_value::{Result, Value};
 
 use super::frame::Charge;
+use super::scan::Scanning;
 use super::{Appetite, Cursor, Frame, Operator};
 use crate::context::Context;
-use crate::plan::{Over, SortKey};
+use crate::plan::{Over, SortKey, Step};
 
 const RUN_ROWS: usize = 8192;
 
@@ -126,7 +127,15 @@ impl Sorting {
     pub fn new(plan: &Arc<Over<Vec<SortKey>>>, appetite: Appetite) -> Sorting {
         let wanted = if let Appetite::AtMost(rows) = appetite { Some(rows) } else { None };
         let sorter = Sorter { wanted, ..Sorter::default() };
-        Sorting { plan: plan.clone(), input: plan.input.open(), sorter }
+        let input = match (&plan.input.step, wanted) {
+            (Step::Scan(scan), Some(count)) => {
+                let mut scanning = Scanning::new(scan, Appetite::All);
+                scanning.best = Some((plan.clone(), count));
+                plan.input.cursor(Box::new(scanning))
+            }
+            _ => plan.input.open(),
+        };
+        Sorting { plan: plan.clone(), input, sorter }
     }
 }
 

@@ -1,9 +1,9 @@
 //! Computing pure expressions.
 
-use rookery_value::{Array, Date, Error, Result, SqlState, Timestamp, Value, cast};
+use rookery_value::{Array, Date, Error, Result, SqlState, Timestamp, Type, Value, cast};
 use smallvec::SmallVec;
 
-use super::{Expr, Kind, Op};
+use super::{Effect, Expr, Kind, Op};
 use crate::context::Context;
 use crate::execute::Frame;
 
@@ -17,6 +17,29 @@ struct Inputs<'a> {
     parameters: &'a [Value],
 }
 
+/// What an expression can ask for besides values.
+pub(super) trait Surroundings {
+    fn session(&mut self) -> &mut dyn rookery_function::Context;
+
+    fn look_up(&mut self, effect: &Effect, arguments: &[Value]) -> Result<Value>;
+
+    fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value>;
+}
+
+impl Surroundings for Context<'_> {
+    fn session(&mut self) -> &mut dyn rookery_function::Context {
+        self.functions()
+    }
+
+    fn look_up(&mut self, effect: &Effect, arguments: &[Value]) -> Result<Value> {
+        effect.look_up(arguments, self)
+    }
+
+    fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value> {
+        Context::cast_names(self, value, from, to)
+    }
+}
+
 impl Expr {
     /// For a pure expression only.
     #[inline]
@@ -26,6 +49,10 @@ impl Expr {
 
     /// For a pure expression over one table's row, bound with that row's slots first.
     pub fn eval_row(&self, context: &mut Context<'_>, row: &[Value]) -> Result<Value> {
+        self.eval_in(context, row)
+    }
+
+    pub(super) fn eval_in(&self, context: &mut impl Surroundings, row: &[Value]) -> Result<Value> {
         self.compute(context, Inputs { slots: row, parameters: &[] })
     }
 
@@ -41,7 +68,7 @@ impl Expr {
     }
 
     #[inline]
-    fn compute(&self, context: &mut Context<'_>, inputs: Inputs<'_>) -> Result<Value> {
+    fn compute(&self, context: &mut impl Surroundings, inputs: Inputs<'_>) -> Result<Value> {
         match (self.at_hand(inputs), self.as_apply()) {
             (Some(value), _) => Ok(value.clone()),
             (None, Some((op, operands))) => op.compute(operands, context, inputs),
@@ -55,7 +82,7 @@ impl Op {
     fn compute(
         &self,
         operands: &[Expr],
-        context: &mut Context<'_>,
+        context: &mut impl Surroundings,
         inputs: Inputs,
     ) -> Result<Value> {
         match (self, operands) {
@@ -102,11 +129,11 @@ impl Op {
     }
 
     /// For the ops that need all their operands.
-    pub(super) fn apply(&self, values: &[Value], context: &mut Context<'_>) -> Result<Value> {
+    pub(super) fn apply(&self, values: &[Value], context: &mut impl Surroundings) -> Result<Value> {
         let present = || values.iter().filter(|value| !value.is_null());
         Ok(match (self, values) {
-            (Op::Call(call), _) => call.evaluate(values, context.functions())?,
-            (Op::Effect(effect), _) => effect.look_up(values, context)?,
+            (Op::Call(call), _) => call.evaluate(values, context.session())?,
+            (Op::Effect(effect), _) => context.look_up(effect, values)?,
             (Op::IsNull, [value]) => value.is_null().into(),
             (Op::IsNotNull, [value]) => (!value.is_null()).into(),
             (Op::FieldsAre { null }, [Value::Record(fields)]) => {
@@ -141,12 +168,12 @@ impl Op {
         })
     }
 
-    fn apply_strictly(&self, values: &[Value], context: &mut Context<'_>) -> Result<Value> {
+    fn apply_strictly(&self, values: &[Value], context: &mut impl Surroundings) -> Result<Value> {
         Ok(match (self, values) {
             (Op::Compare(comparison), [left, right]) => comparison.holds(left.cmp(right)).into(),
             (Op::Not, [Value::Bool(truth)]) => (!truth).into(),
             (Op::Cast { from, to }, [value]) => {
-                cast::cast(value.clone(), *from, *to, context.functions().settings())?
+                cast::cast(value.clone(), *from, *to, context.session().settings())?
             }
             (Op::CastNames { from, to }, [value]) => context.cast_names(value, *from, *to)?,
             (Op::Fit { ty, typmod, context }, [value]) => {

@@ -11,6 +11,7 @@ mod effect;
 mod eval;
 mod impure;
 mod op;
+mod portable;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use rookery_value::{Text, Type, Typmod, Value};
 pub use effect::{Effect, LookUp};
 pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
+pub use portable::{Portable, by_name};
 
 use crate::catalog::Oid;
 

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use rookery_function::Call;
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Text, Type, Typmod};
+use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Effect, Expr, Slot, Volatility};
 use crate::plan::{CacheId, Plan};
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Op {
     /// A function or an operator.
-    Call(Call),
-    Effect(&'static Effect),
+    Call(#[serde(with = "super::by_name")] Call),
     /// An operator that is the order of values itself, so that an index or a hash can answer it.
     Compare(Comparison),
     Cast {
@@ -75,8 +75,14 @@ pub enum Op {
         names: Vec<Text>,
     },
     Field(usize),
+    // Ops travel between nodes by their place in this list. So add new ones here, and keep those
+    // that never travel last.
+    #[serde(skip)]
+    Effect(&'static Effect),
     /// Puts the first operand in the slot, so that the second may use it twice and compute it once.
+    #[serde(skip)]
     Let(Slot),
+    #[serde(skip)]
     Subquery(Arc<Subquery>),
 }
 

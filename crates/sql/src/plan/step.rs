@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use rookery_kv::{Access, ColumnId, ColumnSet};
+use rookery_kv::{Access, ColumnId, ColumnSet, IndexId};
 use rookery_value::{Result, Value};
 
 use super::{Contention, Expansion, Grouping, Limit, Path, SortKey, TableRow, Window};
@@ -189,6 +189,19 @@ pub struct Hashed {
     /// The rows are dropped when one of these has changed.
     pub free: Vec<Slot>,
     pub cache: CacheId,
+}
+
+impl Scan {
+    /// The index that the path runs through.
+    pub fn index(&self) -> IndexId {
+        let table = &self.row.table;
+        self.path.index.map_or(table.rows, |position| table.indexes[position].entries)
+    }
+
+    /// Whether that is a secondary index, whose entries point to the rows.
+    pub fn reads_entries(&self) -> bool {
+        self.index() != self.row.table.rows
+    }
 }
 
 impl Plan {

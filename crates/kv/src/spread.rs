@@ -1,0 +1,34 @@
+//! Sending work to the partitions of a split tenant, instead of fetching all their rows.
+//!
+//! The work is a *fragment*: bytes that only the SQL engine understands. It runs beside the rows,
+//! within the transaction's own part there, and takes the locks that the plain scan would.
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+
+use crate::{IndexId, KeyRange, Pair, Result, Scan, Transaction};
+
+/// Moves a scan on by a bounded amount, and answers with what the fragment makes of those rows.
+/// The answer is empty only if the scan is over.
+pub type Evaluator =
+    for<'a> fn(&'a mut dyn Transaction, &'a mut Scan, &'a [u8]) -> BoxFuture<'a, Result<Vec<Pair>>>;
+
+/// What a transaction in a split tenant can do besides.
+#[async_trait]
+pub trait Spread: Send {
+    /// Whether some of the range may be at another partition, which it never is if the index is
+    /// copied. The other methods are not for such an index.
+    fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool;
+
+    /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
+    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;
+
+    /// One answer from each partition that has more to read, in no order, and none once all are
+    /// done. Every row is in exactly one. `rests` starts empty, and keeps how far each has got.
+    async fn fold(
+        &mut self,
+        scan: &Scan,
+        fragment: &[u8],
+        rests: &mut Vec<KeyRange>,
+    ) -> Result<Vec<Pair>>;
+}

@@ -1,17 +1,19 @@
-//! `rookery db`: the commands of customers, and moving a partition by hand.
+//! `rookery db`: the commands of customers, and splitting and moving by hand.
 
-use anyhow::{Result, ensure};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use clap::Subcommand;
+use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
-    CreateDatabase, CreatedDatabase, Database, DatabaseDetail, MovePartition, NodeName,
-    ResizeDatabase,
+    CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition, NodeName,
+    ResizeDatabase, SplitDatabase,
 };
 use serde_json::json;
 use ureq::http::Method;
 
 use crate::client::{self, Client};
-use crate::output::{Output, list, or_dash, size, spinner, table};
+use crate::output::{Output, list, or_dash, progress_bar, size, spinner, table};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -41,6 +43,21 @@ pub enum Command {
     },
     /// Delete a database and all its rows, for good
     Drop { name: String },
+    /// Spread a database's rows over partitions, or merge them, while it is in use
+    Split {
+        name: String,
+        /// How many it is to have; 1 merges
+        #[arg(long, allow_hyphen_values = true)]
+        partitions: usize,
+        #[arg(long, default_value = "hash")]
+        by: By,
+        /// A JSON file that says how to place each table, in place of --by
+        #[arg(long, value_name = "FILE", conflicts_with = "by")]
+        layout: Option<PathBuf>,
+        /// Return only when the rows have moved
+        #[arg(long)]
+        wait: bool,
+    },
     /// Have a node lead a partition, moving a replica there first if it has none
     Move {
         name: String,
@@ -53,6 +70,12 @@ pub enum Command {
         #[arg(long)]
         wait: bool,
     },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum By {
+    /// Every row by a hash of its whole primary key
+    Hash,
 }
 
 impl Command {
@@ -78,6 +101,13 @@ impl Command {
                 Ok(Output::new(&now, text))
             }
             Command::Drop { name } => drop_database(client, &name),
+            Command::Split { name, partitions, by, layout, wait } => {
+                let by = match (layout, by) {
+                    (Some(file), _) => read_layout(&file)?,
+                    (None, By::Hash) => Cut::Hash,
+                };
+                split(client, &name, &SplitDatabase { partitions, by }, wait)
+            }
             Command::Move { name, partition, to, wait } => {
                 let order = MovePartition { partition, to: to.as_str().into() };
                 move_partition(client, &name, &order, wait)
@@ -105,7 +135,11 @@ fn describe(detail: &DatabaseDetail) -> Output {
         format!("name       {name}"),
         format!("used       {} of {}", or_dash(detail.used_bytes.map(size)), size(*size_bytes)),
         format!("rate       {tps} tps"),
-        format!("committed  {}", or_dash(detail.committed)),
+        format!(
+            "committed  {}, {} across partitions",
+            or_dash(detail.committed),
+            or_dash(detail.committed_cross_partition)
+        ),
         format!("moves      {moves_running} running, {moves_done} done\n"),
         table(["PARTITION", "LEADER", "REPLICAS", "SIZE"], partitions),
     ];
@@ -125,6 +159,32 @@ fn drop_database(client: &Client, name: &str) -> Result<Output> {
     Ok(Output::new(&json!({ "name": name }), format!("dropped {name}")))
 }
 
+fn read_layout(file: &Path) -> Result<Cut> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
+    read().map(Cut::Layout).with_context(|| format!("cannot use the layout in {}", file.display()))
+}
+
+fn split(client: &Client, name: &str, order: &SplitDatabase, wait: bool) -> Result<Output> {
+    let started: Database = client.call(Method::POST, &["databases", name, "splits"], order)?;
+    let count = if order.partitions == 1 {
+        "1 partition".into()
+    } else {
+        format!("{} partitions", order.partitions)
+    };
+    let progress = format!("moving the rows of {name} to {count}");
+    if !wait {
+        return Ok(Output::new(&started, progress));
+    }
+    let bar = progress_bar(progress);
+    let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
+        bar.set_length(now.split_rows.max(1));
+        bar.set_position(now.split_rows_done);
+        (now.database.moves_done > started.moves_done && now.database.moves_running == 0)
+            .then_some(now)
+    })?;
+    Ok(Output::new(&finished, format!("{name} now has {count}")))
+}
+
 fn move_partition(
     client: &Client,
     name: &str,
@@ -139,7 +199,12 @@ fn move_partition(
     }
     let _spinner = spinner(progress);
     let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
-        (now.database.moves_done > started.moves_done).then_some(now)
+        // Another of its partitions may be moving too, and finish first.
+        let arrived =
+            now.partitions.iter().any(|it| it.id == *partition && it.leader.as_ref() == Some(to));
+        (now.database.moves_done > started.moves_done
+            && (arrived || now.database.moves_running == 0))
+            .then_some(now)
     })?;
     let is_there = |node: &NodeName| node == to;
     ensure!(

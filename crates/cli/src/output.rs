@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use indicatif::{ProgressBar, ProgressFinish};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 const SPINNER_TICK: Duration = Duration::from_millis(100);
@@ -49,6 +49,12 @@ pub fn or_dash(value: Option<impl Display>) -> String {
 
 pub fn list(items: &[impl Display]) -> String {
     items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}
+
+/// A [`spinner`] that knows how far it has come.
+pub fn progress_bar(message: String) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {msg} {wide_bar} {percent}%");
+    spinner(message).with_style(style.expect("the template is valid"))
 }
 
 /// Drawn only on a terminal, and cleared when it is dropped.

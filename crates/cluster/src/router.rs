@@ -63,7 +63,8 @@ impl Cluster {
         let (mut next, mut asked) = (known, Vec::new());
         let (mut deadline, mut pause) = (None, PAUSE_MIN);
         loop {
-            let Some(node) = next.take().or_else(|| self.next_to_ask(hints, &asked)) else {
+            let Some(node) = next.take().or_else(|| self.next_to_ask(partition, hints, &asked))
+            else {
                 let now = self.env.now();
                 if now >= *deadline.get_or_insert(now + patience) {
                     return Err(RouteError::Unavailable);
@@ -121,9 +122,20 @@ impl Cluster {
     }
 
     /// Every gateway asks in the same order, so they mostly start one election and not several.
-    fn next_to_ask(&self, hints: &[NodeId], asked: &[NodeId]) -> Option<NodeId> {
+    /// The order differs between partitions, so that they do not all elect the same node.
+    fn next_to_ask(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        asked: &[NodeId],
+    ) -> Option<NodeId> {
         let unasked = |node: &NodeId| !asked.contains(node);
-        let anyone = || self.network.linked().iter().map(|node| node.id).find(unasked);
+        let anyone = || {
+            let mut linked = self.network.linked();
+            let turn = partition.0 as usize % linked.len();
+            linked.rotate_left(turn);
+            linked.iter().map(|node| node.id).find(unasked)
+        };
         hints.iter().copied().find(unasked).or_else(anyone)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+pub use rookery_layout::Declaration;
 use serde::{Deserialize, Serialize};
 
 /// The header that makes a repeated `POST /v1/databases` return the database that it first made.
@@ -26,6 +27,21 @@ pub struct ResizeDatabase {
 pub struct MovePartition {
     pub partition: u64,
     pub to: NodeName,
+}
+
+/// Asks for a database's rows to be spread over this many partitions. One merges them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SplitDatabase {
+    pub partitions: usize,
+    pub by: Cut,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cut {
+    /// Every key by its own hash.
+    Hash,
+    Layout(Declaration),
 }
 
 /// What the directory knows of a database.
@@ -54,9 +70,12 @@ pub struct DatabaseDetail {
     pub used_bytes: Option<u64>,
     pub partitions: Vec<PartitionDetail>,
     pub committed: Option<u64>,
-    pub committed_cross_partition: u64,
-    pub committed_cross_node: u64,
-    pub lookups_fanned_out: u64,
+    pub committed_cross_partition: Option<u64>,
+    pub committed_cross_node: Option<u64>,
+    pub lookups_fanned_out: Option<u64>,
+    /// How far a split has come, in rows looked at.
+    pub split_rows_done: u64,
+    pub split_rows: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

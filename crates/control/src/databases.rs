@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use rookery_layout::Quota;
+use rookery_backend::resolve_layout;
+use rookery_coordinator::{PartitionReport, Report};
+use rookery_layout::{PartitionId, Quota, Scheme};
 use rookery_runtime::NodeId;
 
 use crate::api::{
-    CreateDatabase, CreatedDatabase, Database, DatabaseDetail, MovePartition, NodeName,
-    PartitionDetail, ResizeDatabase,
+    CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition, NodeName,
+    PartitionDetail, ResizeDatabase, SplitDatabase,
 };
-use crate::directory::{self, Inspection, Request};
+use crate::directory::{self, Request};
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result, agent};
 
@@ -62,25 +64,51 @@ impl Control {
             (Ok(()), None) => return Err(Error::no_database(name)),
             (Err(error), None) => return Err(error),
         };
-        let seen = self.inspect(&record).await.ok();
-        let name_of = |&node: &NodeId| NodeName::from(self.agent.name_of(node).as_str());
-        let voters = seen.as_ref().map_or(&record.replicas, |seen| &seen.voters);
-        let mut replicas: Vec<NodeName> = voters.iter().map(name_of).collect();
-        replicas.sort();
-        replicas.dedup();
-        let used_bytes = seen.as_ref().map(|seen| seen.used_bytes);
-        let leader = seen.as_ref().map(|seen| name_of(&seen.leader));
-        let home = PartitionDetail { id: record.home.0, leader, replicas, bytes: used_bytes };
+        let report = self.report(&record).await;
+        let mut reports = report.map_or_else(
+            || record.serving().map(|partition| (partition.id, None)).collect(),
+            |report| report.partitions,
+        );
+        reports.sort_by_key(|(id, _)| *id);
+        let partitions: Vec<_> =
+            reports.iter().map(|(id, seen)| self.describe(&record, *id, seen.as_ref())).collect();
+        let sum = |count: fn(&PartitionReport) -> u64| {
+            reports.iter().map(|(_, seen)| Some(count(&seen.as_ref()?.1))).sum()
+        };
+        let progress = reports[0]
+            .1
+            .as_ref()
+            .filter(|_| record.splitting)
+            .map(|(_, home)| home.progress)
+            .unwrap_or_default();
         Ok(DatabaseDetail {
             database: summary(&record),
-            used_bytes,
-            partitions: vec![home],
-            committed: seen.map(|seen| seen.committed),
-            // A tenant is one partition, so nothing crosses or fans out.
-            committed_cross_partition: 0,
-            committed_cross_node: 0,
-            lookups_fanned_out: 0,
+            used_bytes: sum(|it| it.used_bytes),
+            partitions,
+            committed: sum(|it| it.tally.committed),
+            committed_cross_partition: sum(|it| it.tally.cross_partition),
+            committed_cross_node: sum(|it| it.tally.cross_node),
+            lookups_fanned_out: sum(|it| it.tally.lookups_fanned_out),
+            split_rows_done: progress.rows_seen,
+            split_rows: progress.rows,
         })
+    }
+
+    fn describe(
+        &self,
+        record: &TenantRecord,
+        id: PartitionId,
+        seen: Option<&(NodeId, PartitionReport)>,
+    ) -> PartitionDetail {
+        let name_of = |&node: &NodeId| NodeName::from(self.agent.name_of(node).as_str());
+        let recorded = record.partitions.iter().find(|it| it.id == id).map(|it| &it.replicas);
+        let voters = seen.map(|(_, report)| &report.voters).or(recorded);
+        let mut replicas: Vec<NodeName> = voters.into_iter().flatten().map(name_of).collect();
+        replicas.sort();
+        replicas.dedup();
+        let (leader, bytes) =
+            seen.map(|(leader, report)| (name_of(leader), report.used_bytes)).unzip();
+        PartitionDetail { id: id.0, leader, replicas, bytes }
     }
 
     /// When it returns, sessions on every node that answers have the new quota.
@@ -108,16 +136,52 @@ impl Control {
     /// Returns once the move is recorded. From then on it survives any crash.
     pub async fn move_partition(&self, name: &str, order: MovePartition) -> Result<Database> {
         let record = self.current(name).await?;
-        let partition = record.home;
-        if order.partition != partition.0 {
+        let partition = PartitionId(order.partition);
+        if record.serving().all(|it| it.id != partition) {
             return Err(Error::NotFound(format!(
-                "database {name:?} has no partition {}; its partition is {}",
-                order.partition, partition.0
+                "database {name:?} has no partition {}; `rookery db show` lists them",
+                partition.0
             )));
         }
-        let leader = self.inspect(&record).await?.leader;
+        let mut reports = self.report(&record).await.into_iter().flat_map(|it| it.partitions);
+        let (leader, _) =
+            reports.find(|it| it.0 == partition).and_then(|it| it.1).ok_or_else(|| {
+                Error::Unavailable(format!(
+                    "partition {} has no leader at the moment; see `rookery fleet status`",
+                    partition.0
+                ))
+            })?;
         let request =
             Request::Move { name: name.to_owned(), partition, leader, to: order.to.to_string() };
+        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+    }
+
+    /// Returns once the split is recorded. From then on it survives any crash.
+    pub async fn split_database(&self, name: &str, order: SplitDatabase) -> Result<Database> {
+        let (count, most) = (order.partitions, Scheme::PARTITIONS_MAX);
+        if !(1..=most).contains(&count) {
+            return Err(Error::Invalid(format!("a database has from 1 to {most} partitions")));
+        }
+        let record = self.current(name).await?;
+        let (home, hints) = (record.home().id, record.home().holders().collect::<Vec<_>>());
+        // The directory puts the real ids in place of these.
+        let partitions = (0..count as u64).map(PartitionId).collect();
+        let scheme = match order.by {
+            Cut::Layout(declaration) if count > 1 => {
+                let resolved = resolve_layout(
+                    &self.cluster,
+                    record.account(),
+                    home,
+                    &hints,
+                    &declaration,
+                    partitions,
+                );
+                resolved.await.map_err(Error::Invalid)?
+            }
+            _ => Scheme::hashed(partitions),
+        };
+        scheme.check().map_err(|reason| Error::Invalid(reason.into()))?;
+        let request = Request::Split { name: name.to_owned(), id: record.id, scheme };
         Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
     }
 
@@ -126,20 +190,20 @@ impl Control {
         self.mirror.tenant(name).ok_or_else(|| Error::no_database(name))
     }
 
-    async fn inspect(&self, record: &TenantRecord) -> Result<Inspection> {
-        let hints: Vec<NodeId> = record.holders().collect();
-        directory::inspect(&self.cluster, record.home, &hints, REPORT_PATIENCE).await
+    async fn report(&self, record: &TenantRecord) -> Option<Report> {
+        let hints: Vec<NodeId> = record.home().holders().collect();
+        self.coordinator.report(record.home().id, &hints, REPORT_PATIENCE).await
     }
 
     /// Waits until most of a new tenant's own nodes know of it. So wherever it can be served, it
     /// can also be found, even if the directory goes down the very next moment (R12).
     async fn introduce(&self, record: &TenantRecord) {
         let mut nodes = self.cluster.network().linked();
-        nodes.retain(|node| record.replicas.contains(&node.id));
+        nodes.retain(|node| record.home().replicas.contains(&node.id));
         let request = agent::Request::CatchUp;
         let tell = |node| agent::ask::<()>(&self.cluster, node, &request, REPORT_PATIENCE);
         let answers: FuturesUnordered<_> = nodes.iter().map(tell).collect();
-        let majority = record.replicas.len() / 2 + 1;
+        let majority = record.home().replicas.len() / 2 + 1;
         answers.filter(|answer| ready(answer.is_ok())).take(majority).count().await;
     }
 
@@ -154,7 +218,7 @@ fn summary(record: &TenantRecord) -> Database {
         name: record.name.to_string(),
         size_bytes: record.quota.size_bytes,
         tps: record.quota.tps,
-        moves_running: record.moving.is_some().into(),
+        moves_running: record.moves_running() as u64,
         moves_done: record.moves_done,
     }
 }

@@ -26,6 +26,10 @@ impl Error {
         Error::NotFound(format!("there is no database {name:?}; `rookery db list` names them"))
     }
 
+    pub(crate) fn busy(name: &str) -> Error {
+        Error::Refused(format!("database {name:?} has a move under way; wait for that to finish"))
+    }
+
     pub(crate) fn no_node(name: &str) -> Error {
         Error::NotFound(format!("there is no node {name:?}; `rookery fleet status` names them"))
     }

@@ -16,6 +16,7 @@ use crate::api::{Failure, REQUEST_KEY_HEADER};
 use crate::{Control, Error, Result};
 
 const BODY_BYTES_MAX: usize = 64 << 10;
+const LAYOUT_BYTES_MAX: usize = 32 << 20;
 
 type Shared = State<Arc<Control>>;
 
@@ -25,6 +26,10 @@ pub fn router(control: Arc<Control>) -> Router {
         .route("/v1/databases", get(list).post(create))
         .route("/v1/databases/{name}", get(show).patch(resize).delete(drop_database))
         .route("/v1/databases/{name}/moves", post(move_partition))
+        .route(
+            "/v1/databases/{name}/splits",
+            post(split).layer(DefaultBodyLimit::max(LAYOUT_BYTES_MAX)),
+        )
         .route("/v1/node", get(node_status))
         .route("/v1/fleet", get(fleet_status))
         .route("/v1/fleet/{node}/drain", post(drain).delete(undrain))
@@ -80,6 +85,10 @@ async fn move_partition(
     body: Bytes,
 ) -> Result<Response> {
     Ok(json(control.move_partition(&name, parse(&body)?).await))
+}
+
+async fn split(State(control): Shared, Path(name): Path<String>, body: Bytes) -> Result<Response> {
+    Ok(json(control.split_database(&name, parse(&body)?).await))
 }
 
 async fn node_status(State(control): Shared) -> Response {

@@ -8,7 +8,7 @@
 //! [`Control`] offers the calls of customers and operators on any node, and [`http`] is a thin
 //! layer over it. Everything else uses only `Env`, `Network` and `Cluster` (R7).
 //!
-//! Left out: load is counted in replicas, not measured, and a tenant is one partition.
+//! Left out: load is counted in replicas, not measured, and nothing splits or moves unasked.
 
 mod agent;
 pub mod api;
@@ -29,6 +29,7 @@ mod upkeep;
 use std::sync::Arc;
 
 use rookery_cluster::Cluster;
+use rookery_coordinator::Coordinator;
 use rookery_runtime::ServiceId;
 use rookery_storage::Store;
 
@@ -54,6 +55,7 @@ pub struct Settings {
 /// One node's part of the control plane, and its door to the rest.
 pub struct Control {
     cluster: Arc<Cluster>,
+    coordinator: Arc<Coordinator>,
     mirror: Arc<Mirror>,
     agent: Arc<Agent>,
     keys: Keys,
@@ -64,6 +66,7 @@ impl Control {
     /// Blocks while it loads the mirror from `store`, in which it owns the keys from `0xFF` on.
     pub fn start(
         cluster: Arc<Cluster>,
+        coordinator: Arc<Coordinator>,
         store: Arc<dyn Store>,
         settings: Settings,
     ) -> rookery_storage::Result<Arc<Control>> {
@@ -71,10 +74,11 @@ impl Control {
         let mirror = Mirror::start(cluster.clone(), shelf.clone())?;
         let agent = Agent::new(cluster.clone(), mirror.clone(), shelf, settings.absent_seeds)?;
         cluster.network().serve(ServiceId::Agent, agent.clone());
-        cluster.serve(ServiceId::Directory, Directory::service(agent.clone()));
+        cluster.serve(ServiceId::Directory, Directory::service(agent.clone(), coordinator.clone()));
         cluster.env().spawn(upkeep::run(agent.clone()));
         Ok(Arc::new(Control {
             cluster,
+            coordinator,
             mirror,
             agent,
             keys: Keys::new(&settings.secret),

@@ -43,7 +43,7 @@ pub struct Mirror {
 pub struct State {
     pub tenants: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     pub members: BTreeMap<NodeId, Member>,
-    /// How many tenants may have a replica on each node. No entry is zero.
+    /// How many replicas each node may hold. No entry is zero.
     pub load: BTreeMap<NodeId, usize>,
     cursor: Version,
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 
-use crate::record::{Member, Move, TenantRecord};
+use crate::record::{Member, Move, PartitionRecord};
 use crate::{Error, Result};
 
 const REPLICAS: usize = 3;
@@ -101,7 +101,7 @@ impl Fleet {
         }
         if !self.has_quorum(&voters) {
             return Err(Error::Unavailable(
-                "too few nodes or zones are up for a new database; see `rookery fleet status`"
+                "too few nodes or zones are up for a new partition; see `rookery fleet status`"
                     .into(),
             ));
         }
@@ -139,10 +139,10 @@ impl Fleet {
         mended
     }
 
-    /// The move that a tenant needs, if it has a chance of succeeding now.
-    pub fn next_move(&self, record: &TenantRecord) -> Option<Move> {
+    /// The move that a partition needs, if it has a chance of succeeding now.
+    pub fn next_move(&self, record: &PartitionRecord) -> Option<Move> {
         let planned = record.moving.as_deref();
-        let voters = self.mend(planned.map_or(&record.replicas, |planned| &planned.voters));
+        let voters = self.mend(record.destined());
         if planned.is_none() && voters == record.replicas {
             return None;
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rookery_layout::{PartitionId, Quota, TenantId};
+use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_runtime::{NodeId, NodeInfo, UnixMicros};
 use serde::{Deserialize, Serialize};
 
@@ -13,13 +13,23 @@ pub struct TenantRecord {
     pub name: Arc<str>,
     pub id: TenantId,
     pub quota: Quota,
-    pub home: PartitionId,
     pub verifier: Verifier,
-    /// The voters of the home partition, as of its last finished move.
+    /// The home comes first.
+    pub partitions: Vec<PartitionRecord>,
+    /// Its rows are on their way to a new scheme, which is too large to go down the feed.
+    pub splitting: bool,
+    pub moves_done: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionRecord {
+    pub id: PartitionId,
+    /// The voters, as of its last finished move.
     pub replicas: Vec<NodeId>,
     /// Written before the move starts, so that whoever leads the directory next can finish it.
     pub moving: Option<Box<Move>>,
-    pub moves_done: u64,
+    /// When its last row left.
+    pub retired_at: Option<UnixMicros>,
 }
 
 impl TenantRecord {
@@ -27,6 +37,42 @@ impl TenantRecord {
     /// from its former self before any password is checked.
     pub fn user(&self) -> String {
         self.id.to_string()
+    }
+
+    pub fn account(&self) -> Account {
+        Account { tenant: self.id, quota: self.quota }
+    }
+
+    pub fn home(&self) -> &PartitionRecord {
+        &self.partitions[0]
+    }
+
+    pub fn serving(&self) -> impl Iterator<Item = &PartitionRecord> {
+        self.partitions.iter().filter(|partition| partition.retired_at.is_none())
+    }
+
+    pub fn partition_mut(&mut self, id: PartitionId) -> Option<&mut PartitionRecord> {
+        self.partitions.iter_mut().find(|partition| partition.id == id)
+    }
+
+    pub fn moves_running(&self) -> usize {
+        usize::from(self.splitting) + self.serving().filter(|it| it.moving.is_some()).count()
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.moves_running() > 0
+    }
+
+    /// A node for each replica that it may hold.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.partitions.iter().flat_map(PartitionRecord::holders)
+    }
+}
+
+impl PartitionRecord {
+    /// The voters that it will have.
+    pub fn destined(&self) -> &[NodeId] {
+        self.moving.as_ref().map_or(&self.replicas, |moving| &moving.voters)
     }
 
     /// The nodes that may hold a replica.
@@ -37,8 +83,7 @@ impl TenantRecord {
 
     /// Whether `node` is meant to hold a replica both now and after any move.
     pub fn relies_on(&self, node: NodeId) -> bool {
-        self.replicas.contains(&node)
-            && self.moving.as_ref().is_none_or(|moving| moving.voters.contains(&node))
+        self.replicas.contains(&node) && self.destined().contains(&node)
     }
 }
 

@@ -55,9 +55,9 @@ impl Tenants {
         let record = self.mirror.tenant(name)?;
         Some(Tenant {
             name: name.to_owned(),
-            account: Account { tenant: record.id, quota: record.quota },
-            home: record.home,
-            replicas: record.holders().collect(),
+            account: record.account(),
+            home: record.home().id,
+            replicas: record.home().holders().collect(),
             user: record.user(),
             verifier: record.verifier.to_string(),
         })

@@ -44,11 +44,12 @@ pub async fn run(agent: Arc<Agent>) {
 impl Agent {
     pub async fn audit(&self) -> Audit {
         // The mirror is read first: a tenant in it had its partition before the list was made.
-        let (me, mut tenants) = (self.cluster.network().me(), self.mirror.tenants());
+        let (me, tenants) = (self.cluster.network().me(), self.mirror.tenants());
         let mut hosted: BTreeSet<PartitionId> = self.cluster.hosted().await.into_iter().collect();
         hosted.remove(&PartitionId::DIRECTORY);
-        tenants.retain(|record| !hosted.remove(&record.home) && record.relies_on(me));
-        Audit { strangers: hosted.into_iter().collect(), missing: tenants.len() }
+        let partitions = tenants.iter().flat_map(|record| &record.partitions);
+        let missing = partitions.filter(|it| !hosted.remove(&it.id) && it.relies_on(me)).count();
+        Audit { strangers: hosted.into_iter().collect(), missing }
     }
 
     pub async fn sweep(&self) -> Result<()> {

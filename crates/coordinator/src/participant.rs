@@ -32,7 +32,7 @@ pub(crate) enum Request {
     SequenceState(SequenceId),
     SequenceSet(SequenceId, SequenceState),
     StatusOf(TransactionId),
-    Relayout(Scheme),
+    Relayout(Scheme, u64),
     // And this to a partition that has rows to give up.
     Move { version: LayoutVersion, index: IndexId, start: Vec<u8> },
 }
@@ -77,13 +77,15 @@ impl LeaderService for Services {
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
             Request::Waits => reply(Ok(leader.waits(Duration::ZERO))),
             Request::Sizes => reply(Ok(&leader.state().sizes)),
-            Request::Report => reply(crate::report::own(&leader).await),
+            Request::Report => reply(crate::report::own(&site).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
             Request::SequenceNext(id, rule) => reply(leader.sequence_next(id, &rule).await),
             Request::SequenceState(id) => reply(leader.sequence_state(id).await),
             Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
             Request::StatusOf(id) => reply(leader.status_of(id).await),
-            Request::Relayout(target) => reply(coordinator.pursue(&site, target).await),
+            Request::Relayout(target, order) => {
+                reply(coordinator.pursue(&site, target, order).await)
+            }
             Request::Move { .. } if leader.is_draining() => {
                 reply(Err::<(), _>(kv::Error::LeaderLost))
             }

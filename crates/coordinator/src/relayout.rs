@@ -48,20 +48,22 @@ pub struct Progress {
 #[derive(Default)]
 pub(crate) struct Pursuit {
     running: bool,
-    progress: Progress,
+    pub progress: Progress,
 }
 
 impl Coordinator {
     /// Has a tenant work toward `target`, whose partitions must exist, after finishing any move
     /// that is under way. Call it until it is done: that is also what resumes it after a failure.
+    /// Each new target has a higher `order`, so that a late call for an old one changes nothing.
     /// Partitions that it has left should stay for a few minutes, to answer for their last commits.
     pub async fn relayout(
         &self,
         target: &Scheme,
+        order: u64,
         hints: &[NodeId],
     ) -> Result<Progress, RouteError> {
         assert_eq!(target.check(), Ok(()));
-        let request = Request::Relayout(target.clone());
+        let request = Request::Relayout(target.clone(), order);
         let (_, progress) = self.locate(target.partitions[0], hints, &request, SEARCH_MAX).await?;
         progress.map_err(|_| RouteError::Unavailable)
     }
@@ -70,6 +72,7 @@ impl Coordinator {
         self: &Arc<Self>,
         site: &Arc<Site>,
         target: Scheme,
+        order: u64,
     ) -> kv::Result<Progress> {
         let (_, layout) = site.leader.settled_state().await?;
         let mut pursuit = site.pursuit.lock();
@@ -78,7 +81,7 @@ impl Coordinator {
             pursuit.progress = Progress::default();
             let (coordinator, site) = (self.clone(), site.clone());
             self.env.spawn(async move {
-                if let Err(error) = coordinator.reach(&site, &target).await {
+                if let Err(error) = coordinator.reach(&site, &target, order).await {
                     tracing::info!(home = %site.leader.partition(), %error, "a move was interrupted");
                 }
                 site.pursuit.lock().running = false;
@@ -87,7 +90,12 @@ impl Coordinator {
         Ok(Progress { done, ..pursuit.progress })
     }
 
-    async fn reach(self: &Arc<Self>, site: &Arc<Site>, target: &Scheme) -> kv::Result<()> {
+    async fn reach(
+        self: &Arc<Self>,
+        site: &Arc<Site>,
+        target: &Scheme,
+        order: u64,
+    ) -> kv::Result<()> {
         let mut emptied = None;
         loop {
             let cell = self.own_party(site).await?.enrol();
@@ -95,8 +103,8 @@ impl Coordinator {
             let layout = party.layout.clone();
             party.terms.version = None;
             match &layout.leaving {
-                None if layout.scheme == *target => return Ok(()),
-                None => party.begin_move(target.clone()).await?,
+                None if layout.scheme == *target || layout.order > order => return Ok(()),
+                None => party.begin_move(target.clone(), order).await?,
                 Some(_) if emptied == Some(layout.version) => party.end_move().await?,
                 Some(leaving) => {
                     party.disband(kv::Error::StaleLayout);
@@ -165,7 +173,7 @@ fn copied(scheme: &Scheme) -> Vec<IndexId> {
 }
 
 impl Party {
-    async fn begin_move(&mut self, scheme: Scheme) -> kv::Result<()> {
+    async fn begin_move(&mut self, scheme: Scheme, order: u64) -> kv::Result<()> {
         let old = self.layout.clone();
 
         let (mut leaving, mut uncopied) = (old.scheme.clone(), copied(&old.scheme));
@@ -175,7 +183,7 @@ impl Party {
             .placements
             .extend(copied(&scheme).into_iter().map(|index| (index, Placement::Copied)));
         let version = LayoutVersion(old.version.0 + 1);
-        let new = Layout { version, scheme, leaving: Some(leaving) };
+        let new = Layout { version, order, scheme, leaving: Some(leaving) };
         for index in copied(&new.scheme).into_iter().chain([IndexId::CATALOG]) {
             self.fill_copies(index, &new.partitions()).await?;
         }
@@ -219,6 +227,7 @@ impl Party {
         let (old, all) = (self.layout.clone(), self.layout.partitions());
         let new = Layout {
             version: LayoutVersion(old.version.0 + 1),
+            order: old.order,
             scheme: old.scheme.clone(),
             leaving: None,
         };

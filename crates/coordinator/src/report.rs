@@ -5,14 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Layout, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Leader, Tally};
+use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
 
-use crate::Coordinator;
 use crate::participant::Request;
+use crate::site::Site;
+use crate::{Coordinator, Progress};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Report {
     pub layout: Arc<Layout>,
@@ -27,16 +31,20 @@ pub struct PartitionReport {
     pub used_bytes: u64,
     pub sizes: BTreeMap<IndexId, IndexSize>,
     pub tally: Tally,
+    /// Of the move under way, at the home.
+    pub progress: Progress,
     layout: Option<Arc<Layout>>,
 }
 
-pub(crate) async fn own(leader: &Leader) -> kv::Result<PartitionReport> {
+pub(crate) async fn own(site: &Site) -> kv::Result<PartitionReport> {
+    let leader = &site.leader;
     let (state, layout) = leader.settled_state().await?;
     Ok(PartitionReport {
         voters: state.members.voters.clone(),
         used_bytes: state.used_bytes(),
         sizes: state.sizes.clone(),
         tally: state.tally,
+        progress: site.pursuit.lock().progress,
         layout: Some(layout).filter(|layout| layout.home() == leader.partition()),
     })
 }
@@ -50,11 +58,21 @@ impl Coordinator {
         patience: Duration,
     ) -> Option<Report> {
         let ask = async |partition| {
-            let (node, report) = self
-                .locate::<PartitionReport>(partition, hints, &Request::Report, patience)
-                .await
-                .ok()?;
-            Some((node, report.ok()?))
+            let hints = if partition == home { hints } else { &[] };
+            // A leader that is deposed while it answers has a successor to ask.
+            let deadline = self.env.now() + patience;
+            loop {
+                let patience = deadline - self.env.now();
+                match self
+                    .locate::<PartitionReport>(partition, hints, &Request::Report, patience)
+                    .await
+                {
+                    Ok((node, Ok(report))) => return Some((node, report)),
+                    Err(RouteError::Gone) => return None,
+                    _ if patience.is_zero() => return None,
+                    _ => self.env.sleep(RETRY_PAUSE).await,
+                }
+            }
         };
         let own = ask(home).await?;
         let layout = own.1.layout.clone()?;

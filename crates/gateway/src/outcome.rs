@@ -235,9 +235,10 @@ impl Remote {
 
     async fn call_leader(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
         let request = self.encode(action);
+        let hints = if self.anchor == self.tenant.home { &self.tenant.replicas[..] } else { &[] };
         self.gateway
             .cluster
-            .call(self.anchor, &self.tenant.replicas, ServiceId::Backend, request, SEARCH_LIMIT)
+            .call(self.anchor, hints, ServiceId::Backend, request, SEARCH_LIMIT)
             .await
     }
 

@@ -18,6 +18,8 @@ pub struct LayoutVersion(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub version: LayoutVersion,
+    /// The number of the order that asked for `scheme`. An order with a lower one is out of date.
+    pub order: u64,
     /// Where rows belong.
     pub scheme: Scheme,
     /// Where they may still be, during a move. It copies the same indexes as `scheme`.
@@ -51,6 +53,7 @@ impl Layout {
     pub fn whole(home: PartitionId) -> Layout {
         Layout {
             version: LayoutVersion::default(),
+            order: 0,
             scheme: Scheme::hashed(vec![home]),
             leaving: None,
         }

@@ -38,7 +38,7 @@ impl Node {
         let cluster = Cluster::start(env, network, log, store.clone(), newborn);
         let coordinator = Coordinator::start(&cluster);
         Backend::start(&cluster, coordinator.clone());
-        let control = Control::start(cluster.clone(), store, settings)?;
+        let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
         let gateway = Gateway::start(cluster.clone(), control.tenants(), tls);
         Ok(Node { cluster, coordinator, control, gateway })
     }

@@ -11,5 +11,6 @@ mod protocol;
 mod reference;
 mod script_client;
 mod scripts;
+mod splits;
 mod wire;
 mod writing;

@@ -8,6 +8,7 @@ mod provision;
 mod reservation;
 mod roster;
 mod rows;
+mod split;
 mod steward;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, LeaderService};
-use rookery_layout::{PartitionId, Quota, TenantId};
+use rookery_coordinator::Coordinator;
+use rookery_layout::{PartitionId, Quota, Scheme, TenantId};
 use rookery_runtime::{Caller, NodeId, NodeInfo, ServiceId, format};
 use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
@@ -58,17 +60,8 @@ pub enum Request {
     Register(NodeInfo),
     /// `()`
     Drain { node: String, draining: bool },
-    /// [`Inspection`]. The one request that is for the leader of any partition.
-    Inspect,
-}
-
-/// What a partition's leader says of it.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Inspection {
-    pub leader: NodeId,
-    pub voters: Vec<NodeId>,
-    pub used_bytes: u64,
-    pub committed: u64,
+    /// `TenantRecord`, once the split is recorded. The directory chooses the scheme's partitions.
+    Split { name: String, id: TenantId, scheme: Scheme },
 }
 
 /// Asks the directory's leader, whoever that is or becomes within `patience`.
@@ -77,37 +70,17 @@ pub async fn ask<T: DeserializeOwned>(
     request: &Request,
     patience: Duration,
 ) -> Result<T> {
-    ask_leader(cluster, PartitionId::DIRECTORY, &[], request, patience).await
-}
-
-pub async fn inspect(
-    cluster: &Cluster,
-    partition: PartitionId,
-    hints: &[NodeId],
-    patience: Duration,
-) -> Result<Inspection> {
-    let inspection = ask_leader(cluster, partition, hints, &Request::Inspect, patience).await;
-    inspection.map_err(|_| {
-        Error::Unavailable(format!(
-            "partition {} has no leader at the moment; see `rookery fleet status`",
-            partition.0
-        ))
-    })
-}
-
-async fn ask_leader<T: DeserializeOwned>(
-    cluster: &Cluster,
-    partition: PartitionId,
-    hints: &[NodeId],
-    request: &Request,
-    patience: Duration,
-) -> Result<T> {
     let request = Bytes::from(format::encode(request));
     let mut last_error = Error::no_directory();
     let attempts = async {
         loop {
-            let call =
-                cluster.call(partition, hints, ServiceId::Directory, request.clone(), patience);
+            let call = cluster.call(
+                PartitionId::DIRECTORY,
+                &[],
+                ServiceId::Directory,
+                request.clone(),
+                patience,
+            );
             if let Ok((_, reply)) = call.await {
                 match format::decode(&reply)? {
                     Err(error @ Error::Unavailable(_)) => last_error = error,
@@ -124,6 +97,7 @@ async fn ask_leader<T: DeserializeOwned>(
 /// What one node keeps in memory for the times when it leads the directory.
 pub struct Directory {
     agent: Arc<Agent>,
+    coordinator: Arc<Coordinator>,
     feed: Feed,
     steward: Steward,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
@@ -140,9 +114,9 @@ struct Office {
 struct Service(Arc<Directory>);
 
 impl Directory {
-    pub fn service(agent: Arc<Agent>) -> Arc<dyn LeaderService> {
+    pub fn service(agent: Arc<Agent>, coordinator: Arc<Coordinator>) -> Arc<dyn LeaderService> {
         let (feed, steward, reserved) = Default::default();
-        Arc::new(Service(Arc::new(Directory { agent, feed, steward, reserved })))
+        Arc::new(Service(Arc::new(Directory { agent, coordinator, feed, steward, reserved })))
     }
 }
 
@@ -150,14 +124,11 @@ impl Directory {
 impl LeaderService for Service {
     async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
         let office = Office { directory: self.0.clone(), leader };
-        let is_directory = office.leader.partition() == PartitionId::DIRECTORY;
-        if is_directory {
-            // Every node waits here for news, so a new leader is soon asked something.
-            office.ensure_steward();
-        }
+        // Every node waits here for news, so a new leader is soon asked something.
+        office.ensure_steward();
         match format::decode(&request) {
             Err(error) => reply::<()>(Err(error.into())),
-            Ok(Request::Inspect) => reply(office.inspect().await),
+
             Ok(Request::Changes { after }) => reply(office.changes(after).await),
             Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),
             Ok(Request::Create { name, quota, verifier }) => {
@@ -167,6 +138,9 @@ impl LeaderService for Service {
             Ok(Request::Drop { name, id }) => reply(office.drop_tenant(&name, id).await),
             Ok(Request::Move { name, partition, leader, to }) => {
                 reply(office.order_move(&name, partition, leader, &to).await)
+            }
+            Ok(Request::Split { name, id, scheme }) => {
+                reply(office.order_split(&name, id, scheme).await)
             }
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
@@ -186,16 +160,6 @@ impl Office {
 
     fn cluster(&self) -> &Arc<Cluster> {
         &self.directory.agent.cluster
-    }
-
-    async fn inspect(&self) -> Result<Inspection> {
-        let (state, _) = self.leader.settled_state().await?;
-        Ok(Inspection {
-            leader: self.cluster().network().me(),
-            voters: self.leader.voters(),
-            used_bytes: state.used_bytes(),
-            committed: state.tally.committed,
-        })
     }
 
     /// The picture that placement works from. Only `members` need be exact.

@@ -17,7 +17,7 @@ use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::api::ResizeDatabase;
 use crate::credentials::Verifier;
-use crate::record::{Change, Subject, TenantRecord};
+use crate::record::{Change, Member, PartitionRecord, Subject, TenantRecord};
 use crate::{Error, Result};
 
 const CREATE_PATIENCE: Duration = Duration::from_secs(4);
@@ -37,28 +37,38 @@ impl Office {
             return rows.conclude(is_ours.then_some(existing).ok_or_else(duplicate)).await;
         }
         let members = rows.members(SHARED).await?;
-        let home = rows.add_partition().await?;
-        let replicas = self.fleet(members).place(home)?;
-        let reservation = Reservation::new(self.clone(), replicas.clone());
-        if self.cluster().create(home, &replicas, CREATE_PATIENCE).await.is_err() {
-            return Err(Error::Unavailable(
-                "the nodes chosen for the database did not answer; see `rookery fleet status`"
-                    .into(),
-            ));
-        }
+        let (home, reservation) = self.conceive(&mut rows, members).await?;
+        self.found(&home).await?;
         let record = TenantRecord {
             name: name.into(),
-            id: TenantId(home.0),
+            id: TenantId(home.id.0),
             quota,
-            home,
             verifier,
-            replicas,
-            moving: None,
+            partitions: vec![home],
+            splitting: false,
             moves_done: 0,
         };
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservation.hand_to_mirror();
         Ok(record)
+    }
+
+    /// Chooses an id and nodes for a new partition.
+    pub(super) async fn conceive(
+        &self,
+        rows: &mut Rows,
+        members: Vec<Member>,
+    ) -> Result<(PartitionRecord, Reservation)> {
+        let id = rows.add_partition().await?;
+        let replicas = self.fleet(members).place(id)?;
+        let reservation = Reservation::new(self.clone(), replicas.clone());
+        Ok((PartitionRecord { id, replicas, moving: None, retired_at: None }, reservation))
+    }
+
+    pub(super) async fn found(&self, partition: &PartitionRecord) -> Result<()> {
+        let created = self.cluster().create(partition.id, &partition.replicas, CREATE_PATIENCE);
+        let reason = "the nodes chosen for the database did not answer; see `rookery fleet status`";
+        created.await.map_err(|_| Error::Unavailable(reason.into()))
     }
 
     pub(super) async fn resize(&self, name: &str, resize: ResizeDatabase) -> Result<TenantRecord> {
@@ -79,7 +89,10 @@ impl Office {
         let Some(record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
             return rows.conclude(Ok(())).await;
         };
-        rows.remove_partition(record.home).await?;
+        for partition in &record.partitions {
+            rows.remove_partition(partition.id).await?;
+        }
+        rows.take_target(id).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
         rows.publish(&self.directory.feed, removal).await
@@ -94,22 +107,28 @@ impl Office {
         to: &str,
     ) -> Result<TenantRecord> {
         let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await?.filter(|it| it.home == partition) else {
+        let Some(mut record) = rows.tenant(name).await? else {
             return rows.conclude(Err(Error::no_database(name))).await;
         };
-        let fleet = self.fleet(rows.members(SHARED).await?);
-        let wanted = fleet.named(to).and_then(|to| fleet.move_to(&record.replicas, leader, to));
-        match (wanted, &record.moving) {
+        let (fleet, splitting) = (self.fleet(rows.members(SHARED).await?), record.splitting);
+        let Some(partition) =
+            record.partition_mut(partition).filter(|it| !splitting && it.retired_at.is_none())
+        else {
+            return rows.conclude(Err(Error::busy(name))).await;
+        };
+        let wanted = fleet.named(to).and_then(|to| fleet.move_to(&partition.replicas, leader, to));
+        match (wanted, &partition.moving) {
             (Err(refusal), _) => rows.conclude(Err(refusal)).await,
             (Ok(wanted), Some(running)) if running.lead == wanted.lead => {
                 rows.conclude(Ok(record)).await
             }
             (Ok(_), Some(_)) => {
-                let reason = format!("partition {} is already moving; wait for that", partition.0);
+                let reason =
+                    format!("partition {} is already moving; wait for that", partition.id.0);
                 rows.conclude(Err(Error::Refused(reason))).await
             }
             (Ok(wanted), None) => {
-                record.moving = Some(Box::new(wanted));
+                partition.moving = Some(Box::new(wanted));
                 rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
                 self.nudge_steward();
                 Ok(record)

@@ -47,7 +47,7 @@ impl Office {
         let fleet = self.fleet(members);
         let is_stuck = |voters: &[NodeId]| draining && fleet.mend(voters).contains(&id);
         let stuck_tenant = self.agent().mirror.tenants().into_iter().find(|record| {
-            is_stuck(record.moving.as_ref().map_or(&record.replicas, |moving| &moving.voters))
+            record.partitions.iter().any(|partition| is_stuck(partition.destined()))
         });
         let stuck = match stuck_tenant {
             Some(record) => format!("database {:?}", record.name),

@@ -11,7 +11,7 @@ use rookery_kv::{
     Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, SequenceId, SequenceRule,
     Transaction, cells,
 };
-use rookery_layout::PartitionId;
+use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_runtime::format;
 use rookery_transaction::{Leader, LocalTransaction};
 use serde::Serialize;
@@ -29,6 +29,9 @@ const FEED: IndexId = IndexId(SUBJECTS.0 + 1);
 const PARTITIONS: IndexId = IndexId(SUBJECTS.0 + 2);
 /// One row: the version of the newest removal that was trimmed from the feed.
 const FLOOR: IndexId = IndexId(SUBJECTS.0 + 3);
+
+/// From a tenant that is splitting to the number of the order and the scheme that it asks for.
+const TARGETS: IndexId = IndexId(SUBJECTS.0 + 4);
 
 const PARTITION_IDS: SequenceId = SequenceId(1);
 const FROM_ONE: SequenceRule =
@@ -143,6 +146,19 @@ impl Rows {
 
     pub async fn has_partition(&mut self, partition: PartitionId) -> Result<bool> {
         Ok(self.get::<()>(PARTITIONS, &partition.0.to_be_bytes(), SHARED).await?.is_some())
+    }
+
+    pub async fn target(&mut self, tenant: TenantId) -> Result<Option<(u64, Scheme)>> {
+        self.get(TARGETS, &tenant.0.to_be_bytes(), SHARED).await
+    }
+
+    pub async fn set_target(&mut self, tenant: TenantId, scheme: &Scheme) -> Result<()> {
+        let order = self.draw()?;
+        self.put(TARGETS, &tenant.0.to_be_bytes(), &(order, scheme)).await
+    }
+
+    pub async fn take_target(&mut self, tenant: TenantId) -> Result<Option<(u64, Scheme)>> {
+        self.take(TARGETS, &tenant.0.to_be_bytes()).await
     }
 
     /// A number larger than any that was drawn before, under any leader.

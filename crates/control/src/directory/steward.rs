@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_layout::PartitionId;
+use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::Leader;
 use tokio::sync::{Notify, Semaphore};
@@ -18,7 +18,7 @@ use super::Office;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::placement::Fleet;
-use crate::record::{Change, Move, TenantRecord};
+use crate::record::{Change, Move, PartitionRecord};
 use crate::{Error, Result};
 
 /// How long a node is silent before its replicas are rebuilt elsewhere. A restart takes less.
@@ -36,8 +36,16 @@ pub struct Steward {
     term: Mutex<Weak<Leader>>,
     nudges: Notify,
     slots: Arc<Semaphore>,
-    running: Mutex<BTreeSet<PartitionId>>,
+    running: Mutex<BTreeSet<Task>>,
     watch: Mutex<Watch>,
+}
+
+/// What the steward does only one of at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Task {
+    Move(PartitionId),
+    Split(TenantId),
+    Reap(TenantId),
 }
 
 impl Default for Steward {
@@ -154,14 +162,28 @@ impl Office {
         let mended = fleet.mend(&voters);
         let mut found_work = mended != voters;
         if found_work {
-            self.launch(PartitionId::DIRECTORY, self.clone().move_directory(mended)).await;
+            self.launch(Task::Move(PartitionId::DIRECTORY), self.clone().move_directory(mended))
+                .await;
         }
-        let mut tenants = self.agent().mirror.tenants();
-        tenants.retain(|record| fleet.next_move(record).is_some());
-        tenants.sort_by_key(|record| record.moving.is_none());
-        for record in tenants {
+        let tenants = self.agent().mirror.tenants();
+        let mut moves: Vec<_> = tenants
+            .iter()
+            .flat_map(|record| record.partitions.iter().map(move |it| (record, it)))
+            .collect();
+        moves.retain(|(_, partition)| fleet.next_move(partition).is_some());
+        moves.sort_by_key(|(_, partition)| partition.moving.is_none());
+        for (record, &PartitionRecord { id, .. }) in moves {
             found_work = true;
-            self.launch(record.home, self.clone().move_tenant(record.name.clone())).await;
+            self.launch(Task::Move(id), self.clone().move_partition(record.name.clone(), id)).await;
+        }
+        for record in tenants {
+            found_work |= record.splitting || record.serving().count() < record.partitions.len();
+            if record.partitions.iter().any(|partition| self.has_outstayed(partition)) {
+                self.launch(Task::Reap(record.id), self.clone().reap(record.name.clone())).await;
+            }
+            if record.splitting {
+                self.launch(Task::Split(record.id), self.clone().carry_out_split(record)).await;
+            }
         }
         for node in fleet.nodes().filter(|node| node.is_gone() && node.load == 0) {
             found_work = true;
@@ -172,18 +194,16 @@ impl Office {
         found_work
     }
 
-    /// Starts a partition's move as soon as there is room, unless it is already running.
-    async fn launch(
-        &self,
-        partition: PartitionId,
-        task: impl Future<Output = Result<()>> + Send + 'static,
-    ) {
-        let Some(running) = Running::claim(self.clone(), partition) else { return };
-        let slot = self.steward().slots.clone().acquire_owned().await;
+    /// Starts a task, unless it is already running. A move first waits until there is room.
+    async fn launch(&self, task: Task, work: impl Future<Output = Result<()>> + Send + 'static) {
+        let Some(running) = Running::claim(self.clone(), task) else { return };
+        // Splits take none, since they last long and must not keep repairs waiting.
+        let slots = u32::from(matches!(task, Task::Move(_)));
+        let slot = self.steward().slots.clone().acquire_many_owned(slots).await;
         self.spawn_for_term(async move {
-            match task.await {
+            match work.await {
                 Ok(()) => running.office.nudge_steward(),
-                Err(error) => tracing::info!(%partition, "a move will be tried again: {error}"),
+                Err(error) => tracing::info!(?task, "this will be tried again: {error}"),
             }
             drop(slot);
         });
@@ -194,33 +214,42 @@ impl Office {
         self.reshape(PartitionId::DIRECTORY, &[], &Move { voters, lead: None }).await
     }
 
-    async fn move_tenant(self, name: Arc<str>) -> Result<()> {
-        let Some((record, wanted)) = self.record_intent(&name).await? else { return Ok(()) };
-        self.reshape(record.home, &record.holders().collect::<Vec<_>>(), &wanted).await?;
+    async fn move_partition(self, name: Arc<str>, id: PartitionId) -> Result<()> {
+        let Some((planned, wanted)) = self.record_intent(&name, id).await? else { return Ok(()) };
+        self.reshape(id, &planned.holders().collect::<Vec<_>>(), &wanted).await?;
         let mut rows = Rows::locking(&self.leader).await?;
-        let unchanged = |now: &TenantRecord| now.id == record.id && now.moving == record.moving;
-        let Some(mut record) = rows.tenant(&name).await?.filter(unchanged) else { return Ok(()) };
-        (record.replicas, record.moving) = (wanted.voters, None);
+        let Some(mut record) = rows.tenant(&name).await? else { return Ok(()) };
+        let Some(partition) = record.partition_mut(id).filter(|now| now.moving == planned.moving)
+        else {
+            return Ok(());
+        };
+        (partition.replicas, partition.moving) = (wanted.voters, None);
         record.moves_done += 1;
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 
     /// Decides from the directory itself, since the mirror that raised the alarm may be behind.
-    async fn record_intent(&self, name: &str) -> Result<Option<(TenantRecord, Move)>> {
+    async fn record_intent(
+        &self,
+        name: &str,
+        id: PartitionId,
+    ) -> Result<Option<(PartitionRecord, Move)>> {
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(name).await? else { return Ok(None) };
+        let Some(partition) = record.partition_mut(id) else { return Ok(None) };
         let fleet = self.fleet(rows.members(SHARED).await?);
-        let Some(wanted) = fleet.next_move(&record) else { return Ok(None) };
-        if record.moving.as_deref() == Some(&wanted) {
-            return rows.conclude(Ok(Some((record, wanted)))).await;
+        let Some(wanted) = fleet.next_move(partition) else { return Ok(None) };
+        if partition.moving.as_deref() == Some(&wanted) {
+            return rows.conclude(Ok(Some((partition.clone(), wanted)))).await;
         }
-        let is_new = |voter: &&NodeId| record.holders().all(|holder| holder != **voter);
+        let is_new = |voter: &&NodeId| partition.holders().all(|holder| holder != **voter);
         let newcomers = wanted.voters.iter().filter(is_new).copied().collect();
         let reservation = Reservation::new(self.clone(), newcomers);
-        record.moving = Some(Box::new(wanted.clone()));
-        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        partition.moving = Some(Box::new(wanted.clone()));
+        let planned = partition.clone();
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
         reservation.hand_to_mirror();
-        Ok(Some((record, wanted)))
+        Ok(Some((planned, wanted)))
     }
 
     /// Gives up as soon as one of the new voters falls silent, since the move may then not fit.
@@ -243,22 +272,22 @@ impl Office {
     }
 }
 
-/// Marks a partition as being moved, until it is dropped.
+/// Marks a task as running, until it is dropped.
 struct Running {
     office: Office,
-    partition: PartitionId,
+    task: Task,
 }
 
 impl Running {
-    fn claim(office: Office, partition: PartitionId) -> Option<Running> {
-        let is_new = office.steward().running.lock().insert(partition);
-        is_new.then(|| Running { office, partition })
+    fn claim(office: Office, task: Task) -> Option<Running> {
+        let is_new = office.steward().running.lock().insert(task);
+        is_new.then(|| Running { office, task })
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.office.steward().running.lock().remove(&self.partition);
+        self.office.steward().running.lock().remove(&self.task);
     }
 }
 

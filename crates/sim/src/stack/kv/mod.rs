@@ -41,6 +41,7 @@ pub struct KvStack {
 struct Tenant {
     /// What it has, or is on its way to.
     scheme: Scheme,
+    order: u64,
     moving: bool,
     /// Created with the tenant, and never yet part of its layout.
     spare: Vec<PartitionId>,
@@ -87,7 +88,7 @@ impl KvStack {
         let tenant = |tenant| {
             let mut home = partitions(scenario, tenant);
             let spare = home.split_off(1);
-            Mutex::new(Tenant { scheme: Scheme::hashed(home), moving: false, spare })
+            Mutex::new(Tenant { scheme: Scheme::hashed(home), order: 0, moving: false, spare })
         };
         let (forgotten, coordinators) = Default::default();
         let tenants = (0..scenario.tenants).map(tenant).collect();
@@ -162,25 +163,24 @@ impl Stack for KvStack {
     }
 
     fn order_split(&self, tenant: usize, cut: Cut) {
-        let Tenant { scheme, moving, spare } = &mut *self.tenants[tenant].lock();
+        let Tenant { scheme, order, moving, spare } = &mut *self.tenants[tenant].lock();
         if !std::mem::replace(moving, true) {
             let mut partitions = scheme.partitions.clone();
             partitions.truncate(cut.kept.min(cut.partitions));
             partitions.extend(spare.drain(..spare.len().min(cut.partitions - partitions.len())));
-            *scheme = cut.over(partitions);
+            (*scheme, *order) = (cut.over(partitions), *order + 1);
             info!(tenant, ?scheme, "a split is ordered");
         }
     }
 
     async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
         let (machine, tenant) = (fleet.any_machine(), &self.tenants[tenant]);
-        let Some(target) = Some(tenant.lock()).filter(|it| it.moving).map(|it| it.scheme.clone())
-        else {
-            return Some(());
-        };
+        let ordered =
+            Some(tenant.lock()).filter(|it| it.moving).map(|it| (it.scheme.clone(), it.order));
+        let Some((target, order)) = ordered else { return Some(()) };
         let (coordinator, asked) = (self.coordinators.lock()[&machine].clone(), target.clone());
         let progress =
-            fleet.on(machine, |_| async move { coordinator.relayout(&asked, &[]).await });
+            fleet.on(machine, |_| async move { coordinator.relayout(&asked, order, &[]).await });
         progress.await?.ok().filter(|progress| progress.done)?;
         let mut tenant = tenant.lock();
         if tenant.scheme == target && std::mem::take(&mut tenant.moving) {

@@ -1,0 +1,115 @@
+//! Splitting, cutting again and merging: all are a tenant taking a new scheme.
+//!
+//! S1. The new partitions are created, and the scheme recorded, in one transaction. So whoever leads
+//!     the directory can finish the job, and a failure before the commit leaves only orphans.
+//! S2. The tenant's home moves the rows. The steward only keeps asking it to, with a number that
+//!     tells this order from an earlier one, which a deposed steward might still be giving.
+//! S3. A partition is retired only once the home has said that the move is done, and is destroyed
+//!     some time after, since gateways may yet ask it what became of a commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rookery_cluster::RouteError;
+use rookery_layout::{Scheme, TenantId};
+
+use super::Office;
+use super::rows::{Rows, SHARED};
+use crate::record::TenantRecord;
+use crate::record::{Change, PartitionRecord};
+use crate::{Error, Result};
+
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+/// Several times as long as a gateway keeps asking.
+const RETIREMENT: Duration = Duration::from_secs(120);
+
+impl Office {
+    /// Of `scheme.partitions` only the number counts. The tenant's own are used first, in order, so
+    /// that rows which need not move do not.
+    pub(super) async fn order_split(
+        &self,
+        name: &str,
+        id: TenantId,
+        mut scheme: Scheme,
+    ) -> Result<TenantRecord> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
+            return rows.conclude(Err(Error::no_database(name))).await;
+        };
+        let count = scheme.partitions.len();
+        scheme.partitions = record.serving().map(|partition| partition.id).take(count).collect();
+        if record.is_moving() {
+            let is_repeat = rows
+                .target(id)
+                .await?
+                .is_some_and(|(_, running)| running.partitions.len() == count && running == scheme);
+            return rows
+                .conclude(is_repeat.then_some(record).ok_or_else(|| Error::busy(name)))
+                .await;
+        }
+        let members = rows.members(SHARED).await?;
+        let mut births = Vec::new();
+        while scheme.partitions.len() < count {
+            let birth = self.conceive(&mut rows, members.clone()).await?;
+            scheme.partitions.push(birth.0.id);
+            births.push(birth);
+        }
+        try_join_all(births.iter().map(|(partition, _)| self.found(partition))).await?;
+        let (partitions, reservations): (Vec<_>, Vec<_>) = births.into_iter().unzip();
+        record.partitions.extend(partitions);
+        record.splitting = true;
+        rows.set_target(id, &scheme).await?;
+        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
+        self.nudge_steward();
+        Ok(record)
+    }
+
+    pub(super) async fn carry_out_split(self, record: Arc<TenantRecord>) -> Result<()> {
+        let Some((order, scheme)) = Rows::snapshot(&self.leader)?.target(record.id).await? else {
+            return Ok(());
+        };
+        let hints: Vec<_> = record.home().holders().collect();
+        loop {
+            match self.directory.coordinator.relayout(&scheme, order, &hints).await {
+                Ok(progress) if progress.done => break,
+                Ok(_) => self.cluster().env().sleep(POLL_PAUSE).await,
+                Err(RouteError::Gone) => return Ok(()),
+                Err(error) => return Err(Error::Unavailable(error.to_string())),
+            }
+        }
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(mut record) = rows.tenant(&record.name).await?.filter(|now| now.id == record.id)
+        else {
+            return Ok(());
+        };
+        if rows.take_target(record.id).await?.is_none_or(|(running, _)| running != order) {
+            return Ok(());
+        }
+        let now = self.cluster().env().wall_clock();
+        for partition in
+            record.partitions.iter_mut().filter(|it| !scheme.partitions.contains(&it.id))
+        {
+            partition.retired_at.get_or_insert(now);
+        }
+        (record.splitting, record.moves_done) = (false, record.moves_done + 1);
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    pub(super) fn has_outstayed(&self, partition: &PartitionRecord) -> bool {
+        partition.retired_at.is_some_and(|at| at < self.cluster().env().wall_clock() - RETIREMENT)
+    }
+
+    /// Disowns retired partitions, which their nodes then destroy.
+    pub(super) async fn reap(self, name: Arc<str>) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(mut record) = rows.tenant(&name).await? else { return Ok(()) };
+        let reaped: Vec<_> =
+            record.partitions.extract_if(.., |it| self.has_outstayed(it)).collect();
+        for partition in reaped {
+            rows.remove_partition(partition.id).await?;
+        }
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+}

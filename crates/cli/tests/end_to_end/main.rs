@@ -12,5 +12,6 @@ mod reference;
 mod script_client;
 mod scripts;
 mod splits;
+mod spread;
 mod wire;
 mod writing;

@@ -150,7 +150,8 @@ impl Replica {
         if log < self.last() {
             // It cannot win, and whoever wanted it to still needs a leader.
             self.election.wanted_until = out.now + WANTED_FOR;
-        } else {
+        } else if request.term > self.term() {
+            // Not for a repeated request, or two candidates could hold each other back for ever.
             self.back_off(out);
         }
         true
@@ -171,7 +172,29 @@ impl Replica {
             }
         }
         let wanted = !self.is_leader() && out.now < self.election.wanted_until;
+        if wanted {
+            self.canvass_again(out);
+        }
         wanted || self.owes() || self.election.doubt_until.is_some()
+    }
+
+    /// Repeats a campaign's requests. A new campaign would cost a term, and a longer pause after it.
+    fn canvass_again(&self, out: &mut Outside) {
+        // Its own vote must be durable first (D1).
+        let durable = self.unwritten.is_empty() && !self.raft.has_ready();
+        if self.raft.raft.state != raft::StateRole::Candidate || !durable {
+            return;
+        }
+        let (msg_type, term) = (MessageType::MsgRequestVote, self.term());
+        let Position { term: log_term, index } = self.last();
+        for &NodeId(to) in &self.members().voters {
+            if to != out.me.0 {
+                self.send_raft(
+                    eraftpb::Message { msg_type, to, term, log_term, index, ..Default::default() },
+                    out,
+                );
+            }
+        }
     }
 
     /// Takes on what the other replicas remember (P3, P4).

@@ -12,6 +12,7 @@
 //! This crate knows nothing of connections, and keeps nothing of a session between transactions.
 
 mod declared;
+pub mod hint;
 pub mod parsing;
 pub mod protocol;
 mod rows;

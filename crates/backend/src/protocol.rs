@@ -7,7 +7,7 @@
 use std::hash::{Hash, Hasher};
 
 use bytes::{BufMut, Bytes};
-use rookery_layout::{Account, Declaration, PartitionId};
+use rookery_layout::{Account, Declaration, LayoutVersion, PartitionId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
 pub use rookery_sql::Drawn;
@@ -16,6 +16,7 @@ use rookery_value::{Error, Notice, Result, Text, Type};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::hint::Hint;
 use crate::settings::Settings;
 use crate::wire::{Column, Formats, Preface};
 
@@ -59,6 +60,8 @@ pub struct Step<'a> {
     pub transaction: Option<StepId>,
     /// The transaction may yet be begun at another partition, if its first row is there.
     pub loose: bool,
+    /// The version of the layout that the gateway has, and need not be sent.
+    pub layout: Option<LayoutVersion>,
     #[serde(borrow)]
     pub session: SessionView<'a>,
     pub backlog: Backlog,
@@ -202,6 +205,8 @@ pub struct Effects {
     pub rejected: bool,
     /// If it committed, it may hold its locks, that of its ticket's lane too, a moment longer.
     pub lingers: bool,
+    /// With [`Fate::Elsewhere`]: how to go straight there next time.
+    pub hint: Option<Box<Hint>>,
     pub notices: Vec<Notice>,
     pub settings: Vec<Change>,
     pub drawn: Option<Drawn>,

@@ -14,7 +14,7 @@ use rookery_transaction::{Leader, NOTE_BYTES_MAX, Receipt, Ticket};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
-use crate::protocol::{Fate, PortalId, Progress, Reply, Step, Then};
+use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, Then};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
 use crate::work::Worker;
@@ -92,7 +92,13 @@ impl Backend {
             None => self.begin(&leader, &link, account, &step).await?,
         };
         let mut session = Session::new(&*self.env, step.session)?;
-        let worker = Worker { open: &mut open, session: &mut session, wire, begins };
+        let worker = Worker {
+            open: &mut open,
+            session: &mut session,
+            wire,
+            begins,
+            known_layout: step.layout,
+        };
         let work = AssertUnwindSafe(worker.work(step.backlog, step.work, step.then));
         let result = tokio::select! {
             biased;
@@ -104,7 +110,8 @@ impl Backend {
             () = leader.deposed() => return Err(lost().into()),
         };
         if let Some(partition) = open.kv.moor() {
-            return Err(Reply::elsewhere(partition));
+            let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
+            return Err(Reply { effects, ..Reply::elsewhere(partition) });
         }
         match result {
             // These are cured only by starting over. A gateway does that itself at the first step.

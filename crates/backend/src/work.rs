@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use rookery_coordinator::Detour;
+use rookery_layout::LayoutVersion;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
+use crate::hint::{Hint, Recipe};
 use crate::parsing;
 use crate::protocol::{
     self, Arguments, Backlog, Description, Encoded, Output, Progress, Query, Then, Work,
@@ -20,6 +23,7 @@ pub(crate) struct Worker<'a, 's> {
     pub wire: &'a mut Vec<u8>,
     /// This is the transaction's first step.
     pub begins: bool,
+    pub known_layout: Option<LayoutVersion>,
 }
 
 impl Worker<'_, '_> {
@@ -45,7 +49,13 @@ impl Worker<'_, '_> {
             (Work::Describe { text, declared }, _) => {
                 Progress::Described(Box::pin(self.describe(text, &declared)).await?)
             }
-            (Work::Execute(query, output), _) => self.execute(query, output, commits).await?,
+            (Work::Execute(query, output), _) => {
+                let progress = self.execute(&query, output, commits).await;
+                if progress.is_err() {
+                    self.session.effects.hint = Box::pin(self.hint(&query)).await;
+                }
+                progress?
+            }
             (Work::Fetch(output), _) => Box::pin(self.fetch(output)).await?,
             (Work::Continue, Some(stream)) => Box::pin(self.pump(stream)).await?,
             (Work::Copy { data, last }, Some(Stream::CopyIn(copy))) => {
@@ -104,8 +114,8 @@ impl Worker<'_, '_> {
         Ok(Description { parameters: prepared.parameters().to_vec(), columns })
     }
 
-    async fn execute(&mut self, query: Query<'_>, output: Output, lone: bool) -> Result<Progress> {
-        let (prepared, arguments) = self.bind(&query).await?;
+    async fn execute(&mut self, query: &Query<'_>, output: Output, lone: bool) -> Result<Progress> {
+        let (prepared, arguments) = self.bind(query).await?;
         if self.begins && lone && prepared.is_pure_read() {
             self.open.kv.declare_read_only();
         }
@@ -129,6 +139,18 @@ impl Worker<'_, '_> {
             }
         };
         self.pump(stream).await
+    }
+
+    /// For a query that failed because it is better begun at another partition.
+    async fn hint(&mut self, query: &Query<'_>) -> Option<Box<Hint>> {
+        let Detour { layout, index, locator } = self.open.kv.detour()?;
+        if let Arguments::Selected(_) = query.arguments {
+            return None;
+        }
+        let (prepared, arguments) = self.bind(query).await.ok()?;
+        let recipe = Recipe::learn(index, &locator, prepared.parameters(), &arguments)?;
+        let layout = Some(layout).filter(|layout| Some(layout.version) != self.known_layout);
+        Some(Box::new(Hint { recipe, layout }))
     }
 
     async fn bind(&mut self, query: &Query<'_>) -> Result<(Arc<Prepared>, Vec<Value>)> {

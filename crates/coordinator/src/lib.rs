@@ -2,7 +2,7 @@
 //!
 //! A transaction runs at the leader of one partition, its *anchor*. In a tenant with one partition
 //! that is all there is to it. In a split tenant the anchor routes each read and write by the
-//! layout (`split`, `merge`) to a `party` of ordinary local transactions, one at each partition that
+//! layout (`split`, `merge`, `foresight`) to a `party` of ordinary local transactions, one at each partition that
 //! it touches (`participant`, `op`). They hold the locks and the writes, so two-phase locking works
 //! across partitions as it does within one. What is left is what no one partition can do:
 //!
@@ -17,6 +17,7 @@
 
 mod commit;
 mod deadlock;
+mod foresight;
 mod merge;
 mod mover;
 mod op;
@@ -24,6 +25,7 @@ mod participant;
 mod party;
 mod relayout;
 mod report;
+mod sequence;
 mod site;
 mod snapshot;
 mod split;
@@ -45,7 +47,7 @@ use serde::de::DeserializeOwned;
 use participant::{Notice, Request};
 pub use relayout::Progress;
 pub use report::{PartitionReport, Report};
-pub use tenant::{Begun, TenantTransaction};
+pub use tenant::{Begun, Detour, TenantTransaction};
 
 /// How long a request looks for a partition's leader.
 const SEARCH_MAX: Duration = Duration::from_secs(5);

@@ -76,7 +76,7 @@ impl Party {
         let (mut loads, mut busy) = (BTreeMap::<PartitionId, Vec<Pair>>::new(), Vec::new());
         for (key, seen, destination) in strays {
             let here = self.here()?;
-            let free = here.try_exclusive(index, &key).await?;
+            let free = here.try_lock(index, &key, Access::EXCLUSIVE).await?;
             if free
                 && here.get(index, &key, Access::EXCLUSIVE, Sees::Everything).await?.as_ref()
                     == Some(&seen)

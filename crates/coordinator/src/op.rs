@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
+use crate::foresight::{self, Sighting};
 
 /// Goes to every part of a transaction, in order, and cannot fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +31,11 @@ pub(crate) enum Op {
     Get(Lookup),
     /// Like `Get` if the row is here. If it is not, the answer is `Flag(false)` and nothing is locked.
     Find(Lookup),
+    /// Many `Get`s, or `Find`s, that wait for no lock.
+    Look {
+        lookups: Vec<Lookup>,
+        finding: bool,
+    },
     Scan(Scan),
     /// A scan whose rows go through a fragment: see [`kv::Spread`].
     Evaluate(Scan, ByteBuf),
@@ -88,6 +94,7 @@ pub(crate) enum Answer {
     Flag(bool),
     Flags(Vec<bool>),
     Row(Option<ByteBuf>),
+    Sightings(Vec<Sighting>),
     /// With what is left of the range.
     Rows(Vec<Pair>, KeyRange),
     Id(TransactionId),
@@ -98,6 +105,15 @@ pub(crate) enum Answer {
 impl Answer {
     pub fn is_true(&self) -> bool {
         matches!(self, Answer::Flag(true))
+    }
+
+    /// For a `Find` or a `Look`: whether it left no lock.
+    pub fn is_miss(&self) -> bool {
+        match self {
+            Answer::Flag(hit) => !hit,
+            Answer::Sightings(all) => !all.iter().any(|it| matches!(it, Sighting::Locked(_))),
+            _ => false,
+        }
     }
 
     pub fn into_row(self) -> Option<Vec<u8>> {
@@ -123,7 +139,7 @@ impl Mark {
 }
 
 impl Op {
-    /// Whether it may take a lock. A `Find` is known to have only from its answer.
+    /// Whether it may take a lock. A `Find` or a `Look` is known to have only from its answer.
     pub fn locks(&self) -> bool {
         match self {
             Op::Get(Lookup { access, .. })
@@ -143,7 +159,9 @@ impl Op {
 
     /// Whether it picks a statement's rows without locking them, as SKIP LOCKED does.
     fn glances(&self) -> bool {
-        let (Op::Get(Lookup { access, sees, .. }) | Op::Scan(Scan { access, sees, .. })) = self
+        let (Op::Get(Lookup { access, sees, .. })
+        | Op::Scan(Scan { access, sees, .. })
+        | Op::Evaluate(Scan { access, sees, .. }, _)) = self
         else {
             return false;
         };
@@ -188,6 +206,9 @@ impl Op {
                     Some(_) => get(at, &lookup).await,
                     None => Ok(Answer::Flag(false)),
                 }
+            }
+            Op::Look { lookups, finding } => {
+                foresight::look(at, lookups, finding).await.map(Answer::Sightings)
             }
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
             Op::Evaluate(mut scan, fragment) => {
@@ -268,7 +289,7 @@ async fn adopt(
 ) -> kv::Result<Vec<bool>> {
     let mut adopted = Vec::with_capacity(rows.len());
     for (key, row) in rows {
-        let free = at.try_exclusive(index, &key).await?;
+        let free = at.try_lock(index, &key, Access::EXCLUSIVE).await?;
         if free {
             at.insert(index, &key, row).await?;
         }

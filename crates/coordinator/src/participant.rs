@@ -9,7 +9,7 @@ use rookery_cluster::LeaderService;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
 use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::{Caller, NodeId, Service, format};
-use rookery_transaction::{Leader, Owner, Tally};
+use rookery_transaction::{Drawn, Leader, Owner, Tally};
 use serde::{Deserialize, Serialize};
 
 use crate::Coordinator;
@@ -28,7 +28,8 @@ pub(crate) enum Request {
     Report,
     // These go to the tenant's home.
     ReserveIds(u32),
-    SequenceNext(SequenceId, SequenceRule),
+    SequenceDraw(SequenceId, SequenceRule, u32),
+    SequenceGiveBack(SequenceId, Drawn),
     SequenceState(SequenceId),
     SequenceSet(SequenceId, SequenceState),
     StatusOf(TransactionId),
@@ -79,7 +80,13 @@ impl LeaderService for Services {
             Request::Sizes => reply(Ok(&leader.state().sizes)),
             Request::Report => reply(crate::report::own(&site).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
-            Request::SequenceNext(id, rule) => reply(leader.sequence_next(id, &rule).await),
+            Request::SequenceDraw(id, rule, spare) => {
+                reply(leader.sequence_draw(id, rule, spare).await)
+            }
+            Request::SequenceGiveBack(id, drawn) => {
+                leader.sequence_give_back(id, drawn).await;
+                reply(Ok(()))
+            }
             Request::SequenceState(id) => reply(leader.sequence_state(id).await),
             Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
             Request::StatusOf(id) => reply(leader.status_of(id).await),

@@ -103,8 +103,11 @@ impl Member {
     ) -> kv::Result<(kv::Result<Answer>, bool)> {
         self.note(&op);
         let reads = op.reads();
-        let (owner, queued, finds) =
-            (terms.owner, std::mem::take(&mut self.queue), matches!(op, Op::Find(_)));
+        let (owner, queued, finds) = (
+            terms.owner,
+            std::mem::take(&mut self.queue),
+            matches!(op, Op::Find(_) | Op::Look { .. }),
+        );
         self.queue_bytes = 0;
         let answer = match &mut self.place {
             Place::Here(transaction) => {
@@ -125,7 +128,7 @@ impl Member {
                 })
             }
         };
-        let reads = reads || finds && !matches!(answer, Ok(Ok(Answer::Flag(false))));
+        let reads = reads || finds && !matches!(&answer, Ok(Ok(answer)) if answer.is_miss());
         self.touched |= reads;
         self.read |= reads;
         match answer.unwrap_or(Err(kv::Error::LeaderLost)) {

@@ -8,22 +8,24 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use rookery_kv::{
-    self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Savepoint, Scan, SchemaVersion, Sees,
-    SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId, TransactionStatus,
-    Wait, cells,
+    self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
+    Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
+    TransactionStatus, Wait, cells,
 };
 use rookery_layout::{Destination, Layout, Owners, PartitionId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
-use crate::Coordinator;
+use crate::foresight::{Foresight, Wanted};
 use crate::merge::Merge;
 use crate::op::{Answer, Lookup, Mark, Op};
 use crate::participant::Request;
 use crate::party::Party;
+use crate::sequence::Spares;
 use crate::site::Site;
 use crate::snapshot::Cell;
+use crate::{Coordinator, Detour};
 
 const WHEREABOUTS_MAX: usize = 4096;
 const MERGES_MAX: usize = 4;
@@ -36,6 +38,7 @@ pub(crate) struct SplitTransaction {
     /// What was asked for without waiting, and goes to the party before anything else does.
     unsent: Vec<Unsent>,
     savepoints: usize,
+    spares: Spares,
     id: Option<TransactionId>,
     pub wrote: bool,
 }
@@ -54,7 +57,9 @@ struct Router {
     /// The statement has deleted such a row, so its own query may still see it where it was.
     displaced: bool,
     merges: Vec<Merge>,
+    foresight: Foresight,
     mooring: Mooring,
+    detour: Option<Detour>,
 }
 
 /// A transaction that has done nothing yet would rather start where its first row is.
@@ -68,9 +73,10 @@ pub(crate) enum Mooring {
 impl SplitTransaction {
     pub fn new(party: Party, mooring: Mooring) -> SplitTransaction {
         let (coordinator, site) = (party.terms.coordinator.clone(), party.terms.site.clone());
-        let (layout, anchor, (whereabouts, displaced, merges)) =
+        let (layout, anchor, (whereabouts, displaced, merges, foresight, detour)) =
             (party.layout.clone(), party.anchor(), Default::default());
-        let router = Router { layout, anchor, whereabouts, displaced, merges, mooring };
+        let router =
+            Router { layout, anchor, whereabouts, displaced, merges, foresight, mooring, detour };
         SplitTransaction {
             cell: party.enrol(),
             coordinator,
@@ -78,6 +84,7 @@ impl SplitTransaction {
             router,
             unsent: Vec::new(),
             savepoints: 0,
+            spares: Spares::default(),
             id: None,
             wrote: false,
         }
@@ -92,12 +99,21 @@ impl SplitTransaction {
         self.site.leader.await_schema().await
     }
 
+    pub fn detour(&mut self) -> Option<Detour> {
+        self.router.detour.take()
+    }
+
+    pub async fn give_back_spares(&mut self) {
+        self.spares.give_back(&self.coordinator, self.router.layout.home()).await;
+    }
+
     pub fn abandon_writes(&mut self) {
         self.unsent.push(Unsent::Abandon);
     }
 
     pub fn mark(&mut self, mark: Mark) {
         self.router.merges.clear();
+        (self.router.foresight, self.spares) = Default::default();
         self.unsent.push(Unsent::Mark(mark));
     }
 
@@ -154,7 +170,7 @@ impl SplitTransaction {
             (rows, scan.range) = party.read_copy(Op::Scan(scan.clone())).await?.into_rows();
             return Ok(rows);
         }
-        router.route(&owners)?;
+        router.route_key(&owners, index, &scan.range.start)?;
         let known = router.merges.iter().position(|merge| merge.continues(scan, fragment));
         let mut merge = known
             .map_or_else(|| Merge::new(scan, fragment, &owners), |at| router.merges.remove(at));
@@ -180,6 +196,7 @@ impl SplitTransaction {
     /// For what is done outside the transaction, and so must not be done twice.
     async fn ask_home<T: DeserializeOwned>(&mut self, request: Request) -> kv::Result<T> {
         self.moor();
+        self.give_back_spares().await;
         self.coordinator.ask(self.router.layout.home(), &request).await
     }
 }
@@ -202,6 +219,13 @@ impl Party {
             Destination::Beside(index, key) => (index, key),
         };
         let (layout, anchor) = (self.layout.clone(), self.anchor());
+        let scheme = &layout.scheme;
+        // A parent whose key says where it belongs is there, or on its way.
+        if let Some(partition) =
+            scheme.locator(index, &key).and_then(|it| scheme.locate(index, &it))
+        {
+            return Ok([partition][..].into());
+        }
         let mut owners = layout.owners_of_key(index, &key);
         if owners.len() > 1 {
             let lookup =
@@ -278,6 +302,14 @@ impl Router {
         if self.mooring == Mooring::Fast { Ok(()) } else { Err(kv::Error::StaleLayout) }
     }
 
+    /// Also notes what a detour would be owed to.
+    fn route_key(&mut self, owners: &[PartitionId], index: IndexId, key: &[u8]) -> kv::Result<()> {
+        self.route(owners).inspect_err(|_| {
+            let (layout, locator) = (self.layout.clone(), self.layout.scheme.locator(index, key));
+            self.detour = locator.map(|locator| Detour { layout, index, locator });
+        })
+    }
+
     fn reads_copy(&self, index: IndexId, access: Access) -> bool {
         access.writes().is_empty() && self.layout.is_copied(index)
     }
@@ -300,7 +332,7 @@ impl Router {
         party: &mut Party,
         lookup: Lookup,
     ) -> kv::Result<Option<(PartitionId, Vec<u8>)>> {
-        let Lookup { index, access, sees, .. } = lookup;
+        let Lookup { index, access, .. } = lookup;
         if self.reads_copy(index, access) {
             return Ok(party
                 .read_copy(Op::Get(lookup))
@@ -309,7 +341,10 @@ impl Router {
                 .map(|row| (self.anchor, row)));
         }
         let owners = self.layout.owners_of_key(index, &lookup.key);
-        self.route(&owners)?;
+        self.route_key(&owners, index, &lookup.key)?;
+        if let Some(found) = self.foresight.get(&lookup).filter(|_| access != Access::UNLOCKED) {
+            return Ok(found.clone());
+        }
         if !access.writes().is_empty() {
             party.intend_to_write().await?;
         }
@@ -324,12 +359,52 @@ impl Router {
             found =
                 owners.iter().zip(answers).find_map(|(&it, answer)| Some((it, answer.into_row()?)));
         }
-        if let Some((partition, _)) =
-            found.as_ref().filter(|_| owners.len() > 1 && self.may_remember(index, access, sees))
-        {
-            self.remember(index, &lookup.key, *partition);
+        if owners.len() > 1 {
+            self.place(&lookup, found.as_ref().map(|it| it.0));
         }
         Ok(found)
+    }
+
+    async fn foresee(&mut self, party: &mut Party, reads: Vec<Read>) -> kv::Result<()> {
+        // Both are cleared now if they might otherwise be in the middle of these rows.
+        self.foresight.make_room();
+        if self.whereabouts.len() >= WHEREABOUTS_MAX / 2 {
+            self.whereabouts.clear();
+        }
+        let (mut wanted, mut listed) = (Vec::new(), FxHashSet::default());
+        for &Read { index, ref key, access, sees, expects_row } in &reads {
+            if self.reads_copy(index, access) || key.len() > kv::KEY_BYTES_MAX {
+                continue;
+            }
+            let (lookup, owners) =
+                (lookup(index, key, access, sees), self.layout.owners_of_key(index, key));
+            self.route_key(&owners, index, key)?;
+            if !access.writes().is_empty() {
+                party.intend_to_write().await?;
+            }
+            if let Some(found) = self.foresight.get(&lookup) {
+                self.place(&lookup, found.as_ref().map(|it| it.0));
+            } else if owners[..] != [self.anchor] && listed.insert((index, key)) {
+                let sought = expects_row && owners.len() > 1 && !self.layout.is_copied(index);
+                wanted.push(Wanted { lookup, owners, sought });
+            }
+        }
+        for (lookup, found) in party.look_ahead(wanted).await? {
+            self.place(&lookup, found.as_ref().map(|it| it.0));
+            self.foresight.note(lookup, found);
+        }
+        Ok(())
+    }
+
+    /// Remembers where a lookup found its row, if that could have been elsewhere.
+    fn place(&mut self, lookup: &Lookup, holder: Option<PartitionId>) {
+        let Lookup { index, ref key, access, sees } = *lookup;
+        if let Some(holder) = holder
+            && self.may_remember(index, access, sees)
+            && self.layout.owners_of_key(index, key).len() > 1
+        {
+            self.remember(index, key, holder);
+        }
     }
 
     /// The partitions that have a row which is known to exist.
@@ -340,7 +415,7 @@ impl Router {
         key: &[u8],
     ) -> kv::Result<Owners> {
         let owners = self.layout.owners_of_key(index, key);
-        self.route(&owners)?;
+        self.route_key(&owners, index, key)?;
         if owners.len() == 1 || self.layout.is_copied(index) {
             return Ok(owners);
         }
@@ -366,7 +441,8 @@ impl Router {
             destination = Destination::Partition(*known);
         }
         let partitions = party.destination(destination).await?;
-        self.route(&partitions)?;
+        self.route_key(&partitions, index, key)?;
+        self.foresight.forget(index, key);
         if let ([partition], 2..) = (&partitions[..], self.layout.owners_of_key(index, key).len()) {
             self.remember(index, key, *partition);
         }
@@ -387,6 +463,7 @@ impl Router {
     ) -> kv::Result<()> {
         let holders = self.holders(party, index, key).await?;
         self.whereabouts.remove(&(index, key.to_vec()));
+        self.foresight.forget(index, key);
         self.displaced = true;
         post_each(
             party,
@@ -456,7 +533,7 @@ impl Transaction for SplitTransaction {
             return Ok(party.read_copy(op).await?.is_true());
         }
         let owners = router.layout.owners_of_key(index, key);
-        router.route(&owners)?;
+        router.route_key(&owners, index, key)?;
         for partition in owners {
             if !party.call(partition, op.clone()).await?.is_true() {
                 return Ok(false);
@@ -505,6 +582,7 @@ impl Transaction for SplitTransaction {
             return router.insert(&mut party, index, key, cells::merge(&old, &patch)).await;
         }
         let holders = router.holders(&mut party, index, key).await?;
+        router.foresight.forget(index, key);
         let op = Op::Update {
             index,
             key: key.to_vec().into(),
@@ -566,7 +644,9 @@ impl Transaction for SplitTransaction {
         id: SequenceId,
         rule: &SequenceRule,
     ) -> kv::Result<Option<i64>> {
-        self.ask_home(Request::SequenceNext(id, *rule)).await
+        self.moor();
+        let places = (&*self.coordinator, &self.site.leader, self.router.layout.home());
+        self.spares.draw(places, id, rule).await
     }
 
     async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
@@ -611,6 +691,11 @@ impl Spread for SplitTransaction {
         !layout.is_copied(index) && layout.owners_of_range(index, range)[..] != [*anchor]
     }
 
+    async fn foresee(&mut self, reads: Vec<Read>) -> kv::Result<()> {
+        let (mut party, router) = self.enter().await?;
+        router.foresee(&mut party, reads).await
+    }
+
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> kv::Result<Vec<Pair>> {
         self.read(scan, Some(fragment)).await
     }
@@ -626,7 +711,7 @@ impl Spread for SplitTransaction {
         assert!(scan.limit.is_none() && scan.access.writes().is_empty());
         let (mut party, router) = self.enter().await?;
         let owners = router.layout.owners_of_range(scan.index, &scan.range);
-        router.route(&owners)?;
+        router.route_key(&owners, scan.index, &scan.range.start)?;
         rests.resize(owners.len(), scan.range.clone());
         let open: Vec<_> =
             owners.into_iter().zip(rests).filter(|(_, rest)| !rest.is_empty()).collect();

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rookery_kv::{self as kv, Transaction};
-use rookery_layout::{Account, PartitionId};
+use rookery_kv::{self as kv, IndexId, Transaction};
+use rookery_layout::{Account, Layout, PartitionId};
 use rookery_transaction::{Leader, LocalTransaction, Receipt};
 
 use crate::Coordinator;
@@ -27,6 +27,13 @@ pub enum Begun {
     Here(TenantTransaction),
     /// The partition has no part in the tenant any longer. This is its home.
     Elsewhere(PartitionId),
+}
+
+/// Why a transaction is better begun at another partition: its first key has this locator.
+pub struct Detour {
+    pub layout: Arc<Layout>,
+    pub index: IndexId,
+    pub locator: Vec<u8>,
 }
 
 impl Coordinator {
@@ -74,6 +81,10 @@ impl TenantTransaction {
         if let Mooring::BetterAt(partition) = split.moor() { Some(partition) } else { None }
     }
 
+    pub fn detour(&mut self) -> Option<Detour> {
+        if let Kind::Split(split) = &mut self.0 { split.detour() } else { None }
+    }
+
     /// A split transaction starts with locks even so: a snapshot would pause every writer, and most
     /// readers are done before they are in anyone's way.
     pub fn declare_read_only(&mut self) {
@@ -112,6 +123,7 @@ impl TenantTransaction {
     pub async fn close_statement(&mut self, commits: bool) -> kv::Result<()> {
         let Kind::Split(split) = &mut self.0 else { return Ok(()) };
         Box::pin(async {
+            split.give_back_spares().await;
             let mut party = split.party().await?;
             if commits { party.flush().await } else { party.confirm().await }
         })

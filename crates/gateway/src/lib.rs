@@ -3,12 +3,13 @@
 //! A connection is admitted (`startup`, `scram`) and becomes a `session`, which is one task. The
 //! session reads simple and `extended` queries, and answers by itself whatever is about the session
 //! (`command`): transaction `block`s, `settings`, `prepared` statements and `portal`s. Everything
-//! else goes to the leader of the tenant's partition in one round trip, and `outcome` sees to it
-//! that the client is told the truth about it, whatever fails meanwhile.
+//! else goes to a partition's leader in one round trip (`atlas` says which), and `outcome` sees to
+//! it that the client is told the truth about it, whatever fails meanwhile.
 //!
 //! All of a session's state is here, so it survives the death of any other node. This crate knows
 //! nothing of how rows are stored, nor of sockets: it is handed a stream.
 
+mod atlas;
 mod block;
 mod client;
 mod command;
@@ -38,6 +39,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
+use atlas::Atlas;
 use client::Client;
 use lanes::Lanes;
 use roster::Roster;
@@ -58,6 +60,7 @@ pub struct Gateway {
     connections: Semaphore,
     roster: Arc<Roster>,
     lanes: Lanes,
+    atlas: Atlas,
 }
 
 impl Gateway {
@@ -74,6 +77,7 @@ impl Gateway {
             tls: tls.map(TlsAcceptor::from),
             connections: Semaphore::new(CONNECTIONS_MAX),
             lanes: Lanes::new(env.random_u64()),
+            atlas: Atlas::default(),
             env,
             cluster,
             tenants,

@@ -43,7 +43,7 @@ pub struct Remote {
     tenant: Tenant,
     /// Of the tenant list, when `tenant` was last compared with it.
     generation: Option<u64>,
-    /// Where the transaction runs. The next one starts there too, since its rows are likely near.
+    /// Where the transaction runs. The next one starts there too, unless the atlas knows better.
     anchor: PartitionId,
     last_step: StepId,
     state: State,
@@ -104,18 +104,27 @@ impl Remote {
         let leaves = ending == Ending::AsFound && transaction.is_none();
         let then = if leaves { Then::Leave } else { Then::Stay };
         let backlog = self.backlog.clone();
-        let mut step =
-            Step { id: self.last_step, transaction, loose: true, session, backlog, work, then };
+        let (tenant, mut layout) = (self.tenant.account.tenant, None);
+        if let (None, Work::Execute(query, _)) = (transaction, &work) {
+            let likely;
+            (layout, likely) = self.gateway.atlas.consult(tenant, query);
+            self.anchor = likely.unwrap_or(self.anchor);
+        }
+        let id = self.last_step;
+        let mut step = Step { id, transaction, loose: true, layout, session, backlog, work, then };
         let (mut give_up, mut pause) = (None, Duration::ZERO);
         loop {
             self.follow_tenant()?;
-            let reply = self.attempt(&mut step, ending, watch, client).await;
+            let mut reply = self.attempt(&mut step, ending, watch, client).await;
             if transaction.is_some() || !reply.result.as_ref().is_err_and(is_retryable) {
                 return Ok(reply);
             }
             // After any other failure the home is the one partition that is sure to exist.
             let better =
                 if let Fate::Elsewhere(partition) = reply.fate { Some(partition) } else { None };
+            if let (Some(_), Work::Execute(query, _)) = (better, &step.work) {
+                self.gateway.atlas.correct(tenant, query, reply.effects.hint.take().map(|it| *it));
+            }
             (self.anchor, step.loose) = (better.unwrap_or(self.tenant.home), better.is_none());
             let now = self.gateway.env.now();
             if now >= *give_up.get_or_insert(now + RETRY_LIMIT) {
@@ -151,6 +160,9 @@ impl Remote {
                 Box::pin(self.keep_cancelling()).await
             } => match never {},
         };
+        if matches!(answer, Err(RouteError::Gone | RouteError::Unavailable)) {
+            self.gateway.atlas.forget(self.tenant.account.tenant);
+        }
         let (node, mut reply) = match answer {
             Ok((node, bytes)) => (Some(node), Reply::decode(bytes).unwrap_or_else(|_| unknown())),
             Err(RouteError::Lost) => (None, unknown()),

@@ -6,7 +6,17 @@
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 
-use crate::{IndexId, KeyRange, Pair, Result, Scan, Transaction};
+use crate::{Access, IndexId, KeyRange, Pair, Result, Scan, Sees, Transaction};
+
+/// A call of [`Transaction::get`] that is yet to be made.
+pub struct Read {
+    pub index: IndexId,
+    pub key: Vec<u8>,
+    pub access: Access,
+    pub sees: Sees,
+    /// False for a check that a key is free.
+    pub expects_row: bool,
+}
 
 /// Moves a scan on by a bounded amount, and answers with what the fragment makes of those rows.
 /// The answer is empty only if the scan is over.
@@ -19,6 +29,10 @@ pub trait Spread: Send {
     /// Whether some of the range may be at another partition, which it never is if the index is
     /// copied. The other methods are not for such an index.
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool;
+
+    /// Announces reads that the statement is about to make, so that they share their round trips.
+    /// It may take their locks, but waits for none, and changes no answer.
+    async fn foresee(&mut self, reads: Vec<Read>) -> Result<()>;
 
     /// Like [`Transaction::scan`], for a fragment that answers with some of the rows, in order.
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>>;

@@ -122,6 +122,25 @@ impl Scheme {
         Destination::Partition(self.partitions[usize::from(slot.0)])
     }
 
+    /// The bytes that decide where a key lives, if any do: its family, all of it, or none.
+    pub fn locator(&self, index: IndexId, key: &[u8]) -> Option<Vec<u8>> {
+        match self.placement(index) {
+            Placement::Whole(_) => Some(Vec::new()),
+            Placement::Hashed => Some(key.to_vec()),
+            Placement::ByKey { fields, family, .. } => Some(family_of_key(fields, family, key)?.0),
+            _ => None,
+        }
+    }
+
+    /// The partition of the keys that have this [`Scheme::locator`].
+    pub fn locate(&self, index: IndexId, locator: &[u8]) -> Option<PartitionId> {
+        let slot = match self.placement(index) {
+            Placement::ByKey { map, .. } => self.maps[*map].slot(locator),
+            _ => self.slot_of_key(index, locator)?,
+        };
+        Some(self.partitions[usize::from(slot.0)])
+    }
+
     /// Whether every row of `index` that is in place under `other` is in place under this scheme.
     pub fn places_alike(&self, other: &Scheme, index: IndexId) -> bool {
         let placement = self.placement(index);

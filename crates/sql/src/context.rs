@@ -125,6 +125,14 @@ impl Context<'_> {
         self.refresh().await
     }
 
+    /// Announces reads, which matters only where they may be at other partitions.
+    pub(crate) async fn foresee(&mut self, reads: Vec<kv::Read>) -> Result<()> {
+        match self.kv.spread() {
+            Some(spread) if !reads.is_empty() => spread.foresee(reads).await.sql(),
+            _ => Ok(()),
+        }
+    }
+
     /// C2. The caller holds the head, and has written what differs.
     pub(crate) fn adopt(&mut self, catalog: Catalog) {
         self.state.private = Some(Generation::new(self.generation().version, catalog));

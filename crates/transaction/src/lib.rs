@@ -36,4 +36,5 @@ pub use locks::{Owner, Reason, Wait};
 pub use outcome::{NOTE_BYTES_MAX, Receipt, Resolution, Ticket};
 pub use prepared::Standing;
 pub use rookery_partition::{State, Tally};
+pub use sequence::Drawn;
 pub use transaction::LocalTransaction;

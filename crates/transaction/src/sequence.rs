@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState};
 use rookery_runtime::Moment;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use crate::Leader;
@@ -32,6 +33,20 @@ struct Block {
     left: i128,
     size: i128,
     reserved_at: Moment,
+}
+
+/// A value, and how many of those that follow it were taken along.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Drawn {
+    pub rule: SequenceRule,
+    pub value: i64,
+    pub spare: u32,
+}
+
+impl Drawn {
+    fn last_value(self) -> i64 {
+        (i128::from(self.value) + i128::from(self.spare) * i128::from(self.rule.increment)) as i64
+    }
 }
 
 impl Block {
@@ -99,6 +114,36 @@ impl Leader {
         transaction.commit(None).await.map_err(|_| kv::Error::LeaderLost)?;
         *block = Some(Block { rule: *rule, last_value: value, left, size, reserved_at: now });
         Ok(Some(value))
+    }
+
+    /// Draws a value, and up to `spare` more if they are already reserved.
+    pub async fn sequence_draw(
+        self: &Arc<Self>,
+        id: SequenceId,
+        rule: SequenceRule,
+        spare: u32,
+    ) -> kv::Result<Option<Drawn>> {
+        let Some(value) = self.sequence_next(id, &rule).await? else { return Ok(None) };
+        let mut drawn = Drawn { rule, value, spare: 0 };
+        let block = self.sequences.block(id);
+        let mut block = block.lock().await;
+        if let Some(block) = block.as_mut().filter(|it| it.rule == rule && it.last_value == value) {
+            drawn.spare = block.left.min(spare.into()) as u32;
+            (block.last_value, block.left) =
+                (drawn.last_value(), block.left - i128::from(drawn.spare));
+        }
+        Ok(Some(drawn))
+    }
+
+    /// Takes back the spare values, unless somebody has drawn since.
+    pub async fn sequence_give_back(&self, id: SequenceId, drawn: Drawn) {
+        let block = self.sequences.block(id);
+        let mut block = block.lock().await;
+        let untouched =
+            |it: &&mut Block| it.rule == drawn.rule && it.last_value == drawn.last_value();
+        if let Some(block) = block.as_mut().filter(untouched) {
+            (block.last_value, block.left) = (drawn.value, block.left + i128::from(drawn.spare));
+        }
     }
 
     pub async fn sequence_state(

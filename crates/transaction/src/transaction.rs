@@ -270,11 +270,21 @@ impl LocalTransaction {
         Ok(())
     }
 
-    /// Takes an exclusive lock only if nobody, not even a reader, is in the way.
-    pub async fn try_exclusive(&mut self, index: IndexId, key: &[u8]) -> kv::Result<bool> {
-        self.intend_to_write().await?;
-        let claim = Claim::key(index, key, Access::EXCLUSIVE);
-        Ok(self.leader.lock()?.locks.try_acquire(self.owner, claim).is_ok())
+    /// Takes a lock only if nobody, not even a reader, is in the way. If so, a read will not wait.
+    pub async fn try_lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+    ) -> kv::Result<bool> {
+        if !access.writes().is_empty() {
+            self.intend_to_write().await?;
+        }
+        let (leader, claim) = (self.leader.clone(), Claim::key(index, key, access));
+        let mut shared = leader.lock()?;
+        shared.check_unwounded(self.owner)?;
+        Ok(self.kept_view(&mut shared).is_some()
+            || shared.locks.try_acquire(self.owner, claim).is_ok())
     }
 
     /// Takes a lock unless a running writer has it. SKIP LOCKED should notice neither a transaction

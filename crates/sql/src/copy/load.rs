@@ -13,7 +13,7 @@ use crate::catalog::Column;
 use crate::execute::Frame;
 use crate::expr::Expr;
 use crate::plan::TableRow;
-use crate::write::{Buffers, ROWS_BETWEEN_YIELDS, TableWriter, default_of};
+use crate::write::{Batch, Buffers, ROWS_BETWEEN_YIELDS, TableWriter, default_of};
 use crate::{Context, Tag, tree};
 
 const SHOWN_BYTES_MAX: usize = 100;
@@ -34,6 +34,8 @@ pub struct CopyIn {
     frame: Frame,
     reader: Reader,
     buffers: Buffers,
+    /// In a split tenant: the rows that are yet to be inserted, by line.
+    batch: Batch<u64>,
     lines: u64,
     rows: u64,
 }
@@ -60,8 +62,13 @@ impl Load {
     }
 
     pub fn start(self: &Arc<Self>, frame: Frame) -> Box<CopyIn> {
-        let (reader, buffers) = Default::default();
-        Box::new(CopyIn { load: self.clone(), frame, reader, buffers, lines: 0, rows: 0 })
+        let (reader, buffers, batch) = Default::default();
+        Box::new(CopyIn { load: self.clone(), frame, reader, buffers, batch, lines: 0, rows: 0 })
+    }
+
+    fn in_line(&self, mut error: Error, line: u64) -> Error {
+        let (table, column) = (&self.target.table.name, error.context.take().unwrap_or_default());
+        error.with_context(format!("COPY {table}, line {line}{column}"))
     }
 
     fn columns(&self) -> impl Iterator<Item = &Column> {
@@ -94,20 +101,18 @@ impl CopyIn {
         loop {
             let line = self.lines + 1;
             let loaded = match self.reader.advance(&self.load.format, is_last) {
-                Ok(false) => return Ok(()),
+                Ok(false) => return self.insert_batch(context).await,
                 Ok(true) if line == 1 && self.load.format.header != Header::Absent => {
                     self.check_header()
                 }
-                Ok(true) => self.load_record(context).await,
+                Ok(true) => self.load_record(context, line).await,
                 Err(error) => Err(error),
             };
-            loaded.map_err(|mut error| {
-                let (table, column) = (&self.load.target.table.name, error.context.take());
-                error.with_context(format!(
-                    "COPY {table}, line {line}{}",
-                    column.unwrap_or_default()
-                ))
-            })?;
+            // Also after an error, since an earlier line's comes first.
+            if loaded.is_err() || self.batch.is_full() {
+                Box::pin(self.insert_batch(context)).await?;
+            }
+            loaded.map_err(|error| self.load.in_line(error, line))?;
             self.lines = line;
             if line.is_multiple_of(ROWS_BETWEEN_YIELDS) {
                 context.kv.yield_now().await;
@@ -115,7 +120,15 @@ impl CopyIn {
         }
     }
 
-    async fn load_record(&mut self, context: &mut Context<'_>) -> Result<()> {
+    async fn insert_batch(&mut self, context: &mut Context<'_>) -> Result<()> {
+        for (line, values) in self.batch.take(context, &self.load.writer).await? {
+            let inserted = self.load.writer.insert(context, &values, &mut self.buffers).await;
+            inserted.map_err(|error| self.load.in_line(error, line))?;
+        }
+        Ok(())
+    }
+
+    async fn load_record(&mut self, context: &mut Context<'_>, line: u64) -> Result<()> {
         self.check_width()?;
         let (load, frame) = (&*self.load, &mut self.frame);
         let values = frame.row_mut(&load.target);
@@ -139,7 +152,10 @@ impl CopyIn {
             return Ok(());
         }
         load.writer.complete(context, frame.row_mut(&load.target))?;
-        load.writer.insert(context, frame.row(&load.target), &mut self.buffers).await?;
+        match context.kv.spread() {
+            Some(_) => self.batch.push(line, frame.row(&load.target)),
+            None => load.writer.insert(context, frame.row(&load.target), &mut self.buffers).await?,
+        }
         self.rows += 1;
         Ok(())
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rookery_kv::{
-    Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Pair, Scan, Sees, cells,
+    Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Pair, Read, Scan, Sees, cells,
 };
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -71,7 +71,9 @@ impl Job {
                 for link in writer.parents.iter().filter(|link| link.key.oid == oid) {
                     let mut rows = Rows::of(table, table.rows, link.child_columns);
                     let mut known = KnownParents::default();
-                    while rows.next(context).await?.is_some() {
+                    let check =
+                        |context: &mut Context<'_>, row: &[Value]| link.check_for(context, row);
+                    while rows.next_with(context, check).await?.is_some() {
                         link.verify(context, &rows.values, &mut known).await?;
                     }
                 }
@@ -105,9 +107,26 @@ impl<'a> Rows<'a> {
     }
 
     async fn next(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
+        self.next_with(context, |_, _| None).await
+    }
+
+    /// `read_for` says what will be read for a row, so that it can be announced a batch at a time.
+    async fn next_with(
+        &mut self,
+        context: &mut Context<'_>,
+        mut read_for: impl FnMut(&mut Context<'_>, &[Value]) -> Option<Read>,
+    ) -> Result<Option<Pair>> {
         if self.batch.len() == 0 {
             context.kv.yield_now().await;
             self.batch = context.kv.scan(&mut self.scan).await.sql()?.into_iter();
+            if context.kv.spread().is_some() {
+                let mut reads = Vec::new();
+                for (_, stored) in self.batch.as_slice() {
+                    row::decode(self.table, stored, self.wanted, &mut self.values)?;
+                    reads.extend(read_for(context, &self.values));
+                }
+                context.foresee(reads).await?;
+            }
         }
         let Some(pair) = self.batch.next() else { return Ok(None) };
         row::decode(self.table, &pair.1, self.wanted, &mut self.values)?;
@@ -139,6 +158,21 @@ impl Fresh {
     }
 }
 
+/// What [`Fresh::repeats`] will read for each row in turn, if they get entries in `index`.
+fn repeat_checks(
+    index: Option<&IndexWriter>,
+) -> impl FnMut(&mut Context<'_>, &[Value]) -> Option<Read> {
+    let mut greatest = Vec::new();
+    move |context, values| {
+        let read = index?.claim_for(context, values)?;
+        if read.key > greatest {
+            greatest = read.key;
+            return None;
+        }
+        Some(read)
+    }
+}
+
 async fn rewrite(
     context: &mut Context<'_>,
     writer: &TableWriter,
@@ -158,7 +192,8 @@ async fn rewrite(
     let mut filling = fill.map(|fill| (fill, Frame::new(&fill.shape, Vec::new())));
     let mut fresh = Fresh::open(context, table.rows).await?;
     let (mut key, mut encoder) = (Vec::new(), row::Encoder::default());
-    while let Some((_, mut stored)) = rows.next(context).await? {
+    let mut checks = repeat_checks(writer.clustered.as_ref().filter(|_| fill.is_none()));
+    while let Some((_, mut stored)) = rows.next_with(context, &mut checks).await? {
         let values = &mut rows.values;
         if let Some((Fill { position, expr, row, .. }, frame)) = &mut filling {
             frame.row_mut(row).clone_from_slice(values);
@@ -181,8 +216,8 @@ async fn rewrite(
 async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
     let mut rows = Rows::of(table, table.rows, index.inputs);
     let mut fresh = Fresh::open(context, index.index.entries).await?;
-    let mut key = Vec::new();
-    while let Some((row_key, _)) = rows.next(context).await? {
+    let (mut key, mut checks) = (Vec::new(), repeat_checks(Some(index)));
+    while let Some((row_key, _)) = rows.next_with(context, &mut checks).await? {
         let Some(entry) = index.entry(context, &rows.values, &row_key, &mut key)? else { continue };
         let repeats = match entry.uniqueness {
             Uniqueness::Free => false,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Sees, Wait};
+use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Wait};
 use rookery_value::{Error, Result, SqlState, Value};
 
 use super::pushdown::Packer;
@@ -16,6 +16,7 @@ use crate::plan::{Over, Scan, SortKey};
 
 /// A reader that has come back for this many rows is given the rest without a limit.
 const LIMITED_BATCH_ROWS_MAX: usize = 4096;
+const POINTS_ANNOUNCED_MAX: usize = 512;
 
 pub(super) struct Scanning {
     plan: Arc<Scan>,
@@ -24,6 +25,8 @@ pub(super) struct Scanning {
     open: Option<kv::Scan>,
     batch: std::vec::IntoIter<Pair>,
     batch_rows: Option<usize>,
+    /// The stretches at this many places from the end, and fewer, have not been announced.
+    unannounced: usize,
     /// The sort that its rows go straight to, and how many of them will be read from there.
     pub best: Option<(Arc<Over<Vec<SortKey>>>, usize)>,
     /// What other partitions sift their rows with.
@@ -38,7 +41,16 @@ impl Scanning {
         };
         let batch = Vec::new().into_iter();
         let (stretches, open, best, fragment) = Default::default();
-        Scanning { plan: plan.clone(), stretches, open, batch, batch_rows, best, fragment }
+        Scanning {
+            plan: plan.clone(),
+            stretches,
+            open,
+            batch,
+            batch_rows,
+            unannounced: usize::MAX,
+            best,
+            fragment,
+        }
     }
 
     /// The index that the path runs through, and the lock to take on it.
@@ -80,6 +92,40 @@ impl Scanning {
         scans
     }
 
+    /// The rows that the present batch of entries points to. A reader that may stop early must not
+    /// have locked the rest against writing.
+    fn fetches(&self) -> Vec<Read> {
+        let (index, access) = (self.plan.row.table.rows, self.plan.access);
+        if access == Access::EXISTS || !access.writes().is_empty() && self.batch_rows.is_some() {
+            return Vec::new();
+        }
+        Scanning::reads(index, access, self.batch.as_slice().iter().map(|it| row::pointer(&it.1)))
+    }
+
+    /// The next of a list of keys. Write locks are left to be taken in its order, as clients expect.
+    fn points(&self) -> Vec<Read> {
+        let (index, access) = self.index();
+        if !access.writes().is_empty() || self.batch_rows.is_some() {
+            return Vec::new();
+        }
+        let next = self.stretches.iter().flatten().rev().take(POINTS_ANNOUNCED_MAX);
+        let keys = next.filter_map(|stretch| match stretch {
+            Stretch::Point(key) => Some(&key[..]),
+            Stretch::Range(_) => None,
+        });
+        Scanning::reads(index, access, keys)
+    }
+
+    fn reads<'a>(
+        index: IndexId,
+        access: Access,
+        keys: impl Iterator<Item = &'a [u8]>,
+    ) -> Vec<Read> {
+        let (sees, locks) = (Sees::EarlierStatements, access != Access::UNLOCKED);
+        let read = |key: &[u8]| Read { index, key: key.to_vec(), access, sees, expects_row: true };
+        if locks { keys.map(read).collect() } else { Vec::new() }
+    }
+
     async fn next_entry(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
         let (index, access) = self.index();
         loop {
@@ -96,6 +142,12 @@ impl Scanning {
                     None => context.kv.scan(scan).await,
                 };
                 self.batch = batch.sql()?.into_iter();
+                if self.batch.len() > 1
+                    && self.plan.reads_entries()
+                    && context.kv.spread().is_some()
+                {
+                    Box::pin(context.foresee(self.fetches())).await?;
+                }
                 if self.batch.len() > 0 {
                     let doubled = self.batch_rows.map(|rows| rows.saturating_mul(2));
                     self.batch_rows = doubled.filter(|&rows| rows <= LIMITED_BATCH_ROWS_MAX);
@@ -103,6 +155,11 @@ impl Scanning {
                 }
             }
             self.open = None;
+            let left = self.stretches.as_ref().map_or(0, Stretches::len);
+            if left > 1 && left <= self.unannounced && context.kv.spread().is_some() {
+                self.unannounced = left.saturating_sub(POINTS_ANNOUNCED_MAX);
+                Box::pin(context.foresee(self.points())).await?;
+            }
             match self.stretches.as_mut().and_then(Stretches::pop) {
                 None => return Ok(None),
                 Some(Stretch::Point(key)) => {

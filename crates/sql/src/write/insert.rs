@@ -4,12 +4,13 @@ use rookery_syntax::ast::{self, OverridingKind};
 use rookery_value::{Error, Result, SqlState};
 
 use super::assignment::position_of;
+use super::batch::{Batch, is_conflict};
 use super::conflict::{OnConflict, Touched};
 use super::{Buffers, TableWriter, Tally, alias, bind_returning, default_of, target_positions};
 use crate::Context;
 use crate::bind::{Binder, Clause};
 use crate::catalog::{ColumnDefault, Table};
-use crate::execute::Frame;
+use crate::execute::{Cursor, Frame};
 use crate::expr::Expr;
 use crate::plan::{Output, Plan, TableRow};
 use crate::tree::{self, each};
@@ -28,6 +29,12 @@ pub struct Insert {
     columns: Vec<(Option<usize>, Expr)>,
     on_conflict: Option<OnConflict>,
     pub(super) returning: Vec<Output>,
+}
+
+/// How far the statement has come through its query, or else its list of rows.
+struct Source {
+    cursor: Option<Cursor>,
+    taken: usize,
 }
 
 /// The columns that a statement gives values for.
@@ -81,20 +88,16 @@ impl Insert {
         tally: &mut Tally<'_>,
     ) -> Result<()> {
         let (mut buffers, mut touched) = (Buffers::default(), Touched::default());
-        let mut cursor = self.query.as_ref().map(Plan::open);
-        let mut rows = self.rows.iter();
+        let mut source = Source { cursor: self.query.as_ref().map(Plan::open), taken: 0 };
         context.state.written.push(self.writer.table.oid);
-        loop {
-            let row = match &mut cursor {
-                Some(cursor) => cursor.next(context, frame).await?.then(|| &self.rows[0]),
-                None => rows.next(),
-            };
-            let Some(row) = row else { return Ok(()) };
-            for (position, (place, default)) in self.columns.iter().enumerate() {
-                let expr = place.and_then(|place| row[place].as_ref()).unwrap_or(default);
-                frame[self.target.slot(position)] = expr.value(context, frame).await?;
-            }
-            self.writer.complete(context, frame.row_mut(&self.target))?;
+        // RETURNING could tell that later rows were computed first, by asking for `currval`.
+        if context.kv.spread().is_some()
+            && self.on_conflict.is_none()
+            && !self.returning.iter().any(|output| output.expr.is_volatile())
+        {
+            return Box::pin(self.run_in_batches(context, frame, source, tally)).await;
+        }
+        while self.compute_next(context, frame, &mut source).await? {
             let written = match &self.on_conflict {
                 None => {
                     self.writer.insert(context, frame.row(&self.target), &mut buffers).await?;
@@ -111,6 +114,57 @@ impl Insert {
                 tally.record(context, frame).await?;
             }
         }
+        Ok(())
+    }
+
+    async fn run_in_batches(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        mut source: Source,
+        tally: &mut Tally<'_>,
+    ) -> Result<()> {
+        let (mut batch, mut buffers) = (Batch::default(), Buffers::default());
+        loop {
+            let computed = self.compute_next(context, frame, &mut source).await;
+            if let Ok(true) = computed {
+                batch.push((), frame.row(&self.target));
+                if !batch.is_full() {
+                    continue;
+                }
+            }
+            // Also after an error, since an earlier row's comes first.
+            if !computed.as_ref().is_err_and(is_conflict) {
+                for ((), mut values) in batch.take(context, &self.writer).await? {
+                    self.writer.insert(context, &values, &mut buffers).await?;
+                    frame.row_mut(&self.target).swap_with_slice(&mut values);
+                    tally.record(context, frame).await?;
+                }
+            }
+            if !computed? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Puts the next new row in the frame, if there is one.
+    async fn compute_next(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        source: &mut Source,
+    ) -> Result<bool> {
+        let row = match &mut source.cursor {
+            Some(cursor) => cursor.next(context, frame).await?.then(|| &self.rows[0]),
+            None => self.rows.get(source.taken),
+        };
+        let Some(row) = row else { return Ok(false) };
+        source.taken += 1;
+        for (position, (place, default)) in self.columns.iter().enumerate() {
+            let expr = place.and_then(|place| row[place].as_ref()).unwrap_or(default);
+            frame[self.target.slot(position)] = expr.value(context, frame).await?;
+        }
+        self.writer.complete(context, frame.row_mut(&self.target)).map(|()| true)
     }
 }
 

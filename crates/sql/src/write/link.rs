@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Scan, Sees};
+use rookery_kv::{Access, ColumnSet, Direction, KeyRange, Pair, Read, Scan, Sees};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 use rustc_hash::FxHashSet;
@@ -132,6 +132,14 @@ impl Link {
         }
         let (table, constraint, key) = (self.child.oid, self.key.oid, key.into_vec());
         context.owe(Duty::Orphan { table, constraint, row_key: row_key.to_vec(), key }).await
+    }
+
+    /// The read that will look for a child's parent. An error is left for the check to meet.
+    pub fn check_for(&self, context: &Context<'_>, values: &[Value]) -> Option<Read> {
+        let (parent, mut key) = (self.needed_parent(context, values).ok()??, Vec::new());
+        self.to_parent.encode(&parent, &mut key);
+        let (index, access, sees) = (self.to_parent.entries, Access::EXISTS, Sees::Everything);
+        Some(Read { index, key, access, sees, expects_row: true })
     }
 
     /// `new` is `None` for a deletion.

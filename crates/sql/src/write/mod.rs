@@ -8,6 +8,7 @@
 //! Left out: writing through views, to parts of arrays, and `WHERE CURRENT OF`.
 
 mod assignment;
+mod batch;
 mod conflict;
 mod duty;
 mod entry;
@@ -25,6 +26,7 @@ use rookery_syntax::ast::{self, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Value};
 
 pub use assignment::{default_of, target_positions};
+pub use batch::Batch;
 pub use duty::Duties;
 pub use entry::{IndexWriter, Uniqueness};
 pub use link::{KnownParents, Link};

@@ -24,9 +24,10 @@ use rookery_runtime::NodeId;
 use rookery_transaction::{Anchorage, Leader, LocalTransaction, Owner, Receipt, Standing, Tally};
 use tokio::sync::oneshot;
 
+use crate::member::{Member, Place};
 use crate::op::Op;
 use crate::participant::{Notice, Request};
-use crate::party::{Member, Mode, Party, Place};
+use crate::party::{Mode, Party};
 use crate::{Coordinator, SEARCH_MAX};
 
 const SETTLE_RETRY: Duration = Duration::from_millis(50);

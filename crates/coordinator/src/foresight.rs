@@ -27,8 +27,14 @@ pub(crate) type Found = Option<(PartitionId, Vec<u8>)>;
 /// What the present statement has locked and read, and has not written since.
 #[derive(Default)]
 pub(crate) struct Foresight {
-    seen: FxHashMap<IndexId, FxHashMap<Vec<u8>, (Access, Sees, Found)>>,
+    seen: FxHashMap<IndexId, FxHashMap<Vec<u8>, Seen>>,
     bytes: usize,
+}
+
+struct Seen {
+    access: Access,
+    sees: Sees,
+    found: Found,
 }
 
 pub(crate) struct Wanted {
@@ -49,14 +55,14 @@ pub(crate) enum Sighting {
 
 impl Foresight {
     pub fn get(&self, lookup: &Lookup) -> Option<&Found> {
-        let (access, sees, found) = self.seen.get(&lookup.index)?.get(&lookup.key[..])?;
+        let Seen { access, sees, found } = self.seen.get(&lookup.index)?.get(&lookup.key[..])?;
         (access.covers(lookup.access) && *sees == lookup.sees).then_some(found)
     }
 
     pub fn note(&mut self, lookup: Lookup, found: Found) {
         let Lookup { index, key, access, sees } = lookup;
         self.bytes += SEEN_OVERHEAD_BYTES + key.len() + found.as_ref().map_or(0, |it| it.1.len());
-        self.seen.entry(index).or_default().insert(key.into_vec(), (access, sees, found));
+        self.seen.entry(index).or_default().insert(key.into_vec(), Seen { access, sees, found });
     }
 
     pub fn forget(&mut self, index: IndexId, key: &[u8]) {

@@ -3,7 +3,7 @@
 //! A transaction runs at the leader of one partition, its *anchor*. In a tenant with one partition
 //! that is all there is to it. In a split tenant the anchor routes each read and write by the
 //! layout (`split`, `merge`, `foresight`) to a `party` of ordinary local transactions, one at each partition that
-//! it touches (`participant`, `op`). They hold the locks and the writes, so two-phase locking works
+//! it touches (`member`, `participant`, `op`). They hold the locks and the writes, so two-phase locking works
 //! across partitions as it does within one. What is left is what no one partition can do:
 //!
 //! - committing at all of them or none, in one round of replication (`commit`);
@@ -18,6 +18,7 @@
 mod commit;
 mod deadlock;
 mod foresight;
+mod member;
 mod merge;
 mod mover;
 mod op;

@@ -176,6 +176,12 @@ impl Op {
         ) || matches!(self, Id | ClaimIdempotencyKey(_) | Adopt(..) | Copy(..) | SetLayout(_))
     }
 
+    /// Whether it is a step into or out of a snapshot, which no member may take without the rest.
+    pub fn is_all_or_none(&self) -> bool {
+        use Op::*;
+        matches!(self, CloseGate | OpenView | ReopenGate | KeepView | IntendToWrite)
+    }
+
     pub fn size_bytes(&self) -> usize {
         32 + match self {
             Op::Insert { key, row, .. } => key.len() + row.len(),

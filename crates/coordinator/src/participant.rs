@@ -20,6 +20,7 @@ use crate::site::Site;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Work { owner: Owner, join: Option<Join>, queued: Vec<Op>, op: Op },
+    Interrupt(Owner),
     Prepare(Owner, Vec<PartitionId>),
     Inquire(Owner),
     Decide(Owner, bool),
@@ -74,6 +75,7 @@ impl LeaderService for Services {
                 Some(transaction) => transaction.prepare(writers, Tally::default(), None).await,
                 None => Err(kv::Error::LeaderLost),
             }),
+            Request::Interrupt(owner) => reply(leader.interrupt(owner)),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
             Request::Waits => reply(Ok(leader.waits(Duration::ZERO))),

@@ -7,22 +7,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use rookery_cluster::RouteError;
+use futures::future::{join_all, try_join_all};
 use rookery_kv as kv;
-use rookery_layout::{Account, Layout, LayoutVersion, Owners, PartitionId};
-use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::{Anchorage, LocalTransaction, Owner, Tally};
+use rookery_layout::{Account, Layout, Owners, PartitionId};
+use rookery_transaction::{Anchorage, LocalTransaction, Tally};
 
+use crate::Coordinator;
+use crate::member::{Member, Place, Terms};
 use crate::op::{Answer, Mark, Op};
-use crate::participant::{Join, Notice, Request};
+use crate::participant::Notice;
 use crate::site::Site;
 use crate::snapshot::Signals;
-use crate::{Coordinator, SEARCH_MAX};
 
 const QUEUE_BYTES_MAX: usize = 256 << 10;
 /// A member that is asked nothing is still sent its savepoints, once it has missed this many.
 const QUEUE_MARKS_MAX: usize = 1024;
+/// A cancelled statement waits this long for its requests, and then takes its transaction along.
+const RECALL_MAX: Duration = Duration::from_millis(500);
 /// A transaction that has only read waits this long for a writer, and then reads around it.
 const READER_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -36,21 +37,12 @@ pub(crate) struct Party {
     /// The savepoints and the setting that a new member must start with.
     savepoints: usize,
     lock_timeout: Option<Duration>,
+    /// A call was dropped before all its answers were in.
+    interrupted: bool,
     /// What to count when it commits.
     pub tally: Tally,
     /// Set when the members may no longer agree on what the transaction has done.
     pub doom: Option<kv::Error>,
-}
-
-/// What each member is told when it joins.
-pub(crate) struct Terms {
-    pub coordinator: Arc<Coordinator>,
-    pub site: Arc<Site>,
-    pub owner: Owner,
-    pub account: Option<Account>,
-    /// `None` for the transaction that changes the layout.
-    pub version: Option<LayoutVersion>,
-    began: Moment,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,109 +50,6 @@ pub(crate) enum Mode {
     Reading,
     Writing,
     Snapshot,
-}
-
-pub(crate) struct Member {
-    pub place: Place,
-    queue: Vec<Op>,
-    queue_bytes: usize,
-    /// The transaction depends on this partition. Reading a copy at the anchor does not count.
-    pub touched: bool,
-    pub wrote: bool,
-    /// It holds locks on something that was read. The anchor always does: on the layout.
-    read: bool,
-    /// It has shown that its locks stand, and no other member has read anything since.
-    confirmed: bool,
-}
-
-pub(crate) enum Place {
-    Here(Box<LocalTransaction>),
-    Unjoined,
-    At(NodeId),
-}
-
-impl Member {
-    fn new(place: Place) -> Member {
-        let (queue, queue_bytes, touched, wrote, read, confirmed) = Default::default();
-        Member { place, queue, queue_bytes, touched, wrote, read, confirmed }
-    }
-
-    pub fn has_queued_writes(&self) -> bool {
-        self.queue_bytes > 0
-    }
-
-    fn note(&mut self, op: &Op) {
-        self.touched |= op.locks();
-        self.wrote |= op.writes();
-    }
-
-    /// Also says whether it read. The outer error means that the member is lost.
-    async fn call(
-        &mut self,
-        terms: &Terms,
-        partition: PartitionId,
-        op: Op,
-    ) -> kv::Result<(kv::Result<Answer>, bool)> {
-        self.note(&op);
-        let reads = op.reads();
-        let (owner, queued, finds) = (
-            terms.owner,
-            std::mem::take(&mut self.queue),
-            matches!(op, Op::Find(_) | Op::Look { .. }),
-        );
-        self.queue_bytes = 0;
-        let answer = match &mut self.place {
-            Place::Here(transaction) => {
-                Ok(Op::apply_all(queued, op, transaction, &terms.coordinator).await)
-            }
-            Place::At(node) => {
-                let request = Request::Work { owner, join: None, queued, op };
-                terms.coordinator.ask_at(*node, partition, &request).await
-            }
-            Place::Unjoined => {
-                let account = terms.account.map(|account| terms.site.share(account, partition));
-                let age = terms.coordinator.env.now() - terms.began;
-                let join = Some(Join { account, version: terms.version, age });
-                let request = Request::Work { owner, join, queued, op };
-                terms.join(partition, &request).await.map(|(node, answer)| {
-                    self.place = Place::At(node);
-                    answer
-                })
-            }
-        };
-        let reads = reads || finds && !matches!(&answer, Ok(Ok(answer)) if answer.is_miss());
-        self.touched |= reads;
-        self.read |= reads;
-        match answer.unwrap_or(Err(kv::Error::LeaderLost)) {
-            Err(lost @ (kv::Error::LeaderLost | kv::Error::StaleLayout)) => Err(lost),
-            answer => Ok((answer.map_err(|error| terms.restate(error)), reads)),
-        }
-    }
-}
-
-impl Terms {
-    async fn join(
-        &self,
-        partition: PartitionId,
-        request: &Request,
-    ) -> Result<(NodeId, kv::Result<Answer>), RouteError> {
-        loop {
-            match self.coordinator.locate(partition, &[], request, SEARCH_MAX).await? {
-                (_, Ok(Answer::Departed)) => {}
-                joined => return Ok(joined),
-            }
-        }
-    }
-
-    /// Members are held to their share of the tenant's size, and the client hears of the whole.
-    fn restate(&self, error: kv::Error) -> kv::Error {
-        match (error, self.account) {
-            (kv::Error::Full { .. }, Some(it)) => {
-                kv::Error::Full { size_bytes: it.quota.size_bytes }
-            }
-            (error, _) => error,
-        }
-    }
 }
 
 impl Party {
@@ -174,7 +63,7 @@ impl Party {
         let (owner, layout) = (transaction.owner(), anchorage.layout().clone());
         transaction.tether(coordinator.nudge(coordinator.me(), owner))?;
         let (version, began) = (Some(layout.version), coordinator.env.now());
-        let anchor = Member { read: true, ..Member::new(Place::Here(Box::new(transaction))) };
+        let anchor = Member::new(Place::Here(Box::new(transaction)));
         Ok(Party {
             terms: Terms { coordinator, site, owner, account, version, began },
             layout,
@@ -184,6 +73,7 @@ impl Party {
             signals: Arc::default(),
             savepoints: 0,
             lock_timeout: None,
+            interrupted: false,
             tally: Tally { committed: u64::from(account.is_some()), ..Tally::default() },
             doom: None,
         })
@@ -283,14 +173,15 @@ impl Party {
     }
 
     pub async fn attempt(&mut self, ops: Vec<(PartitionId, Op)>) -> kv::Result<Vec<Answer>> {
-        self.check()?;
+        self.recover().await?;
         assert!(ops.is_sorted_by(|one, next| one.0 < next.0));
         let asked: Owners = ops.iter().map(|it| it.0).collect();
         for &partition in &asked {
             self.member(partition);
         }
-        // If this future is dropped, a request may be left running that a later one would overtake.
-        self.doom = ops.iter().any(|it| it.0 != self.anchor()).then_some(kv::Error::Interrupted);
+        // What is left behind if this future is dropped.
+        self.doom = ops.iter().any(|it| it.1.is_all_or_none()).then_some(kv::Error::Interrupted);
+        self.interrupted = true;
         let mut ops = ops.into_iter().peekable();
         let calls = self.members.iter_mut().filter_map(|(&partition, member)| {
             let (_, op) = ops.next_if(|(addressed, _)| *addressed == partition)?;
@@ -298,7 +189,7 @@ impl Party {
         });
         let calls: Vec<_> = calls.collect();
         let answers = join_all(calls).await.into_iter().collect::<kv::Result<Vec<_>>>();
-        self.doom = None;
+        (self.doom, self.interrupted) = (None, false);
         let answers = answers.inspect_err(|lost| self.disband(lost.clone()))?;
         let readers = asked.into_iter().zip(&answers).filter(|(_, (_, read))| *read);
         let readers: Owners = readers.map(|(partition, _)| partition).collect();
@@ -306,6 +197,22 @@ impl Party {
             member.confirmed &= readers.iter().all(|reader| reader == partition);
         }
         answers.into_iter().map(|(answer, _)| answer).collect()
+    }
+
+    /// Waits for the requests of a statement that was cancelled.
+    async fn recover(&mut self) -> kv::Result<()> {
+        self.check()?;
+        if self.interrupted {
+            let recalls = self.members.iter_mut().map(|(&partition, member)| {
+                member.confirmed = false;
+                member.recall(&self.terms, partition)
+            });
+            let recalled = self.terms.coordinator.env.timeout(RECALL_MAX, try_join_all(recalls));
+            let recalled = Box::pin(recalled).await.unwrap_or(Err(kv::Error::Interrupted));
+            recalled.inspect_err(|lost| self.disband(lost.clone()))?;
+            self.interrupted = false;
+        }
+        Ok(())
     }
 
     pub async fn intend_to_write(&mut self) -> kv::Result<()> {
@@ -347,6 +254,7 @@ impl Party {
     /// showed was true at a moment when all the rest were too. So a transaction that keeps to one
     /// partition asks it once, and one that only writes at a partition never does.
     pub async fn confirm(&mut self) -> kv::Result<()> {
+        self.recover().await?;
         let locking = self.mode != Mode::Snapshot;
         let ops = self.members.iter().filter_map(|(&partition, member)| {
             if locking && member.read && !member.confirmed {

@@ -274,6 +274,17 @@ impl Leader {
         }
     }
 
+    /// Fails a transaction's wait for a lock, if it is in one. It keeps the locks that it has.
+    pub fn interrupt(&self, owner: Owner) -> kv::Result<()> {
+        let mut shared = self.lock()?;
+        if let Some((_, waiter)) = shared.waiting.remove(&owner) {
+            let _ = waiter.send(Err(kv::Error::Interrupted));
+            shared.locks.cancel_wait(owner);
+            self.announce(&mut shared);
+        }
+        Ok(())
+    }
+
     /// Aborts this partition's part of a transaction, unless it has prepared.
     pub fn wound(&self, owner: Owner) {
         if let Ok(mut shared) = self.lock() {

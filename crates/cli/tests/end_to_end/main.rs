@@ -11,6 +11,7 @@ mod protocol;
 mod reference;
 mod script_client;
 mod scripts;
+mod spanning;
 mod splits;
 mod spread;
 mod wire;

@@ -1,0 +1,157 @@
+//! One part of a transaction, and the one request at a time that its anchor sends it.
+//!
+//! A request outlives the future that waits for it. When a statement is cancelled, the request is
+//! interrupted and its answer awaited, so no later one can overtake it, and the transaction can go
+//! on from a savepoint.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rookery_cluster::RouteError;
+use rookery_kv as kv;
+use rookery_layout::{Account, LayoutVersion, PartitionId};
+use rookery_runtime::{Moment, NodeId};
+use rookery_transaction::{LocalTransaction, Owner};
+
+use crate::op::{Answer, Op};
+use crate::participant::{Join, Request};
+use crate::site::Site;
+use crate::{Coordinator, SEARCH_MAX};
+
+/// An interruption may overtake its request, so it is repeated.
+const INTERRUPT_INTERVAL: Duration = Duration::from_millis(5);
+
+/// What each member is told when it joins.
+pub(crate) struct Terms {
+    pub coordinator: Arc<Coordinator>,
+    pub site: Arc<Site>,
+    pub owner: Owner,
+    pub account: Option<Account>,
+    /// `None` for the transaction that changes the layout.
+    pub version: Option<LayoutVersion>,
+    pub began: Moment,
+}
+
+type Flight = BoxFuture<'static, Result<(NodeId, kv::Result<Answer>), RouteError>>;
+
+pub(crate) struct Member {
+    pub place: Place,
+    pub queue: Vec<Op>,
+    pub queue_bytes: usize,
+    flight: Option<Flight>,
+    /// The transaction depends on this partition. Reading a copy at the anchor does not count.
+    pub touched: bool,
+    pub wrote: bool,
+    /// It holds locks on something that was read. The anchor always does: on the layout.
+    pub read: bool,
+    /// It has shown that its locks stand, and no other member has read anything since.
+    pub confirmed: bool,
+}
+
+pub(crate) enum Place {
+    Here(Box<LocalTransaction>),
+    Unjoined,
+    At(NodeId),
+}
+
+impl Member {
+    pub fn new(place: Place) -> Member {
+        let (queue, queue_bytes, flight, touched, wrote, confirmed) = Default::default();
+        let read = matches!(place, Place::Here(_));
+        Member { place, queue, queue_bytes, flight, touched, wrote, read, confirmed }
+    }
+
+    pub fn has_queued_writes(&self) -> bool {
+        self.queue_bytes > 0
+    }
+
+    pub fn note(&mut self, op: &Op) {
+        self.touched |= op.locks();
+        self.wrote |= op.writes();
+    }
+
+    /// Also says whether it read. The outer error means that the member is lost.
+    pub async fn call(
+        &mut self,
+        terms: &Terms,
+        partition: PartitionId,
+        op: Op,
+    ) -> kv::Result<(kv::Result<Answer>, bool)> {
+        self.note(&op);
+        let (reads, finds) = (op.reads(), matches!(op, Op::Find(_) | Op::Look { .. }));
+        let queued = std::mem::take(&mut self.queue);
+        self.queue_bytes = 0;
+        let answer = match &mut self.place {
+            Place::Here(at) => Op::apply_all(queued, op, at, &terms.coordinator).await,
+            place => {
+                self.flight = Some(terms.send(place, partition, queued, op));
+                self.land().await
+            }
+        };
+        let reads = reads || finds && !answer.as_ref().is_ok_and(Answer::is_miss);
+        self.touched |= reads;
+        self.read |= reads;
+        Ok((unless_lost(answer)?.map_err(|error| terms.restate(error)), reads))
+    }
+
+    /// Ends the request of a call that was dropped. It fails if the member is lost.
+    pub async fn recall(&mut self, terms: &Terms, partition: PartitionId) -> kv::Result<()> {
+        let Terms { coordinator, owner, .. } = terms;
+        while self.flight.is_some() {
+            match coordinator.env.timeout(INTERRUPT_INTERVAL, self.land()).await {
+                Ok(answer) => drop(unless_lost(answer)?),
+                Err(_) => coordinator.ask(partition, &Request::Interrupt(*owner)).await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn land(&mut self) -> kv::Result<Answer> {
+        let landed = self.flight.as_mut().expect("a request was sent").await;
+        self.flight = None;
+        let (node, answer) = landed.map_err(|_| kv::Error::LeaderLost)?;
+        self.place = Place::At(node);
+        answer
+    }
+}
+
+fn unless_lost(answer: kv::Result<Answer>) -> kv::Result<kv::Result<Answer>> {
+    match answer {
+        Err(lost @ (kv::Error::LeaderLost | kv::Error::StaleLayout)) => Err(lost),
+        answer => Ok(answer),
+    }
+}
+
+impl Terms {
+    fn send(&self, place: &Place, partition: PartitionId, queued: Vec<Op>, op: Op) -> Flight {
+        let (coordinator, owner) = (self.coordinator.clone(), self.owner);
+        if let Place::At(node) = *place {
+            let request = Request::Work { owner, join: None, queued, op };
+            return async move { Ok((node, coordinator.ask_at(node, partition, &request).await?)) }
+                .boxed();
+        }
+        let account = self.account.map(|account| self.site.share(account, partition));
+        let join = Join { account, version: self.version, age: coordinator.env.now() - self.began };
+        let request = Request::Work { owner, join: Some(join), queued, op };
+        Box::pin(async move {
+            loop {
+                match coordinator.locate(partition, &[], &request, SEARCH_MAX).await? {
+                    (_, Ok(Answer::Departed)) => {}
+                    joined => return Ok(joined),
+                }
+            }
+        })
+    }
+
+    /// Members are held to their share of the tenant's size, and the client hears of the whole.
+    fn restate(&self, error: kv::Error) -> kv::Error {
+        match (error, self.account) {
+            (kv::Error::Full { .. }, Some(it)) => {
+                kv::Error::Full { size_bytes: it.quota.size_bytes }
+            }
+            (error, _) => error,
+        }
+    }
+}

@@ -1,7 +1,8 @@
 //! One replica that is in memory: a Raft node, and its way to the log and the store.
 //!
 //! D1. A vote or an acknowledgement leaves only after the log write that holds it is durable.
-//!     A leader sends entries while it writes them, and counts itself only once it has.
+//!     A leader sends entries while it writes them, and counts itself only once it has. Likewise a
+//!     candidate asks for votes while it writes its own, and counts them only once it has.
 //! D2. An entry is applied only when it is committed and durable here.
 //! D3. The log is truncated only up to what the store has flushed.
 //! D4. A snapshot is acknowledged, and replaces the log, only after the store has flushed it.
@@ -48,6 +49,8 @@ pub(crate) struct Replica {
     state: Arc<State>,
     /// Raft's batches that the log has yet to make durable, oldest first.
     unwritten: VecDeque<Unwritten>,
+    /// Answers to a campaign that came before its own vote was durable (D1).
+    early_votes: Vec<eraftpb::Message>,
     store_busy: bool,
     reading_entries: bool,
     /// What was applied when the running flush of the store began.
@@ -90,6 +93,7 @@ impl Replica {
             raft: RawNode::new(&config, tail, &out.logger).expect("the configuration is valid"),
             state: Arc::new(state),
             unwritten: VecDeque::new(),
+            early_votes: Vec::new(),
             store_busy: false,
             reading_entries: false,
             flushing: 0,
@@ -182,6 +186,9 @@ impl Replica {
             MessageType::MsgHeartbeat if message.commit > self.last().index => {
                 self.send(from, ReplicaMessage::Overrated, out);
             }
+            MessageType::MsgRequestVoteResponse if !self.unwritten.is_empty() => {
+                self.early_votes.push(message);
+            }
             // Raft refuses answers from nodes that are no longer members, and that is all.
             _ => drop(self.raft.step(message)),
         }
@@ -213,13 +220,21 @@ impl Replica {
         for entry in ready.take_committed_entries() {
             self.digest(&entry, out);
         }
+        let log_is_durable =
+            self.unwritten.is_empty() && ready.entries().is_empty() && ready.snapshot().is_empty();
         let mut log_write = self.write_ready(&mut ready, out);
         if log_write.is_none() && self.members().since != members_since {
             // Raft may forget a commit, but a node that has been removed will not be there to help.
             log_write = Some(out.log.push(self.partition, [self.record().write(self.partition)]));
         }
-        let messages = ready.take_persisted_messages().into_iter();
-        let messages = messages.map(|it| (out.peers.incarnation(NodeId(it.to)), it)).collect();
+        let mut messages = Vec::new();
+        for message in ready.take_persisted_messages() {
+            if message.msg_type == MessageType::MsgRequestVote && log_is_durable {
+                self.send_raft(message, out);
+            } else {
+                messages.push((out.peers.incarnation(NodeId(message.to)), message));
+            }
+        }
         let log_write = log_write.or(self.unwritten.back().map(|it| it.log_write)).unwrap_or(0);
         self.unwritten.push_back(Unwritten { ready: ready.number(), log_write, messages });
         self.raft.advance_append_async(ready);
@@ -291,6 +306,9 @@ impl Replica {
         let digested = self.raft.store().record.digested;
         if digested <= self.raft.raft.raft_log.persisted {
             self.raft.advance_apply_to(digested);
+        }
+        for vote in std::mem::take(&mut self.early_votes) {
+            self.receive_raft(vote, out);
         }
     }
 

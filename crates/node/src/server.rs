@@ -26,6 +26,8 @@ const SHARING_DELAY_MAX: Duration = Duration::from_secs(3);
 const SHARING_POLL: Duration = Duration::from_millis(10);
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
 const RETIREMENT_MAX: Duration = Duration::from_secs(30);
+/// A parsed statement that nobody uses leaves memory within twice this (R8).
+const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Runs a node until SIGTERM or SIGINT, or until its disk fails, and then ends the process.
 /// It returns only if the node cannot start. Call it outside any tokio runtime.
@@ -123,6 +125,7 @@ impl Server {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         tokio::spawn(remember_peers(network.clone(), directory.clone()));
+        tokio::spawn(sweep_caches(node.cluster.env().clone()));
         let serve_shared = async {
             let Some(shared) = shared else { return pending().await };
             let _ = timeout(SHARING_DELAY_MAX, link_to_most(&network, seeds)).await;
@@ -202,6 +205,13 @@ fn record_damage(directory: &DataDir, error: &Error) {
 async fn link_to_most(network: &TcpNetwork, seeds: usize) {
     while network.linked().len() * 2 <= seeds {
         sleep(SHARING_POLL).await;
+    }
+}
+
+async fn sweep_caches(env: SharedEnv) {
+    loop {
+        sleep(SWEEP_INTERVAL).await;
+        env.offload(rookery_syntax::sweep_caches).await;
     }
 }
 

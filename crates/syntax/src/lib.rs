@@ -25,6 +25,13 @@ pub use lift::{Literal, LiteralKind};
 pub use script::{Piece, parse_script};
 pub use statement::{Statement, parse};
 
+/// Drops from the caches what has not been used since the last call. A tree is a hundred times the
+/// size of its text, and would otherwise stay in an idle process for good.
+pub fn sweep_caches() {
+    statement::STATEMENTS.sweep();
+    lift::sweep_shapes();
+}
+
 /// PostgreSQL's raw parse tree. A `location` in it is a byte offset into [`Statement::text`].
 pub mod ast {
     pub use pg_query::NodeEnum;

@@ -67,6 +67,10 @@ impl Footprint for Verdicts {
     }
 }
 
+pub(crate) fn sweep_shapes() {
+    SHAPES.sweep();
+}
+
 /// None if nothing can be lifted, or if anything is wrong with the text.
 pub(crate) fn lift<'a>(
     text: &'a str,

@@ -167,6 +167,10 @@ impl<'a> Nemesis<'a> {
 
     async fn kill(&mut self, nodes: &[Node]) -> Result<()> {
         self.cluster.kill(nodes).await?;
+        let status = self.cluster.status().await?;
+        for Node { index, .. } in nodes {
+            ensure!(!status.nodes[*index].up, "node {index} is dead, and is said to be up");
+        }
         self.wait(OUTAGE_MILLIS).await;
         Ok(())
     }

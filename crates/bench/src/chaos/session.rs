@@ -115,7 +115,9 @@ impl Session {
     pub async fn begin(&mut self) -> Result<(), Error> {
         let declared = self.intent == Intent::Read && self.one_in(2);
         self.in_block = true;
-        self.query(if declared { "BEGIN READ ONLY" } else { "BEGIN" }, &[]).await.map(drop)
+        let access = if declared { "READ ONLY" } else { "READ WRITE" };
+        let level = self.pick(&["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"]);
+        self.query(&format!("BEGIN ISOLATION LEVEL {level} {access}"), &[]).await.map(drop)
     }
 
     pub async fn query(&mut self, sql: &str, arguments: &[i64]) -> Result<Table, Error> {

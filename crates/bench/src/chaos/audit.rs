@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rookery_history::{Answer, Attempt, Counter, LISTS, Status, Step};
+use rookery_history::{Answer, Attempt, Counter, Status, Step};
 
 use super::errors::{Error, Intent};
 use super::laws;
@@ -23,11 +23,7 @@ const SAMPLE: usize = 8;
 
 /// Returns how many rounds there were. One that fails is written to `records`.
 pub async fn audit(tenant: &Arc<Tenant>, records: &Path) -> Result<usize> {
-    let session_at = |door| {
-        let mut session = Session::new(tenant, 0);
-        (session.door, session.is_steady) = (door, true);
-        session
-    };
+    let session_at = |door| Session::steady(tenant, door, 0);
     let mut sessions: Vec<Session> = (0..tenant.doors.len()).map(session_at).collect();
     for session in &mut sessions {
         session.insist("rewrite every row", laws::audit).await?;
@@ -53,9 +49,9 @@ pub async fn audit(tenant: &Arc<Tenant>, records: &Path) -> Result<usize> {
 /// the truth even about a commit that the network has delayed until now.
 async fn complete(session: &mut Session, opened: Instant, round: &SharedRound) -> Result<()> {
     round.lock().history.outcomes_may_expire = opened.elapsed() > OUTCOMES_KEPT;
-    let (questions, keys, rows) = {
+    let (questions, keys, everything) = {
         let round = round.lock();
-        (questions(&round), committed_keys(&round), round.keys())
+        (questions(&round), committed_keys(&round), round.scan_of_everything())
     };
     for question in questions {
         let ask =
@@ -77,8 +73,6 @@ async fn complete(session: &mut Session, opened: Instant, round: &SharedRound) -
         };
         session.insist("repeat an idempotency key", repeat).await?;
     }
-    let lists = [true; LISTS];
-    let everything = Step::Scan { first: 0, last: rows - 1, backward: false, limit: None, lists };
     let read = async |session: &mut Session| {
         let mut recorder = Recorder::begin(session, round, Intent::Read).await?;
         recorder.step(everything.clone()).await?;

@@ -148,6 +148,13 @@ pub async fn improvise(session: &mut Session) -> Result<(), Error> {
     Recorder::alone(session, round, lone_step).await.map(drop)
 }
 
+/// Reads all of the current round's rows in one statement.
+pub async fn glance(session: &mut Session) -> Result<(), Error> {
+    let round = &session.tenant.rounds.current();
+    let everything = round.lock().scan_of_everything();
+    Recorder::alone(session, round, everything).await.map(drop)
+}
+
 struct Author<'a> {
     session: &'a mut Session,
     round: &'a SharedRound,

@@ -52,6 +52,8 @@ use crate::report;
 
 const TENANT_SIZE_BYTES: u64 = 10 << 30;
 const ERROR_PAUSE: Duration = Duration::from_millis(2);
+const WATCHERS_PER_DOOR: usize = 4;
+const WATCHER_REST_MILLIS: std::ops::Range<u64> = 1_000..3_000;
 const SCHEMA_REST_MILLIS: std::ops::Range<u64> = 200..2_000;
 /// Tenants take these in turn, each with a target rate. The last runs far above its own.
 const KINDS: [(Treatment, u32); 4] = [
@@ -118,6 +120,9 @@ pub async fn run(options: Options) -> Result<Report> {
         for _ in 0..options.clients {
             clients.spawn(work(Session::new(tenant, dice.random()), leaving.clone()));
         }
+        for door in (0..tenant.doors.len()).flat_map(|door| [door; WATCHERS_PER_DOOR]) {
+            clients.spawn(watch(Session::steady(tenant, door, dice.random()), leaving.clone()));
+        }
         clients.spawn(change_schema(Session::new(tenant, dice.random()), leaving.clone()));
     }
     if let Some(cluster) = &cluster {
@@ -176,6 +181,15 @@ async fn work(mut session: Session, leaving: Arc<AtomicBool>) {
         if outcome.is_err() {
             sleep(ERROR_PAUSE).await;
         }
+    }
+}
+
+/// Busy clients get stuck at a node the moment that it stops, so all that they ask of it is older
+/// than what it misses. Only one that has been idle can catch it out with a later question.
+async fn watch(mut session: Session, leaving: Arc<AtomicBool>) {
+    while !leaving.load(Ordering::Relaxed) {
+        _ = lists::glance(&mut session).await;
+        sleep(Duration::from_millis(session.dice.random_range(WATCHER_REST_MILLIS))).await;
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use rookery_history::{AttemptId, History, Key, Mark};
+use rookery_history::{AttemptId, History, Key, LISTS, Mark, Step};
 use serde::{Deserialize, Serialize};
 
 const ATTEMPTS_PER_ROUND: usize = 2_000;
@@ -45,6 +45,11 @@ impl Round {
 
     pub fn keys(&self) -> Key {
         KEYS[self.number as usize % KEYS.len()]
+    }
+
+    pub fn scan_of_everything(&self) -> Step {
+        let last = self.keys() - 1;
+        Step::Scan { first: 0, last, backward: false, limit: None, lists: [true; LISTS] }
     }
 
     pub fn mark(&mut self) -> Mark {

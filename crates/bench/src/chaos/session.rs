@@ -31,7 +31,7 @@ pub struct Session {
     /// An index into the tenant's doors.
     pub door: usize,
     /// Whether it stays with its door, and waits for every answer.
-    pub is_steady: bool,
+    is_steady: bool,
     link: Option<Link>,
     intent: Intent,
     foreseen: &'static [&'static str],
@@ -59,6 +59,10 @@ impl Session {
         let (tenant, intent) = (tenant.clone(), Intent::Read);
         let (link, foreseen, in_block) = (None, &[][..], false);
         Session { tenant, dice, door, is_steady: false, link, intent, foreseen, in_block }
+    }
+
+    pub fn steady(tenant: &Arc<Tenant>, door: usize, seed: u64) -> Session {
+        Session { door, is_steady: true, ..Session::new(tenant, seed) }
     }
 
     pub fn one_in(&mut self, chances: u32) -> bool {

@@ -1,0 +1,156 @@
+//! What transactions would cost under a scheme, by the rules that the coordinator routes them by.
+//!
+//! Those are hard on floating indexes: a scan of one, or a miss in one, locks every partition, and
+//! the insertion of a unique key begins with a miss.
+
+use rookery_kv::IndexId;
+use rookery_layout::{KeyColumn, Layout, LayoutVersion, Owners, Placement, Scheme};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::evidence::{Evidence, RowId, Touch, Transaction, scrambled};
+use crate::plan::numbered;
+use crate::trace::Act;
+
+/// In units of a transaction within one partition: crossing at all, each further partition, and
+/// having to search for a floating row.
+const CROSSING_COST: f64 = 2.0;
+const PARTITION_COST: f64 = 1.0;
+const SEARCH_COST: f64 = 0.25;
+/// Load that is this even is even enough, so that noise does not choose between schemes.
+const BALANCED: f64 = 1.12;
+
+/// One bit for each slot.
+type Slots = u128;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Figures {
+    pub cross_partition_share: f64,
+    /// The busiest partition's load, over the mean.
+    pub busiest_load: f64,
+    pub partitions_per_transaction: f64,
+    /// The share of transactions that look for a row whose key does not say where it is.
+    pub searching_share: f64,
+}
+
+pub(crate) struct Judge<'a> {
+    evidence: &'a Evidence<'a>,
+    layout: Layout,
+    tables: FxHashMap<IndexId, usize>,
+}
+
+impl Figures {
+    /// The work of the busiest partition. Leaving everything in one of K partitions costs K.
+    pub(crate) fn cost(&self) -> f64 {
+        let each = 1.0
+            + CROSSING_COST * self.cross_partition_share
+            + PARTITION_COST * (self.partitions_per_transaction - 1.0)
+            + SEARCH_COST * self.searching_share;
+        each * self.busiest_load.max(BALANCED)
+    }
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(evidence: &'a Evidence<'a>, mut scheme: Scheme) -> Judge<'a> {
+        scheme.partitions = numbered(scheme.partitions.len());
+        let layout = Layout { version: LayoutVersion::default(), scheme, leaving: None };
+        let tables = evidence.schema.tables.iter().enumerate();
+        Judge { evidence, layout, tables: tables.map(|(at, it)| (it.rows().id, at)).collect() }
+    }
+
+    pub fn scheme(&self) -> &Scheme {
+        &self.layout.scheme
+    }
+
+    pub fn figures(&self, transactions: &[&Transaction<'_>]) -> Figures {
+        let mut loads = vec![0.0; self.scheme().partitions.len()];
+        let (mut sums, mut total, mut last_slot) = (Figures::default(), 0.0, 0);
+        let mut served = Vec::new();
+        for transaction in transactions {
+            let (mut reached, mut searches, weight) = (0, false, transaction.weight);
+            served.clear();
+            for touch in self.evidence.touches(transaction) {
+                let slots = self.reach(touch);
+                reached |= slots;
+                served.extend(slots.is_power_of_two().then(|| slots.trailing_zeros() as usize));
+                searches |= touch.traced.act == Act::Read && self.floats(touch.traced.index);
+            }
+            // A transaction that could run anywhere runs where its session last was.
+            served.extend(served.is_empty().then_some(last_slot));
+            served.iter().for_each(|&slot| loads[slot] += weight / served.len() as f64);
+            last_slot = served[0];
+            total += weight;
+            sums.cross_partition_share += weight * f64::from(reached.count_ones() > 1);
+            sums.partitions_per_transaction += weight * f64::from(reached.count_ones().max(1));
+            sums.searching_share += weight * f64::from(searches);
+        }
+        let total = f64::max(total, 1.0);
+        Figures {
+            cross_partition_share: sums.cross_partition_share / total,
+            busiest_load: loads.iter().copied().fold(0.0, f64::max) * loads.len() as f64 / total,
+            partitions_per_transaction: sums.partitions_per_transaction / total,
+            searching_share: sums.searching_share / total,
+        }
+    }
+
+    /// The statement with which a transaction first needs a second partition.
+    pub fn culprit<'t>(&self, transaction: &Transaction<'t>) -> Option<&'t str> {
+        let mut reached = 0;
+        let crossing = self.evidence.touches(transaction).iter().find(|touch| {
+            reached |= self.reach(touch);
+            reached.count_ones() > 1
+        });
+        Some(transaction.statements.get(usize::from(crossing?.traced.statement))?)
+    }
+
+    /// The slot that holds a row, if there is one such and the trace has shown enough to tell.
+    pub fn whereabouts(&self, row: RowId) -> Option<usize> {
+        let found = self.evidence.row(row);
+        let table = &self.evidence.schema.tables[found.table];
+        let key_of = |columns: &[KeyColumn]| {
+            let position = |it: &KeyColumn| table.columns.iter().position(|c| c.id == it.column);
+            let positions: Option<Vec<_>> = columns.iter().map(position).collect();
+            self.evidence.key(row, positions?.into_iter())
+        };
+        match self.scheme().placement(table.rows().id) {
+            Placement::ByColumns { columns, map } => {
+                Some(self.scheme().maps[*map].slot(&key_of(columns)?).0.into())
+            }
+            Placement::WithParent { parent, columns } => {
+                let key = key_of(columns)?;
+                let seen = self.tables.get(parent).and_then(|&it| self.evidence.find(it, &key));
+                // Even the children of an unseen parent are together.
+                only(&self.layout.owners_of_key(*parent, &key))
+                    .or_else(|| self.whereabouts(seen?))
+                    .or_else(|| Some(self.anywhere(&key)))
+            }
+            _ => only(&self.layout.owners_of_key(table.rows().id, found.key?)),
+        }
+    }
+
+    fn floats(&self, index: IndexId) -> bool {
+        let placement = self.scheme().placement(index);
+        matches!(placement, Placement::ByColumns { .. }) || placement.follows().is_some()
+    }
+
+    fn reach(&self, Touch { traced, row }: &Touch<'_>) -> Slots {
+        let owners = match traced.act {
+            act if self.layout.is_copied(traced.index) && !act.writes() => return 0,
+            Act::Scan => self.layout.owners_of_range(traced.index, &traced.range()),
+            act if act != Act::Miss && self.floats(traced.index) => {
+                let key = self.evidence.row(*row).key.unwrap_or(traced.key);
+                return 1 << self.whereabouts(*row).unwrap_or_else(|| self.anywhere(key));
+            }
+            _ => self.layout.owners_of_key(traced.index, traced.key),
+        };
+        owners.iter().fold(0, |slots, owner| slots | 1 << owner.0)
+    }
+
+    fn anywhere(&self, key: &[u8]) -> usize {
+        scrambled(key) % self.scheme().partitions.len()
+    }
+}
+
+fn only(owners: &Owners) -> Option<usize> {
+    if let [owner] = owners[..] { Some(owner.0 as usize) } else { None }
+}

@@ -1,0 +1,121 @@
+//! Which columns of different tables name the same things.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use crate::evidence::{Evidence, Transaction};
+use crate::schema::{Link, Site};
+
+const TOUCHES_STUDIED: usize = 150_000;
+/// Fewer rows than this can agree by chance.
+const ROWS_MIN: usize = 8;
+const PERCENT_MIN: u8 = 50;
+/// What a foreign key counts for when the trace says nothing of it.
+const PERCENT_DECLARED: u8 = 75;
+
+/// Why one table may follow another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Bond {
+    /// Of the follower's rows in transactions that use both, those that match one of the other's.
+    pub percent: Option<u8>,
+    pub declared: bool,
+}
+
+pub(crate) struct Kin {
+    /// For each column, those of other tables that may follow it.
+    followers: BTreeMap<Site, BTreeMap<Site, Bond>>,
+    /// For each table, those that point at its primary key.
+    children: Vec<Vec<(usize, Link, Bond)>>,
+}
+
+impl Bond {
+    pub fn strength(self) -> i32 {
+        self.percent.unwrap_or(PERCENT_DECLARED).into()
+    }
+}
+
+impl Kin {
+    pub fn new(evidence: &Evidence<'_>, transactions: &[Transaction<'_>]) -> Kin {
+        let tables = &evidence.schema.tables;
+        let mut kin = Kin { followers: BTreeMap::new(), children: vec![Vec::new(); tables.len()] };
+        for ((leader, follower), percent) in agreements(evidence, transactions) {
+            let bond = Bond { percent: Some(percent), declared: false };
+            kin.followers.entry(leader).or_default().insert(follower, bond);
+            if matches!(tables[leader.table].rows().parts[..], [(only, _)] if only == leader.column)
+            {
+                let link = Link { columns: vec![follower.column], parent: leader.table };
+                kin.children[leader.table].push((follower.table, link, bond));
+            }
+        }
+        for (child, table) in tables.iter().enumerate() {
+            for link in &table.links {
+                let mut bond = Bond { percent: None, declared: true };
+                for (&column, part) in link.columns.iter().zip(&tables[link.parent].rows().parts) {
+                    let own = Site { table: child, column };
+                    let parents = Site { table: link.parent, column: part.0 };
+                    kin.declare(own, parents);
+                    bond = kin.declare(parents, own);
+                }
+                kin.children[link.parent].push((child, link.clone(), bond));
+            }
+        }
+        kin
+    }
+
+    pub fn followers(&self, leader: Site) -> impl Iterator<Item = (Site, Bond)> {
+        self.followers.get(&leader).into_iter().flatten().map(|(&site, &bond)| (site, bond))
+    }
+
+    pub fn children(&self, parent: usize) -> &[(usize, Link, Bond)] {
+        &self.children[parent]
+    }
+
+    fn declare(&mut self, leader: Site, follower: Site) -> Bond {
+        let known = self.followers.entry(leader).or_default().entry(follower);
+        let bond = known.or_insert(Bond { percent: None, declared: true });
+        bond.declared = true;
+        *bond
+    }
+}
+
+/// The pairs of a leader and a follower whose values mostly agree, and how often in percent.
+fn agreements(
+    evidence: &Evidence<'_>,
+    transactions: &[Transaction<'_>],
+) -> BTreeMap<(Site, Site), u8> {
+    let mut agreed = FxHashMap::<(Site, Site), usize>::default();
+    let mut met = FxHashMap::<(usize, Site), usize>::default();
+    for transaction in Evidence::thinned(transactions, TOUCHES_STUDIED) {
+        let mut rows: Vec<_> = evidence.touches(transaction).iter().map(|it| it.row).collect();
+        rows.sort_unstable();
+        rows.dedup();
+        let mut tables: Vec<_> = rows.iter().map(|&row| evidence.row(row).table).collect();
+        tables.sort_unstable();
+        tables.dedup();
+        let mut values = Vec::new();
+        for row in rows {
+            let table = evidence.row(row).table;
+            for column in 0..evidence.schema.tables[table].columns.len() {
+                values.extend(evidence.value(row, column).map(|it| (it, Site { table, column })));
+            }
+        }
+        values.sort_unstable();
+        for equal in values.chunk_by(|one, next| one.0 == next.0) {
+            let sites: Vec<_> = equal.chunk_by(|a, b| a == b).map(|it| (it[0].1, it.len())).collect();
+            for &(follower, rows) in &sites {
+                for &table in &tables {
+                    *met.entry((table, follower)).or_default() += rows;
+                }
+                for &(leader, _) in sites.iter().filter(|it| it.0.table != follower.table) {
+                    *agreed.entry((leader, follower)).or_default() += rows;
+                }
+            }
+        }
+    }
+    let percent = |(pair, rows): ((Site, Site), usize)| {
+        let percent = (100 * rows / met[&(pair.0.table, pair.1)]) as u8;
+        (rows >= ROWS_MIN && percent >= PERCENT_MIN).then_some((pair, percent))
+    };
+    agreed.into_iter().filter_map(percent).collect()
+}

@@ -1,0 +1,194 @@
+//! What sampled transactions touched, packed into bytes.
+//!
+//! A trace holds a tenant's keys, so nothing here can be printed: no type has `Debug`.
+
+use std::hash::BuildHasher;
+
+use rookery_kv::{ColumnId, ColumnSet, IndexId, KeyRange, cells};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
+
+use crate::schema::Schema;
+
+/// More of one index, or of one transaction, would say little that is new.
+const TOUCHES_PER_INDEX_MAX: usize = 48;
+const TOUCHES_MAX: usize = 384;
+/// A transaction that makes more calls is a bulk job, which no layout should be bent for.
+const CALLS_MAX: usize = 2048;
+/// Longer keys are cut short, and longer cells left out.
+const KEY_BYTES_MAX: usize = 128;
+const CELL_BYTES_MAX: usize = 64;
+
+/// What one node has seen of one tenant.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Trace {
+    /// The texts that touches refer to by number.
+    pub statements: Vec<String>,
+    /// Each is whole samples, as [`Recording::append_to`] writes them.
+    pub chunks: Vec<ByteBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sample<'a> {
+    pub at_ms: i64,
+    /// How many transactions it stands for.
+    pub weight: u32,
+    #[serde(borrow)]
+    touches: &'a Bytes,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Touch<'a> {
+    pub index: IndexId,
+    pub statement: u16,
+    pub act: Act,
+    #[serde(borrow)]
+    pub key: &'a Bytes,
+    /// Some cells of the row. For a scan, the end of its range, or nothing if it has none.
+    #[serde(borrow)]
+    pub rest: &'a Bytes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Act {
+    Read,
+    /// Looked for a key that is not there.
+    Miss,
+    Scan,
+    Insert,
+    /// Changed a row, or locked it in order to. It comes without cells, since it was read before.
+    Update,
+    Delete,
+}
+
+/// For each index, the cells of its entries that a cut can use and that its keys do not show.
+#[derive(Default)]
+pub struct Lens(FxHashMap<IndexId, ColumnSet>);
+
+/// One transaction, so far.
+#[derive(Default)]
+pub struct Recording {
+    /// The number of the statement that is running.
+    pub statement: u16,
+    calls: usize,
+    /// A hash of each touch, so that it is recorded once.
+    seen: Vec<(IndexId, u32)>,
+    touches: Vec<u8>,
+    cells: Vec<u8>,
+}
+
+impl Act {
+    pub(crate) fn writes(self) -> bool {
+        matches!(self, Act::Insert | Act::Update | Act::Delete)
+    }
+}
+
+impl Lens {
+    pub fn new(schema: &Schema) -> Lens {
+        let mut lens = Lens::default();
+        for table in &schema.tables {
+            let columns = table.columns.iter().enumerate();
+            let unkeyed = columns.filter(|(at, _)| table.rows().position(*at).is_none());
+            lens.0.insert(table.rows().id, unkeyed.map(|(_, column)| column.id).collect());
+            let pointer = ColumnSet::of(ColumnId(0));
+            lens.0.extend(table.indexes[1..].iter().map(|index| (index.id, pointer)));
+        }
+        lens
+    }
+}
+
+impl Recording {
+    pub fn touch(&mut self, lens: &Lens, act: Act, index: IndexId, key: &[u8], row: &[u8]) {
+        let Some(wanted) = self.admit(lens, act, index, key) else { return };
+        let mut kept = std::mem::take(&mut self.cells);
+        kept.clear();
+        for cell in cells::iter(row).take_while(|_| !wanted.is_empty()) {
+            let short = cell.1.is_some_and(|bytes| bytes.len() <= CELL_BYTES_MAX);
+            if short && wanted.overlaps(ColumnSet::of(cell.0)) {
+                cells::push(&mut kept, cell);
+            }
+        }
+        self.push(act, index, key, &kept);
+        self.cells = kept;
+    }
+
+    pub fn scan(&mut self, lens: &Lens, index: IndexId, range: &KeyRange) {
+        if self.admit(lens, Act::Scan, index, &range.start).is_some() {
+            let end = range.end.as_deref().unwrap_or_default();
+            self.push(Act::Scan, index, &range.start, shortened(end));
+        }
+    }
+
+    /// What recording has cost.
+    pub fn calls(&self) -> usize {
+        self.calls
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.calls > CALLS_MAX
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.seen.is_empty()
+    }
+
+    pub fn append_to(&self, chunk: &mut Vec<u8>, at_ms: i64, weight: u32) {
+        pack(&Sample { at_ms, weight, touches: Bytes::new(&self.touches) }, chunk);
+    }
+
+    fn admit(&mut self, lens: &Lens, act: Act, index: IndexId, key: &[u8]) -> Option<ColumnSet> {
+        let wanted = *lens.0.get(&index)?;
+        self.calls += 1;
+        if self.seen.len() >= TOUCHES_MAX || self.is_bulk() {
+            return None;
+        }
+        let mark = (index, FxBuildHasher.hash_one((act, key)) as u32);
+        let of_index = self.seen.iter().filter(|seen| seen.0 == index).count();
+        if of_index >= TOUCHES_PER_INDEX_MAX || self.seen.contains(&mark) {
+            return None;
+        }
+        self.seen.push(mark);
+        Some(wanted)
+    }
+
+    fn push(&mut self, act: Act, index: IndexId, key: &[u8], rest: &[u8]) {
+        let (key, rest) = (Bytes::new(shortened(key)), Bytes::new(rest));
+        pack(&Touch { index, statement: self.statement, act, key, rest }, &mut self.touches);
+    }
+}
+
+impl Trace {
+    pub(crate) fn samples(&self) -> impl Iterator<Item = Sample<'_>> {
+        self.chunks.iter().flat_map(|chunk| unpack(chunk))
+    }
+}
+
+impl<'a> Sample<'a> {
+    pub fn touches(&self) -> impl Iterator<Item = Touch<'a>> + use<'a> {
+        unpack(self.touches)
+    }
+}
+
+impl Touch<'_> {
+    pub fn range(&self) -> KeyRange {
+        let end = Some(self.rest.to_vec()).filter(|end| !end.is_empty());
+        KeyRange { start: self.key.to_vec(), end }
+    }
+}
+
+fn shortened(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(KEY_BYTES_MAX)]
+}
+
+fn pack(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("a vector takes any bytes");
+}
+
+fn unpack<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let value;
+        (value, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(value)
+    })
+}

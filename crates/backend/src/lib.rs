@@ -2,7 +2,8 @@
 //!
 //! A gateway sends a transaction as a series of steps (`protocol`). Each step takes its
 //! transaction off the `shelf`, runs on it (`step`, `work`), and puts it back or ends it. Rows leave
-//! as the bytes that the client will read (`rows`, `wire`), a bounded batch at a time.
+//! as the bytes that the client will read (`rows`, `wire`), a bounded batch at a time. Some
+//! transactions leave a `trace` of the rows they touched, from which a layout is made (`cutting`).
 //!
 //! B1. Nothing that depends on data leaves until the leader is confirmed or the commit is durable.
 //! B2. A commit that writes leaves a receipt that holds the step's whole reply.
@@ -11,6 +12,7 @@
 //!
 //! This crate knows nothing of connections, and keeps nothing of a session between transactions.
 
+mod cutting;
 mod declared;
 pub mod hint;
 pub mod parsing;
@@ -20,6 +22,7 @@ mod session;
 pub mod settings;
 mod shelf;
 mod step;
+mod trace;
 pub mod wire;
 mod work;
 
@@ -29,26 +32,35 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_cluster::{Cluster, LeaderService};
 use rookery_coordinator::Coordinator;
-use rookery_runtime::{Caller, ServiceId, SharedEnv, format};
+use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
 use rookery_transaction::{Leader, Resolution};
 use rookery_value::Error;
 
+pub use cutting::{Cutter, cut_by_workload};
 pub use declared::resolve_layout;
 use protocol::{Action, Reply, Request, Step, Verdict};
 use shelf::Shelf;
+use trace::Traces;
 
 pub struct Backend {
     env: SharedEnv,
     coordinator: Arc<Coordinator>,
     shelf: Arc<Shelf>,
+    network: SharedNetwork,
+    traces: Arc<Traces>,
+    /// Locked while it runs, so that a node makes one cut at a time.
+    cutter: tokio::sync::Mutex<Cutter>,
 }
 
 impl Backend {
     /// Serves [`ServiceId::Backend`] for every partition that this node leads.
-    pub fn start(cluster: &Arc<Cluster>, coordinator: Arc<Coordinator>) {
+    pub fn start(cluster: &Arc<Cluster>, coordinator: Arc<Coordinator>, cutter: Cutter) {
         coordinator.evaluate_with(rookery_sql::evaluate_fragment);
         let env = cluster.env().clone();
-        let backend = Backend { shelf: Shelf::new(env.clone()), env, coordinator };
+        let (shelf, traces) = (Shelf::new(env.clone()), Traces::new(env.clone()));
+        let network = cluster.network().clone();
+        network.serve(ServiceId::Trace, traces.clone());
+        let backend = Backend { env, coordinator, shelf, network, traces, cutter: cutter.into() };
         cluster.serve(ServiceId::Backend, Arc::new(backend));
     }
 }
@@ -65,6 +77,9 @@ impl LeaderService for Backend {
                 Action::ResolveLayout(declaration, partitions) => {
                     let scheme = declared::answer(&leader, account, &declaration, partitions);
                     reply = format::encode(&scheme.await);
+                }
+                Action::Cut { partitions } => {
+                    reply = format::encode(&Box::pin(self.cut(&leader, account, partitions)).await);
                 }
                 Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);

@@ -39,6 +39,10 @@ pub enum Action<S> {
     Resolve(Ticket),
     /// From the control plane: see [`crate::resolve_layout`].
     ResolveLayout(Declaration, Vec<PartitionId>),
+    /// From the control plane: see [`crate::cut_by_workload`].
+    Cut {
+        partitions: usize,
+    },
 }
 
 /// A transaction goes by the id of its first step.

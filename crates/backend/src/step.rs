@@ -5,7 +5,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rookery_coordinator::{Begun, TenantTransaction};
+use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::Account;
 use rookery_runtime::Link;
@@ -17,6 +17,7 @@ use crate::Backend;
 use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, Then};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
+use crate::trace::Traced;
 use crate::work::Worker;
 
 /// Enough for most replies, so that they are allocated once.
@@ -25,7 +26,7 @@ const REPLY_BYTES: usize = 256;
 pub(crate) struct Open {
     pub leader: Arc<Leader>,
     pub link: Link,
-    pub kv: TenantTransaction,
+    pub kv: Traced,
     pub cache: Arc<sql::Cache>,
     pub state: sql::TransactionState,
     pub savepoints: Vec<sql::Savepoint>,
@@ -148,7 +149,7 @@ impl Backend {
                 Begun::Elsewhere(home) => return Err(Reply::elsewhere(home)),
             };
         Ok(Box::new(Open {
-            kv,
+            kv: Traced::new(kv, self.traces.sample(account.tenant)),
             cache: leader.attachment(),
             leader: leader.clone(),
             link: link.clone(),
@@ -163,7 +164,7 @@ impl Backend {
 /// `reply` is what the gateway hears if the commit succeeds, from us or from the receipt.
 async fn commit(open: Open, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
     let receipt = open.kv.has_writes().then(|| Receipt { ticket, note: reply.clone() });
-    if let Err(error) = open.kv.commit(receipt).await {
+    if let Err(error) = open.kv.commit(receipt, &open.state).await {
         let fate =
             if error == kv::Error::OutcomeUnknown { Fate::Unknown } else { Fate::RolledBack };
         reply.clear();

@@ -122,6 +122,7 @@ impl Worker<'_, '_> {
         if !prepared.is_pure_read() && !self.open.portals.is_empty() {
             Box::pin(self.finish_portals()).await?;
         }
+        self.open.kv.name_statement(query.text);
         let outcome = self.sql().0.execute(&prepared, arguments).await?;
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };

@@ -52,6 +52,9 @@ enum Command {
     Init(secret::SecretFile),
     /// Print the operator's token again
     Token(secret::SecretFile),
+    /// Make one cut for the node that started this process
+    #[command(hide = true)]
+    Cut,
 }
 
 fn main() -> ExitCode {
@@ -81,6 +84,7 @@ fn run(Arguments { command, endpoint, .. }: Arguments) -> Result<Output> {
         Command::Node(options) => options.run(),
         Command::Init(secret) => secret.init(&endpoint),
         Command::Token(secret) => secret.token(),
+        Command::Cut => match rookery_node::serve_cut()? {},
     }
 }
 

@@ -74,6 +74,18 @@ impl TenantTransaction {
         }
     }
 
+    pub fn kv_ref(&self) -> &dyn Transaction {
+        match &self.0 {
+            Kind::Whole(whole) => whole,
+            Kind::Split(split) => &**split,
+        }
+    }
+
+    /// [`kv::Spread::is_remote`], which nothing is in a whole tenant.
+    pub fn is_remote(&self, index: kv::IndexId, range: &kv::KeyRange) -> bool {
+        matches!(&self.0, Kind::Split(split) if kv::Spread::is_remote(&**split, index, range))
+    }
+
     /// Ties the transaction to its anchor. If it has already failed for want of a better one,
     /// returns that instead.
     pub fn moor(&mut self) -> Option<PartitionId> {

@@ -156,7 +156,8 @@ impl Dealer<'_> {
                 listed[family.map].push((self.name(at), slot));
             }
         }
-        let map = |listed: Vec<_>| FamilyMap { table: Table::new(listed.into_iter()), ..rule.clone() };
+        let map =
+            |listed: Vec<_>| FamilyMap { table: Table::new(listed.into_iter()), ..rule.clone() };
         listed.into_iter().map(map).collect()
     }
 }

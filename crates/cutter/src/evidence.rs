@@ -44,7 +44,7 @@ pub(crate) struct Evidence<'a> {
 
 pub(crate) struct Transaction<'a> {
     pub weight: f64,
-    pub statements: &'a [String],
+    pub trace: &'a Trace,
     touches: Range<usize>,
 }
 
@@ -160,7 +160,7 @@ impl<'a> Evidence<'a> {
         }
         if !tables.is_empty() {
             let (weight, touches) = (sample.weight.max(1).into(), start..self.touches.len());
-            self.transactions.push(Transaction { weight, statements: &trace.statements, touches });
+            self.transactions.push(Transaction { weight, trace, touches });
         }
     }
 
@@ -246,7 +246,8 @@ fn ongoing_samples(traces: &[Trace]) -> Vec<(Sample<'_>, &Trace)> {
     let recent = RECENT_WRITERS.min(shapes.iter().flatten().count().div_ceil(2));
     let ongoing: FxHashSet<_> = shapes.iter().flatten().rev().take(recent).collect();
     let mut shapes = shapes.iter();
-    samples.retain(|_| shapes.next().and_then(Option::as_ref).is_none_or(|it| ongoing.contains(it)));
+    samples
+        .retain(|_| shapes.next().and_then(Option::as_ref).is_none_or(|it| ongoing.contains(it)));
     samples
 }
 

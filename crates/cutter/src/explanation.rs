@@ -57,7 +57,11 @@ pub(crate) fn method(method: Method) -> &'static str {
 }
 
 /// `plan` is what the scheme was made from, if it was made now.
-pub(crate) fn tables(evidence: &Evidence<'_>, scheme: &Scheme, plan: Option<&Plan>) -> Vec<TableNote> {
+pub(crate) fn tables(
+    evidence: &Evidence<'_>,
+    scheme: &Scheme,
+    plan: Option<&Plan>,
+) -> Vec<TableNote> {
     let note = |at: usize| {
         let table = &evidence.schema.tables[at];
         TableNote {

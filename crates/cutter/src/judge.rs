@@ -100,7 +100,7 @@ impl<'a> Judge<'a> {
             reached |= self.reach(touch);
             reached.count_ones() > 1
         });
-        Some(transaction.statements.get(usize::from(crossing?.traced.statement))?)
+        Some(transaction.trace.statements.get(&crossing?.traced.statement)?)
     }
 
     /// The slot that holds a row, if there is one such and the trace has shown enough to tell.

@@ -102,7 +102,8 @@ fn agreements(
         }
         values.sort_unstable();
         for equal in values.chunk_by(|one, next| one.0 == next.0) {
-            let sites: Vec<_> = equal.chunk_by(|a, b| a == b).map(|it| (it[0].1, it.len())).collect();
+            let sites: Vec<_> =
+                equal.chunk_by(|a, b| a == b).map(|it| (it[0].1, it.len())).collect();
             for &(follower, rows) in &sites {
                 for &table in &tables {
                     *met.entry((table, follower)).or_default() += rows;

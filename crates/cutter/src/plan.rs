@@ -64,7 +64,12 @@ struct Growth<'a> {
 
 impl Plan {
     /// Tables that `root` does not reach are copied if they can be, and else are roots themselves.
-    pub fn grow(evidence: &Evidence<'_>, kin: &Kin, root: Option<Site>, floating: Floating) -> Plan {
+    pub fn grow(
+        evidence: &Evidence<'_>,
+        kin: &Kin,
+        root: Option<Site>,
+        floating: Floating,
+    ) -> Plan {
         let tables = &evidence.schema.tables;
         let seats = vec![None; tables.len()];
         let mut growth = Growth { evidence, kin, floating, seats, maps: PLAIN_MAP + 1 };
@@ -146,7 +151,8 @@ impl Plan {
             let fields = index.parts[..=position].iter().map(|&part| table.field(part)).collect();
             Placement::ByKey { fields, family: vec![position], map }
         };
-        let position = if let Seat::By { column, .. } = seat { index.position(*column) } else { None };
+        let position =
+            if let Seat::By { column, .. } = seat { index.position(*column) } else { None };
         match (seat, position) {
             (Seat::Copied, _) => Placement::Copied,
             _ if self.global.contains(&index.id) => by_key(0, PLAIN_MAP),
@@ -198,7 +204,8 @@ impl Growth<'_> {
 
     /// How easily rows are found in such a seat, on the scale of a bond's strength.
     fn merit(&self, table: usize, seat: &Seat) -> Option<i32> {
-        let (of, traced) = (&self.evidence.schema.tables[table], self.evidence.usage[table].touches);
+        let (of, traced) =
+            (&self.evidence.schema.tables[table], self.evidence.usage[table].touches);
         let (column, own) = match seat {
             Seat::By { column, .. } => (*column, true),
             Seat::Beside(link) => (*link.columns.first()?, false),

@@ -127,7 +127,8 @@ impl<'a> Search<'a> {
     }
 
     fn deal(&self, plan: &Plan, graph: &Graph, method: Method) -> Option<Vec<FamilyMap>> {
-        let (evidence, present, partitions) = (self.evidence, &self.present, self.request.partitions);
+        let (evidence, present, partitions) =
+            (self.evidence, &self.present, self.request.partitions);
         let allowed = method != Method::Metis || self.request.with_metis;
         let dealer = Dealer { evidence, present, graph, maps: plan.maps, partitions };
         allowed.then(|| dealer.deal(method))?

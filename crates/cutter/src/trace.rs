@@ -2,6 +2,7 @@
 //!
 //! A trace holds a tenant's keys, so nothing here can be printed: no type has `Debug`.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use rookery_kv::{ColumnId, ColumnSet, IndexId, KeyRange, cells};
@@ -23,11 +24,15 @@ const CELL_BYTES_MAX: usize = 64;
 /// What one node has seen of one tenant.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Trace {
-    /// The texts that touches refer to by number.
-    pub statements: Vec<String>,
+    /// The texts of some of the statements that touches name.
+    pub statements: BTreeMap<StatementId, String>,
     /// Each is whole samples, as [`Recording::append_to`] writes them.
     pub chunks: Vec<ByteBuf>,
 }
+
+/// As much of a hash of its text as packs into three bytes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StatementId(u32);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sample<'a> {
@@ -41,7 +46,7 @@ pub(crate) struct Sample<'a> {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Touch<'a> {
     pub index: IndexId,
-    pub statement: u16,
+    pub statement: StatementId,
     pub act: Act,
     #[serde(borrow)]
     pub key: &'a Bytes,
@@ -69,13 +74,19 @@ pub struct Lens(FxHashMap<IndexId, ColumnSet>);
 /// One transaction, so far.
 #[derive(Default)]
 pub struct Recording {
-    /// The number of the statement that is running.
-    pub statement: u16,
+    /// The one that is running.
+    pub statement: StatementId,
     calls: usize,
     /// A hash of each touch, so that it is recorded once.
     seen: Vec<(IndexId, u32)>,
     touches: Vec<u8>,
     cells: Vec<u8>,
+}
+
+impl StatementId {
+    pub fn of(text: &str) -> StatementId {
+        StatementId((FxBuildHasher.hash_one(text) % (1 << 21)) as u32)
+    }
 }
 
 impl Act {

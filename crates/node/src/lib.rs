@@ -5,6 +5,7 @@
 
 mod certificate;
 mod config;
+mod cutter;
 mod data_dir;
 mod env;
 mod network;
@@ -15,6 +16,7 @@ mod secret;
 mod server;
 
 pub use config::{CertificateFiles, Config, SharedPorts};
+pub use cutter::serve_cut;
 pub use node::{Node, Parts};
 pub use rookery_storage::DiskSpec;
 pub use server::run;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rookery_backend::Backend;
+use rookery_backend::{Backend, Cutter};
 use rookery_cluster::Cluster;
 use rookery_control::{Control, Settings};
 use rookery_coordinator::Coordinator;
@@ -22,6 +22,7 @@ pub struct Parts {
     pub settings: Settings,
     /// Offered to SQL clients.
     pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub cutter: Cutter,
 }
 
 pub struct Node {
@@ -34,10 +35,10 @@ pub struct Node {
 impl Node {
     /// Starts every layer. It blocks while they read from the log and the store.
     pub fn assemble(parts: Parts) -> rookery_storage::Result<Node> {
-        let Parts { env, network, log, store, newborn, settings, tls } = parts;
+        let Parts { env, network, log, store, newborn, settings, tls, cutter } = parts;
         let cluster = Cluster::start(env, network, log, store.clone(), newborn);
         let coordinator = Coordinator::start(&cluster);
-        Backend::start(&cluster, coordinator.clone());
+        Backend::start(&cluster, coordinator.clone(), cutter);
         let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
         let gateway = Gateway::start(cluster.clone(), control.tenants(), tls);
         Ok(Node { cluster, coordinator, control, gateway })

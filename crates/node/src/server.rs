@@ -99,6 +99,7 @@ impl Server {
         let absent_seeds = Box::new(move || asked.absent_seeds());
         let settings = Settings { secret: config.secret, public_address, absent_seeds };
         let parts = Parts {
+            cutter: crate::cutter::in_child,
             env,
             network: network.clone(),
             log,

@@ -60,6 +60,8 @@ pub enum ServiceId {
     Agent,
     /// Cancellations, on their way to the node that holds the client's connection.
     Gateway,
+    /// What a node has traced of a tenant, on its way to be cut.
+    Trace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

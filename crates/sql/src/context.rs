@@ -49,6 +49,14 @@ pub struct Savepoint {
     duties: Duties,
 }
 
+impl TransactionState {
+    /// The catalog that it last ran with, unless it has changed the schema itself.
+    pub fn committed_catalog(&self) -> Option<(kv::SchemaVersion, &Catalog)> {
+        let committed = self.committed.as_ref().filter(|_| self.private.is_none())?;
+        Some((committed.version, &committed.catalog))
+    }
+}
+
 impl Context<'_> {
     pub fn savepoint(&mut self) -> Savepoint {
         let (private, duties) = (self.state.private.clone(), self.state.duties.clone());

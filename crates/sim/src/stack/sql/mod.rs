@@ -96,7 +96,8 @@ impl Stack for SqlStack {
         let Hardware { env, network, log, store, newborn } = hardware;
         let (secret, public_address) = (b"a secret".to_vec(), "rookery:5432".into());
         let settings = Settings { secret, public_address, absent_seeds: Box::new(Vec::new) };
-        let parts = Parts { env, network, log, store, newborn, settings, tls: None };
+        let cutter = |request: &_| Ok(rookery_cutter::cut(request));
+        let parts = Parts { env, network, log, store, newborn, settings, tls: None, cutter };
         let node = Arc::new(rookery_node::Node::assemble(parts).expect("memory does not fail"));
         self.listing.nodes.lock().insert(machine, node.clone());
         node.cluster.clone()

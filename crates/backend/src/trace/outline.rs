@@ -1,0 +1,53 @@
+//! The catalog, as the cutter sees it.
+
+use rookery_cutter::schema::{Column, Index, Link, Schema, Table};
+use rookery_kv::{ColumnId, IndexId, IndexSize};
+use rookery_sql::catalog::{self, Catalog, Oid, row};
+use rookery_value::Type;
+use rustc_hash::FxHashMap;
+
+/// Columns in no key, index or foreign key are traced only up to this many a table.
+const LOOSE_COLUMNS_MAX: usize = 12;
+
+/// Its sizes are all zero.
+pub(crate) fn outline(catalog: &Catalog) -> Schema {
+    let numbers = catalog.tables().enumerate().map(|(at, table)| (table.oid, at)).collect();
+    Schema { tables: catalog.tables().map(|it| table(catalog, &numbers, it)).collect() }
+}
+
+fn table(catalog: &Catalog, numbers: &FxHashMap<Oid, usize>, table: &catalog::Table) -> Table {
+    let columns = key_like(table);
+    let position = |id: ColumnId| columns.iter().position(|column| column.id == id);
+    let index = |id: IndexId, parts: &[catalog::IndexPart]| {
+        let parts = parts.iter().map_while(|it| Some((position(it.column()?)?, row::order(it))));
+        Index { id, parts: parts.collect(), size: IndexSize::default() }
+    };
+    let mut indexes = vec![index(table.rows, table.clustered().map_or(&[], |key| &key.parts))];
+    indexes.extend(table.secondary().map(|it| index(it.entries, &it.parts)));
+    let link = |key: &catalog::ForeignKey| {
+        let primary = catalog.table(key.parent).clustered().filter(|it| it.oid == key.parent_index);
+        let own = |theirs| key.columns.iter().zip(&key.parent_columns).find(|it| *it.1 == theirs);
+        let columns = primary?.parts.iter().map(|part| position(*own(part.column()?)?.0));
+        Some(Link { columns: columns.collect::<Option<_>>()?, parent: numbers[&key.parent] })
+    };
+    let links = table.foreign_keys.iter().filter_map(link).collect();
+    let name = match table.schema {
+        Oid::PUBLIC => table.name.clone(),
+        schema => format!("{}.{}", catalog.schema(schema).name, table.name),
+    };
+    Table { name, columns, indexes, links }
+}
+
+fn key_like(table: &catalog::Table) -> Vec<Column> {
+    let indexed = table.indexes.iter().flat_map(|it| &it.parts).filter_map(|part| part.column());
+    let linked = table.foreign_keys.iter().flat_map(|key| key.columns.iter().copied());
+    let mut ids: Vec<_> = indexed.chain(linked).collect();
+    let loose = table.columns.iter().filter(|column| {
+        matches!(column.ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Uuid)
+            && !ids.contains(&column.id)
+    });
+    let loose: Vec<_> = loose.take(LOOSE_COLUMNS_MAX).map(|column| column.id).collect();
+    ids.extend(loose);
+    let kept = table.columns.iter().filter(|column| ids.contains(&column.id));
+    kept.map(|it| Column { id: it.id, name: it.name.clone(), ty: it.ty }).collect()
+}

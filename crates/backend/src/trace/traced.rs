@@ -1,0 +1,256 @@
+//! A transaction that notes what it touches, if it was sampled. If not, SQL never passes through here.
+
+use std::ops::{Deref, DerefMut};
+
+use async_trait::async_trait;
+use rookery_coordinator::TenantTransaction;
+use rookery_cutter::trace::Act;
+use rookery_kv::{
+    Access, IndexId, IndexSize, KeyRange, Pair, Result, Savepoint, Scan, SchemaVersion, Sees,
+    SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId, TransactionStatus, Wait,
+};
+use rookery_sql::TransactionState;
+use rookery_transaction::Receipt;
+
+use super::Sample;
+
+/// Of each batch that a scan returns.
+const SCANNED_ROWS_MAX: usize = 16;
+
+pub(crate) struct Traced {
+    inner: TenantTransaction,
+    sample: Option<Box<Sample>>,
+}
+
+impl Traced {
+    pub fn new(inner: TenantTransaction, sample: Option<Box<Sample>>) -> Traced {
+        Traced { inner, sample }
+    }
+
+    pub fn kv(&mut self) -> &mut dyn Transaction {
+        let records = self.sample.as_ref().is_some_and(|sample| !sample.recording.is_bulk());
+        if records { self } else { self.inner.kv() }
+    }
+
+    pub fn name_statement(&mut self, text: &str) {
+        if let Some(sample) = &mut self.sample {
+            sample.name_statement(text);
+        }
+    }
+
+    pub async fn commit(self, receipt: Option<Receipt>, state: &TransactionState) -> Result<()> {
+        self.inner.commit(receipt).await?;
+        if let Some((sample, (version, catalog))) = self.sample.zip(state.committed_catalog()) {
+            sample.keep(version, catalog);
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, act: Act, index: IndexId, key: &[u8], row: &[u8]) {
+        if let Some(Sample { recording, lens: Some((_, lens)), .. }) = self.sample.as_deref_mut() {
+            recording.touch(lens, act, index, key, row);
+        }
+    }
+
+    fn note_range(&mut self, index: IndexId, range: &KeyRange) {
+        if let Some(Sample { recording, lens: Some((_, lens)), .. }) = self.sample.as_deref_mut()
+            && !range.is_empty()
+        {
+            recording.scan(lens, index, range);
+        }
+    }
+
+    fn note_rows(&mut self, scan: &Scan, rows: &[Pair]) {
+        for (key, row) in rows.iter().take(SCANNED_ROWS_MAX) {
+            self.note_read(scan.index, key, row, scan.access);
+        }
+    }
+
+    fn inner_spread(&mut self) -> &mut dyn Spread {
+        self.inner.kv().spread().expect("only a split tenant's is offered")
+    }
+
+    /// A write lock on a copied row is taken at every copy, whether or not a write follows.
+    fn note_read(&mut self, index: IndexId, key: &[u8], row: &[u8], access: Access) {
+        self.note(Act::Read, index, key, row);
+        if !access.writes().is_empty() {
+            self.note(Act::Update, index, key, &[]);
+        }
+    }
+}
+
+impl Deref for Traced {
+    type Target = TenantTransaction;
+
+    fn deref(&self) -> &TenantTransaction {
+        &self.inner
+    }
+}
+
+impl DerefMut for Traced {
+    fn deref_mut(&mut self) -> &mut TenantTransaction {
+        &mut self.inner
+    }
+}
+
+#[async_trait]
+impl Spread for Traced {
+    fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
+        self.inner.is_remote(index, range)
+    }
+
+    async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
+        self.note_range(scan.index, &scan.range);
+        let rows = self.inner_spread().sift(scan, fragment).await?;
+        self.note_rows(scan, &rows);
+        Ok(rows)
+    }
+
+    async fn fold(
+        &mut self,
+        scan: &Scan,
+        fragment: &[u8],
+        rests: &mut Vec<KeyRange>,
+    ) -> Result<Vec<Pair>> {
+        self.note_range(scan.index, &scan.range);
+        self.inner_spread().fold(scan, fragment, rests).await
+    }
+}
+
+#[async_trait]
+impl Transaction for Traced {
+    async fn get(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        sees: Sees,
+    ) -> Result<Option<Vec<u8>>> {
+        let found = self.inner.kv().get(index, key, access, sees).await?;
+        match &found {
+            Some(row) => self.note_read(index, key, row, access),
+            None => self.note(Act::Miss, index, key, &[]),
+        }
+        Ok(found)
+    }
+
+    async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>> {
+        self.note_range(scan.index, &scan.range);
+        let rows = self.inner.kv().scan(scan).await?;
+        self.note_rows(scan, &rows);
+        Ok(rows)
+    }
+
+    fn spread(&mut self) -> Option<&mut dyn Spread> {
+        if self.inner.is_split() { Some(self) } else { None }
+    }
+
+    async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()> {
+        self.note_range(index, range);
+        self.inner.kv().lock_range(index, range, access).await
+    }
+
+    async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
+        self.note(Act::Insert, index, key, &row);
+        self.inner.kv().insert(index, key, row).await
+    }
+
+    async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
+        self.note(Act::Delete, index, key, old);
+        self.inner.kv().delete(index, key, old).await
+    }
+
+    /// Its row was read with a write lock, and noted then.
+    async fn update(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        old: &[u8],
+        patch: Vec<u8>,
+    ) -> Result<()> {
+        self.inner.kv().update(index, key, old, patch).await
+    }
+
+    /// A row that is locked by itself is read next, and noted then.
+    async fn lock(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        access: Access,
+        wait: Wait,
+    ) -> Result<bool> {
+        self.inner.kv().lock(index, key, access, wait).await
+    }
+
+    fn begin_statement(&mut self) {
+        self.inner.kv().begin_statement();
+    }
+
+    async fn intend_to_write(&mut self) -> Result<()> {
+        self.inner.kv().intend_to_write().await
+    }
+
+    fn discard(&mut self, index: IndexId) {
+        self.inner.kv().discard(index);
+    }
+
+    fn savepoint(&mut self) -> Savepoint {
+        self.inner.kv().savepoint()
+    }
+
+    fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.inner.kv().rollback_to(savepoint);
+    }
+
+    fn release(&mut self, savepoint: Savepoint) {
+        self.inner.kv().release(savepoint);
+    }
+
+    fn schema_version(&mut self) -> Result<SchemaVersion> {
+        self.inner.kv().schema_version()
+    }
+
+    async fn read_catalog(&mut self) -> Result<(SchemaVersion, Vec<Pair>)> {
+        self.inner.kv().read_catalog().await
+    }
+
+    fn size(&self, index: IndexId) -> IndexSize {
+        self.inner.kv_ref().size(index)
+    }
+
+    fn unique_id(&mut self) -> Result<u64> {
+        self.inner.kv().unique_id()
+    }
+
+    async fn sequence_next(&mut self, id: SequenceId, rule: &SequenceRule) -> Result<Option<i64>> {
+        self.inner.kv().sequence_next(id, rule).await
+    }
+
+    async fn sequence_state(&mut self, id: SequenceId) -> Result<Option<SequenceState>> {
+        self.inner.kv().sequence_state(id).await
+    }
+
+    async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> Result<()> {
+        self.inner.kv().sequence_set(id, state).await
+    }
+
+    async fn sequence_discard(&mut self, id: SequenceId) -> Result<()> {
+        self.inner.kv().sequence_discard(id).await
+    }
+
+    async fn id(&mut self) -> Result<TransactionId> {
+        self.inner.kv().id().await
+    }
+
+    fn id_if_assigned(&self) -> Option<TransactionId> {
+        self.inner.kv_ref().id_if_assigned()
+    }
+
+    async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus> {
+        self.inner.kv().status_of(id).await
+    }
+
+    async fn yield_now(&mut self) {
+        self.inner.kv().yield_now().await;
+    }
+}

@@ -4,7 +4,7 @@
 //! the insertion of a unique key begins with a miss.
 
 use rookery_kv::IndexId;
-use rookery_layout::{KeyColumn, Layout, LayoutVersion, Owners, Placement, Scheme};
+use rookery_layout::{KeyColumn, Layout, Owners, Placement, Scheme};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +53,8 @@ impl Figures {
 impl<'a> Judge<'a> {
     pub fn new(evidence: &'a Evidence<'a>, mut scheme: Scheme) -> Judge<'a> {
         scheme.partitions = numbered(scheme.partitions.len());
-        let layout = Layout { version: LayoutVersion::default(), scheme, leaving: None };
+        let home = scheme.partitions[0];
+        let layout = Layout { scheme, ..Layout::whole(home) };
         let tables = evidence.schema.tables.iter().enumerate();
         Judge { evidence, layout, tables: tables.map(|(at, it)| (it.rows().id, at)).collect() }
     }

@@ -10,7 +10,8 @@ use crate::{Class, ast, grammar, guard};
 
 const CACHE_BYTES_MAX: u64 = 64 << 20;
 
-pub(crate) static STATEMENTS: LazyLock<Cache<Statement>> = LazyLock::new(|| Cache::new(CACHE_BYTES_MAX));
+pub(crate) static STATEMENTS: LazyLock<Cache<Statement>> =
+    LazyLock::new(|| Cache::new(CACHE_BYTES_MAX));
 
 #[derive(Debug)]
 pub struct Statement {

@@ -7,7 +7,8 @@ use rookery_coordinator::TenantTransaction;
 use rookery_cutter::trace::Act;
 use rookery_kv::{
     Access, IndexId, IndexSize, KeyRange, Pair, Result, Savepoint, Scan, SchemaVersion, Sees,
-    SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId, TransactionStatus, Wait,
+    SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId, TransactionStatus,
+    Wait,
 };
 use rookery_sql::TransactionState;
 use rookery_transaction::Receipt;

@@ -100,6 +100,10 @@ impl Spread for Traced {
         self.inner.is_remote(index, range)
     }
 
+    async fn foresee(&mut self, reads: Vec<rookery_kv::Read>) -> Result<()> {
+        self.inner_spread().foresee(reads).await
+    }
+
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
         self.note_range(scan.index, &scan.range);
         let rows = self.inner_spread().sift(scan, fragment).await?;

@@ -1,0 +1,72 @@
+# Bugs
+
+Each entry says what went wrong, how it was found, its cause, and what now prevents its kind. A
+*story* is a script in `crates/sim/stories`, and a *seed* is replayed by `rookery-sim --replay`.
+New entries go at the end.
+
+## Before this list was kept
+These are rebuilt from the commits, the tests and the other entries of the journal. Where none of them
+says how a bug was found, nor does this.
+
+**A restarted replica owed a log that no longer existed** (8fa39a6). It heard of a peer's longer log,
+that peer then went back to an old disk, and nobody could ever lead. A report now lapses when its
+reporter restarts (P5 in `partition/src/recall.rs`). Story `debt_to_a_lost_log`.
+
+**Groups slept with work undone** (8fa39a6, e21c400), three times, all found by the simulator: a move
+whose leader fell asleep, a removed replica that never heard of it, and a founder whose invitations were
+lost. Each relied on one message, in a design without heartbeats. They are now repeated, nodes compare
+notes every half minute, and a quarter of the simulator's recoveries run without any traffic to hide
+such a stall. Story `removed_while_away`.
+
+**A removal was forgotten in a power cut** (e21c400). Raft may forget that an entry is committed, but
+the removed voter had gone and was needed for a majority of the old members. A change of members is now
+logged at once, and rows are erased only after their tombstone is durable (D6). Story
+`removal_outlives_a_power_cut`.
+
+**A new leader waited for a follower that waited for it** (b96c25a). It offered snapshots only once it
+served, and could not serve without the follower that needed one. Story `leader_needs_snapshot`.
+
+**Raft was told that a snapshot was applied before the log had it** (043526c). The two are now reported
+in order. The simulator's sweeps install snapshots under every fault.
+
+**A replica that was removed and added again never caught up** (60e674a). Its leader counted an answer
+from before it was erased, and it ignored heartbeats that credited it with too much. It now says so.
+
+**A lost request for a vote cost a whole term** (561ae9e), and each barren term doubled the pause before
+the next. A candidate now repeats its requests.
+
+**A lone partition never took up a new layout** (1164de8). Leaders learn a layout from a prepared
+commit, and a commit with one writer was not prepared, so the move never ended. The simulator's `split`
+workload demands that every move ends.
+
+**A retired partition kept its copies of copied tables** (1164de8). The `split` workload counts the rows
+in every partition at the end.
+
+**`pg_xact_status` said `in progress` of a commit that had been acknowledged** (1164de8). The client is
+told when all have prepared, before any has applied. The answer now waits for a prepared id. The history
+checker's `WrongStatus` covers it.
+
+**Reads without locks missed an acknowledged commit** (0ab8137), for the same reason: the catalog, SKIP
+LOCKED and NOWAIT did not wait for what was prepared (C4 in `transaction/src/prepared.rs`).
+`what_was_acknowledged_is_seen_without_locks_too`.
+
+**A reader that gave way to a change of schema could still write** (9a94ea9). It had locked only the
+existence of the catalog's entries, so checking its reads again noticed nothing.
+`a_reader_that_gave_way_to_a_change_of_the_schema_cannot_then_write`.
+
+**A disk that was lost again while it was rebuilt stopped the cluster for good** (a1c5f3a), and **a
+replaced disk that came back waited for ever** (27dc550). Both were found by trials on real processes;
+see `repair.md`. `a_disk_is_lost_again_at_every_stage_of_being_rebuilt` and
+`a_disk_that_was_replaced_comes_back_in_place_of_its_successor`.
+
+**A new tenant was unknown to every survivor** when the directory went down just after creating it
+(0511ea7). Found by the first run of the fault tests; see `directory-mirror.md`.
+`databases_serve_new_connections_while_the_directory_is_down`.
+
+**The log deleted files that its engine had just replayed** (0270076); see
+`telling-damage-from-a-torn-write.md`. `a_file_that_outlived_its_reclaiming_is_kept_while_the_engine_relies_on_it`.
+
+**A portal that had failed passed for a finished one** (ba4faf9). The protocol scripts in
+`crates/cli/tests/protocol` hold PostgreSQL's answers for it.
+
+## Since

@@ -8,8 +8,8 @@ use futures::future::join_all;
 use rookery_cluster::Cluster;
 use rookery_coordinator::Report;
 use rookery_cutter::schema::Schema;
-use rookery_cutter::{self as cutter, Cut};
-use rookery_layout::{Account, PartitionId, Scheme};
+use rookery_cutter::{self as cutter, Cut, Goal};
+use rookery_layout::{Account, PartitionId};
 use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_sql::catalog::Catalog;
 use rookery_sql::kv_error;
@@ -30,9 +30,9 @@ pub async fn cut_by_workload(
     account: Account,
     home: PartitionId,
     hints: &[NodeId],
-    partitions: usize,
+    goal: Goal,
 ) -> Result<Cut, String> {
-    let request = format::encode(&Request { account, action: Action::<()>::Cut { partitions } });
+    let request = format::encode(&Request { account, action: Action::<()>::Cut(goal) });
     let reply = cluster.call(home, hints, ServiceId::Backend, request.into(), SEARCH_MAX).await;
     let (_, reply) = reply.map_err(|_| NOT_ANSWERING)?;
     format::decode(&reply).map_err(|error| error.to_string())?
@@ -43,11 +43,8 @@ impl Backend {
         &self,
         leader: &Arc<Leader>,
         account: Account,
-        partitions: usize,
+        goal: Goal,
     ) -> Result<Cut, String> {
-        if !(2..=Scheme::PARTITIONS_MAX).contains(&partitions) {
-            return Err(format!("a cut has from 2 to {} partitions", Scheme::PARTITIONS_MAX));
-        }
         let cutter = self.cutter.lock().await;
         let mut schema = read_schema(leader, account).await.map_err(|it| it.message.clone())?;
         let me = [self.network.me()];
@@ -60,7 +57,7 @@ impl Backend {
         let fetch = |node| trace::fetch(&self.network, node, account.tenant);
         let traces = join_all(nodes.into_iter().map(fetch)).await;
         let (present, cut) = (report.layout.scheme.clone(), *cutter);
-        let mut request = cutter::Request { schema, traces, present, partitions, with_metis: true };
+        let mut request = cutter::Request { schema, traces, present, goal, with_metis: true };
         let attempts = self.env.offload(move || {
             cut(&request).or_else(|error| {
                 tracing::warn!(tenant = %account.tenant, error, "cutting again without METIS");

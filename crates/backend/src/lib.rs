@@ -78,8 +78,8 @@ impl LeaderService for Backend {
                     let scheme = declared::answer(&leader, account, &declaration, partitions);
                     reply = format::encode(&scheme.await);
                 }
-                Action::Cut { partitions } => {
-                    reply = format::encode(&Box::pin(self.cut(&leader, account, partitions)).await);
+                Action::Cut(goal) => {
+                    reply = format::encode(&Box::pin(self.cut(&leader, account, goal)).await);
                 }
                 Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);

@@ -40,9 +40,7 @@ pub enum Action<S> {
     /// From the control plane: see [`crate::resolve_layout`].
     ResolveLayout(Declaration, Vec<PartitionId>),
     /// From the control plane: see [`crate::cut_by_workload`].
-    Cut {
-        partitions: usize,
-    },
+    Cut(rookery_cutter::Goal),
 }
 
 /// A transaction goes by the id of its first step.

@@ -13,6 +13,7 @@ use serde_json::json;
 use ureq::http::Method;
 
 use crate::client::{self, Client};
+use crate::explanation;
 use crate::output::{Output, list, or_dash, progress_bar, size, spinner, table};
 
 #[derive(Subcommand)]
@@ -31,6 +32,8 @@ pub enum Command {
     List,
     /// Show a database, and where its partitions are
     Show { name: String },
+    /// Say how a database's tables are placed, why, and what still crosses partitions
+    Explain { name: String },
     /// Change a database's size, its rate, or both
     Resize {
         name: String,
@@ -76,6 +79,8 @@ pub enum Command {
 pub enum By {
     /// Every row by a hash of its whole primary key
     Hash,
+    /// Rows that recent transactions used together stay together
+    Workload,
 }
 
 impl Command {
@@ -94,6 +99,9 @@ impl Command {
                 Ok(Output::new(&databases, text))
             }
             Command::Show { name } => Ok(describe(&client.get(&["databases", &name])?)),
+            Command::Explain { name } => {
+                Ok(explanation::describe(&client.get(&["databases", &name, "explanation"])?))
+            }
             Command::Resize { name, size: size_bytes, tps } => {
                 let resize = ResizeDatabase { size_bytes, tps };
                 let now: Database = client.call(Method::PATCH, &["databases", &name], &resize)?;
@@ -105,6 +113,7 @@ impl Command {
                 let by = match (layout, by) {
                     (Some(file), _) => read_layout(&file)?,
                     (None, By::Hash) => Cut::Hash,
+                    (None, By::Workload) => Cut::Workload,
                 };
                 split(client, &name, &SplitDatabase { partitions, by }, wait)
             }

@@ -4,6 +4,7 @@
 
 mod client;
 mod db;
+mod explanation;
 mod fleet;
 mod local;
 mod node;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+pub use rookery_cutter::{Crossing, Figures, Rival, TableNote};
 pub use rookery_layout::Declaration;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,26 @@ pub enum Cut {
     /// Every key by its own hash.
     Hash,
     Layout(Declaration),
+    /// As the transactions that were traced so far call for.
+    Workload,
+}
+
+/// How a database's rows are placed, why, and how well that works.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explained {
+    pub name: String,
+    pub partitions: usize,
+    pub summary: String,
+    pub tables: Vec<TableNote>,
+    /// What the cutter expected of the layout, if it made it.
+    pub predicted: Option<Figures>,
+    /// What else it tried.
+    pub rivals: Vec<Rival>,
+    /// Of the transactions that have committed since the last row was in place.
+    pub measured_cross_partition_share: Option<f64>,
+    pub measured_transactions: u64,
+    /// From the latest of the trace.
+    pub crossings: Vec<Crossing>,
 }
 
 /// What the directory knows of a database.

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use rookery_backend::resolve_layout;
 use rookery_coordinator::{PartitionReport, Report};
-use rookery_layout::{PartitionId, Quota, Scheme};
+use rookery_layout::{PartitionId, Quota};
 use rookery_runtime::NodeId;
 
 use crate::api::{
-    CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition, NodeName,
-    PartitionDetail, ResizeDatabase, SplitDatabase,
+    CreateDatabase, CreatedDatabase, Database, DatabaseDetail, MovePartition, NodeName,
+    PartitionDetail, ResizeDatabase,
 };
 use crate::directory::{self, Request};
 use crate::record::TenantRecord;
@@ -156,41 +155,12 @@ impl Control {
         Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
     }
 
-    /// Returns once the split is recorded. From then on it survives any crash.
-    pub async fn split_database(&self, name: &str, order: SplitDatabase) -> Result<Database> {
-        let (count, most) = (order.partitions, Scheme::PARTITIONS_MAX);
-        if !(1..=most).contains(&count) {
-            return Err(Error::Invalid(format!("a database has from 1 to {most} partitions")));
-        }
-        let record = self.current(name).await?;
-        let (home, hints) = (record.home().id, record.home().holders().collect::<Vec<_>>());
-        // The directory puts the real ids in place of these.
-        let partitions = (0..count as u64).map(PartitionId).collect();
-        let scheme = match order.by {
-            Cut::Layout(declaration) if count > 1 => {
-                let resolved = resolve_layout(
-                    &self.cluster,
-                    record.account(),
-                    home,
-                    &hints,
-                    &declaration,
-                    partitions,
-                );
-                resolved.await.map_err(Error::Invalid)?
-            }
-            _ => Scheme::hashed(partitions),
-        };
-        scheme.check().map_err(|reason| Error::Invalid(reason.into()))?;
-        let request = Request::Split { name: name.to_owned(), id: record.id, scheme };
-        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
-    }
-
-    async fn current(&self, name: &str) -> Result<Arc<TenantRecord>> {
+    pub(crate) async fn current(&self, name: &str) -> Result<Arc<TenantRecord>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
         self.mirror.tenant(name).ok_or_else(|| Error::no_database(name))
     }
 
-    async fn report(&self, record: &TenantRecord) -> Option<Report> {
+    pub(crate) async fn report(&self, record: &TenantRecord) -> Option<Report> {
         let hints: Vec<NodeId> = record.home().holders().collect();
         self.coordinator.report(record.home().id, &hints, REPORT_PATIENCE).await
     }
@@ -213,7 +183,7 @@ impl Control {
     }
 }
 
-fn summary(record: &TenantRecord) -> Database {
+pub(crate) fn summary(record: &TenantRecord) -> Database {
     Database {
         name: record.name.to_string(),
         size_bytes: record.quota.size_bytes,

@@ -25,6 +25,7 @@ pub fn router(control: Arc<Control>) -> Router {
         .route("/v1/init", post(init))
         .route("/v1/databases", get(list).post(create))
         .route("/v1/databases/{name}", get(show).patch(resize).delete(drop_database))
+        .route("/v1/databases/{name}/explanation", get(explain))
         .route("/v1/databases/{name}/moves", post(move_partition))
         .route(
             "/v1/databases/{name}/splits",
@@ -69,6 +70,10 @@ async fn list(State(control): Shared) -> Response {
 
 async fn show(State(control): Shared, Path(name): Path<String>) -> Response {
     json(control.show_database(&name).await)
+}
+
+async fn explain(State(control): Shared, Path(name): Path<String>) -> Response {
+    json(control.explain_database(&name).await)
 }
 
 async fn resize(State(control): Shared, Path(name): Path<String>, body: Bytes) -> Result<Response> {

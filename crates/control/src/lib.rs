@@ -18,6 +18,7 @@ mod directory;
 mod error;
 mod founding;
 pub mod http;
+mod layouts;
 mod mirror;
 mod nodes;
 mod placement;

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use rookery_cutter::Explanation;
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_runtime::{NodeId, NodeInfo, UnixMicros};
+use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::Verifier;
@@ -85,6 +87,15 @@ impl PartitionRecord {
     pub fn relies_on(&self, node: NodeId) -> bool {
         self.replicas.contains(&node) && self.destined().contains(&node)
     }
+}
+
+/// How a tenant came by its latest scheme. Like the scheme, it does not go down the feed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Provenance {
+    /// `None` for a scheme that the cutter did not make.
+    pub explanation: Option<Explanation>,
+    /// The tenant's counters when the last row was in place.
+    pub baseline: Option<Tally>,
 }
 
 /// Where a partition is going.

@@ -36,6 +36,16 @@ pub struct PartitionReport {
     layout: Option<Arc<Layout>>,
 }
 
+impl Report {
+    /// The tenant's counters, if every partition answered.
+    pub fn tally(&self) -> Option<Tally> {
+        self.partitions.iter().try_fold(Tally::default(), |mut sum, (_, reached)| {
+            sum += reached.as_ref()?.1.tally;
+            Some(sum)
+        })
+    }
+}
+
 pub(crate) async fn own(site: &Site) -> kv::Result<PartitionReport> {
     let leader = &site.leader;
     let (state, layout) = leader.settled_state().await?;

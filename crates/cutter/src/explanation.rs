@@ -31,7 +31,8 @@ pub struct Explanation {
 pub struct TableNote {
     pub name: String,
     pub placement: String,
-    pub reason: String,
+    /// `None` if the cutter did not choose it.
+    pub reason: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,7 +68,7 @@ pub(crate) fn tables(
         TableNote {
             name: table.name.clone(),
             placement: placement(evidence.schema, scheme, table),
-            reason: plan.map_or("nothing better was found".into(), |it| reason(evidence, it, at)),
+            reason: plan.map(|it| reason(evidence, it, at)),
         }
     };
     busiest_first(evidence).into_iter().take(TABLES_MAX).map(note).collect()
@@ -79,6 +80,7 @@ fn placement(schema: &Schema, scheme: &Scheme, table: &Table) -> String {
         known.map(|column| &column.name[..]).collect::<Vec<_>>().join(", ")
     };
     match scheme.placement(table.rows().id) {
+        _ if scheme.partitions.len() == 1 => "whole, in one partition".into(),
         Placement::Whole(_) => "whole, in one partition".into(),
         Placement::Copied => "copied to every partition".into(),
         Placement::Hashed | Placement::WithRow { .. } => "by a hash of the whole key".into(),

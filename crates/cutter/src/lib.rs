@@ -36,10 +36,17 @@ pub struct Request {
     /// One from each node that has any.
     pub traces: Vec<trace::Trace>,
     pub present: Scheme,
-    /// From 2 to [`Scheme::PARTITIONS_MAX`].
-    pub partitions: usize,
+    pub goal: Goal,
     /// METIS is C, and has been known to crash. Whoever survives that can ask again without it.
     pub with_metis: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Goal {
+    /// Keep the present scheme, and say how it does on the latest of the trace.
+    Review,
+    /// From 2 to [`Scheme::PARTITIONS_MAX`].
+    Partitions(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +57,10 @@ pub struct Cut {
 }
 
 pub fn cut(request: &Request) -> Cut {
-    assert!((2..=Scheme::PARTITIONS_MAX).contains(&request.partitions));
-    let cut = search::run(request);
+    let cut = match request.goal {
+        Goal::Review => search::review(request),
+        Goal::Partitions(partitions) => search::run(request, partitions),
+    };
     assert_eq!(cut.scheme.check(), Ok(()));
     cut
 }

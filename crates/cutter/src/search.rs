@@ -28,6 +28,7 @@ const WORTH_MOVING: f64 = 0.95;
 
 struct Search<'a> {
     request: &'a Request,
+    partitions: usize,
     evidence: &'a Evidence<'a>,
     present: Judge<'a>,
     earlier: &'a [Transaction<'a>],
@@ -45,16 +46,31 @@ struct Candidate {
     figures: Figures,
 }
 
-pub(crate) fn run(request: &Request) -> Cut {
+pub(crate) fn review(request: &Request) -> Cut {
+    let evidence = Evidence::new(&request.schema, &request.traces);
+    let (judge, all) = (Judge::new(&evidence, request.present.clone()), &evidence.transactions);
+    let latest = &all[all.len() - all.len() / HELD_BACK..];
+    let judged: Vec<_> = Evidence::thinned(latest, TOUCHES_JUDGED).collect();
+    let explanation = Explanation {
+        tables: explanation::tables(&evidence, judge.scheme(), None),
+        crossings: explanation::crossings(&judge, &judged),
+        ..Explanation::default()
+    };
+    Cut { scheme: judge.scheme().clone(), explanation }
+}
+
+pub(crate) fn run(request: &Request, partitions: usize) -> Cut {
+    assert!((2..=Scheme::PARTITIONS_MAX).contains(&partitions));
     let evidence = Evidence::new(&request.schema, &request.traces);
     let count = evidence.transactions.len();
     if count < TRANSACTIONS_MIN {
-        return guess(request, count);
+        return guess(request, partitions, count);
     }
     let (earlier, later) = evidence.transactions.split_at(count - count / HELD_BACK);
     let present = Judge::new(&evidence, request.present.clone());
     let judged = Evidence::thinned(later, TOUCHES_JUDGED).collect();
-    let search = Search { request, evidence: &evidence, present, earlier, later, judged };
+    let search =
+        Search { request, partitions, evidence: &evidence, present, earlier, later, judged };
     let contests = search.finalists().into_iter().map(|plan| search.contest(&plan));
     let best = |it: &Vec<Candidate>| simplest_best(it.iter(), |it| it.figures).clone();
     let contest = simplest_best(contests, |contest| best(contest).figures);
@@ -62,7 +78,7 @@ pub(crate) fn run(request: &Request) -> Cut {
 }
 
 /// Without a trace: leading key columns, joined by foreign keys, and hashed.
-fn guess(request: &Request, transactions: usize) -> Cut {
+fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
     let evidence = Evidence::new(&request.schema, &[]);
     let plan = Plan::grow(&evidence, &Kin::new(&evidence, &[]), None, Floating::Avoided);
     let lack = format!(
@@ -70,12 +86,12 @@ fn guess(request: &Request, transactions: usize) -> Cut {
     );
     let present = Judge::new(&evidence, request.present.clone()).scheme().clone();
     // What was learnt before, or declared, is better than a guess.
-    let keeps = present.partitions.len() == request.partitions && !present.placements.is_empty();
+    let keeps = present.partitions.len() == partitions && !present.placements.is_empty();
     let (scheme, plan, outcome) = if keeps {
         (present, None, "The layout was left as it was.")
     } else {
-        let maps = vec![hashing(request.partitions); plan.maps];
-        let scheme = plan.scheme(&request.schema, maps, request.partitions);
+        let maps = vec![hashing(partitions); plan.maps];
+        let scheme = plan.scheme(&request.schema, maps, partitions);
         (scheme, Some(&plan), "Rows go by a hash of leading key columns and foreign keys.")
     };
     let explanation = Explanation {
@@ -88,7 +104,7 @@ fn guess(request: &Request, transactions: usize) -> Cut {
 
 impl<'a> Search<'a> {
     fn judge(&self, plan: &Plan, maps: Vec<FamilyMap>) -> Judge<'a> {
-        Judge::new(self.evidence, plan.scheme(&self.request.schema, maps, self.request.partitions))
+        Judge::new(self.evidence, plan.scheme(&self.request.schema, maps, self.partitions))
     }
 
     /// The plans that do best with their families hashed. Groups that only the graph can find do
@@ -110,7 +126,7 @@ impl<'a> Search<'a> {
                         finalists.push(plan.clone());
                     }
                     if !plans.iter().any(|known| known.1.seats_alike(&plan)) {
-                        let maps = vec![hashing(self.request.partitions); plan.maps];
+                        let maps = vec![hashing(self.partitions); plan.maps];
                         plans.push((self.judge(&plan, maps).figures(&screened).cost(), plan));
                     }
                 }
@@ -127,8 +143,7 @@ impl<'a> Search<'a> {
     }
 
     fn deal(&self, plan: &Plan, graph: &Graph, method: Method) -> Option<Vec<FamilyMap>> {
-        let (evidence, present, partitions) =
-            (self.evidence, &self.present, self.request.partitions);
+        let (evidence, present, partitions) = (self.evidence, &self.present, self.partitions);
         let allowed = method != Method::Metis || self.request.with_metis;
         let dealer = Dealer { evidence, present, graph, maps: plan.maps, partitions };
         allowed.then(|| dealer.deal(method))?
@@ -173,7 +188,7 @@ impl<'a> Search<'a> {
     }
 
     fn conclude(&self, best: Candidate, contest: &[Candidate]) -> Cut {
-        let partitions = self.request.partitions;
+        let partitions = self.partitions;
         let naive = Judge::new(self.evidence, Scheme::hashed(numbered(partitions)));
         let (by_rows, staying) = (naive.figures(&self.judged), self.present.figures(&self.judged));
         let rival = |name: &str, figures| Rival { name: name.to_owned(), figures };

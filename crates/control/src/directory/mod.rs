@@ -32,7 +32,7 @@ use crate::agent::Agent;
 use crate::api::ResizeDatabase;
 use crate::credentials::Verifier;
 use crate::placement::Fleet;
-use crate::record::{Member, Version};
+use crate::record::{Member, Provenance, Version};
 use crate::{Error, Result};
 use feed::Feed;
 use steward::Steward;
@@ -61,7 +61,9 @@ pub enum Request {
     /// `()`
     Drain { node: String, draining: bool },
     /// `TenantRecord`, once the split is recorded. The directory chooses the scheme's partitions.
-    Split { name: String, id: TenantId, scheme: Scheme },
+    Split { name: String, id: TenantId, scheme: Scheme, provenance: Box<Provenance> },
+    /// `Option<Provenance>`
+    Provenance(TenantId),
 }
 
 /// Asks the directory's leader, whoever that is or becomes within `patience`.
@@ -139,9 +141,10 @@ impl LeaderService for Service {
             Ok(Request::Move { name, partition, leader, to }) => {
                 reply(office.order_move(&name, partition, leader, &to).await)
             }
-            Ok(Request::Split { name, id, scheme }) => {
-                reply(office.order_split(&name, id, scheme).await)
+            Ok(Request::Split { name, id, scheme, provenance }) => {
+                reply(office.order_split(&name, id, scheme, &provenance).await)
             }
+            Ok(Request::Provenance(id)) => reply(office.provenance(id).await),
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),

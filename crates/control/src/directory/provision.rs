@@ -93,6 +93,7 @@ impl Office {
             rows.remove_partition(partition.id).await?;
         }
         rows.take_target(id).await?;
+        rows.take_provenance(id).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
         rows.publish(&self.directory.feed, removal).await

@@ -18,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::feed::Feed;
-use crate::record::{Change, Member, Subject, TenantRecord, Version};
+use crate::record::{Change, Member, Provenance, Subject, TenantRecord, Version};
 use crate::{Error, Result};
 
 /// From a subject's key to its version.
@@ -32,6 +32,8 @@ const FLOOR: IndexId = IndexId(SUBJECTS.0 + 3);
 
 /// From a tenant that is splitting to the number of the order and the scheme that it asks for.
 const TARGETS: IndexId = IndexId(SUBJECTS.0 + 4);
+/// From a tenant that has ever been split to its [`Provenance`].
+const PROVENANCES: IndexId = IndexId(SUBJECTS.0 + 8);
 
 const PARTITION_IDS: SequenceId = SequenceId(1);
 const FROM_ONE: SequenceRule =
@@ -159,6 +161,19 @@ impl Rows {
 
     pub async fn take_target(&mut self, tenant: TenantId) -> Result<Option<(u64, Scheme)>> {
         self.take(TARGETS, &tenant.0.to_be_bytes()).await
+    }
+
+    pub async fn provenance(&mut self, tenant: TenantId) -> Result<Option<Provenance>> {
+        self.get(PROVENANCES, &tenant.0.to_be_bytes(), SHARED).await
+    }
+
+    pub async fn set_provenance(&mut self, tenant: TenantId, new: &Provenance) -> Result<()> {
+        self.take_provenance(tenant).await?;
+        self.put(PROVENANCES, &tenant.0.to_be_bytes(), new).await
+    }
+
+    pub async fn take_provenance(&mut self, tenant: TenantId) -> Result<Option<Provenance>> {
+        self.take(PROVENANCES, &tenant.0.to_be_bytes()).await
     }
 
     /// A number larger than any that was drawn before, under any leader.

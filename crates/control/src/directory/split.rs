@@ -16,8 +16,8 @@ use rookery_layout::{Scheme, TenantId};
 
 use super::Office;
 use super::rows::{Rows, SHARED};
-use crate::record::TenantRecord;
-use crate::record::{Change, PartitionRecord};
+use crate::record::{Change, PartitionRecord, Provenance, TenantRecord};
+use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
@@ -32,6 +32,7 @@ impl Office {
         name: &str,
         id: TenantId,
         mut scheme: Scheme,
+        provenance: &Provenance,
     ) -> Result<TenantRecord> {
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
@@ -60,6 +61,7 @@ impl Office {
         record.partitions.extend(partitions);
         record.splitting = true;
         rows.set_target(id, &scheme).await?;
+        rows.set_provenance(id, provenance).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         self.nudge_steward();
@@ -79,6 +81,8 @@ impl Office {
                 Err(error) => return Err(Error::Unavailable(error.to_string())),
             }
         }
+        let report = self.directory.coordinator.report(record.home().id, &hints, PATIENCE).await;
+        let baseline = report.and_then(|report| report.tally());
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(&record.name).await?.filter(|now| now.id == record.id)
         else {
@@ -86,6 +90,9 @@ impl Office {
         };
         if rows.take_target(record.id).await?.is_none_or(|(running, _)| running != order) {
             return Ok(());
+        }
+        if let Some(provenance) = rows.take_provenance(record.id).await? {
+            rows.set_provenance(record.id, &Provenance { baseline, ..provenance }).await?;
         }
         let now = self.cluster().env().wall_clock();
         for partition in
@@ -95,6 +102,12 @@ impl Office {
         }
         (record.splitting, record.moves_done) = (false, record.moves_done + 1);
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    pub(super) async fn provenance(&self, id: TenantId) -> Result<Option<Provenance>> {
+        let mut rows = Rows::snapshot(&self.leader)?;
+        let provenance = rows.provenance(id).await;
+        rows.conclude(provenance).await
     }
 
     pub(super) fn has_outstayed(&self, partition: &PartitionRecord) -> bool {

@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rookery_cutter::schema::{Column, Index, Link, Schema, Table};
 use rookery_cutter::trace::{Act, Lens, Recording, Trace};
-use rookery_cutter::{Cut, Request};
+use rookery_cutter::{Cut, Goal, Request};
 use rookery_kv::{ColumnId, IndexId, IndexSize, KeyRange, cells};
 use rookery_layout::{PartitionId, Scheme};
 use rookery_value::key::{self, Order};
@@ -88,7 +88,13 @@ impl Stage {
     pub fn request(&self, partitions: usize) -> Request {
         let trace = Trace { chunks: vec![self.chunk.clone().into()], ..Trace::default() };
         let (schema, present) = (self.schema.clone(), Scheme::hashed(vec![PartitionId(9)]));
-        Request { schema, traces: vec![trace], present, partitions, with_metis: true }
+        Request {
+            schema,
+            traces: vec![trace],
+            present,
+            goal: Goal::Partitions(partitions),
+            with_metis: true,
+        }
     }
 
     pub fn cut(&self, partitions: usize) -> Cut {

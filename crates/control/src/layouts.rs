@@ -1,0 +1,93 @@
+//! The calls that change or explain how a tenant's rows are spread, on any node.
+
+use rookery_backend::{cut_by_workload, resolve_layout};
+use rookery_cluster::Cluster;
+use rookery_cutter::{self as cutter, Explanation, Goal};
+use rookery_layout::{PartitionId, Scheme};
+
+use crate::api::{Cut, Database, Explained, SplitDatabase};
+use crate::databases::{CHANGE_PATIENCE, summary};
+use crate::directory::{self, Request};
+use crate::record::{Provenance, TenantRecord};
+use crate::{Control, Error, Result};
+
+impl Control {
+    /// Returns once the split is recorded. From then on it survives any crash.
+    pub async fn split_database(&self, name: &str, order: SplitDatabase) -> Result<Database> {
+        let (count, most) = (order.partitions, Scheme::PARTITIONS_MAX);
+        if !(1..=most).contains(&count) {
+            return Err(Error::Invalid(format!("a database has from 1 to {most} partitions")));
+        }
+        let record = self.current(name).await?;
+        // The directory puts the real ids in place of these.
+        let partitions = (0..count as u64).map(PartitionId).collect();
+        let (scheme, explanation) = match order.by {
+            Cut::Layout(declaration) if count > 1 => {
+                let (home, hints) = (record.home().id, Vec::from_iter(record.home().holders()));
+                let account = record.account();
+                let resolved =
+                    resolve_layout(&self.cluster, account, home, &hints, &declaration, partitions);
+                (resolved.await.map_err(Error::Invalid)?, None)
+            }
+            Cut::Workload if record.splitting => return Err(Error::busy(name)),
+            Cut::Workload if count > 1 => {
+                let cut = consult_cutter(&self.cluster, &record, Goal::Partitions(count)).await?;
+                (cut.scheme, Some(cut.explanation))
+            }
+            _ => (Scheme::hashed(partitions), None),
+        };
+        scheme.check().map_err(|reason| Error::Invalid(reason.into()))?;
+        let provenance = Box::new(Provenance { explanation, baseline: None });
+        let request = Request::Split { name: name.to_owned(), id: record.id, scheme, provenance };
+        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+    }
+
+    pub async fn explain_database(&self, name: &str) -> Result<Explained> {
+        let record = self.current(name).await?;
+        let provenance: Option<Provenance> =
+            directory::ask(&self.cluster, &Request::Provenance(record.id), CHANGE_PATIENCE).await?;
+        let review = consult_cutter(&self.cluster, &record, Goal::Review).await?;
+        let tally = self.report(&record).await.and_then(|report| report.tally());
+        let baseline = provenance.as_ref().and_then(|it| it.baseline);
+        let (committed, crossed) = tally.zip(baseline).map_or((0, 0), |(now, then)| {
+            let crossed = now.cross_partition.saturating_sub(then.cross_partition);
+            (now.committed.saturating_sub(then.committed), crossed)
+        });
+        let partitions = review.scheme.partitions.len();
+        let made = provenance.and_then(|it| it.explanation).unwrap_or_else(|| {
+            let summary = match partitions {
+                1 => "It is in one partition, so nothing crosses.",
+                _ => "An operator chose this layout; `db split --by workload` learns one.",
+            };
+            Explanation { summary: summary.into(), ..Explanation::default() }
+        });
+        let Explanation { mut tables, crossings, .. } = review.explanation;
+        for table in &mut tables {
+            let then = made.tables.iter().find(|it| it.name == table.name);
+            table.reason =
+                then.filter(|it| it.placement == table.placement).and_then(|it| it.reason.clone());
+        }
+        Ok(Explained {
+            name: name.to_owned(),
+            partitions,
+            summary: made.summary,
+            tables,
+            predicted: made.predicted,
+            rivals: made.rivals,
+            measured_cross_partition_share: (committed > 0)
+                .then(|| crossed as f64 / committed as f64),
+            measured_transactions: committed,
+            crossings,
+        })
+    }
+}
+
+pub(crate) async fn consult_cutter(
+    cluster: &Cluster,
+    record: &TenantRecord,
+    goal: Goal,
+) -> Result<cutter::Cut> {
+    let hints = Vec::from_iter(record.home().holders());
+    let cut = cut_by_workload(cluster, record.account(), record.home().id, &hints, goal);
+    cut.await.map_err(Error::Unavailable)
+}

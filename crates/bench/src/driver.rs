@@ -59,6 +59,9 @@ pub trait Client: Send + 'static {
 
     /// An error is a wrong answer, or a failure that no retry cures. It ends the run.
     fn attempt(&mut self, request: &Self::Request) -> impl Future<Output = Result<Attempt>> + Send;
+
+    /// Invites it to close its connection until its next request.
+    fn hang_up(&mut self) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,6 +12,7 @@ pub mod chaos;
 pub mod database;
 pub mod driver;
 pub mod failover;
+pub mod fleet;
 pub mod latency;
 pub mod local;
 pub mod pgbench;

@@ -114,15 +114,7 @@ impl Status {
     }
 
     pub fn api(&self) -> Api {
-        let config = ureq::Agent::config_builder()
-            .proxy(None)
-            .http_status_as_error(false)
-            .timeout_global(Some(API_PATIENCE));
-        Api {
-            agent: config.build().into(),
-            databases: format!("{}/v1/databases", self.api),
-            authorization: format!("Bearer {}", self.token),
-        }
+        Api::new(&self.api, &self.token)
     }
 }
 
@@ -154,6 +146,7 @@ impl Node {
 }
 
 /// The HTTP API. Its calls block, so make them from a workload's main task.
+#[derive(Clone)]
 pub struct Api {
     agent: ureq::Agent,
     databases: String,
@@ -163,15 +156,37 @@ pub struct Api {
 type Response = ureq::http::Response<ureq::Body>;
 
 impl Api {
+    pub fn new(url: &str, token: &str) -> Api {
+        let config = ureq::Agent::config_builder()
+            .proxy(None)
+            .http_status_as_error(false)
+            .timeout_global(Some(API_PATIENCE));
+        Api {
+            agent: config.build().into(),
+            databases: format!("{}/v1/databases", url.trim_end_matches('/')),
+            authorization: format!("Bearer {token}"),
+        }
+    }
+
     pub fn create(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
+        self.create_under(&rand::random::<u128>().to_string(), name, size_bytes, tps)
+    }
+
+    /// Creates the database, or finds the one that an earlier call made.
+    pub fn obtain(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
+        self.create_under("rookery-bench", name, size_bytes, tps)
+    }
+
+    fn create_under(&self, key: &str, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
         #[derive(Deserialize)]
         struct Created {
             url: String,
         }
         let order = json!({ "name": name, "size_bytes": size_bytes, "tps": tps }).to_string();
         let request = self.agent.post(&self.databases).header("authorization", &self.authorization);
-        let created: Created = decode(request.content_type("application/json").send(order)?)
-            .with_context(|| format!("create database {name}"))?;
+        let request = request.header("idempotency-key", key).content_type("application/json");
+        let created: Created =
+            decode(request.send(order)?).with_context(|| format!("create database {name}"))?;
         Ok(created.url.parse()?)
     }
 

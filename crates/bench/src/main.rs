@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rookery_bench::report::Format;
-use rookery_bench::{chaos, failover, pgbench, tenants, tpcc};
+use rookery_bench::{chaos, failover, fleet, pgbench, tenants, tpcc};
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
 #[derive(Parser)]
@@ -27,6 +27,9 @@ enum Command {
     Tpcc(Box<tpcc::Options>),
     /// Thousands of small tenants on a local cluster: creating, keeping and waking them.
     Tenants(tenants::Options),
+    /// Larkspur at any scale: many tenants at once in an open loop, each held against the limit.
+    #[command(subcommand)]
+    Fleet(Box<fleet::Options>),
     /// Kill a local cluster's leader under load, and then all its nodes.
     Failover(failover::Options),
     /// Record what clients are told while faults strike, and hold it against every promise.
@@ -51,6 +54,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
         Command::Tpcc(options) => format.publish(&tpcc::run(*options).await?),
         Command::Tenants(options) => format.publish(&tenants::run(options).await?),
+        Command::Fleet(options) => fleet::run(*options, format).await,
         Command::Chaos(options) => format.publish(&chaos::run(options).await?),
         Command::Failover(options) => format.publish(&failover::run(options).await?),
     }

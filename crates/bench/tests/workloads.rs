@@ -50,6 +50,29 @@ fn sleeping_tenants_keep_their_own_rows_across_a_restart() {
 }
 
 #[test]
+fn the_parts_of_a_fleet_check_their_tenants_and_make_one_report() {
+    let cluster = Cluster::start();
+    let mix = "--tenants 30 --mix orders=0,flooding=0,steady=2@50,sorting=1 --bulk-rows 2000";
+    let run = format!("fleet run {mix} --seconds 1 --warmup-seconds 0 {}", cluster.dir());
+    let files = [0, 1].map(|part| {
+        let file = format!("{}/part{part}.json", cluster.dir.path().display());
+        passes(&format!("{run} --part {part}/2 --save {file}"));
+        file
+    });
+    let report = passes(&format!("fleet merge {}", files.join(" ")));
+    assert_eq!(report["tenants"].as_array().unwrap().len(), 29);
+    assert_eq!(report["classes"][0]["active"], 2);
+
+    let url = cluster.obtain("lark_steady_0");
+    let mut tampered = bench(&run).spawn().unwrap();
+    while tampered.try_wait().unwrap().is_none() {
+        psql(&url, "UPDATE accounts SET balance = balance + 1 WHERE id = 7");
+    }
+    let complaints = wrong(&tampered.wait_with_output().unwrap());
+    assert!(matches!(&complaints[..], [one] if one.starts_with("lark_steady_0: account 7 is")));
+}
+
+#[test]
 fn killing_nodes_loses_and_doubles_nothing() {
     let cluster = Cluster::start();
     let report = passes(&format!("failover --leader-kills 1 {}", cluster.dir()));
@@ -144,9 +167,26 @@ impl Cluster {
         format!("--dir {}", self.dir.path().display())
     }
 
-    fn create(&self, name: &str) -> String {
+    fn status(&self) -> Value {
         let status = success(&mut rookery(&format!("local status --json {}", self.dir())));
-        let status: Value = serde_json::from_str(&status).unwrap();
+        serde_json::from_str(&status).unwrap()
+    }
+
+    /// The URL of a small tenant that `fleet` has made.
+    fn obtain(&self, name: &str) -> String {
+        let status = self.status();
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let request = agent.post(format!("{}/v1/databases", status["api"].as_str().unwrap()));
+        let token = format!("Bearer {}", status["token"].as_str().unwrap());
+        let request = request.header("authorization", token);
+        let order = serde_json::json!({ "name": name, "size_bytes": 1_000_000_000, "tps": 50 });
+        let answer = request.header("idempotency-key", "rookery-bench").send(order.to_string());
+        let answer = answer.unwrap().body_mut().read_to_string().unwrap();
+        serde_json::from_str::<Value>(&answer).unwrap()["url"].as_str().unwrap().to_owned()
+    }
+
+    fn create(&self, name: &str) -> String {
+        let status = self.status();
         let mut create = rookery(&format!("db create {name} --size 10GB --tps 100000"));
         create.env("ROOKERY_API", status["api"].as_str().unwrap());
         success(create.env("ROOKERY_TOKEN", status["token"].as_str().unwrap()))

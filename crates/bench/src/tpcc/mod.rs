@@ -25,8 +25,11 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use serde::Serialize;
 
-use self::ledger::{Audit, Ledger};
-use self::terminal::{Isolation, Terminal};
+pub(crate) use self::consistency::check;
+use self::ledger::Audit;
+pub(crate) use self::ledger::Ledger;
+pub(crate) use self::population::load;
+pub(crate) use self::terminal::{Isolation, Terminal};
 use crate::database::Database;
 use crate::driver::{self, Figures, Load};
 use crate::process::Servers;

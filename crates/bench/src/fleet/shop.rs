@@ -1,0 +1,304 @@
+//! What a small tenant does: it takes payments into accounts, and looks accounts up.
+//!
+//! A payment is four round trips (BEGIN, UPDATE, INSERT, COMMIT), and a fifth if it also replaces the
+//! account's document. An account counts its payments, so every answer says how far the account has
+//! come. An answer that is behind one acknowledged before it was asked for is a reordering, and ends
+//! the run. The books hold what was acknowledged, and the audit compares them with the database.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
+use tokio_postgres::{Client, Row, Statement};
+
+use super::roll::{Class, Tenant};
+use crate::database::{Database, Setback};
+use crate::driver::{self, Attempt};
+
+pub const ACCOUNTS: usize = 200;
+const PAYMENTS_PERCENT: u32 = 50;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
+
+/// Documents are cut from this, so that they do not compress and need not be remembered.
+static NOISE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut noise = vec![0; 32 << 20];
+    SmallRng::seed_from_u64(0).fill_bytes(&mut noise);
+    noise
+});
+
+fn document(account: usize, payments: i64, bytes: usize) -> &'static [u8] {
+    let mut dice = SmallRng::seed_from_u64((account as u64) << 40 | payments as u64);
+    &NOISE[dice.random_range(..NOISE.len() - bytes)..][..bytes]
+}
+
+pub async fn fill(client: &Client, tenant: &Tenant) -> Result<()> {
+    let Tenant { name, document_bytes, .. } = tenant;
+    let accounts: Vec<_> = (0..ACCOUNTS).map(|id| format!("({id}, '{name}', 0, 0)")).collect();
+    let script = format!(
+        "DROP TABLE IF EXISTS accounts, payments, documents;
+        CREATE TABLE accounts (id integer PRIMARY KEY, owner text NOT NULL,
+            balance bigint NOT NULL, payments bigint NOT NULL);
+        CREATE TABLE payments (id bigint PRIMARY KEY, account integer NOT NULL,
+            amount bigint NOT NULL);
+        INSERT INTO accounts VALUES {}",
+        accounts.join(", ")
+    );
+    client.batch_execute(&script).await?;
+    if *document_bytes > 0 {
+        // They start empty, so that filling a fleet does not itself overload a slow disk.
+        let script = "CREATE TABLE documents (account integer PRIMARY KEY, body bytea NOT NULL);
+            INSERT INTO documents SELECT id, '' FROM accounts";
+        client.batch_execute(script).await?;
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Account {
+    balance: i64,
+    payments: i64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Payment {
+    id: i64,
+    account: usize,
+    amount: i64,
+}
+
+pub struct Books {
+    owner: String,
+    document_bytes: usize,
+    pages: Mutex<Pages>,
+}
+
+#[derive(Clone)]
+struct Pages {
+    expected: Vec<Account>,
+    /// The most payments that any finished transaction has seen in each account.
+    seen: Vec<i64>,
+    /// Documents written since the books were opened. Earlier runs may have used other sizes.
+    rewritten: Vec<bool>,
+    last_id: i64,
+    in_doubt: Vec<Payment>,
+}
+
+impl Pages {
+    fn enter(&mut self, payment: Payment) {
+        self.expected[payment.account].balance += payment.amount;
+        self.expected[payment.account].payments += 1;
+        self.rewritten[payment.account] = true;
+    }
+}
+
+impl Books {
+    pub async fn open(client: &Client, tenant: &Tenant) -> Result<Books> {
+        let expected = accounts(client, &tenant.name).await?;
+        let last = client.query_typed_one("SELECT coalesce(max(id), 0) FROM payments", &[]).await?;
+        let pages = Pages {
+            seen: expected.iter().map(|account| account.payments).collect(),
+            expected,
+            rewritten: vec![false; ACCOUNTS],
+            last_id: last.try_get(0)?,
+            in_doubt: Vec::new(),
+        };
+        let (owner, document_bytes) = (tenant.name.clone(), tenant.document_bytes);
+        Ok(Books { owner, document_bytes, pages: Mutex::new(pages) })
+    }
+
+    /// Settles what is in doubt, and adds to `wrong` whatever the database has otherwise.
+    pub async fn audit(&self, client: &Client, wrong: &mut Vec<String>) -> Result<()> {
+        let mut pages = self.pages.lock().clone();
+        client.batch_execute("BEGIN READ ONLY").await?;
+        for payment in std::mem::take(&mut pages.in_doubt) {
+            let query = "SELECT 1 FROM payments WHERE id = $1";
+            if client.query_opt(query, &[&payment.id]).await?.is_some() {
+                pages.enter(payment);
+            }
+        }
+        let mut paid = vec![Account::default(); ACCOUNTS];
+        let query = "SELECT account, sum(amount)::bigint, count(*) FROM payments GROUP BY 1";
+        for row in client.query_typed(query, &[]).await? {
+            let account = Account { balance: row.try_get(1)?, payments: row.try_get(2)? };
+            paid[row.try_get::<_, i32>(0)? as usize] = account;
+        }
+        let found = accounts(client, &self.owner).await?;
+        for (id, expected) in pages.expected.iter().enumerate() {
+            let (found, paid) = (found[id], paid[id]);
+            if [found, paid] != [*expected; 2] {
+                wrong.push(format!(
+                    "account {id} is {found:?} and its payments make {paid:?}, not {expected:?}"
+                ));
+            }
+            if self.document_bytes > 0 && pages.rewritten[id] {
+                let query = "SELECT body FROM documents WHERE account = $1";
+                let row = client.query_one(query, &[&(id as i32)]).await?;
+                let last = document(id, expected.payments, self.document_bytes);
+                if row.try_get::<_, &[u8]>(0)? != last {
+                    wrong.push(format!("account {id} does not have its last document"));
+                }
+            }
+        }
+        Ok(client.batch_execute("COMMIT").await?)
+    }
+
+    /// The number of payments in an answer, which must be the tenant's own and at least `floor`.
+    fn check(&self, row: &Row, floor: i64) -> Result<i64> {
+        let (owner, payments): (&str, i64) = (row.try_get(0)?, row.try_get(1)?);
+        ensure!(owner == self.owner, "a row of {owner} was in an answer");
+        ensure!(payments >= floor, "an account went back from payment {floor} to {payments}");
+        Ok(payments)
+    }
+
+    fn saw(&self, account: usize, payments: i64) {
+        let seen = &mut self.pages.lock().seen[account];
+        *seen = payments.max(*seen);
+    }
+}
+
+async fn accounts(client: &Client, owner: &str) -> Result<Vec<Account>> {
+    let query =
+        format!("SELECT balance, payments FROM accounts WHERE owner = '{owner}' ORDER BY id");
+    let rows = client.query_typed(&query, &[]).await?;
+    ensure!(rows.len() == ACCOUNTS, "it has {} of its {ACCOUNTS} accounts", rows.len());
+    rows.iter()
+        .map(|it| Ok(Account { balance: it.try_get(0)?, payments: it.try_get(1)? }))
+        .collect()
+}
+
+pub enum Request {
+    LookUp { account: usize },
+    Pay(Payment),
+}
+
+/// One connection's user.
+pub struct Teller {
+    database: Database,
+    books: Arc<Books>,
+    random: SmallRng,
+    connection: Option<Connection>,
+}
+
+struct Connection {
+    client: Client,
+    look_up: Statement,
+    credit: Statement,
+    record: Statement,
+    rewrite: Option<Statement>,
+}
+
+impl Connection {
+    async fn open(database: &Database, books: &Books) -> Result<Connection, tokio_postgres::Error> {
+        let (client, _) = database.open().await?;
+        let credit = "UPDATE accounts SET balance = balance + $2, payments = payments + 1
+            WHERE id = $1 RETURNING owner, payments";
+        let (look_up, credit, record) = tokio::try_join!(
+            client.prepare("SELECT owner, payments FROM accounts WHERE id = $1"),
+            client.prepare(credit),
+            client.prepare("INSERT INTO payments VALUES ($1, $2, $3)"),
+        )?;
+        let rewrite = match books.document_bytes {
+            0 => None,
+            _ => Some(client.prepare("UPDATE documents SET body = $2 WHERE account = $1").await?),
+        };
+        Ok(Connection { client, look_up, credit, record, rewrite })
+    }
+}
+
+impl Teller {
+    pub async fn open(
+        database: &Database,
+        tenant: &Tenant,
+        number: u32,
+        books: Arc<Books>,
+    ) -> Result<Teller> {
+        let connection = match tenant.class {
+            Class::Waking | Class::Claiming => None,
+            _ => Some(Connection::open(database, &books).await?),
+        };
+        let random = SmallRng::seed_from_u64(tenant.seed ^ u64::from(number + 1));
+        Ok(Teller { database: database.clone(), books, random, connection })
+    }
+
+    /// After an error nothing is applied, though a transaction may still be open.
+    async fn transact(&self, connection: &Connection, request: &Request) -> Result<Attempt> {
+        let (Connection { client, .. }, books) = (connection, &self.books);
+        let (Request::LookUp { account } | Request::Pay(Payment { account, .. })) = *request;
+        let (key, floor) = (account as i32, books.pages.lock().seen[account]);
+        let &Request::Pay(payment) = request else {
+            let row = client.query_one(&connection.look_up, &[&key]).await?;
+            books.saw(account, books.check(&row, floor)?);
+            return Ok(Attempt::Done);
+        };
+        client.batch_execute("BEGIN").await?;
+        let row = client.query_one(&connection.credit, &[&key, &payment.amount]).await?;
+        let payments = books.check(&row, floor + 1)?;
+        client.execute(&connection.record, &[&payment.id, &key, &payment.amount]).await?;
+        if let Some(rewrite) = &connection.rewrite {
+            let body = document(account, payments, books.document_bytes);
+            client.execute(rewrite, &[&key, &body]).await?;
+        }
+        match client.batch_execute("COMMIT").await {
+            Err(error) if Setback::of(&error) == Setback::Severed => {
+                books.pages.lock().in_doubt.push(payment);
+                return Ok(Attempt::Unknown);
+            }
+            committed => committed?,
+        }
+        books.pages.lock().enter(payment);
+        books.saw(account, payments);
+        Ok(Attempt::Done)
+    }
+}
+
+impl driver::Client for Teller {
+    type Request = Request;
+
+    fn next_request(&mut self) -> Request {
+        // The first accounts are the busiest.
+        let account = (self.random.random::<f64>().powf(1.5) * ACCOUNTS as f64) as usize;
+        if self.books.document_bytes == 0 && !self.random.random_ratio(PAYMENTS_PERCENT, 100) {
+            return Request::LookUp { account };
+        }
+        let last_id = &mut self.books.pages.lock().last_id;
+        *last_id += 1;
+        Request::Pay(Payment { id: *last_id, account, amount: self.random.random_range(1..10_000) })
+    }
+
+    fn kind(request: &Request) -> &'static str {
+        match request {
+            Request::LookUp { .. } => "look-up",
+            Request::Pay(_) => "payment",
+        }
+    }
+
+    async fn attempt(&mut self, request: &Request) -> Result<Attempt> {
+        let connection = match self.connection.take() {
+            Some(connection) => Ok(connection),
+            None => Connection::open(&self.database, &self.books).await,
+        };
+        let Ok(connection) = connection else {
+            tokio::time::sleep(RECONNECT_PAUSE).await;
+            return Ok(Attempt::Refused);
+        };
+        let (attempt, is_sound) = match self.transact(&connection, request).await {
+            Ok(attempt) => (attempt, attempt == Attempt::Done),
+            Err(error) => match error.downcast_ref().map_or(Setback::Fatal, Setback::of) {
+                Setback::Retryable => {
+                    (Attempt::Refused, connection.client.batch_execute("ROLLBACK").await.is_ok())
+                }
+                Setback::Severed => (Attempt::Refused, false),
+                Setback::Fatal => return Err(error),
+            },
+        };
+        self.connection = is_sound.then_some(connection);
+        Ok(attempt)
+    }
+
+    fn hang_up(&mut self) {
+        self.connection = None;
+    }
+}

@@ -1,13 +1,16 @@
 //! `rookery fleet`: the commands of operators.
 
 use anyhow::{Result, ensure};
-use clap::Subcommand;
-use rookery_control::api::{FleetStatus, Forgotten, NodeName, NodeStatus};
+use clap::{Subcommand, ValueEnum};
+use rookery_control::api::{
+    Autopilot, DatabaseProfile, Decision, FleetStatus, Forgotten, NodeName, NodeStatus,
+    PartitionProfile, SwitchAutopilot,
+};
 use serde_json::json;
 use ureq::http::Method;
 
 use crate::client::Client;
-use crate::output::{Output, list, or_dash, spinner, table};
+use crate::output::{Output, list, or_dash, size, spinner, table};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -29,6 +32,16 @@ pub enum Command {
     /// all its peers. This ends the wait. If a disk was indeed old, commits that only the forgotten
     /// node still had are lost.
     Forget { node: String },
+    /// Switch splitting and packing by measured load on or off, or show its latest decisions
+    Autopilot { switch: Option<Switch> },
+    /// Show what a database has been measured to use
+    Profile { name: String },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
 }
 
 impl Command {
@@ -46,6 +59,17 @@ impl Command {
                 }
                 await_drained(client, &node)?;
                 Ok(drain_output(&node, true, "holds nothing, and can be switched off"))
+            }
+            Command::Autopilot { switch: None } => {
+                Ok(describe_autopilot(&client.get(&["fleet", "autopilot"])?))
+            }
+            Command::Autopilot { switch: Some(switch) } => {
+                let order = SwitchAutopilot { on: switch == Switch::On };
+                let now: Autopilot = client.call(Method::PUT, &["fleet", "autopilot"], &order)?;
+                Ok(describe_autopilot(&Autopilot { decisions: Vec::new(), ..now }))
+            }
+            Command::Profile { name } => {
+                Ok(describe_profile(&client.get(&["databases", &name, "profile"])?))
             }
             Command::Forget { node } => {
                 let done: Forgotten =
@@ -93,4 +117,44 @@ fn describe(fleet: &FleetStatus) -> Output {
     };
     let headings = ["NODE", "ZONE", "REPLICAS", "LEADERS", "STATE"];
     Output::new(fleet, table(headings, fleet.nodes.iter().map(row)))
+}
+
+fn describe_autopilot(autopilot: &Autopilot) -> Output {
+    let mut text = format!("the autopilot is {}", if autopilot.on { "on" } else { "off" });
+    for Decision { unix_seconds, action, reason } in &autopilot.decisions {
+        let time = jiff::Timestamp::from_second(*unix_seconds).unwrap_or_default();
+        text += &format!("\n{time}  {action}, since {reason}");
+    }
+    Output::new(autopilot, text)
+}
+
+fn describe_profile(profile: &DatabaseProfile) -> Output {
+    let rows = profile.partitions.iter().flat_map(|partition| {
+        let PartitionProfile { id, stored_bytes, working_set_bytes, now, peak, .. } = partition;
+        [("now", now), ("peak", peak)].map(|(when, load)| {
+            [
+                format!("{id} {when}"),
+                format!("{:.0}", load.transactions),
+                format!("{:.3}", load.leader_cores + load.replica_cores),
+                format!("{:.3}", load.replica_cores),
+                format!("{:.0}", load.commits),
+                format!("{:.0}", load.rows_written),
+                size(load.log_bytes as u64),
+                size(*working_set_bytes),
+                size(*stored_bytes),
+            ]
+        })
+    });
+    let headings = [
+        "PARTITION",
+        "TPS",
+        "LEADER CORES",
+        "FOLLOWER CORES",
+        "COMMITS/S",
+        "ROWS/S",
+        "LOG/S",
+        "WORKING SET",
+        "STORED",
+    ];
+    Output::new(profile, table(headings, rows))
 }

@@ -117,7 +117,8 @@ impl Service for Door {
         match self.cluster.find_leader(partition, knock, pressing).await {
             Found::Here(leader) if leader.open().await.is_err() => Verdict::Elsewhere(None),
             Found::Here(leader) => {
-                Verdict::Answered(self.service.answer(leader, caller, request).await)
+                let answer = self.service.answer(leader.clone(), caller, request);
+                Verdict::Answered(leader.meter().time(&*self.cluster.env, answer).await)
             }
             Found::Elsewhere(leader) => Verdict::Elsewhere(leader),
             Found::Gone => Verdict::Gone,

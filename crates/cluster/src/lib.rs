@@ -102,6 +102,11 @@ impl Cluster {
         self.leaders.read().get(&partition).cloned()
     }
 
+    /// Every leader that is awake on this node.
+    pub fn leaders(&self) -> Vec<Arc<Leader>> {
+        self.leaders.read().values().cloned().collect()
+    }
+
     pub async fn hosted(&self) -> Vec<PartitionId> {
         self.ask(|host| host.hosted().collect()).await
     }
@@ -109,7 +114,7 @@ impl Cluster {
     /// Lets running transactions finish, hands over every leadership, and seeks no more.
     pub async fn retire(&self) {
         self.tell(Event::Retire);
-        let leaders: Vec<_> = self.leaders.read().values().cloned().collect();
+        let leaders = self.leaders();
         futures::future::join_all(leaders.iter().map(|leader| self.hand_over(leader, Vec::new())))
             .await;
         // The heirs need the last entries and the word to campaign before this node goes.

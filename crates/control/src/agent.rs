@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::reply;
 use crate::founding::Founder;
+use crate::machine::{LastReading, Machine};
 use crate::mirror::Mirror;
 use crate::placement::Health;
 use crate::record::Version;
@@ -43,6 +44,8 @@ pub enum Request {
     Pledge(Vec<NodeId>),
     /// `Option<(Vec<Change>, Version)>`: this node's whole mirror, if it has come further.
     Mirror { beyond: Version },
+    /// `Readings`
+    Readings,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,6 +74,8 @@ pub struct Agent {
     pub mirror: Arc<Mirror>,
     pub shelf: Shelf,
     pub founder: Founder,
+    pub machine: Arc<dyn Machine>,
+    pub last_reading: Mutex<LastReading>,
     forgotten: Mutex<BTreeSet<NodeId>>,
     /// Held while `forgotten` is changed and written, so that the disk gets the changes in order.
     forgetting: tokio::sync::Mutex<()>,
@@ -89,6 +94,7 @@ impl Service for Agent {
             Ok(Request::Found) => reply(self.found().await),
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
+            Ok(Request::Readings) => reply(Ok(self.readings())),
             Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
         }
     }
@@ -100,12 +106,24 @@ impl Agent {
         mirror: Arc<Mirror>,
         shelf: Shelf,
         absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
+        machine: Arc<dyn Machine>,
     ) -> rookery_storage::Result<Arc<Agent>> {
         let forgotten: BTreeSet<NodeId> = shelf.load(Drawer::Forgotten)?.pop().unwrap_or_default();
         forgotten.iter().for_each(|&node| cluster.forget(node));
         let founder = Founder::new(&shelf, absent_seeds)?;
         let (forgotten, forgetting) = (Mutex::new(forgotten), Default::default());
-        Ok(Arc::new(Agent { cluster, mirror, shelf, founder, forgotten, forgetting }))
+        let last_reading =
+            Mutex::new(LastReading { at: cluster.env().now(), cpu_time: machine.cpu_time() });
+        Ok(Arc::new(Agent {
+            cluster,
+            mirror,
+            shelf,
+            founder,
+            machine,
+            last_reading,
+            forgotten,
+            forgetting,
+        }))
     }
 
     /// Asks every linked node at once, this one too.

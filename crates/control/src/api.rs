@@ -4,6 +4,7 @@ use std::fmt;
 
 pub use rookery_cutter::{Crossing, Figures, Rival, TableNote};
 pub use rookery_layout::Declaration;
+pub use rookery_packer::Load;
 use serde::{Deserialize, Serialize};
 
 /// The header that makes a repeated `POST /v1/databases` return the database that it first made.
@@ -125,6 +126,46 @@ pub struct NodeStatus {
     pub draining: bool,
     /// Why it is not up.
     pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Autopilot {
+    pub on: bool,
+    /// The latest, oldest first.
+    pub decisions: Vec<Decision>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SwitchAutopilot {
+    pub on: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    pub unix_seconds: i64,
+    pub action: String,
+    pub reason: String,
+}
+
+/// What a database has been measured to use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseProfile {
+    /// The autopilot leaves it as an operator has put it.
+    pub held: bool,
+    /// Those that have been measured.
+    pub partitions: Vec<PartitionProfile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionProfile {
+    pub id: u64,
+    pub leader: Option<String>,
+    pub stored_bytes: u64,
+    pub working_set_bytes: u64,
+    /// Over the last few seconds.
+    pub now: Load,
+    /// Over the last day.
+    pub peak: Load,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

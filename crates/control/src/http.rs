@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::api::{Failure, REQUEST_KEY_HEADER};
+use crate::api::{Failure, REQUEST_KEY_HEADER, SwitchAutopilot};
 use crate::{Control, Error, Result};
 
 const BODY_BYTES_MAX: usize = 64 << 10;
@@ -31,8 +31,10 @@ pub fn router(control: Arc<Control>) -> Router {
             "/v1/databases/{name}/splits",
             post(split).layer(DefaultBodyLimit::max(LAYOUT_BYTES_MAX)),
         )
+        .route("/v1/databases/{name}/profile", get(profile))
         .route("/v1/node", get(node_status))
         .route("/v1/fleet", get(fleet_status))
+        .route("/v1/fleet/autopilot", get(autopilot).put(switch_autopilot))
         .route("/v1/fleet/{node}/drain", post(drain).delete(undrain))
         .route("/v1/fleet/{node}/forget", post(forget))
         .fallback(async || Error::NotFound("there is no such call".into()))
@@ -96,12 +98,25 @@ async fn split(State(control): Shared, Path(name): Path<String>, body: Bytes) ->
     Ok(json(control.split_database(&name, parse(&body)?).await))
 }
 
+async fn profile(State(control): Shared, Path(name): Path<String>) -> Response {
+    json(control.profile(&name).await)
+}
+
 async fn node_status(State(control): Shared) -> Response {
     json(Ok(control.node_status().await))
 }
 
 async fn fleet_status(State(control): Shared) -> Response {
     json(Ok(control.fleet_status().await))
+}
+
+async fn autopilot(State(control): Shared) -> Response {
+    json(control.autopilot(None).await)
+}
+
+async fn switch_autopilot(State(control): Shared, body: Bytes) -> Result<Response> {
+    let SwitchAutopilot { on } = parse(&body)?;
+    Ok(json(control.autopilot(Some(on)).await))
 }
 
 async fn drain(State(control): Shared, Path(node): Path<String>) -> Response {

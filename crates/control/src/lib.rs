@@ -19,6 +19,7 @@ mod error;
 mod founding;
 pub mod http;
 mod layouts;
+mod machine;
 mod mirror;
 mod nodes;
 mod placement;
@@ -36,6 +37,7 @@ use rookery_storage::Store;
 
 pub use credentials::operator_token;
 pub use error::{Error, Result};
+pub use machine::Machine;
 pub use tenants::{Tenant, Tenants};
 
 use crate::agent::Agent;
@@ -51,6 +53,7 @@ pub struct Settings {
     pub public_address: String,
     /// The nodes that this one was told to join, and has no link to at the moment.
     pub absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
+    pub machine: Arc<dyn Machine>,
 }
 
 /// One node's part of the control plane, and its door to the rest.
@@ -73,7 +76,13 @@ impl Control {
     ) -> rookery_storage::Result<Arc<Control>> {
         let shelf = Shelf::new(cluster.env().clone(), store);
         let mirror = Mirror::start(cluster.clone(), shelf.clone())?;
-        let agent = Agent::new(cluster.clone(), mirror.clone(), shelf, settings.absent_seeds)?;
+        let agent = Agent::new(
+            cluster.clone(),
+            mirror.clone(),
+            shelf,
+            settings.absent_seeds,
+            settings.machine,
+        )?;
         cluster.network().serve(ServiceId::Agent, agent.clone());
         cluster.serve(ServiceId::Directory, Directory::service(agent.clone(), coordinator.clone()));
         cluster.env().spawn(upkeep::run(agent.clone()));

@@ -1,4 +1,4 @@
-//! The calls of operators, on any node. Only draining needs the directory.
+//! The calls of operators, on any node. Status and forgetting need no directory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use rookery_runtime::{NodeId, NodeInfo};
 
 use crate::agent::{Report, Request};
-use crate::api::{FleetStatus, Forgotten, NodeName, NodeStatus};
+use crate::api::{Autopilot, DatabaseProfile, FleetStatus, Forgotten, NodeName, NodeStatus};
 use crate::databases::CHANGE_PATIENCE;
 use crate::{Control, Error, Result, directory};
 
@@ -41,6 +41,16 @@ impl Control {
     /// Returns once it is recorded that the node is to hold nothing, or may hold replicas again.
     pub async fn set_draining(&self, node: &str, draining: bool) -> Result<()> {
         let request = directory::Request::Drain { node: node.to_owned(), draining };
+        directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await
+    }
+
+    /// Switches the autopilot, if `on` is given. Moves that it has begun are finished either way.
+    pub async fn autopilot(&self, on: Option<bool>) -> Result<Autopilot> {
+        directory::ask(&self.cluster, &directory::Request::Autopilot { on }, CHANGE_PATIENCE).await
+    }
+
+    pub async fn profile(&self, name: &str) -> Result<DatabaseProfile> {
+        let request = directory::Request::Profile { name: name.to_owned() };
         directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await
     }
 

@@ -1,6 +1,7 @@
 //! What the directory knows, as it is stored, sent down the feed and kept in mirrors.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rookery_cutter::Explanation;
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
@@ -9,6 +10,9 @@ use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::Verifier;
+
+/// How long the autopilot leaves a tenant as an operator has put it.
+const HOLD: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantRecord {
@@ -21,6 +25,8 @@ pub struct TenantRecord {
     /// Its rows are on their way to a new scheme, which is too large to go down the feed.
     pub splitting: bool,
     pub moves_done: u64,
+    /// When an operator last moved or split it.
+    pub ordered_at: UnixMicros,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +65,11 @@ impl TenantRecord {
 
     pub fn moves_running(&self) -> usize {
         usize::from(self.splitting) + self.serving().filter(|it| it.moving.is_some()).count()
+    }
+
+    /// Whether the autopilot must leave it alone.
+    pub fn is_held(&self, now: UnixMicros) -> bool {
+        self.ordered_at > now - HOLD
     }
 
     pub fn is_moving(&self) -> bool {

@@ -8,6 +8,7 @@ mod config;
 mod cutter;
 mod data_dir;
 mod env;
+mod machine;
 mod network;
 mod node;
 mod port;

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::data_dir::{DataDir, Opened};
 use crate::env::{TokioEnv, runtime};
+use crate::machine::RealMachine;
 use crate::network::TcpNetwork;
 use crate::port::{self, Port};
 use crate::secret::Credentials;
@@ -97,7 +98,12 @@ impl Server {
         });
         let asked = network.clone();
         let absent_seeds = Box::new(move || asked.absent_seeds());
-        let settings = Settings { secret: config.secret, public_address, absent_seeds };
+        let settings = Settings {
+            secret: config.secret,
+            public_address,
+            absent_seeds,
+            machine: Arc::new(RealMachine),
+        };
         let parts = Parts {
             cutter: crate::cutter::in_child,
             env,

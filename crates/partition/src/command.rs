@@ -18,6 +18,12 @@ pub enum Command<'a> {
 }
 
 impl Command<'_> {
+    pub fn writes(&self) -> &[Write<'_>] {
+        match self {
+            Command::Commit(Commit { writes, .. }) | Command::Stage { writes, .. } => writes,
+        }
+    }
+
     /// Whether an encoded command publishes staged runs, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
         // A commit's encoding starts with its variant and its runs, and the rest is not needed.

@@ -18,7 +18,7 @@ use crate::anchorage::Harbour;
 use crate::locks::{Claim, LockTable, Verdict};
 use crate::prepared::Prepared;
 use crate::sequence::Sequences;
-use crate::{Anchorage, LocalTransaction, Owner, Wait};
+use crate::{Anchorage, LocalTransaction, Meter, Owner, Wait};
 
 const TRANSACTIONS_MAX: usize = 4096;
 /// A leader without transactions for this long drops its caches (R8).
@@ -44,6 +44,7 @@ pub struct Leader {
     changing: Notify,
     deposing: Notify,
     pub(crate) sequences: Sequences,
+    meter: Meter,
 }
 
 /// What a transaction that gave way goes on with.
@@ -132,7 +133,7 @@ impl Leader {
             used_at: None,
             sweep_at: env.now() + crate::expiry::FIRST_SWEEP_AFTER,
         });
-        let (opened, changing, deposing, sequences) = Default::default();
+        let (opened, changing, deposing, sequences, meter) = Default::default();
         Arc::new(Leader {
             partition,
             term,
@@ -144,6 +145,7 @@ impl Leader {
             changing,
             deposing,
             sequences,
+            meter,
         })
     }
 
@@ -157,6 +159,18 @@ impl Leader {
 
     pub fn state(&self) -> Arc<State> {
         self.shared.lock().state.clone()
+    }
+
+    pub fn meter(&self) -> &Meter {
+        &self.meter
+    }
+
+    /// Includes commits that are not yet counted durably, so it may fall when the leader changes.
+    pub fn tally(&self) -> Tally {
+        let shared = self.shared.lock();
+        let mut tally = shared.state.tally;
+        tally += shared.uncounted;
+        tally
     }
 
     pub fn layout(&self) -> Arc<Layout> {
@@ -371,6 +385,7 @@ impl Leader {
         command: &Command<'_>,
         sequel: Sequel,
     ) -> kv::Result<oneshot::Receiver<()>> {
+        self.meter.count_rows(command.writes().len());
         let command = format::encode(command);
         let mut shared = self.lock()?;
         Ok(self.propose_locked(&mut shared, command, sequel))
@@ -383,6 +398,7 @@ impl Leader {
         sequel: Sequel,
     ) -> oneshot::Receiver<()> {
         let (applied, receiver) = oneshot::channel();
+        self.meter.count_entry(command.len());
         self.view(shared);
         shared.in_flight.push_back((sequel, applied));
         // Sent under the mutex, so that the log's order is that of `in_flight`.
@@ -494,6 +510,7 @@ impl Leader {
         self.flush_forgotten(&mut shared);
         if std::mem::take(&mut shared.used) || !shared.open.is_empty() {
             shared.used_at = Some(now);
+            self.meter.working_set.age(now);
             // An open transaction may be silent for long, and its leader must stay in memory.
             self.tell(Event::Want { partition: self.partition });
             if now >= shared.sweep_at {
@@ -503,6 +520,7 @@ impl Leader {
             }
         } else if shared.used_at.take_if(|used_at| now - *used_at >= REST_AFTER).is_some() {
             shared.attachment = None;
+            self.meter.working_set.rest();
             shared.locks.shrink();
             shared.in_flight.shrink_to_fit();
             shared.confirming.shrink_to_fit();

@@ -24,15 +24,18 @@ mod buffer;
 mod expiry;
 mod leader;
 mod locks;
+mod meter;
 mod outcome;
 mod prepared;
 mod read;
 mod sequence;
 mod transaction;
+mod working_set;
 
 pub use anchorage::Anchorage;
 pub use leader::{Leader, Nudge};
 pub use locks::{Owner, Reason, Wait};
+pub use meter::{Meter, Usage};
 pub use outcome::{NOTE_BYTES_MAX, Receipt, Resolution, Ticket};
 pub use prepared::Standing;
 pub use rookery_partition::{State, Tally};

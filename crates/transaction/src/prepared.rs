@@ -131,7 +131,7 @@ impl Leader {
 
     async fn inherit(&self) -> kv::Result<()> {
         let view = self.view(&mut *self.lock()?);
-        let reader = Reader { env: &self.env, view: &view, layers: &[] };
+        let reader = Reader { leader: self, view: &view, layers: &[] };
         let layout = reader.get(LAYOUT, &[]).await?.map(|row| decode(&row)).transpose()?;
         let rows = reader.all(PREPARED).await?;
         let mut shared = self.lock()?;

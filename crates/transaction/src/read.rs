@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use rookery_kv::{self as kv, ColumnSet, Direction, IndexId, KeyRange, Pair, cells};
 use rookery_partition::{Change, Space, View};
-use rookery_runtime::SharedEnv;
 use rookery_storage::{self as storage, Reach};
 
+use crate::Leader;
 use crate::buffer::{Layer, Pending};
 use crate::locks::Claim;
 
@@ -15,7 +15,7 @@ use crate::locks::Claim;
 pub(crate) const BATCH_ROWS_MAX: usize = 512;
 
 pub(crate) struct Reader<'a> {
-    pub env: &'a SharedEnv,
+    pub leader: &'a Leader,
     pub view: &'a Arc<View>,
     /// Oldest first.
     pub layers: &'a [Layer],
@@ -157,10 +157,11 @@ impl Reader<'_> {
         match self.view.get(space, key, Reach::Memory) {
             Err(storage::Error::NotInMemory) => {
                 let (view, key) = (self.view.clone(), key.to_vec());
-                self.env.offload(move || view.get(space, &key, Reach::Disk)).await
+                self.leader.env.offload(move || view.get(space, &key, Reach::Disk)).await
             }
             read => read,
         }
+        .inspect(|row| row.iter().for_each(|row| self.touch(space, key, row)))
         .map_err(disk_error)
     }
 
@@ -174,13 +175,21 @@ impl Reader<'_> {
         match self.view.scan(space, range, direction, rows_max, Reach::Memory) {
             Err(storage::Error::NotInMemory) => {
                 let (view, range) = (self.view.clone(), range.clone());
-                self.env
+                self.leader
+                    .env
                     .offload(move || view.scan(space, &range, direction, rows_max, Reach::Disk))
                     .await
             }
             read => read,
         }
+        .inspect(|(rows, _)| rows.iter().for_each(|(key, row)| self.touch(space, key, row)))
         .map_err(disk_error)
+    }
+
+    fn touch(&self, space: Space, key: &[u8], row: &[u8]) {
+        if let Space::Committed(index) = space {
+            self.leader.meter().working_set.touch(index, key, row);
+        }
     }
 
     /// Whether this reader and `other` find the same under `claim`.

@@ -371,7 +371,7 @@ impl LocalTransaction {
     }
 
     fn reader<'a>(&'a self, view: &'a Arc<View>, sees: Sees) -> Reader<'a> {
-        Reader { env: &self.leader.env, view, layers: self.buffer.visible(sees) }
+        Reader { leader: &self.leader, view, layers: self.buffer.visible(sees) }
     }
 
     /// Locks again what was read before and since giving way, and checks that it has not changed.
@@ -678,7 +678,7 @@ impl Transaction for LocalTransaction {
 
     async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
         let view = self.peek()?;
-        let reader = Reader { env: &self.leader.env, view: &view, layers: &[] };
+        let reader = Reader { leader: &self.leader, view: &view, layers: &[] };
         Ok((view.state.schema, reader.all(IndexId::CATALOG).await?))
     }
 

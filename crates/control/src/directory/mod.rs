@@ -3,6 +3,7 @@
 //! Every request is idempotent, so a caller that loses the leader simply asks the next one. Each
 //! change is one transaction, so a crash at any step leaves all of it or nothing.
 
+mod autopilot;
 mod feed;
 mod provision;
 mod reservation;
@@ -34,6 +35,7 @@ use crate::credentials::Verifier;
 use crate::placement::Fleet;
 use crate::record::{Member, Provenance, Version};
 use crate::{Error, Result};
+use autopilot::Census;
 use feed::Feed;
 use steward::Steward;
 
@@ -64,6 +66,10 @@ pub enum Request {
     Split { name: String, id: TenantId, scheme: Scheme, provenance: Box<Provenance> },
     /// `Option<Provenance>`
     Provenance(TenantId),
+    /// `Autopilot`, after switching it if `on` is given.
+    Autopilot { on: Option<bool> },
+    /// `DatabaseProfile`
+    Profile { name: String },
 }
 
 /// Asks the directory's leader, whoever that is or becomes within `patience`.
@@ -102,6 +108,8 @@ pub struct Directory {
     coordinator: Arc<Coordinator>,
     feed: Feed,
     steward: Steward,
+    /// Of the present term.
+    census: Mutex<Census>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
     reserved: Mutex<BTreeMap<NodeId, usize>>,
 }
@@ -117,8 +125,15 @@ struct Service(Arc<Directory>);
 
 impl Directory {
     pub fn service(agent: Arc<Agent>, coordinator: Arc<Coordinator>) -> Arc<dyn LeaderService> {
-        let (feed, steward, reserved) = Default::default();
-        Arc::new(Service(Arc::new(Directory { agent, coordinator, feed, steward, reserved })))
+        let (feed, steward, census, reserved) = Default::default();
+        Arc::new(Service(Arc::new(Directory {
+            agent,
+            coordinator,
+            feed,
+            steward,
+            census,
+            reserved,
+        })))
     }
 }
 
@@ -145,6 +160,8 @@ impl LeaderService for Service {
                 reply(office.order_split(&name, id, scheme, &provenance).await)
             }
             Ok(Request::Provenance(id)) => reply(office.provenance(id).await),
+            Ok(Request::Autopilot { on }) => reply(office.autopilot(on).await),
+            Ok(Request::Profile { name }) => reply(office.profile(&name)),
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),

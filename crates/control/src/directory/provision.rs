@@ -47,6 +47,7 @@ impl Office {
             partitions: vec![home],
             splitting: false,
             moves_done: 0,
+            ordered_at: Default::default(),
         };
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservation.hand_to_mirror();
@@ -130,6 +131,7 @@ impl Office {
             }
             (Ok(wanted), None) => {
                 partition.moving = Some(Box::new(wanted));
+                record.ordered_at = self.cluster().env().wall_clock();
                 rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
                 self.nudge_steward();
                 Ok(record)

@@ -12,6 +12,7 @@ use rookery_kv::{
     Transaction, cells,
 };
 use rookery_layout::{PartitionId, Scheme, TenantId};
+use rookery_packer::Profile;
 use rookery_runtime::format;
 use rookery_transaction::{Leader, LocalTransaction};
 use serde::Serialize;
@@ -33,7 +34,19 @@ const FLOOR: IndexId = IndexId(SUBJECTS.0 + 3);
 /// From a tenant that is splitting to the number of the order and the scheme that it asks for.
 const TARGETS: IndexId = IndexId(SUBJECTS.0 + 4);
 /// From a tenant that has ever been split to its [`Provenance`].
-const PROVENANCES: IndexId = IndexId(SUBJECTS.0 + 8);
+const PROVENANCES: IndexId = IndexId(SUBJECTS.0 + 5);
+/// From a partition to itself and its profile.
+const PROFILES: IndexId = IndexId(SUBJECTS.0 + 6);
+const SINGLES: IndexId = IndexId(SUBJECTS.0 + 7);
+
+/// What the directory has one of, and only its leader needs.
+#[derive(Clone, Copy)]
+pub enum Single {
+    /// `bool`: whether the autopilot is on.
+    Switch,
+    /// `Vec<Decision>`, oldest first.
+    Decisions,
+}
 
 const PARTITION_IDS: SequenceId = SequenceId(1);
 const FROM_ONE: SequenceRule =
@@ -92,6 +105,37 @@ impl Rows {
         Ok(self.0.commit(None).await?)
     }
 
+    /// Commits changes that no mirror needs to hear of.
+    pub async fn commit(self) -> Result<()> {
+        Ok(self.0.commit(None).await?)
+    }
+
+    pub async fn single<T: DeserializeOwned>(&mut self, single: Single) -> Result<Option<T>> {
+        self.get(SINGLES, &[single as u8], SHARED).await
+    }
+
+    pub async fn replace_single<T: Serialize + DeserializeOwned>(
+        &mut self,
+        single: Single,
+        change: impl FnOnce(Option<T>) -> T,
+    ) -> Result<()> {
+        let value = change(self.take(SINGLES, &[single as u8]).await?);
+        self.put(SINGLES, &[single as u8], &value).await
+    }
+
+    pub async fn profiles(&mut self) -> Result<Vec<(PartitionId, Profile)>> {
+        self.scan(PROFILES, KeyRange::ALL, SHARED, None).await
+    }
+
+    /// Does nothing if the partition has been removed.
+    pub async fn set_profile(&mut self, partition: PartitionId, profile: &Profile) -> Result<()> {
+        if self.has_partition(partition).await? {
+            self.take::<PartitionId>(PROFILES, &partition.0.to_be_bytes()).await?;
+            self.put(PROFILES, &partition.0.to_be_bytes(), &(partition, profile)).await?;
+        }
+        Ok(())
+    }
+
     pub async fn floor(&mut self) -> Result<Version> {
         Ok(self.get(FLOOR, &[], SHARED).await?.unwrap_or_default())
     }
@@ -143,7 +187,8 @@ impl Rows {
     }
 
     pub async fn remove_partition(&mut self, partition: PartitionId) -> Result<()> {
-        self.take::<()>(PARTITIONS, &partition.0.to_be_bytes()).await.map(drop)
+        self.take::<()>(PARTITIONS, &partition.0.to_be_bytes()).await?;
+        self.take::<PartitionId>(PROFILES, &partition.0.to_be_bytes()).await.map(drop)
     }
 
     pub async fn has_partition(&mut self, partition: PartitionId) -> Result<bool> {

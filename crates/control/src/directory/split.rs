@@ -60,6 +60,7 @@ impl Office {
         let (partitions, reservations): (Vec<_>, Vec<_>) = births.into_iter().unzip();
         record.partitions.extend(partitions);
         record.splitting = true;
+        record.ordered_at = self.cluster().env().wall_clock();
         rows.set_target(id, &scheme).await?;
         rows.set_provenance(id, provenance).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;

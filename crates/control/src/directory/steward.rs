@@ -15,6 +15,7 @@ use rookery_transaction::Leader;
 use tokio::sync::{Notify, Semaphore};
 
 use super::Office;
+use super::autopilot::Census;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::placement::Fleet;
@@ -95,9 +96,10 @@ impl Office {
         let this_term = Arc::downgrade(&self.leader);
         let last_term = std::mem::replace(&mut *self.steward().term.lock(), this_term.clone());
         if !last_term.ptr_eq(&this_term) {
+            *self.directory.census.lock() = Census::default();
             let office = self.clone();
             self.spawn_for_term(async move {
-                tokio::join!(biased; office.keep_watch(), office.make_rounds());
+                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly());
             });
         }
     }

@@ -1,6 +1,7 @@
 //! Whole nodes, as the server assembles them. Clients are a PostgreSQL driver on in-memory streams,
 //! and the operator uses the control plane's own calls.
 
+mod machine;
 mod session;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use tokio_postgres::Config;
 
 use super::{Hardware, Session, Stack};
 use crate::fleet::Fleet;
+use machine::SimulatedMachine;
 use session::{SCHEMA, SqlSession};
 
 /// Larger than any message, so that no schedule depends on how long the driver's own names are.
@@ -95,7 +97,12 @@ impl Stack for SqlStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
         let Hardware { env, network, log, store, newborn } = hardware;
         let (secret, public_address) = (b"a secret".to_vec(), "rookery:5432".into());
-        let settings = Settings { secret, public_address, absent_seeds: Box::new(Vec::new) };
+        let settings = Settings {
+            secret,
+            public_address,
+            absent_seeds: Box::new(Vec::new),
+            machine: Arc::new(SimulatedMachine),
+        };
         let cutter = |request: &_| Ok(rookery_cutter::cut(request));
         let parts = Parts { env, network, log, store, newborn, settings, tls: None, cutter };
         let node = Arc::new(rookery_node::Node::assemble(parts).expect("memory does not fail"));

@@ -1,0 +1,193 @@
+//! Every partition's profile, kept up from the nodes' readings.
+//!
+//! A profile belongs to the partition and not to a node, so it survives moves. Those that have
+//! changed are written to the directory now and then, so it survives restarts but for a short gap.
+//!
+//! A meter times only statements. The gateway, the network, consensus and the store work for all
+//! tenants at once, so the whole fleet's processor time is shared out in proportion to what was
+//! timed. One factor for all nodes keeps a partition's cost the same wherever it is moved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rookery_layout::PartitionId;
+use rookery_packer::{Load, Profile, Second};
+use rookery_runtime::{Moment, NodeId};
+use rookery_transaction::Usage;
+
+use crate::api::{DatabaseProfile, PartitionProfile};
+use crate::directory::Office;
+use crate::directory::rows::Rows;
+use crate::machine::{Reading, Readings};
+use crate::{Error, Result, agent};
+
+const READING_PATIENCE: Duration = Duration::from_secs(1);
+const SAVE_PAUSE: Duration = Duration::from_secs(20);
+const PRESENT_SECONDS: f64 = 10.0;
+const PROFILES_PER_COMMIT_MAX: usize = 256;
+
+/// What a replica spends on an entry, before the fleet's factor is applied.
+const ENTRY_SECONDS: f64 = 10e-6;
+const ROW_SECONDS: f64 = 2e-6;
+const BYTE_SECONDS: f64 = 3e-9;
+const REPLICAS: f64 = 3.0;
+/// Past the upper bound the fleet is nearly idle, and what it spends is not its tenants' doing.
+const OVERHEAD: std::ops::RangeInclusive<f64> = 0.25..=6.0;
+/// What each round keeps of the earlier ones' sums.
+const MEMORY: f64 = 0.8;
+
+#[derive(Default)]
+pub struct Census {
+    partitions: BTreeMap<PartitionId, Counted>,
+    /// Every node has been asked for what happened up to here.
+    now: Second,
+    is_loaded: bool,
+    unsaved: BTreeSet<PartitionId>,
+    saved_at: Moment,
+    spent_seconds: f64,
+    timed_seconds: f64,
+}
+
+#[derive(Default)]
+struct Counted {
+    profile: Profile,
+    leader: Option<NodeId>,
+    /// Its transactions, and those that crossed partitions, at the last reading.
+    tally: Option<(u64, u64)>,
+}
+
+impl Census {
+    /// The time to ask profiles about.
+    pub fn now(&self) -> Second {
+        self.now
+    }
+
+    /// `None` for a partition that has yet to be measured.
+    pub fn profile(&self, partition: PartitionId) -> Option<&Profile> {
+        self.partitions.get(&partition).map(|counted| &counted.profile)
+    }
+
+    /// The node that was last seen to lead it.
+    pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
+        self.partitions.get(&partition)?.leader
+    }
+
+    fn count(&mut self, now: Second, nodes: Vec<(NodeId, Readings)>) {
+        (self.spent_seconds, self.timed_seconds) =
+            (self.spent_seconds * MEMORY, self.timed_seconds * MEMORY);
+        for (_, readings) in &nodes {
+            self.spent_seconds += readings.cpu_time.as_secs_f64();
+            for Reading { usage, .. } in &readings.partitions {
+                self.timed_seconds += usage.busy.as_secs_f64() + REPLICAS * replica_seconds(usage);
+            }
+        }
+        let overhead = self.spent_seconds / self.timed_seconds.max(f64::EPSILON);
+        let overhead = overhead.clamp(*OVERHEAD.start(), *OVERHEAD.end());
+        for (node, Readings { elapsed, partitions, .. }) in nodes {
+            for reading in partitions {
+                self.unsaved.insert(reading.partition);
+                let counted = self.partitions.entry(reading.partition).or_default();
+                counted.leader = Some(node);
+                counted.take(now, elapsed.as_secs_f64().max(1e-3), &reading, overhead);
+            }
+        }
+        self.now = now;
+    }
+}
+
+fn replica_seconds(usage: &Usage) -> f64 {
+    usage.entries as f64 * ENTRY_SECONDS
+        + usage.rows_written as f64 * ROW_SECONDS
+        + usage.log_bytes as f64 * BYTE_SECONDS
+}
+
+impl Counted {
+    fn take(&mut self, now: Second, seconds: f64, reading: &Reading, overhead: f64) {
+        let Reading { usage, tally, stored_bytes, working_set_bytes, .. } = *reading;
+        let tally = (tally.committed, tally.cross_partition);
+        let before = self.tally.replace(tally).unwrap_or(tally);
+        let (transactions, crossed) =
+            (tally.0.saturating_sub(before.0), tally.1.saturating_sub(before.1));
+        let profile = &mut self.profile;
+        profile.stored_bytes = stored_bytes;
+        profile.working_set_bytes = working_set_bytes.unwrap_or(profile.working_set_bytes);
+        if transactions > 0 {
+            let crossing = (crossed as f32 / transactions as f32).min(1.0);
+            profile.crossing += (crossing - profile.crossing) * (1.0 - MEMORY as f32);
+        }
+        let rate = |amount: f64| (amount / seconds) as f32;
+        let load = Load {
+            leader_cores: rate(usage.busy.as_secs_f64() * overhead),
+            replica_cores: rate(replica_seconds(&usage) * overhead),
+            transactions: rate(transactions as f64),
+            commits: rate(usage.entries as f64),
+            log_bytes: rate(usage.log_bytes as f64),
+            rows_written: rate(usage.rows_written as f64),
+        };
+        profile.record(now, seconds, load);
+    }
+}
+
+impl Office {
+    pub(super) async fn take_census(&self) -> Result<()> {
+        let (env, census) = (self.cluster().env(), &self.directory.census);
+        if !census.lock().is_loaded {
+            let profiles = Rows::snapshot(&self.leader)?.profiles().await?.into_iter();
+            let counted = |(id, profile)| (id, Counted { profile, ..Counted::default() });
+            let partitions = profiles.map(counted).collect();
+            *census.lock() = Census { partitions, is_loaded: true, ..Census::default() };
+        }
+        let now = Second(env.wall_clock().0 as f64 / 1e6);
+        let answers = self.agent().ask_all(&agent::Request::Readings, READING_PATIENCE).await;
+        let answers = answers.into_iter().filter_map(|(node, it)| Some((node.id, it.ok()?)));
+        census.lock().count(now, answers.collect());
+        if env.now() - census.lock().saved_at >= SAVE_PAUSE {
+            census.lock().saved_at = env.now();
+            self.save_profiles().await?;
+        }
+        Ok(())
+    }
+
+    pub(in crate::directory) fn profile(&self, name: &str) -> Result<DatabaseProfile> {
+        let record = self.agent().mirror.tenant(name).ok_or_else(|| Error::no_database(name))?;
+        let census = self.directory.census.lock();
+        let partitions = record.serving().filter_map(|partition| {
+            let (profile, leader) = (census.profile(partition.id)?, census.leader(partition.id));
+            Some(PartitionProfile {
+                id: partition.id.0,
+                leader: leader.map(|node| self.agent().name_of(node)),
+                stored_bytes: profile.stored_bytes,
+                working_set_bytes: profile.working_set_bytes,
+                now: profile.mean(census.now(), PRESENT_SECONDS),
+                peak: profile.peak(census.now()),
+            })
+        });
+        let held = record.is_held(self.cluster().env().wall_clock());
+        Ok(DatabaseProfile { held, partitions: partitions.collect() })
+    }
+
+    async fn save_profiles(&self) -> Result<()> {
+        let tenants = self.agent().mirror.tenants();
+        let known: BTreeSet<_> =
+            tenants.iter().flat_map(|record| &record.partitions).map(|it| it.id).collect();
+        let changed: Vec<_> = {
+            let Census { partitions, unsaved, now, .. } = &mut *self.directory.census.lock();
+            let before = |id: &PartitionId| known.last().is_some_and(|newest| id < newest);
+            partitions.retain(|id, counted| {
+                counted.profile.forget(*now);
+                // One that is newer than any in the mirror is not dropped, but yet to be heard of.
+                known.contains(id) || *id == PartitionId::DIRECTORY || !before(id)
+            });
+            let changed = std::mem::take(unsaved).into_iter().filter(|id| known.contains(id));
+            changed.filter_map(|id| Some((id, partitions.get(&id)?.profile.clone()))).collect()
+        };
+        for changed in changed.chunks(PROFILES_PER_COMMIT_MAX) {
+            let mut rows = Rows::locking(&self.leader).await?;
+            for (partition, profile) in changed {
+                rows.set_profile(*partition, profile).await?;
+            }
+            rows.commit().await?;
+        }
+        Ok(())
+    }
+}

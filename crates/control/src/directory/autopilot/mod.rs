@@ -1,0 +1,37 @@
+//! The task at the directory's leader that splits, merges and places tenants unasked.
+//!
+//! Each round it takes a `census` of what partitions have used, whether it is switched on or not.
+//! If it is on, it then decides, and writes what it did and why in its `logbook`. It only records
+//! the same orders as an operator would, and the steward carries them out. So a bad decision costs
+//! speed and never an answer, and nothing here need outlive a term.
+
+mod census;
+mod logbook;
+
+use std::time::Duration;
+
+use super::Office;
+use crate::Result;
+pub use census::Census;
+
+const ROUND_PAUSE: Duration = Duration::from_secs(2);
+
+impl Office {
+    /// Runs until the term ends.
+    pub(super) async fn fly(&self) {
+        loop {
+            self.cluster().env().sleep(ROUND_PAUSE).await;
+            if let Err(error) = self.autopilot_round().await {
+                tracing::debug!("the autopilot lost a round: {error}");
+            }
+        }
+    }
+
+    async fn autopilot_round(&self) -> Result<()> {
+        self.take_census().await?;
+        if !self.is_autopilot_on().await? {
+            return Ok(());
+        }
+        Ok(())
+    }
+}

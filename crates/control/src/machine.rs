@@ -1,0 +1,63 @@
+//! What a node tells the autopilot: the partitions that it leads and that did anything, and itself.
+
+use std::time::Duration;
+
+use rookery_layout::PartitionId;
+use rookery_runtime::Moment;
+use rookery_transaction::{Tally, Usage};
+use serde::{Deserialize, Serialize};
+
+use crate::agent::Agent;
+
+/// The computer that a node runs on.
+pub trait Machine: Send + Sync + 'static {
+    /// All the processor time that the node's process has used.
+    fn cpu_time(&self) -> Duration;
+}
+
+/// Whatever has changed since the node was last asked. If it is lost, profiles have a gap.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Readings {
+    pub elapsed: Duration,
+    pub cpu_time: Duration,
+    pub partitions: Vec<Reading>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub partition: PartitionId,
+    pub usage: Usage,
+    /// Since the partition was made.
+    pub tally: Tally,
+    pub stored_bytes: u64,
+    pub working_set_bytes: Option<u64>,
+}
+
+/// The clocks as they stood when the node was last asked.
+#[derive(Clone, Copy)]
+pub struct LastReading {
+    pub at: Moment,
+    pub cpu_time: Duration,
+}
+
+impl Agent {
+    pub fn readings(&self) -> Readings {
+        let now = LastReading { at: self.cluster.env().now(), cpu_time: self.machine.cpu_time() };
+        let last = std::mem::replace(&mut *self.last_reading.lock(), now);
+        let partitions = self.cluster.leaders().into_iter().filter_map(|leader| {
+            let (usage, state) = (leader.meter().read()?, leader.state());
+            Some(Reading {
+                partition: leader.partition(),
+                usage,
+                tally: leader.tally(),
+                stored_bytes: state.used_bytes(),
+                working_set_bytes: leader.meter().working_set_bytes(),
+            })
+        });
+        Readings {
+            elapsed: now.at - last.at,
+            cpu_time: now.cpu_time.saturating_sub(last.cpu_time),
+            partitions: partitions.collect(),
+        }
+    }
+}

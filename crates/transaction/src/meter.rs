@@ -1,0 +1,94 @@
+//! What one partition uses of the node that leads it.
+//!
+//! A meter is a few counters that only grow, and it ends with its leader, so a tenant that sleeps
+//! has none. Followers have none either: they write the same entries, and read nothing.
+
+use std::future::poll_fn;
+use std::ops::Sub;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rookery_runtime::Env;
+use serde::{Deserialize, Serialize};
+
+use crate::working_set::WorkingSet;
+
+#[derive(Default)]
+pub struct Meter {
+    busy_nanos: AtomicU64,
+    entries: AtomicU64,
+    log_bytes: AtomicU64,
+    rows_written: AtomicU64,
+    pub(crate) working_set: WorkingSet,
+    last_reading: Mutex<Option<Usage>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// How long its requests held a thread. Waiting for locks, peers or the disk does not count.
+    pub busy: Duration,
+    pub entries: u64,
+    pub log_bytes: u64,
+    pub rows_written: u64,
+}
+
+impl Meter {
+    /// Runs `work`, and counts the time for which it holds its thread.
+    pub async fn time<T>(&self, env: &dyn Env, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            let began = env.now();
+            let outcome = work.as_mut().poll(context);
+            self.busy_nanos.fetch_add((env.now() - began).as_nanos() as u64, Relaxed);
+            outcome
+        })
+        .await
+    }
+
+    /// Since the leader's term began.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            busy: Duration::from_nanos(self.busy_nanos.load(Relaxed)),
+            entries: self.entries.load(Relaxed),
+            log_bytes: self.log_bytes.load(Relaxed),
+            rows_written: self.rows_written.load(Relaxed),
+        }
+    }
+
+    /// What was used since the last call, if anything. The first call always has news: this leader.
+    pub fn read(&self) -> Option<Usage> {
+        let mut last = self.last_reading.lock();
+        let usage = self.usage();
+        let before = last.replace(usage);
+        (before != Some(usage)).then(|| usage - before.unwrap_or_default())
+    }
+
+    /// The cache that would hold what the partition reads again, once that is known.
+    pub fn working_set_bytes(&self) -> Option<u64> {
+        self.working_set.bytes()
+    }
+
+    pub(crate) fn count_entry(&self, bytes: usize) {
+        self.entries.fetch_add(1, Relaxed);
+        self.log_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub(crate) fn count_rows(&self, rows: usize) {
+        self.rows_written.fetch_add(rows as u64, Relaxed);
+    }
+}
+
+impl Sub for Usage {
+    type Output = Usage;
+
+    fn sub(self, earlier: Usage) -> Usage {
+        Usage {
+            busy: self.busy - earlier.busy,
+            entries: self.entries - earlier.entries,
+            log_bytes: self.log_bytes - earlier.log_bytes,
+            rows_written: self.rows_written - earlier.rows_written,
+        }
+    }
+}

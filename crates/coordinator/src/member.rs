@@ -15,7 +15,7 @@ use rookery_layout::{Account, LayoutVersion, PartitionId};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{LocalTransaction, Owner};
 
-use crate::op::{Answer, Op};
+use crate::op::{Answer, Mark, Op};
 use crate::participant::{Join, Request};
 use crate::site::Site;
 use crate::{Coordinator, SEARCH_MAX};
@@ -63,8 +63,10 @@ impl Member {
         Member { place, queue, queue_bytes, flight, touched, wrote, read, confirmed }
     }
 
+    /// Undoing a write counts as one: the member must hear of that too before it prepares.
     pub fn has_queued_writes(&self) -> bool {
-        self.queue_bytes > 0
+        let undoes = |op: &Op| matches!(op, Op::Mark(Mark::RollbackTo(_)));
+        self.queue_bytes > 0 || self.wrote && self.queue.iter().any(undoes)
     }
 
     pub fn note(&mut self, op: &Op) {

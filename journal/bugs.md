@@ -70,3 +70,12 @@ see `repair.md`. `a_disk_is_lost_again_at_every_stage_of_being_rebuilt` and
 `crates/cli/tests/protocol` hold PostgreSQL's answers for it.
 
 ## Since
+
+**`ROLLBACK TO` and then `COMMIT` committed the undone writes at other partitions.** Found by the
+simulator's `split` workload, in a fifth of its seeds. A rollback waits in each member's queue for the
+next request, and a prepare did not carry the queue. The flush before a commit now includes members that
+have a rollback queued. Story `rollback_reaches_every_partition`.
+
+**A partition that lost its founder at once was without a leader for ever.** Found by `kv` seed 29. The
+third voter had missed its invitation, and a node without a replica asked about one only when a leader
+spoke to it, so the second could never get its vote. It now asks a candidate too. Test `founder_is_lost`.

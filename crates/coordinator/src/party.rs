@@ -235,11 +235,10 @@ impl Party {
         self.members.iter().filter(|&(&it, member)| test(it, member)).map(|(&it, _)| it).collect()
     }
 
-    /// Sends the queued writes, so that all locks are held.
+    /// Sends what is queued, so that all locks are held, and each member has just what it is to commit.
     pub async fn flush(&mut self) -> kv::Result<()> {
-        self.broadcast(&self.members_that(|_, it| it.has_queued_writes()), Op::Flush)
-            .await
-            .map(drop)
+        let behind = self.members_that(|_, it| it.has_queued_writes() || it.has_queued_rollback());
+        self.broadcast(&behind, Op::Flush).await.map(drop)
     }
 
     /// Drops the queued writes of a statement that has failed, which could only wait or fail too.

@@ -124,6 +124,10 @@ impl RaftMessage {
             .contains(&self.kind)
     }
 
+    pub fn is_from_candidate(&self) -> bool {
+        self.kind == MessageType::MsgRequestPreVote.value()
+    }
+
     pub fn into_raft(self, from: u64, to: u64) -> Option<eraftpb::Message> {
         let entries = self.entries.into_iter().zip(self.log.index.checked_add(1)?..);
         let entries = entries.map(|((term, kind, data), index)| {

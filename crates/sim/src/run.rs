@@ -21,6 +21,8 @@ use crate::{stack, trace};
 const SETTLING: Duration = Duration::from_secs(2);
 /// How many of a tenant's latest transaction ids are asked about in the end.
 const IDS_AUDITED: usize = 30;
+/// Twice what the longest rounds can take, and less than outcomes are kept for.
+const LIFE_MAX: Duration = Duration::from_secs(3400);
 
 pub struct Report {
     /// What went wrong: an anomaly, a lack of progress, or a panic.
@@ -39,7 +41,9 @@ pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
     let (trace, _recording) = trace::record(&world, traced);
     let (outside, crowd) = populate(&world, Scenario::draw(workload, &world.dice));
     let verdict = catch_unwind(AssertUnwindSafe(|| {
-        world.block_on(&outside, live(crowd.clone()));
+        let (timer, life) = (crowd.fleet.outside.clone(), live(crowd.clone()));
+        let lived = world.block_on(&outside, async move { timer.timeout(LIFE_MAX, life).await });
+        lived.expect("no progress: the run did not end");
         let history = &crowd.ledger().history;
         history.check().map_err(|anomaly| history.explain(&anomaly))
     }));

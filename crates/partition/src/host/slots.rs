@@ -151,6 +151,14 @@ impl Host {
                 self.recall.consult(partition, from);
                 self.due.recall = self.out.now;
             }
+            // The leader that would have brought us in may be gone, and our vote needed to replace it.
+            (
+                Input::Message(from, ReplicaMessage::Raft(message)),
+                None | Some(Standing::Removed),
+            ) if message.is_from_candidate() && !self.recall.is_open(partition) => {
+                self.recall.consult(partition, from);
+                self.turn_away(partition, Input::Message(from, ReplicaMessage::Raft(message)));
+            }
             (input, _) if self.recall.is_open(partition) => self.turn_away(partition, input),
             (input, Some(Standing::Member)) => self.deliver_to_member(partition, input),
             (input, _) => self.deliver_to_stranger(partition, input),

@@ -41,10 +41,12 @@ enum Command {
     Read(Key, #[arg(key = "via")] usize, #[arg(key = "list", optional)] usize),
     /// What became of a transaction that has drawn an id.
     Ask(String, #[arg(key = "via")] usize),
-    /// These seven are the steps of a named transaction.
+    /// These nine are the steps of a named transaction.
     Begin(String, #[arg(key = "via")] usize),
     Get(String, Key),
     Put(String, Key, Mark, #[arg(key = "list", optional)] usize),
+    Savepoint(String),
+    RollBack(String),
     DrawId(String),
     Claim(String, u32),
     /// Sends the commit, and goes on.
@@ -133,6 +135,12 @@ impl Stage {
         client
     }
 
+    /// Takes a step whose answer says nothing, unless it fails.
+    async fn quietly(&mut self, name: &str, step: Step) -> String {
+        let answer = self.open.get_mut(name).unwrap().1.step(step).await;
+        answer.map_or_else(|failure| tell(Err(failure)), |_| String::new())
+    }
+
     async fn play(&mut self, command: Command) -> String {
         let get = |key, list| Step::Get { key, lists: [list == 0, list == 1] };
         let append = |key, list, mark| Step::Append { key, list, mark };
@@ -151,11 +159,9 @@ impl Stage {
                 self.ids.insert(name, Step::AskStatus { attempt: *attempt, id });
                 String::new()
             }
-            Command::Claim(name, key) => {
-                let claimed =
-                    self.open.get_mut(&name).unwrap().1.step(Step::ClaimIdempotencyKey(key)).await;
-                claimed.map_or_else(|failure| tell(Err(failure)), |_| String::new())
-            }
+            Command::Claim(name, key) => self.quietly(&name, Step::ClaimIdempotencyKey(key)).await,
+            Command::Savepoint(name) => self.quietly(&name, Step::Savepoint).await,
+            Command::RollBack(name) => self.quietly(&name, Step::RollBack).await,
             Command::Get(name, key) => {
                 tell(self.open.get_mut(&name).unwrap().1.step(get(key, 0)).await)
             }
@@ -348,4 +354,5 @@ stories! {
     reader_gives_way
     two_columns_of_one_row
     outcomes_survive_moves
+    rollback_reaches_every_partition
 }

@@ -142,7 +142,8 @@ struct Schedule {
     arrivals: Option<Mutex<Arrivals>>,
 }
 
-struct Arrivals {
+/// The moments at which an open loop's requests are due.
+pub struct Arrivals {
     per_second: f64,
     last: Instant,
     random: SmallRng,
@@ -150,12 +151,8 @@ struct Arrivals {
 
 impl Schedule {
     fn new(load: Load) -> Schedule {
-        let now = Instant::now();
-        let start = now + Duration::from_secs(load.warmup_seconds);
-        let arrivals = load.rate.map(|rate| {
-            let random = SmallRng::seed_from_u64(load.seed);
-            Mutex::new(Arrivals { per_second: rate.into(), last: now, random })
-        });
+        let start = Instant::now() + Duration::from_secs(load.warmup_seconds);
+        let arrivals = load.rate.map(|rate| Mutex::new(Arrivals::new(rate, load.seed)));
         Schedule { start, end: start + Duration::from_secs(load.seconds), arrivals }
     }
 
@@ -184,7 +181,12 @@ impl Schedule {
 }
 
 impl Arrivals {
-    fn draw(&mut self) -> Instant {
+    pub fn new(per_second: u32, seed: u64) -> Arrivals {
+        let random = SmallRng::seed_from_u64(seed);
+        Arrivals { per_second: per_second.into(), last: Instant::now(), random }
+    }
+
+    pub fn draw(&mut self) -> Instant {
         let gap_seconds = -(1.0 - self.random.random::<f64>()).ln() / self.per_second;
         self.last += Duration::from_secs_f64(gap_seconds);
         self.last

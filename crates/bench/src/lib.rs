@@ -9,12 +9,14 @@
 //! never do, since they depend on the machine.
 
 pub mod chaos;
+pub mod commits;
 pub mod database;
 pub mod driver;
 pub mod failover;
 pub mod fleet;
 pub mod latency;
 pub mod local;
+pub mod moves;
 pub mod pgbench;
 pub mod process;
 pub mod report;

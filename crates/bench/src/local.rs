@@ -85,6 +85,20 @@ impl LocalCluster {
         Ok(serde_json::from_slice(&printed.with_context(|| format!("rookery {words}"))?)?)
     }
 
+    /// Gives a tenant a declared layout, and waits until its rows have moved.
+    pub async fn split(
+        &self,
+        status: &Status,
+        name: &str,
+        partitions: usize,
+        layout: &serde_json::Value,
+    ) -> Result<serde_json::Value> {
+        let file = tempfile::NamedTempFile::new()?;
+        serde_json::to_writer(&file, layout)?;
+        let how = format!("--partitions {partitions} --layout {}", file.path().display());
+        self.operate(status, &format!("db split {name} {how} --wait")).await
+    }
+
     async fn local(&self, arguments: &[&str]) -> Result<Vec<u8>> {
         let mut command = Command::new(self.rookery.path()?);
         let printed =

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rookery_bench::report::Format;
-use rookery_bench::{chaos, failover, fleet, pgbench, tenants, tpcc};
+use rookery_bench::{chaos, commits, failover, fleet, moves, pgbench, tenants, tpcc};
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
 #[derive(Parser)]
@@ -32,6 +32,10 @@ enum Command {
     Fleet(Box<fleet::Options>),
     /// Kill a local cluster's leader under load, and then all its nodes.
     Failover(failover::Options),
+    /// Split, cut again, move and merge a tenant that is under a steady load.
+    Moves(moves::Options),
+    /// What a commit at two partitions costs, beside one at a single partition.
+    Commits(commits::Options),
     /// Record what clients are told while faults strike, and hold it against every promise.
     Chaos(chaos::Options),
 }
@@ -56,6 +60,8 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Tenants(options) => format.publish(&tenants::run(options).await?),
         Command::Fleet(options) => fleet::run(*options, format).await,
         Command::Chaos(options) => format.publish(&chaos::run(options).await?),
+        Command::Moves(options) => format.publish(&moves::run(options).await?),
+        Command::Commits(options) => format.publish(&commits::run(options).await?),
         Command::Failover(options) => format.publish(&failover::run(options).await?),
     }
 }

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use rookery_cluster::{Cluster, LeaderService};
+use rookery_cluster::{Cluster, LeaderService, Pace};
 use rookery_coordinator::Coordinator;
 use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
 use rookery_transaction::{Leader, Resolution};
@@ -46,6 +46,7 @@ pub struct Backend {
     env: SharedEnv,
     coordinator: Arc<Coordinator>,
     shelf: Arc<Shelf>,
+    pace: Arc<Pace>,
     network: SharedNetwork,
     traces: Arc<Traces>,
     /// Locked while it runs, so that a node makes one cut at a time.
@@ -58,9 +59,10 @@ impl Backend {
         coordinator.evaluate_with(rookery_sql::evaluate_fragment);
         let env = cluster.env().clone();
         let (shelf, traces) = (Shelf::new(env.clone()), Traces::new(env.clone()));
-        let network = cluster.network().clone();
+        let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
-        let backend = Backend { env, coordinator, shelf, network, traces, cutter: cutter.into() };
+        let backend =
+            Backend { env, coordinator, shelf, pace, network, traces, cutter: cutter.into() };
         cluster.serve(ServiceId::Backend, Arc::new(backend));
     }
 }
@@ -71,7 +73,11 @@ impl LeaderService for Backend {
         let mut reply = Vec::new();
         match format::decode::<Request<Action<Step>>>(&request) {
             Ok(Request { account, action }) => match action {
-                Action::Step(step) => reply = self.step(leader, caller.link, account, step).await,
+                Action::Step(step) => {
+                    let began = self.env.now();
+                    reply = self.step(leader, caller.link, account, step).await;
+                    self.pace.observe(self.env.now() - began);
+                }
                 Action::Cancel(step) => self.shelf.cancel(step),
                 Action::Rollback(transaction) => drop(self.shelf.take(transaction)),
                 Action::ResolveLayout(declaration, partitions) => {

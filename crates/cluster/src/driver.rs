@@ -64,6 +64,7 @@ async fn tick(cluster: Arc<Cluster>) {
     for ticks in 1_u64.. {
         let linked = cluster.network.linked().iter().map(|node| node.id).collect();
         cluster.tell(Event::Tick { linked });
+        cluster.pace.review(cluster.env.now());
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
             let now = cluster.env.now();
             cluster.leaders.read().values().for_each(|leader| leader.tend(now));
@@ -82,7 +83,10 @@ impl Cluster {
             Effect::Send { to, envelope } => {
                 self.network.send(to, ServiceId::Replication, format::encode(&envelope).into());
             }
-            Effect::Run(job) => self.run(job, disk.clone()),
+            Effect::Run(job) => match job.copied_bytes() {
+                Some(bytes) => self.run_paced(job, bytes, disk.clone()),
+                None => self.run(job, disk.clone()),
+            },
             Effect::Leading { partition, term, state } => {
                 let (env, store, host) =
                     (self.env.clone(), disk.store.clone(), self.events.clone());
@@ -111,6 +115,14 @@ impl Cluster {
             Ok(done) => cluster.tell(Event::Done(done)),
             Err(error) => cluster.fail(error),
         }));
+    }
+
+    fn run_paced(self: &Arc<Self>, job: Job, bytes: usize, disk: Disk) {
+        let cluster = self.clone();
+        self.env.spawn(async move {
+            cluster.rest_after_copying(cluster.env.now(), bytes).await;
+            cluster.run(job, disk);
+        });
     }
 
     fn leading(&self, partition: PartitionId) -> Arc<Leader> {

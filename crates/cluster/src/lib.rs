@@ -2,12 +2,14 @@
 //!
 //! The `driver` is the thin shell around the `partition` crate's state machine: one task that feeds
 //! it events and carries out its effects. The `router` finds a partition's leader, wherever it is,
-//! and the `door` on that node lets the request in once the leader is awake.
+//! and the `door` on that node lets the request in once the leader is awake. Copies keep to the
+//! node's `pace`.
 //!
 //! It knows nothing of what requests mean, and reaches the world only through `Env` and `Network`.
 
 mod door;
 mod driver;
+mod pace;
 mod reshape;
 mod router;
 
@@ -18,12 +20,13 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rookery_layout::PartitionId;
 use rookery_partition::Event;
-use rookery_runtime::{NodeId, ServiceId, SharedEnv, SharedNetwork};
+use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Store};
 use rookery_transaction::Leader;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 pub use door::LeaderService;
+pub use pace::Pace;
 pub use rookery_partition::Status;
 pub use router::RouteError;
 
@@ -42,6 +45,7 @@ pub struct Cluster {
     /// Requests that wait at this node for a partition's leader to be known.
     waiting: Mutex<BTreeMap<PartitionId, Vec<oneshot::Sender<door::Found>>>>,
     routes: router::Routes,
+    pace: Arc<Pace>,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
@@ -66,6 +70,7 @@ impl Cluster {
             leaders: RwLock::default(),
             waiting: Mutex::default(),
             routes: router::Routes::default(),
+            pace: Arc::default(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
@@ -81,6 +86,18 @@ impl Cluster {
 
     pub fn network(&self) -> &SharedNetwork {
         &self.network
+    }
+
+    pub fn pace(&self) -> &Arc<Pace> {
+        &self.pace
+    }
+
+    /// Waits until the node may copy more, after copying `bytes` since `began`.
+    pub async fn rest_after_copying(&self, began: Moment, bytes: usize) {
+        let rest = self.pace.charge(began, bytes) - self.env.now();
+        if !rest.is_zero() {
+            self.env.sleep(rest).await;
+        }
     }
 
     /// Erases this node's replica for good, because its tenant was dropped.

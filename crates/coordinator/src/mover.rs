@@ -4,13 +4,16 @@
 //! row has one owner (R5), and there is nothing to catch up on or clean up afterwards. It takes only
 //! the locks that are free, so it can be in no deadlock. A row that is in use is then waited for by
 //! itself, with nothing else held.
+//!
+//! *Strays* are looked for without locks. Where the key of a row that stays shows that a whole family
+//! or range stays with it, the search jumps over that, so it reads little more than what moves.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Pair, Scan, Sees, Transaction};
-use rookery_layout::{LayoutVersion, PartitionId};
+use rookery_layout::{Destination, LayoutVersion, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::Coordinator;
@@ -19,19 +22,33 @@ use crate::party::Party;
 use crate::site::Site;
 
 /// A batch holds its locks for about one commit, so it is kept to what is quick to write.
-const BATCH_ROWS: usize = 400;
-const BATCH_BYTES: usize = 200 << 10;
-const ROWS_SEEN_MAX: u64 = 4096;
+const BATCH_BYTES: usize = 256 << 10;
+/// What carrying a row costs besides its bytes, and what it costs to read one that stays.
+const ROW_OVERHEAD_BYTES: usize = 256;
+const ROW_READ_BYTES: usize = 32;
+/// Rows are read a page at a time. Pages are small where there is much to jump over.
+const PAGE_ROWS: std::ops::Range<usize> = 2..128;
 /// A busy row is waited for this long at the source, where the wait holds up those behind it.
 const SOURCE_WAIT_MAX: Duration = Duration::from_millis(100);
 /// And this long at its destination, which ends a deadlock before a tenant's transaction pays for it.
 const DESTINATION_WAIT_MAX: Duration = Duration::from_millis(10);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Moved {
-    pub rows_seen: u64,
+    pub rows_read: u64,
+    pub strays: u64,
     /// No row before this is out of place here. `None` means none at all.
     pub resume_at: Option<Vec<u8>>,
+}
+
+/// The strays of one page, in order, each with its destination.
+type Page = Vec<(Pair, PartitionId)>;
+
+#[derive(Default)]
+struct Batch {
+    moved: Moved,
+    pages: Vec<Page>,
+    cost_bytes: usize,
 }
 
 impl Coordinator {
@@ -42,7 +59,7 @@ impl Coordinator {
         index: IndexId,
         start: Vec<u8>,
     ) -> kv::Result<Moved> {
-        let (began, in_use) = (self.env.now(), site.is_in_use());
+        let began = self.env.now();
         let begin = async || {
             let party = self.own_party(site).await?;
             if party.layout.version == version {
@@ -51,116 +68,152 @@ impl Coordinator {
                 Err(kv::Error::StaleLayout)
             }
         };
-        let (mut moved, busy) =
-            begin().await?.party.lock().await.move_free_rows(index, start).await?;
-        if let Some(key) = busy {
-            begin().await?.party.lock().await.move_busy_row(index, &key).await?;
-            moved.resume_at = Some(KeyRange::successor(&key));
+        let (mut moved, cost_bytes, busy) = {
+            let cell = begin().await?;
+            let mut party = cell.party.lock().await;
+            let Batch { moved, pages, cost_bytes } = party.find_strays(index, start).await?;
+            (moved, cost_bytes, party.move_free_rows(index, pages).await?)
+        };
+        // One lock may be in the way of them all, so the rest get another chance to go together.
+        if let Some(key) = busy.first() {
+            let carried = begin().await?.party.lock().await.move_busy_row(index, key).await;
+            moved.resume_at = busy.get(usize::from(carried.is_ok())).cloned().or(moved.resume_at);
         }
-        // The tenant's own work gets the partition at least half of the time.
-        if in_use {
-            self.env.sleep(self.env.now() - began).await;
-        }
+        self.cluster.rest_after_copying(began, cost_bytes).await;
         Ok(moved)
     }
 }
 
 impl Party {
-    /// Also returns the first row that is out of place and could not be had.
+    async fn find_strays(&mut self, index: IndexId, start: Vec<u8>) -> kv::Result<Batch> {
+        let (mut batch, mut rest) = (Batch::default(), KeyRange { start, end: None });
+        let (layout, here, mut page_rows) = (self.layout.clone(), self.anchor(), PAGE_ROWS.start);
+        while !rest.is_empty() && batch.cost_bytes < BATCH_BYTES {
+            let rows = self.glance(index, &mut rest, page_rows).await?;
+            let destinations = self.destinations(index, &rows).await?;
+            batch.moved.rows_read += rows.len() as u64;
+            batch.cost_bytes += rows.len() * ROW_READ_BYTES;
+            page_rows = (page_rows * 2).min(PAGE_ROWS.end);
+            if !rest.is_empty()
+                && destinations.last() == Some(&here)
+                && let Some(staying) = layout.scheme.stretch(index, &rows[rows.len() - 1].0)
+            {
+                if staying.contains(&rows[(rows.len() - 1) / 2].0) {
+                    page_rows = PAGE_ROWS.start;
+                }
+                rest = staying.end.map_or(KeyRange::EMPTY, |start| KeyRange { start, end: None });
+            }
+            let page: Page = rows.into_iter().zip(destinations).filter(|it| it.1 != here).collect();
+            let cost = |((key, row), _): &(Pair, _)| key.len() + row.len() + ROW_OVERHEAD_BYTES;
+            batch.cost_bytes += page.iter().map(cost).sum::<usize>();
+            batch.moved.strays += page.len() as u64;
+            batch.pages.extend((!page.is_empty()).then_some(page));
+        }
+        batch.moved.resume_at = (!rest.is_empty()).then_some(rest.start);
+        Ok(batch)
+    }
+
+    /// Takes the first rows off `range`, as they are now.
+    async fn glance(
+        &mut self,
+        index: IndexId,
+        range: &mut KeyRange,
+        rows_max: usize,
+    ) -> kv::Result<Vec<Pair>> {
+        let (direction, access, sees) = (Direction::Forward, Access::UNLOCKED, Sees::Everything);
+        let limit = Some(rows_max);
+        let mut scan = Scan { index, range: range.clone(), direction, access, sees, limit };
+        let rows = self.here()?.scan(&mut scan).await?;
+        *range = scan.range;
+        Ok(rows)
+    }
+
+    /// Where each of the rows belongs. Children of one parent tend to come one after another.
+    async fn destinations(
+        &mut self,
+        index: IndexId,
+        rows: &[Pair],
+    ) -> kv::Result<Vec<PartitionId>> {
+        let (mut partitions, mut last) = (Vec::new(), None::<(Destination, PartitionId)>);
+        for (key, row) in rows {
+            let destination = self.layout.scheme.destination(index, key, row);
+            let partition = match last {
+                Some((known, partition)) if known == destination => partition,
+                _ => self.destination(destination.clone()).await?[0],
+            };
+            last = Some((destination, partition));
+            partitions.push(partition);
+        }
+        Ok(partitions)
+    }
+
+    /// Commits, and returns the keys of the strays that could not be had, in order.
     async fn move_free_rows(
         &mut self,
         index: IndexId,
-        start: Vec<u8>,
-    ) -> kv::Result<(Moved, Option<Vec<u8>>)> {
-        let (moved, strays) = self.find_strays(index, start).await?;
+        pages: Vec<Page>,
+    ) -> kv::Result<Vec<Vec<u8>>> {
         let (mut loads, mut busy) = (BTreeMap::<PartitionId, Vec<Pair>>::new(), Vec::new());
-        for (key, seen, destination) in strays {
-            let here = self.here()?;
-            let free = here.try_lock(index, &key, Access::EXCLUSIVE).await?;
-            if free
-                && here.get(index, &key, Access::EXCLUSIVE, Sees::Everything).await?.as_ref()
-                    == Some(&seen)
-            {
-                loads.entry(destination).or_default().push((key, seen));
-            } else {
-                busy.push(key);
+        for page in pages {
+            let held = self.hold(index, &page).await?;
+            for ((pair, destination), held) in page.into_iter().zip(held) {
+                match held {
+                    true => loads.entry(destination).or_default().push(pair),
+                    false => busy.push(pair.0),
+                }
             }
         }
         let ops =
             loads.iter().map(|(&partition, rows)| (partition, Op::Adopt(index, rows.clone())));
-        for (rows, answer) in loads.values().zip(self.call_each(ops.collect()).await?) {
+        let answers = self.call_each(ops.collect()).await?;
+        for (rows, answer) in loads.into_values().zip(answers) {
             let Answer::Flags(adopted) = answer else { unreachable!("it says which it adopted") };
-            for ((key, row), adopted) in rows.iter().zip(adopted) {
+            for ((key, row), adopted) in rows.into_iter().zip(adopted) {
                 match adopted {
                     true => self.remove(index, key, row).await?,
-                    false => busy.push(key.clone()),
+                    false => busy.push(key),
                 }
             }
         }
         self.commit(None).await?;
-        Ok((moved, busy.into_iter().min()))
+        busy.sort_unstable();
+        Ok(busy)
     }
 
-    /// The next rows that are out of place, each with its key and its destination.
-    async fn find_strays(
-        &mut self,
-        index: IndexId,
-        start: Vec<u8>,
-    ) -> kv::Result<(Moved, Vec<(Vec<u8>, Vec<u8>, PartitionId)>)> {
-        let (range, access, sees) =
-            (KeyRange { start, end: None }, Access::UNLOCKED, Sees::Everything);
-        let mut scan =
-            Scan { index, range, direction: Direction::Forward, access, sees, limit: None };
-        let (mut strays, mut bytes, mut rows_seen) = (Vec::new(), 0, 0);
-        while !scan.range.is_empty() {
-            for (key, row) in self.here()?.scan(&mut scan).await? {
-                if strays.len() >= BATCH_ROWS || bytes >= BATCH_BYTES || rows_seen >= ROWS_SEEN_MAX
-                {
-                    return Ok((Moved { rows_seen, resume_at: Some(key) }, strays));
-                }
-                rows_seen += 1;
-                if let Some(destination) = self.stray_to(index, &key, &row).await? {
-                    bytes += key.len() + row.len();
-                    strays.push((key, row, destination));
-                }
-            }
+    /// Locks those of a page's strays that are free, and says which of them are still as they were.
+    async fn hold(&mut self, index: IndexId, page: &Page) -> kv::Result<Vec<bool>> {
+        let mut held = Vec::new();
+        for ((key, _), _) in page {
+            held.push(self.here()?.try_lock(index, key, Access::EXCLUSIVE).await?);
         }
-        Ok((Moved { rows_seen, resume_at: None }, strays))
+        let end = Some(KeyRange::successor(&page[page.len() - 1].0.0));
+        let (mut span, mut now) = (KeyRange { start: page[0].0.0.clone(), end }, Vec::new());
+        // Rows that were put between them meanwhile may crowd some out. Those count as busy.
+        while !span.is_empty() && now.len() <= PAGE_ROWS.end {
+            now.extend(self.glance(index, &mut span, 2 * PAGE_ROWS.end).await?);
+        }
+        let is_unchanged = |pair| now.binary_search(pair).is_ok();
+        Ok(page.iter().zip(held).map(|((pair, _), held)| held && is_unchanged(pair)).collect())
     }
 
     async fn move_busy_row(&mut self, index: IndexId, key: &[u8]) -> kv::Result<()> {
         self.mark(Mark::LockTimeout(Some(SOURCE_WAIT_MAX)));
         let row = self.here()?.get(index, key, Access::EXCLUSIVE, Sees::Everything).await?;
         if let Some(row) = row
-            && let Some(destination) = self.stray_to(index, key, &row).await?
+            && let pair = [(key.to_vec(), row)]
+            && let destination = self.destinations(index, &pair).await?[0]
+            && destination != self.anchor()
         {
+            let [(key, row)] = pair;
             self.mark(Mark::LockTimeout(Some(DESTINATION_WAIT_MAX)));
-            self.call(
-                destination,
-                Op::Insert { index, key: key.to_vec().into(), row: row.clone().into() },
-            )
-            .await?;
-            self.remove(index, key, &row).await?;
+            let insert = Op::Insert { index, key: key.clone().into(), row: row.clone().into() };
+            self.call(destination, insert).await?;
+            self.remove(index, key, row).await?;
         }
         self.commit(None).await
     }
 
-    /// Where a row belongs, if that is not here.
-    async fn stray_to(
-        &mut self,
-        index: IndexId,
-        key: &[u8],
-        row: &[u8],
-    ) -> kv::Result<Option<PartitionId>> {
-        let destination = self.destination(self.layout.scheme.destination(index, key, row)).await?;
-        Ok(Some(destination[0]).filter(|&partition| partition != self.anchor()))
-    }
-
-    async fn remove(&mut self, index: IndexId, key: &[u8], row: &[u8]) -> kv::Result<()> {
-        self.post(
-            self.anchor(),
-            Op::Delete { index, key: key.to_vec().into(), old: row.to_vec().into() },
-        )
-        .await
+    async fn remove(&mut self, index: IndexId, key: Vec<u8>, row: Vec<u8>) -> kv::Result<()> {
+        self.post(self.anchor(), Op::Delete { index, key: key.into(), old: row.into() }).await
     }
 }

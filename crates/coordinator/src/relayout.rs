@@ -11,7 +11,7 @@
 //! All that must survive a crash is in the layout and the rows. Whoever leads the home picks up from
 //! there when it is next asked, and finds the rows that have moved already gone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ const MOVE_RETRY: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub done: bool,
-    /// Rows looked at, out of about `rows`, since the home's present leader took the move up.
+    /// Rows dealt with, out of about `rows`, since the home's present leader took the move up.
     pub rows_seen: u64,
     pub rows: u64,
 }
@@ -96,7 +96,7 @@ impl Coordinator {
         target: &Scheme,
         order: u64,
     ) -> kv::Result<()> {
-        let mut emptied = None;
+        let (mut begun, mut emptied) = (None, None);
         loop {
             let cell = self.own_party(site).await?.enrol();
             let mut party = cell.party.lock().await;
@@ -104,11 +104,11 @@ impl Coordinator {
             party.terms.version = None;
             match &layout.leaving {
                 None if layout.scheme == *target || layout.order > order => return Ok(()),
-                None => party.begin_move(target.clone(), order).await?,
+                None => begun = Some(party.begin_move(target.clone(), order).await?),
                 Some(_) if emptied == Some(layout.version) => party.end_move().await?,
-                Some(leaving) => {
+                Some(_) => {
                     party.disband(kv::Error::StaleLayout);
-                    self.move_rows(site, &layout, leaving).await?;
+                    self.move_rows(site, &layout, begun == Some(layout.version)).await?;
                     emptied = Some(layout.version);
                 }
             }
@@ -124,23 +124,40 @@ impl Coordinator {
     }
 
     /// One pass is enough, because rows only ever leave a place where they do not belong.
-    async fn move_rows(&self, site: &Site, layout: &Layout, leaving: &Scheme) -> kv::Result<()> {
-        let mut work: BTreeMap<_, Vec<PartitionId>> = BTreeMap::new();
-        for &source in &leaving.partitions {
-            let report: PartitionReport = self.ask(source, &Request::Report).await?;
+    /// `from_start` says that no row can have moved before this pass.
+    async fn move_rows(&self, site: &Site, layout: &Layout, from_start: bool) -> kv::Result<()> {
+        let (scheme, leaving) = (&layout.scheme, layout.leaving.as_ref().expect("it is moving"));
+        let mut work: BTreeMap<_, Vec<Source>> = BTreeMap::new();
+        for &partition in &leaving.partitions {
+            let report: PartitionReport = self.ask(partition, &Request::Report).await?;
             for (index, size) in report.sizes {
-                if !layout.is_copied(index) && !layout.scheme.places_alike(leaving, index) {
-                    site.pursuit.lock().progress.rows += size.rows.max(0) as u64;
-                    work.entry((layout.scheme.depth(index), index)).or_default().push(source);
+                if !layout.is_copied(index) && !scheme.places_alike(leaving, index) {
+                    let source = Source { partition, index, rows: size.rows.max(0) as u64 };
+                    site.pursuit.lock().progress.rows += source.rows;
+                    work.entry((scheme.depth(index), index)).or_default().push(source);
                 }
             }
         }
+        let (mut intact, mut rows_read) = (BTreeSet::new(), 0);
         for ((_, index), sources) in work {
-            try_join_all(
-                sources.into_iter().map(|source| self.empty(site, layout.version, source, index)),
-            )
-            .await?;
+            // Rows that go with others have no reason to leave where none of those did.
+            let placement = scheme.placement(index);
+            let parent = placement.follows().filter(|_| placement == leaving.placement(index));
+            let passes = sources.iter().map(async |source| {
+                if parent.is_some_and(|parent| intact.contains(&(source.partition, parent))) {
+                    site.pursuit.lock().progress.rows_seen += source.rows;
+                    return Ok(Pass::default());
+                }
+                self.empty(site, layout.version, source).await
+            });
+            for (source, pass) in sources.iter().zip(try_join_all(passes).await?) {
+                rows_read += pass.rows_read;
+                if from_start && !pass.lost_rows && scheme.partitions.contains(&source.partition) {
+                    intact.insert((source.partition, index));
+                }
+            }
         }
+        tracing::info!(home = %layout.home(), rows_read, "every row is in its place");
         Ok(())
     }
 
@@ -148,23 +165,42 @@ impl Coordinator {
         &self,
         site: &Site,
         version: LayoutVersion,
-        source: PartitionId,
-        index: IndexId,
-    ) -> kv::Result<()> {
-        let mut next = Some(Vec::new());
+        source: &Source,
+    ) -> kv::Result<Pass> {
+        let Source { partition, index, rows } = *source;
+        let (mut next, mut pass, mut counted) = (Some(Vec::new()), Pass::default(), 0);
         while let Some(start) = next.clone() {
-            match self.ask(source, &Request::Move { version, index, start }).await {
-                Ok(Moved { rows_seen, resume_at }) => {
-                    let progress = &mut site.pursuit.lock().progress;
-                    progress.rows_seen = (progress.rows_seen + rows_seen).min(progress.rows);
-                    next = resume_at;
+            match self.ask(partition, &Request::Move { version, index, start }).await {
+                Ok(Moved { rows_read, strays, resume_at }) => {
+                    (pass.rows_read, next) = (pass.rows_read + rows_read, resume_at);
+                    pass.lost_rows |= strays > 0;
+                    let seen = if next.is_some() { pass.rows_read.min(rows) } else { rows };
+                    site.pursuit.lock().progress.rows_seen += seen - counted;
+                    counted = seen;
                 }
                 Err(error) if site.leader.is_deposed() => return Err(error),
-                Err(_) => self.env.sleep(MOVE_RETRY).await,
+                Err(_) => {
+                    pass.lost_rows = true;
+                    self.env.sleep(MOVE_RETRY).await;
+                }
             }
         }
-        Ok(())
+        Ok(pass)
     }
+}
+
+/// One index at one partition, which may have rows that belong elsewhere.
+struct Source {
+    partition: PartitionId,
+    index: IndexId,
+    rows: u64,
+}
+
+#[derive(Default)]
+struct Pass {
+    rows_read: u64,
+    /// Or may have: a batch that failed can still have committed.
+    lost_rows: bool,
 }
 
 fn copied(scheme: &Scheme) -> Vec<IndexId> {
@@ -173,9 +209,8 @@ fn copied(scheme: &Scheme) -> Vec<IndexId> {
 }
 
 impl Party {
-    async fn begin_move(&mut self, scheme: Scheme, order: u64) -> kv::Result<()> {
+    async fn begin_move(&mut self, scheme: Scheme, order: u64) -> kv::Result<LayoutVersion> {
         let old = self.layout.clone();
-
         let (mut leaving, mut uncopied) = (old.scheme.clone(), copied(&old.scheme));
         uncopied.retain(|&index| *scheme.placement(index) != Placement::Copied);
         leaving.placements.extend(uncopied.iter().map(|&index| (index, Placement::Whole(Slot(0)))));
@@ -194,7 +229,7 @@ impl Party {
             }
         }
         self.broadcast(&new.partitions(), Op::SetLayout(Box::new(new))).await?;
-        self.commit(None).await
+        self.commit(None).await.map(|()| version)
     }
 
     /// Gives every one of `all` the rows of `index` that it lacks. Its writers wait meanwhile.

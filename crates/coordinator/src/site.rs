@@ -82,11 +82,6 @@ impl Site {
         }
     }
 
-    /// Whether the tenant has had transactions here lately.
-    pub fn is_in_use(&self) -> bool {
-        self.anchoring.load(Ordering::Relaxed) || !self.guests.lock().is_empty()
-    }
-
     /// An index's size over the whole tenant, roughly.
     pub fn size(&self, index: IndexId) -> IndexSize {
         let own = self.leader.state().sizes.get(&index).copied().unwrap_or_default();

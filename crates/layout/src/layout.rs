@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rookery_kv::{IndexId, KeyRange, cells};
+use rookery_value::key::Order;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
@@ -139,6 +140,21 @@ impl Scheme {
             _ => self.slot_of_key(index, locator)?,
         };
         Some(self.partitions[usize::from(slot.0)])
+    }
+
+    /// Keys around `key` that are known to belong where it does, without a look at their rows.
+    pub fn stretch(&self, index: IndexId, key: &[u8]) -> Option<KeyRange> {
+        match self.placement(index) {
+            Placement::Whole(_) => Some(KeyRange::ALL),
+            Placement::ByKey { fields, family, map } => {
+                let (name, length) = family_of_key(fields, family, key)?;
+                let keys_sort_as_families = family.iter().copied().eq(0..fields.len())
+                    && fields.iter().all(|field| field.order == Order::ASCENDING);
+                let range = self.maps[*map].range_of(&name).filter(|_| keys_sort_as_families);
+                Some(range.unwrap_or_else(|| KeyRange::prefixed(&key[..length])))
+            }
+            _ => None,
+        }
     }
 
     /// Whether every row of `index` that is in place under `other` is in place under this scheme.

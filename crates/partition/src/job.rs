@@ -18,8 +18,10 @@ use crate::record::Record;
 use crate::state::{Generation, Prefix};
 use crate::{State, View};
 
-/// The most that one job reads from the log, or one chunk of a snapshot holds.
+/// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
+/// Commits share a link and a store with the chunks of a snapshot, and wait behind each.
+const CHUNK_BYTES_MAX: usize = 256 << 10;
 
 pub struct Job(pub(crate) Work);
 
@@ -74,6 +76,17 @@ pub(crate) struct Installation {
 }
 
 impl Job {
+    /// About how much of a snapshot the job copies, if it is one that the shell may hold back.
+    pub fn copied_bytes(&self) -> Option<usize> {
+        match &self.0 {
+            Work::ReadChunk { view, .. } => {
+                Some(CHUNK_BYTES_MAX.min(view.state.used_bytes() as usize))
+            }
+            Work::Install(installation) => Some(installation.chunk.size_bytes()),
+            _ => None,
+        }
+    }
+
     /// An error means that the disk cannot be trusted, and the node must stop.
     pub fn run(self, log: &dyn Log, store: &dyn Store) -> storage::Result<Done> {
         Ok(Done(match self.0 {
@@ -166,9 +179,9 @@ fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
     view.snapshot.scan(first.bytes()..&end, Order::Ascending, Reach::Disk, &mut |key, value| {
         rows.push((ByteBuf::from(&key[prefix.bytes().len()..]), ByteBuf::from(value)));
         bytes += key.len() + value.len();
-        if bytes < READ_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        if bytes < CHUNK_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
-    let state = (bytes < READ_BYTES_MAX).then(|| State::clone(&view.state));
+    let state = (bytes < CHUNK_BYTES_MAX).then(|| State::clone(&view.state));
     Ok(Chunk { index: view.state.applied.index, start, rows, state })
 }
 

@@ -151,3 +151,9 @@ impl RaftMessage {
         })
     }
 }
+
+impl Chunk {
+    pub fn size_bytes(&self) -> usize {
+        self.rows.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+}

@@ -402,7 +402,7 @@ impl LocalTransaction {
             self.reader(&unlocked, sees).scan(index, &scan.range, direction, rows_max).await?;
         let passed = batch.take_from(&mut scan.range.clone(), direction);
         let view = self.acquire(Claim::range(index, passed.clone(), access)).await?;
-        if view.state.applied != unlocked.state.applied {
+        if access != Access::UNLOCKED && view.state.applied != unlocked.state.applied {
             let through = batch.through.take();
             batch = self.reader(&view, sees).scan(index, &passed, direction, rows_max).await?;
             batch.through = batch.through.or(through);

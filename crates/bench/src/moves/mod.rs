@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, bail, ensure};
-use clap::ValueEnum;
 use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -190,9 +189,8 @@ impl fmt::Display for Report {
         writeln!(f, "A tenant of {megabytes} MB, open loop at {rate}/s")?;
         writeln!(f, "{:<8}seconds{}  retried  sums  node MiB  kills", "", Percentiles::HEADING)?;
         for OrderFigures { order, kills, before, during } in &self.orders {
-            let name = order.to_possible_value().expect("none is hidden");
             writeln!(f, "{:<8}{before}", "  rest")?;
-            writeln!(f, "{:<8}{during}{kills:>7}", name.get_name())?;
+            writeln!(f, "{order:<8}{during}{kills:>7}")?;
         }
         writeln!(
             f,

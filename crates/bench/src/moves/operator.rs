@@ -1,9 +1,11 @@
 //! The orders that are given to the tenant, and the kills that strike in the middle of them.
 
+use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -16,7 +18,7 @@ const KILLS_PER_ORDER_MAX: usize = 3;
 /// How long a killed node stays down, and how long a move then gets before the next kill.
 const OUTAGE: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Order {
     /// To four partitions, by hash.
@@ -29,6 +31,12 @@ pub enum Order {
     Merge,
     /// The home goes to a node that has no replica of it.
     Move,
+}
+
+impl fmt::Display for Order {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().expect("none is hidden").get_name())
+    }
 }
 
 /// A stretch of the run.
@@ -83,6 +91,7 @@ impl Operator<'_> {
         };
         let ((during, ()), kills) =
             tokio::try_join!(give, self.strike([leader, spare], || *ended.borrow()))?;
+        eprintln!("{order} took {:.1?}", during.when.end - during.when.start);
         Ok(Act { order, before, during, kills })
     }
 

@@ -312,7 +312,7 @@ impl Host {
                 self.with(partition, |replica, _| replica.entries_read(entries));
             }
             Outcome::ChunkRead { partition, chunk, to } => {
-                let bytes = chunk.rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+                let bytes = chunk.size_bytes();
                 let message = Message::Replica(partition, ReplicaMessage::Chunk(chunk));
                 self.out.send_sized(to, message, bytes);
             }

@@ -1,0 +1,173 @@
+//! How fast this node may copy, so that its tenants hardly notice.
+//!
+//! All copies on a node share one rate: rows that change partition, and snapshots that are sent or
+//! taken in. The rate follows the p99 of the statements that the node runs. While nothing is copied,
+//! that p99 is learned as the *calm* one. While something is, the rate is halved whenever the p99 is
+//! well above calm, and grows by a quarter whenever it is not.
+//!
+//! A copy never stops altogether, since a repair that does not end is a danger. If the p99 stays high
+//! at the least rate, copying is not the cause, and calm rises to meet it.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rookery_runtime::Moment;
+
+const MIB: f64 = 1024.0 * 1024.0;
+const BYTES_PER_SECOND_MIN: f64 = 4.0 * MIB;
+const BYTES_PER_SECOND_FIRST: f64 = 16.0 * MIB;
+const BYTES_PER_SECOND_MAX: f64 = 1024.0 * MIB;
+/// However many copies share the rate, none waits so long that its other side gives up.
+const WAIT_MAX: Duration = Duration::from_millis(500);
+
+/// The rate is reviewed after this many statements, or after this long with fewer.
+const SAMPLES_MIN: u32 = 1000;
+const WINDOW: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::from_secs(1);
+/// With fewer statements than this in a window, there is nobody to disturb.
+const IDLE_SAMPLES_MAX: u32 = 5;
+
+/// Latencies are counted by *level*. Each doubling, from a microsecond up, is this many of them.
+const LEVELS_PER_DOUBLING: u32 = 8;
+const LEVELS: usize = 24 * LEVELS_PER_DOUBLING as usize;
+/// About one and a half times calm.
+const LEVELS_TOLERATED: f64 = 4.5;
+const CALM_LEARNING_RATE: f64 = 0.125;
+
+pub struct Pace {
+    statements: [AtomicU32; LEVELS],
+    throttle: Mutex<Throttle>,
+}
+
+struct Throttle {
+    bytes_per_second: f64,
+    /// When all that has been charged is paid for.
+    free_at: Moment,
+    calm_level: Option<f64>,
+    window_began: Moment,
+    window_bytes: usize,
+}
+
+impl Default for Pace {
+    fn default() -> Pace {
+        let (free_at, calm_level, window_began, window_bytes) = Default::default();
+        let bytes_per_second = BYTES_PER_SECOND_FIRST;
+        let throttle =
+            Throttle { bytes_per_second, free_at, calm_level, window_began, window_bytes };
+        Pace { statements: [const { AtomicU32::new(0) }; LEVELS], throttle: throttle.into() }
+    }
+}
+
+impl Pace {
+    /// Notes how long a tenant's statement took.
+    pub fn observe(&self, latency: Duration) {
+        let micros = (latency.as_micros() as u64).max(LEVELS_PER_DOUBLING.into());
+        let doublings = micros.ilog2();
+        let part = (micros >> (doublings - LEVELS_PER_DOUBLING.ilog2())) as u32;
+        let level = doublings * LEVELS_PER_DOUBLING + part % LEVELS_PER_DOUBLING;
+        self.statements[(level as usize).min(LEVELS - 1)].fetch_add(1, Relaxed);
+    }
+
+    /// Charges for a piece of a copy that began at `began`, and says when the next may.
+    pub(crate) fn charge(&self, began: Moment, bytes: usize) -> Moment {
+        let mut throttle = self.throttle.lock();
+        let cost = Duration::from_secs_f64(bytes as f64 / throttle.bytes_per_second);
+        throttle.window_bytes += bytes;
+        throttle.free_at = (throttle.free_at.max(began) + cost).min(began + WAIT_MAX);
+        throttle.free_at
+    }
+
+    pub(crate) fn review(&self, now: Moment) {
+        let mut throttle = self.throttle.lock();
+        let window = now - throttle.window_began;
+        let samples: u32 = self.statements.iter().map(|count| count.load(Relaxed)).sum();
+        if window < if samples < SAMPLES_MIN { WINDOW.end } else { WINDOW.start } {
+            return;
+        }
+        let (mut faster, mut p99_level) = (0, 0.0);
+        for (level, count) in self.statements.iter().enumerate() {
+            if faster < samples - samples / 100 {
+                p99_level = level as f64;
+            }
+            faster += count.swap(0, Relaxed);
+        }
+        let copied = std::mem::take(&mut throttle.window_bytes) as f64 / window.as_secs_f64();
+        throttle.window_began = now;
+        throttle.bytes_per_second = match samples {
+            ..=IDLE_SAMPLES_MAX => BYTES_PER_SECOND_MAX,
+            _ => throttle.next_rate(p99_level, copied),
+        };
+    }
+}
+
+impl Throttle {
+    fn next_rate(&mut self, p99_level: f64, copied_per_second: f64) -> f64 {
+        let calm_level = self.calm_level.get_or_insert(p99_level);
+        let is_disturbed = p99_level > *calm_level + LEVELS_TOLERATED;
+        if copied_per_second == 0.0 || is_disturbed && self.bytes_per_second == BYTES_PER_SECOND_MIN
+        {
+            *calm_level += (p99_level - *calm_level) * CALM_LEARNING_RATE;
+        }
+        // A rate that the copies do not reach would have to fall a long way before they felt it.
+        let rate = match is_disturbed {
+            _ if copied_per_second == 0.0 => BYTES_PER_SECOND_FIRST,
+            true => self.bytes_per_second.min(copied_per_second) / 2.0,
+            false => self.bytes_per_second * 1.25,
+        };
+        rate.clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node on which time passes, whose statements take as long as a function of its copying says.
+    #[derive(Default)]
+    struct Node {
+        pace: Pace,
+        now: Moment,
+    }
+
+    impl Node {
+        /// Returns the MiB a second that were copied, on average.
+        fn run(&mut self, seconds: u32, copies: bool, latency_ms: impl Fn(f64) -> f64) -> f64 {
+            let mut total_mib = 0.0;
+            for _ in 0..seconds {
+                let (end, mut mib) = (self.now + Duration::from_secs(1), 0.0);
+                while copies && self.now < end {
+                    (self.now, mib) = (self.pace.charge(self.now, 1 << 20), mib + 1.0);
+                }
+                let latency = Duration::from_secs_f64(latency_ms(mib) / 1000.0);
+                (0..if latency.is_zero() { 0 } else { 2000 })
+                    .for_each(|_| self.pace.observe(latency));
+                (self.now, total_mib) = (self.now.max(end), total_mib + mib);
+                self.pace.review(self.now);
+            }
+            total_mib / f64::from(seconds)
+        }
+    }
+
+    #[test]
+    fn a_copy_keeps_below_the_rate_at_which_tenants_suffer() {
+        let mut node = Node::default();
+        let knee_at_50_mib = |mib| if mib > 50.0 { 20.0 } else { 4.0 };
+        node.run(10, false, knee_at_50_mib);
+        let rate = node.run(100, true, knee_at_50_mib);
+        assert!((25.0..50.0).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn an_idle_node_copies_at_full_speed() {
+        assert!(Node::default().run(10, true, |_| 0.0) > 500.0);
+    }
+
+    #[test]
+    fn a_copy_is_not_blamed_for_long_for_what_it_does_not_cause() {
+        let mut node = Node::default();
+        node.run(10, false, |_| 4.0);
+        let rate = node.run(10, true, |_| 40.0);
+        assert!((4.0..8.0).contains(&rate), "{rate}");
+        assert!(node.run(40, true, |_| 40.0) > 100.0);
+    }
+}

@@ -14,7 +14,7 @@ use ureq::http::Method;
 
 use crate::client::{self, Client};
 use crate::explanation;
-use crate::output::{Output, list, or_dash, progress_bar, size, spinner, table};
+use crate::output::{Output, list, or_dash, progress_bar, size, table};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -206,8 +206,13 @@ fn move_partition(
     if !wait {
         return Ok(Output::new(&started, progress));
     }
-    let _spinner = spinner(progress);
+    let (bar, mut copied_before) = (progress_bar(progress), u64::MAX);
     let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
+        for it in now.partitions.iter().filter(|it| it.id == *partition) {
+            copied_before = copied_before.min(it.copied_bytes);
+            bar.set_length(it.bytes.unwrap_or_default().max(1));
+            bar.set_position(bar.position().max(it.copied_bytes - copied_before));
+        }
         // Another of its partitions may be moving too, and finish first.
         let arrived =
             now.partitions.iter().any(|it| it.id == *partition && it.leader.as_ref() == Some(to));

@@ -10,7 +10,7 @@ use serde_json::json;
 use ureq::http::Method;
 
 use crate::client::Client;
-use crate::output::{Output, list, or_dash, size, spinner, table};
+use crate::output::{Output, list, or_dash, progress_bar, size, table};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -91,13 +91,15 @@ fn drain_output(node: &str, draining: bool, news: &str) -> Output {
 }
 
 fn await_drained(client: &Client, node: &str) -> Result<()> {
-    let spinner = spinner(format!("draining node {node}"));
+    let bar = progress_bar(format!("draining node {node}"));
     let mut has_begun = false;
     let is_empty = client.poll(&["fleet"], |fleet: FleetStatus| {
         let Some(status) = fleet.nodes.iter().find(|status| status.id == node.into()) else {
             return Some(true);
         };
-        spinner.set_message(format!("draining node {node}: {} replicas to go", status.replicas));
+        let replicas_at_first = bar.length().unwrap_or(1).max(status.replicas as u64);
+        bar.set_length(replicas_at_first);
+        bar.set_position(replicas_at_first - status.replicas as u64);
         has_begun |= status.draining;
         (status.replicas == 0 || has_begun && !status.draining).then_some(status.replicas == 0)
     })?;

@@ -84,7 +84,10 @@ impl Cluster {
                 self.network.send(to, ServiceId::Replication, format::encode(&envelope).into());
             }
             Effect::Run(job) => match job.copied_bytes() {
-                Some(bytes) => self.run_paced(job, bytes, disk.clone()),
+                Some((partition, bytes)) => {
+                    self.leader(partition).inspect(|leader| leader.meter().count_copy(bytes));
+                    self.run_paced(job, bytes, disk.clone());
+                }
                 None => self.run(job, disk.clone()),
             },
             Effect::Leading { partition, term, state } => {

@@ -28,6 +28,8 @@ use crate::{Error, Result};
 pub enum Request {
     /// [`Report`]
     Report,
+    /// `u64`: how many more bytes its disk can hold.
+    Room,
     /// `Vec<NodeInfo>`: every node that this one has heard of or waits for.
     Acquaintances,
     /// `()`, once this node will never again wait for those.
@@ -87,6 +89,10 @@ impl Service for Agent {
         match format::decode(&request) {
             Err(error) => reply::<()>(Err(error.into())),
             Ok(Request::Report) => reply(Ok(self.report().await)),
+            Ok(Request::Room) => {
+                let machine = self.machine.clone();
+                reply(Ok(self.cluster.env().offload(move || machine.room_bytes()).await))
+            }
             Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
             Ok(Request::Forget(nodes)) => reply(self.forget(&nodes).await),
             Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),

@@ -106,6 +106,8 @@ pub struct PartitionDetail {
     pub leader: Option<NodeName>,
     pub replicas: Vec<NodeName>,
     pub bytes: Option<u64>,
+    /// What its present leader has sent to new replicas, which shows how far a move has come.
+    pub copied_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -107,7 +107,8 @@ impl Control {
         replicas.dedup();
         let (leader, bytes) =
             seen.map(|(leader, report)| (name_of(leader), report.used_bytes)).unzip();
-        PartitionDetail { id: id.0, leader, replicas, bytes }
+        let copied_bytes = seen.map_or(0, |(_, report)| report.copied_bytes);
+        PartitionDetail { id: id.0, leader, replicas, bytes, copied_bytes }
     }
 
     /// When it returns, sessions on every node that answers have the new quota.

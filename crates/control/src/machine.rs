@@ -13,6 +13,9 @@ use crate::agent::Agent;
 pub trait Machine: Send + Sync + 'static {
     /// All the processor time that the node's process has used.
     fn cpu_time(&self) -> Duration;
+
+    /// How much more its disk can hold. It may block.
+    fn room_bytes(&self) -> u64;
 }
 
 /// Whatever has changed since the node was last asked. If it is lost, profiles have a gap.

@@ -56,7 +56,7 @@ impl Node {
         self.superseded || self.health == Health::Forgotten
     }
 
-    fn is_open(&self) -> bool {
+    pub fn is_open(&self) -> bool {
         !self.is_gone() && !self.member.draining
     }
 }
@@ -135,6 +135,16 @@ impl Fleet {
         while mended.len() > REPLICAS {
             let surplus = self.most_expendable(&mended, None, None);
             mended.retain(|&node| Some(node) != surplus);
+        }
+        // Two that had to share a zone part as soon as a node arrives in another.
+        for at in 0..mended.len() {
+            let rest = without(&mended, mended[at]);
+            let is_alone = |node: &Node| self.crowding(node, &rest) == 0;
+            if !self.nodes.get(&mended[at]).is_none_or(is_alone)
+                && let Some(heir) = self.best(&mended, |node| node.is_alive() && is_alone(node))
+            {
+                mended[at] = heir;
+            }
         }
         mended
     }
@@ -307,6 +317,13 @@ mod tests {
         assert_eq!(mended(&["a x 1 lost", "b y 1", "c z 1", "d x 0"], &[1, 2, 3]), [2, 3, 4]);
         assert_eq!(mended(&["a x 1 lost", "b y 1", "c z 1", "d y 0"], &[1, 2, 3]), [1, 2, 3]);
         assert_eq!(mended(&["a - 1 forgotten", "b - 1", "c - 1", "d - 0"], &[1, 2, 3]), [2, 3, 4]);
+    }
+
+    #[test]
+    fn replicas_that_share_a_zone_part_when_a_node_is_added_in_another() {
+        assert_eq!(mended(&["a x 1", "b x 1", "c y 1", "d y 0"], &[1, 2, 3]), [1, 2, 3]);
+        assert_eq!(mended(&["a x 1", "b x 1", "c y 1", "d z 0"], &[1, 2, 3]), [2, 3, 4]);
+        assert_eq!(mended(&["a x 1", "b x 1", "c x 1", "d y 0", "e z 0"], &[1, 2, 3]), [3, 4, 5]);
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub struct Report {
 pub struct PartitionReport {
     pub voters: Vec<NodeId>,
     pub used_bytes: u64,
+    /// Sent by the present leader to new replicas.
+    pub copied_bytes: u64,
     pub sizes: BTreeMap<IndexId, IndexSize>,
     pub tally: Tally,
     /// Of the move under way, at the home.
@@ -52,6 +54,7 @@ pub(crate) async fn own(site: &Site) -> kv::Result<PartitionReport> {
     Ok(PartitionReport {
         voters: state.members.voters.clone(),
         used_bytes: state.used_bytes(),
+        copied_bytes: leader.meter().copied_bytes(),
         sizes: state.sizes.clone(),
         tally: state.tally,
         progress: site.pursuit.lock().progress,

@@ -102,7 +102,10 @@ impl Server {
             secret: config.secret,
             public_address,
             absent_seeds,
-            machine: Arc::new(RealMachine),
+            machine: Arc::new(RealMachine {
+                data_dir: config.data_dir,
+                disk_bytes: config.disk.size_bytes,
+            }),
         };
         let parts = Parts {
             cutter: crate::cutter::in_child,

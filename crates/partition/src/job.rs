@@ -77,12 +77,12 @@ pub(crate) struct Installation {
 
 impl Job {
     /// About how much of a snapshot the job copies, if it is one that the shell may hold back.
-    pub fn copied_bytes(&self) -> Option<usize> {
+    pub fn copied_bytes(&self) -> Option<(PartitionId, usize)> {
         match &self.0 {
             Work::ReadChunk { view, .. } => {
-                Some(CHUNK_BYTES_MAX.min(view.state.used_bytes() as usize))
+                Some((view.partition, CHUNK_BYTES_MAX.min(view.state.used_bytes() as usize)))
             }
-            Work::Install(installation) => Some(installation.chunk.size_bytes()),
+            Work::Install(it) => Some((it.partition, it.chunk.size_bytes())),
             _ => None,
         }
     }

@@ -10,6 +10,7 @@ use std::num::NonZeroU32;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use parking_lot::Mutex;
 
 /// A large write queues piece by piece, as in a real disk, so that small ones pass in between.
@@ -25,10 +26,12 @@ pub struct DiskSpec {
     pub iops: Option<NonZeroU32>,
     /// MiB written a second.
     pub mib: Option<NonZeroU32>,
+    /// Written `size=10GB`. Moves that would not fit are refused, but no write fails for it.
+    pub size_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{0}` is not a disk setting; write any of fsync=2ms,iops=500,mib=100")]
+#[error("`{0}` is not a disk setting; write any of fsync=2ms,iops=500,mib=100,size=10GB")]
 pub struct DiskSpecError(String);
 
 impl FromStr for DiskSpec {
@@ -49,6 +52,7 @@ impl DiskSpec {
             ("fsync", time) => self.fsync = parse_time(time).filter(|&time| time <= FSYNC_MAX)?,
             ("iops", rate) => self.iops = Some(rate.parse().ok()?),
             ("mib", rate) => self.mib = Some(rate.parse().ok()?),
+            ("size", size) => self.size_bytes = Some(size.parse::<ByteSize>().ok()?.0),
             _ => return None,
         }
         Some(())
@@ -69,7 +73,8 @@ impl fmt::Display for DiskSpec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "fsync={}ms", self.fsync.as_nanos() as f64 / 1e6)?;
         self.iops.map_or(Ok(()), |iops| write!(f, ",iops={iops}"))?;
-        self.mib.map_or(Ok(()), |mib| write!(f, ",mib={mib}"))
+        self.mib.map_or(Ok(()), |mib| write!(f, ",mib={mib}"))?;
+        self.size_bytes.map_or(Ok(()), |bytes| write!(f, ",size={bytes}"))
     }
 }
 

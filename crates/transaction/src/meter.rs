@@ -21,6 +21,7 @@ pub struct Meter {
     entries: AtomicU64,
     log_bytes: AtomicU64,
     rows_written: AtomicU64,
+    copied_bytes: AtomicU64,
     pub(crate) working_set: WorkingSet,
     last_reading: Mutex<Option<Usage>>,
 }
@@ -68,6 +69,15 @@ impl Meter {
     /// The cache that would hold what the partition reads again, once that is known.
     pub fn working_set_bytes(&self) -> Option<u64> {
         self.working_set.bytes()
+    }
+
+    /// How much of its rows this leader has sent to replicas that lacked them.
+    pub fn copied_bytes(&self) -> u64 {
+        self.copied_bytes.load(Relaxed)
+    }
+
+    pub fn count_copy(&self, bytes: usize) {
+        self.copied_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     pub(crate) fn count_entry(&self, bytes: usize) {

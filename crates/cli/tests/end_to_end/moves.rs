@@ -63,6 +63,26 @@ fn a_move_that_cannot_work_is_refused_and_one_that_is_interrupted_finishes() {
 }
 
 #[test]
+fn orders_for_which_there_is_no_room_are_refused() {
+    let cluster = Cluster::start_with("--nodes 4 --disk size=1MB");
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 2000)");
+    let (before, spare) = (cluster.replicas("shop"), spare_node(&cluster, "shop"));
+    cluster.refuses(&move_command(&cluster, "shop", spare), &format!("no room on node {spare}"));
+    cluster.refuses("db split shop --partitions 2 --by hash", "no room");
+    eventually("a measurement", || {
+        let profile = cluster.json("fleet profile shop");
+        (profile["partitions"][0]["stored_bytes"].as_u64() > Some(2_000_000)).then_some(())
+    });
+    cluster.refuses(&format!("fleet drain {}", before[0]), "no room");
+    assert_eq!(cluster.loads().iter().sum::<u64>(), 6);
+    // Handing the lead to a node that has a replica needs none.
+    cluster.run(&(move_command(&cluster, "shop", before[1]) + " --wait"));
+    assert_eq!(cluster.replicas("shop"), before);
+}
+
+#[test]
 fn a_database_that_is_dropped_mid_move_leaves_nothing_behind() {
     let cluster = Cluster::start_with("--nodes 4 --disk fsync=20ms");
     shop(&cluster, "shop");

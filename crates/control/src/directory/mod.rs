@@ -7,6 +7,7 @@ mod autopilot;
 mod feed;
 mod provision;
 mod reservation;
+mod room;
 mod roster;
 mod rows;
 mod split;

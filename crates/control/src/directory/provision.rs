@@ -108,6 +108,7 @@ impl Office {
         leader: NodeId,
         to: &str,
     ) -> Result<TenantRecord> {
+        let room = self.room_for_tenant(name).await;
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(name).await? else {
             return rows.conclude(Err(Error::no_database(name))).await;
@@ -128,6 +129,9 @@ impl Office {
                 let reason =
                     format!("partition {} is already moving; wait for that", partition.id.0);
                 rows.conclude(Err(Error::Refused(reason))).await
+            }
+            (Ok(wanted), None) if let Err(refusal) = room.admit_move(partition, &wanted.voters) => {
+                rows.conclude(Err(refusal)).await
             }
             (Ok(wanted), None) => {
                 partition.moving = Some(Box::new(wanted));

@@ -6,6 +6,7 @@
 use rookery_runtime::{NodeId, NodeInfo};
 
 use super::Office;
+use super::room::Room;
 use super::rows::{EXCLUSIVE, Rows};
 use crate::record::{Change, Member, Subject};
 use crate::upkeep::PATIENCE;
@@ -29,10 +30,11 @@ impl Office {
     }
 
     pub(super) async fn drain(&self, name: &str, draining: bool) -> Result<()> {
+        let room = self.room_for_all().await;
         let mut rows = Rows::locking(&self.leader).await?;
         let members = rows.members(EXCLUSIVE).await?;
         self.agent().mirror.catch_up(PATIENCE).await?;
-        match self.drained(members, name, draining) {
+        match self.drained(members, name, draining, &room) {
             Ok(member) => rows.publish(&self.directory.feed, Change::Member(member)).await?,
             Err(refusal) => return rows.conclude(Err(refusal)).await,
         }
@@ -41,18 +43,29 @@ impl Office {
     }
 
     /// The member as it will be, unless one of its replicas would have nowhere to go.
-    fn drained(&self, mut members: Vec<Member>, name: &str, draining: bool) -> Result<Member> {
+    fn drained(
+        &self,
+        mut members: Vec<Member>,
+        name: &str,
+        draining: bool,
+        room: &Room,
+    ) -> Result<Member> {
         let id = self.fleet(members.clone()).named(name)?.id();
         members.iter_mut().filter(|it| it.info.id == id).for_each(|it| it.draining = draining);
         let fleet = self.fleet(members);
         let is_stuck = |voters: &[NodeId]| draining && fleet.mend(voters).contains(&id);
-        let stuck_tenant = self.agent().mirror.tenants().into_iter().find(|record| {
+        let tenants = self.agent().mirror.tenants();
+        let stuck_tenant = tenants.iter().find(|record| {
             record.partitions.iter().any(|partition| is_stuck(partition.destined()))
         });
         let stuck = match stuck_tenant {
             Some(record) => format!("database {:?}", record.name),
             None if is_stuck(&self.leader.voters()) => "the directory".to_owned(),
-            None => return Ok(fleet.named(name)?.member.clone()),
+            None => {
+                let leaving = tenants.iter().flat_map(|it| it.serving()).filter(|_| draining);
+                room.admit_drain(&fleet, id, leaving)?;
+                return Ok(fleet.named(name)?.member.clone());
+            }
         };
         Err(Error::Refused(format!(
             "too few nodes or zones are up to take node {name}'s replica of {stuck}; add a node \

@@ -34,6 +34,7 @@ impl Office {
         mut scheme: Scheme,
         provenance: &Provenance,
     ) -> Result<TenantRecord> {
+        let room = self.room_for_tenant(name).await;
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
             return rows.conclude(Err(Error::no_database(name))).await;
@@ -56,9 +57,10 @@ impl Office {
             scheme.partitions.push(birth.0.id);
             births.push(birth);
         }
-        try_join_all(births.iter().map(|(partition, _)| self.found(partition))).await?;
-        let (partitions, reservations): (Vec<_>, Vec<_>) = births.into_iter().unzip();
-        record.partitions.extend(partitions);
+        let (born, reservations): (Vec<_>, Vec<_>) = births.into_iter().unzip();
+        record.partitions.extend(born.iter().cloned());
+        room.admit_split(&record, &scheme.partitions)?;
+        try_join_all(born.iter().map(|partition| self.found(partition))).await?;
         record.splitting = true;
         record.ordered_at = self.cluster().env().wall_clock();
         rows.set_target(id, &scheme).await?;

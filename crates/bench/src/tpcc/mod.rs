@@ -10,6 +10,7 @@
 
 mod consistency;
 mod input;
+mod layout;
 mod ledger;
 mod population;
 mod random;
@@ -32,6 +33,7 @@ pub(crate) use self::population::load;
 pub(crate) use self::terminal::{Isolation, Terminal};
 use crate::database::Database;
 use crate::driver::{self, Figures, Load};
+use crate::local::LocalCluster;
 use crate::process::Servers;
 use crate::report;
 
@@ -67,6 +69,17 @@ pub enum Options {
         #[command(flatten)]
         servers: Servers,
     },
+    /// Split a tenant of a local cluster by warehouse, with a copy of the items in each partition.
+    Split {
+        #[command(flatten)]
+        cluster: LocalCluster,
+        #[arg(long)]
+        name: String,
+        #[arg(long, default_value_t = 16)]
+        warehouses: usize,
+        #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
+        partitions: u8,
+    },
     /// Check the twelve consistency conditions.
     Check {
         #[arg(long)]
@@ -90,6 +103,11 @@ pub async fn run(options: Options) -> Result<Report> {
             let audit = ledger.audit(&url, &mut report.wrong).await?;
             report.run = Some(Run { warehouses: ledger.warehouses(), isolation, figures, audit });
             (!skip_conditions).then_some(url)
+        }
+        Options::Split { cluster, name, warehouses, partitions } => {
+            let layout = layout::by_warehouse(warehouses, partitions.into());
+            cluster.split(&cluster.status().await?, &name, partitions.into(), &layout).await?;
+            None
         }
         Options::Check { url } => Some(url),
     };
@@ -136,7 +154,7 @@ impl fmt::Display for Report {
         if let Some(seconds) = self.conditions_seconds {
             writeln!(f, "Checked the twelve consistency conditions in {seconds:.1} s.")?;
         }
-        if self.load.is_none() && self.wrong.is_empty() {
+        if (self.run.is_some() || self.conditions_seconds.is_some()) && self.wrong.is_empty() {
             writeln!(f, "Every answer was right.")?;
         }
         Ok(())

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test sim chaos demo prerequisites
+.PHONY: build test sim chaos compare demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -20,6 +20,10 @@ sim: build
 # Real processes under load and faults. For a longer run: make chaos CHAOS="--seconds 3600"
 chaos: build
 	@scripts/chaos $(CHAOS)
+
+# Random SQL, against PostgreSQL's answers. For other seeds: make compare COMPARE="--seed 500 --seeds 2000"
+compare: build
+	@scripts/compare $(COMPARE)
 
 demo: build
 	@scripts/demo

@@ -79,3 +79,13 @@ have a rollback queued. Story `rollback_reaches_every_partition`.
 **A partition that lost its founder at once was without a leader for ever.** Found by `kv` seed 29. The
 third voter had missed its invitation, and a node without a replica asked about one only when a leader
 spoke to it, so the second could never get its vote. It now asks a candidate too. Test `founder_is_lost`.
+**`ROLLBACK TO SAVEPOINT` and then `COMMIT` kept the undone writes, on a split tenant.** The first run
+of `rookery-bench compare` differed from PostgreSQL on 24 of 30 seeds. A rollback is queued for each
+partition and leaves with its next request; a commit sent only the queues that held writes, so a
+partition prepared what it had never been told to undo. Any statement in between hid it, and no test
+had put the two side by side. An undo now counts as a write. `tests/sql/savepoints.slt`, which like
+every script now runs on split tenants too.
+
+**A split tenant's catalog showed one partition's share of each table's size.** Found by running the
+scripts on split tenants. Other partitions were counted in the background, once a second. A query of
+the catalog now counts them first. `tests/sql/rookery/sizes.slt`.

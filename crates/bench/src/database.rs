@@ -58,6 +58,10 @@ impl Database {
         }
     }
 
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
     pub fn address(&self) -> String {
         let port = self.config.get_ports().first().unwrap_or(&DEFAULT_PORT);
         match self.config.get_hosts().first() {

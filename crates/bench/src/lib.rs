@@ -10,6 +10,7 @@
 
 pub mod chaos;
 pub mod commits;
+pub mod compare;
 pub mod database;
 pub mod driver;
 pub mod failover;
@@ -20,5 +21,7 @@ pub mod moves;
 pub mod pgbench;
 pub mod process;
 pub mod report;
+pub mod schema;
 pub mod tenants;
 pub mod tpcc;
+pub mod wire;

@@ -204,12 +204,33 @@ impl Api {
         Ok(created.url.parse()?)
     }
 
+    /// Returns once the rows have moved.
+    pub fn split(&self, name: &str, order: &serde_json::Value) -> Result<()> {
+        let request = self.agent.post(format!("{}/{name}/splits", self.databases));
+        let started = request.header("authorization", &self.authorization).send(order.to_string());
+        decode::<serde_json::Value>(started?).with_context(|| format!("split as {order}"))?;
+        let deadline = Instant::now() + API_PATIENCE;
+        while self.show(name)?["moves_running"] != 0 {
+            ensure!(Instant::now() < deadline, "the split as {order} does not end");
+            std::thread::sleep(POLL_PAUSE);
+        }
+        Ok(())
+    }
+
+    pub fn drop_database(&self, name: &str) -> Result<()> {
+        let request = self.agent.delete(format!("{}/{name}", self.databases));
+        decode::<serde_json::Value>(request.header("authorization", &self.authorization).call()?)
+            .map(drop)
+    }
+
+    fn show(&self, name: &str) -> Result<serde_json::Value> {
+        let request = self.agent.get(format!("{}/{name}", self.databases));
+        decode(request.header("authorization", &self.authorization).call()?)
+    }
+
     /// The index of the node that leads the tenant's first partition.
     pub fn leader(&self, name: &str) -> Result<usize> {
-        let request = self.agent.get(format!("{}/{name}", self.databases));
-        let shown: serde_json::Value =
-            decode(request.header("authorization", &self.authorization).call()?)?;
-        let leader = shown["partitions"][0]["leader"].as_u64();
+        let leader = self.show(name)?["partitions"][0]["leader"].as_u64();
         Ok(leader.with_context(|| format!("database {name} has no leader"))?.try_into()?)
     }
 }

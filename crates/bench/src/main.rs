@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rookery_bench::report::Format;
-use rookery_bench::{chaos, commits, failover, fleet, moves, pgbench, tenants, tpcc};
+use rookery_bench::{chaos, commits, compare, failover, fleet, moves, pgbench, tenants, tpcc};
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
 #[derive(Parser)]
@@ -38,6 +38,8 @@ enum Command {
     Commits(commits::Options),
     /// Record what clients are told while faults strike, and hold it against every promise.
     Chaos(chaos::Options),
+    /// Random SQL on whole, split and moving tenants, compared with PostgreSQL.
+    Compare(Box<compare::Options>),
 }
 
 #[tokio::main]
@@ -62,6 +64,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Chaos(options) => format.publish(&chaos::run(options).await?),
         Command::Moves(options) => format.publish(&moves::run(options).await?),
         Command::Commits(options) => format.publish(&commits::run(options).await?),
+        Command::Compare(options) => format.publish(&compare::run(*options).await?),
         Command::Failover(options) => format.publish(&failover::run(options).await?),
     }
 }

@@ -79,7 +79,9 @@ impl LeaderService for Services {
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
             Request::Waits => reply(Ok(leader.waits(Duration::ZERO))),
-            Request::Sizes => reply(Ok(&leader.state().sizes)),
+            Request::Sizes => {
+                reply(leader.await_rows().await.map(|()| leader.state().sizes.clone()))
+            }
             Request::Report => reply(crate::report::own(&site).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
             Request::SequenceDraw(id, rule, spare) => {

@@ -214,7 +214,8 @@ impl Coordinator {
         }
     }
 
-    async fn take_census(self: Arc<Self>, site: Arc<Site>) {
+    pub(crate) async fn take_census(self: Arc<Self>, site: Arc<Site>) {
+        _ = site.leader.await_rows().await;
         let mut others = site.leader.layout().partitions();
         others.retain(|partition| *partition != site.leader.partition());
         let sizes = join_all(others.iter().map(|&it| self.ask::<Sizes>(it, &Request::Sizes))).await;

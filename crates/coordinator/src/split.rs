@@ -5,6 +5,7 @@
 //! the key at all of them, or the row could slip from one not yet asked to one already asked (H7).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use rookery_kv::{
@@ -28,6 +29,7 @@ use crate::snapshot::Cell;
 use crate::{Coordinator, Detour};
 
 const WHEREABOUTS_MAX: usize = 4096;
+const RECOUNT_MAX: Duration = Duration::from_millis(500);
 const MERGES_MAX: usize = 4;
 
 pub(crate) struct SplitTransaction {
@@ -689,6 +691,11 @@ impl Spread for SplitTransaction {
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
         let Router { layout, anchor, .. } = &self.router;
         !layout.is_copied(index) && layout.owners_of_range(index, range)[..] != [*anchor]
+    }
+
+    async fn recount(&mut self) {
+        let census = self.coordinator.clone().take_census(self.site.clone());
+        _ = self.coordinator.env.timeout(RECOUNT_MAX, census).await;
     }
 
     async fn foresee(&mut self, reads: Vec<Read>) -> kv::Result<()> {

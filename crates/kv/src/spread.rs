@@ -30,6 +30,9 @@ pub trait Spread: Send {
     /// copied. The other methods are not for such an index.
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool;
 
+    /// Brings [`Transaction::size`] up to date, as far as the partitions answer in a moment.
+    async fn recount(&mut self);
+
     /// Announces reads that the statement is about to make, so that they share their round trips.
     /// It may take their locks, but waits for none, and changes no answer.
     async fn foresee(&mut self, reads: Vec<Read>) -> Result<()>;

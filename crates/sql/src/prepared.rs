@@ -10,7 +10,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::bind::{Binder, Bound};
-use crate::catalog::{Catalog, Entry};
+use crate::catalog::{Catalog, Entry, Oid};
 use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
@@ -146,6 +146,13 @@ impl Context<'_> {
         self.state.written.clear();
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
+        // A query of the catalog may show sizes.
+        if prepared.bound.relations.contains(&Oid::HEAD)
+            && prepared.is_pure_read()
+            && let Some(spread) = self.kv.spread()
+        {
+            spread.recount().await;
+        }
         for (value, &ty) in parameters.iter_mut().zip(prepared.parameters()) {
             if let (true, Some(text)) = (is_named(ty), value.as_str()) {
                 *value = Box::pin(self.read_names(text, ty)).await?;

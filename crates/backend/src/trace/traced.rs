@@ -100,6 +100,10 @@ impl Spread for Traced {
         self.inner.is_remote(index, range)
     }
 
+    async fn recount(&mut self) {
+        self.inner_spread().recount().await;
+    }
+
     async fn foresee(&mut self, reads: Vec<rookery_kv::Read>) -> Result<()> {
         self.inner_spread().foresee(reads).await
     }

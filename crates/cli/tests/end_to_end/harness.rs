@@ -69,6 +69,13 @@ impl Cluster {
         self.run(&format!("db create {name} --size 10GB --tps 200"))
     }
 
+    /// The words that split a database in three, as `layout` declares.
+    pub fn split_command(&self, name: &str, layout: &Value) -> String {
+        let file = self.dir.path().join(format!("{name}.json"));
+        fs::write(&file, layout.to_string()).unwrap();
+        format!("db split {name} --partitions 3 --layout {} --wait", file.display())
+    }
+
     /// A node's entry in `rookery local status`.
     pub fn node(&self, index: usize) -> Value {
         self.json("local status")["nodes"][index].take()

@@ -8,6 +8,7 @@ mod founding;
 mod harness;
 mod moves;
 mod protocol;
+mod random;
 mod reference;
 mod script_client;
 mod scripts;

@@ -1,6 +1,6 @@
 //! SQL on a split tenant: where a declared layout puts rows, and the work that is sent to them.
 
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::harness::{Cluster, connect, sql};
 
@@ -20,12 +20,6 @@ const SHOP: &str = "
     insert into address select n, n % 8, n from generate_series(0, 79) n;
     insert into purchase select n, n % 8 from generate_series(0, 79) n;
     insert into line select n, 1, 1 from generate_series(0, 79) n";
-
-fn split_command(cluster: &Cluster, layout: &Value) -> String {
-    let file = cluster.dir.path().join("layout.json");
-    std::fs::write(&file, layout.to_string()).unwrap();
-    format!("db split shop --partitions 3 --layout {} --wait", file.display())
-}
 
 #[test]
 fn a_declared_layout_keeps_each_family_in_one_partition() {
@@ -48,7 +42,7 @@ fn a_declared_layout_keeps_each_family_in_one_partition() {
             "line": {"with_parent": "line_purchase_fkey"},
         },
     });
-    cluster.run(&split_command(&cluster, &layout));
+    cluster.run(&cluster.split_command("shop", &layout));
     let crossings = |statements: &str| {
         let count = || cluster.json("db show shop")["committed_cross_partition"].as_u64().unwrap();
         let before = count();
@@ -93,7 +87,7 @@ fn a_layout_that_does_not_fit_the_schema_is_refused() {
         (ranges(["5", "4"]), "ascending"),
         (ranges(["1", "two"]), "invalid input syntax"),
     ] {
-        cluster.refuses(&split_command(&cluster, &layout), reason);
+        cluster.refuses(&cluster.split_command("shop", &layout), reason);
     }
 }
 

@@ -1,0 +1,159 @@
+//! Writing a script against PostgreSQL, which supplies the answers and keeps track of the schema.
+
+use std::io;
+
+use super::author::Author;
+use super::verdict::{Expected, Strictness};
+use crate::schema::Schema;
+use crate::wire::{Answer, Block, Protocol, Wire};
+
+const LARGE_TABLE_ROWS: usize = 5000;
+
+/// One transaction, so that it can be tried again.
+pub struct Episode {
+    pub statements: Vec<Expected>,
+    /// As it is afterwards.
+    pub schema: Schema,
+}
+
+struct Writer<'a> {
+    author: Author,
+    reference: &'a mut Wire,
+    statements: Vec<Expected>,
+    episodes: Vec<Episode>,
+}
+
+/// Leaves nothing behind in the reference.
+pub fn compose(seed: u64, episodes: usize, reference: &mut Wire) -> io::Result<Vec<Episode>> {
+    let clear = format!("drop schema if exists seed_{seed} cascade");
+    reference
+        .rows(&format!("{clear}; create schema seed_{seed}; set search_path = seed_{seed}"))?;
+    let (statements, written) = Default::default();
+    let mut writer = Writer { author: Author::new(seed), reference, statements, episodes: written };
+    writer.found()?;
+    for _ in 0..episodes {
+        if writer.author.chance(0.15) { writer.block() } else { writer.statement() }?;
+    }
+    for table in writer.author.schema.tables.clone() {
+        writer.say(format!("select * from {}", table.name), Strictness::Exact)?;
+    }
+    writer.reference.rows(&clear)?;
+    Ok(writer.episodes)
+}
+
+impl Writer<'_> {
+    fn found(&mut self) -> io::Result<()> {
+        let (tables, has_large) = (2 + self.author.below(3), self.author.chance(0.1));
+        while self.author.schema.tables.len() < tables {
+            let known = self.author.schema.clone();
+            self.define(Author::create_table)?;
+            let mut tables = self.author.schema.tables.iter();
+            let Some(table) = tables.find(|it| known.table(&it.name).is_none()).cloned() else {
+                continue;
+            };
+            for _ in 0..self.author.below(3) {
+                self.define(|author| author.create_index(&table))?;
+            }
+            if has_large && known.tables.is_empty() {
+                let load = self.author.load_many(&table, LARGE_TABLE_ROWS);
+                self.say(load, Strictness::AnyViolation)?;
+            }
+            for _ in 0..8 {
+                let load = self.author.load(&table, 4);
+                self.say(load, Strictness::AnyViolation)?;
+            }
+        }
+        if self.author.chance(0.3) { self.define(Author::create_view) } else { Ok(()) }
+    }
+
+    fn define(&mut self, write: impl FnOnce(&mut Author) -> String) -> io::Result<()> {
+        self.author.begin_statement(false);
+        let sql = write(&mut self.author);
+        self.say(sql, Strictness::AnyViolation)
+    }
+
+    fn statement(&mut self) -> io::Result<()> {
+        self.author.begin_statement(true);
+        let (sql, strictness) = match self.author.below(100) {
+            0..4 => return self.define(Author::change_schema),
+            4..10 => (format!("select * from {}", self.author.table().name), Strictness::Exact),
+            10..50 => (self.author.write(), Strictness::AnyViolation),
+            _ => match self.author.query() {
+                (sql, true) => (sql, Strictness::Ordered),
+                (sql, false) => (sql, Strictness::Exact),
+            },
+        };
+        self.say(sql, strictness)
+    }
+
+    fn block(&mut self) -> io::Result<()> {
+        self.say("begin".into(), Strictness::Exact)?;
+        let mut savepoints = 0;
+        for _ in 0..3 + self.author.below(10) {
+            let has_failed = self.reference.block == Block::Failed;
+            let command = match self.author.below(12) {
+                _ if has_failed && savepoints == 0 => break,
+                roll if savepoints > 0 && (has_failed || roll == 0) => {
+                    savepoints = 1 + self.author.below(savepoints);
+                    format!("rollback to s{savepoints}")
+                }
+                1 if savepoints > 1 => {
+                    savepoints -= 1;
+                    format!("release s{}", savepoints + 1)
+                }
+                roll if roll < 3 || (savepoints == 0 && roll < 9) => {
+                    savepoints += 1;
+                    format!("savepoint s{savepoints}")
+                }
+                3 => {
+                    format!("set constraints all {}", self.author.pick(&["deferred", "immediate"]))
+                }
+                _ => {
+                    self.statement()?;
+                    continue;
+                }
+            };
+            self.say(command, Strictness::Exact)?;
+        }
+        let ending = if self.author.chance(0.8) { "commit" } else { "rollback" };
+        self.say(ending.into(), Strictness::Exact)
+    }
+
+    fn say(&mut self, sql: String, strictness: Strictness) -> io::Result<()> {
+        let protocol = *self.author.pick(&[Protocol::Simple, Protocol::Extended]);
+        let is_control =
+            ["savepoint", "release", "rollback", "commit"].iter().any(|it| sql.starts_with(it));
+        let is_guarded = self.reference.block == Block::Open && !is_control;
+        if is_guarded {
+            self.reference.rows("savepoint guard")?;
+        }
+        let answer = self.reference.ask(&sql, protocol)?;
+        if !is_fair(&sql, &answer) {
+            return if is_guarded {
+                self.reference.rows("rollback to guard").map(drop)
+            } else {
+                Ok(())
+            };
+        }
+        let may_redefine =
+            ["create", "alter", "drop", "rollback", "commit"].iter().any(|it| sql.starts_with(it));
+        if may_redefine && self.reference.block != Block::Failed {
+            self.author.schema = Schema::read(self.reference)?;
+        }
+        self.statements.push(Expected { sql, protocol, strictness, answer });
+        if self.reference.block == Block::Outside {
+            let (statements, schema) =
+                (std::mem::take(&mut self.statements), self.author.schema.clone());
+            self.episodes.push(Episode { statements, schema });
+        }
+        Ok(())
+    }
+}
+
+/// A script leaves out what PostgreSQL cannot do or finish, and queries that fail on some row: another plan
+/// need not meet that row.
+fn is_fair(sql: &str, answer: &Answer) -> bool {
+    let is_query = !["insert ", "update ", "delete ", "alter "].iter().any(|it| sql.contains(it));
+    let is_unfair = |it: &str| ["0A000", "57014"].contains(&it) || is_query && it.starts_with("22");
+    !answer.state().is_some_and(is_unfair)
+}

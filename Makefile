@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test sim chaos compare demo prerequisites
+.PHONY: build test sim chaos compare bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -24,6 +24,10 @@ chaos: build
 # Random SQL, against PostgreSQL's answers. For other seeds: make compare COMPARE="--seed 500 --seeds 2000"
 compare: build
 	@scripts/compare $(COMPARE)
+
+# Rookery beside PostgreSQL, for about an hour on 16 cores. Shorter: make bench BENCH="--seconds 10"
+bench: build
+	target/release/rookery-bench race --dir /tmp/rookery-bench --chart docs/speed.svg $(BENCH)
 
 demo: build
 	@scripts/demo

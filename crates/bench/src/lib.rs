@@ -20,6 +20,7 @@ pub mod local;
 pub mod moves;
 pub mod pgbench;
 pub mod process;
+pub mod race;
 pub mod report;
 pub mod schema;
 pub mod tenants;

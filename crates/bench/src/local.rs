@@ -25,7 +25,7 @@ pub struct Program {
 }
 
 impl Program {
-    fn path(&self) -> Result<PathBuf> {
+    pub fn path(&self) -> Result<PathBuf> {
         match &self.path {
             Some(path) => Ok(path.clone()),
             None => Ok(std::env::current_exe()?.with_file_name("rookery")),
@@ -183,15 +183,21 @@ impl Api {
     }
 
     pub fn create(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
-        self.create_under(&rand::random::<u128>().to_string(), name, size_bytes, tps)
+        Ok(self
+            .create_under(&rand::random::<u128>().to_string(), name, size_bytes, tps)?
+            .parse()?)
     }
 
     /// Creates the database, or finds the one that an earlier call made.
     pub fn obtain(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
+        Ok(self.obtain_url(name, size_bytes, tps)?.parse()?)
+    }
+
+    pub fn obtain_url(&self, name: &str, size_bytes: u64, tps: u32) -> Result<String> {
         self.create_under("rookery-bench", name, size_bytes, tps)
     }
 
-    fn create_under(&self, key: &str, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
+    fn create_under(&self, key: &str, name: &str, size_bytes: u64, tps: u32) -> Result<String> {
         #[derive(Deserialize)]
         struct Created {
             url: String,
@@ -201,7 +207,7 @@ impl Api {
         let request = request.header("idempotency-key", key).content_type("application/json");
         let created: Created =
             decode(request.send(order)?).with_context(|| format!("create database {name}"))?;
-        Ok(created.url.parse()?)
+        Ok(created.url)
     }
 
     /// Returns once the rows have moved.

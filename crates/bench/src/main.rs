@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rookery_bench::report::Format;
-use rookery_bench::{chaos, commits, compare, failover, fleet, moves, pgbench, tenants, tpcc};
+use rookery_bench::{
+    chaos, commits, compare, failover, fleet, moves, pgbench, race, tenants, tpcc,
+};
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
 #[derive(Parser)]
@@ -22,6 +24,8 @@ struct Arguments {
 enum Command {
     /// Unmodified pgbench: its load, then its scripts in every protocol mode.
     Pgbench(pgbench::Options),
+    /// Rookery beside PostgreSQL and PgBouncer, in turn on the same cores.
+    Race(race::Options),
     /// TPC-C, with interactive statements and no think time.
     #[command(subcommand)]
     Tpcc(Box<tpcc::Options>),
@@ -57,6 +61,7 @@ async fn main() -> ExitCode {
 
 async fn run(command: Command, format: Format) -> Result<()> {
     match command {
+        Command::Race(options) => format.publish(&race::run(options).await?),
         Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
         Command::Tpcc(options) => format.publish(&tpcc::run(*options).await?),
         Command::Tenants(options) => format.publish(&tenants::run(options).await?),

@@ -19,6 +19,9 @@ use crate::process::{Processes, Servers};
 use crate::report::{self, MIB};
 
 const ACCOUNTS_PER_SCALE: i64 = 100_000;
+const EVEN_DRAW: &str = "random(1, 100000 * :scale)";
+const SKEWED_DRAW: &str =
+    "1 + permute(random_exponential(1, 100000 * :scale, 10), 100000 * :scale)";
 const MEMORY_SAMPLE_GAP: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
@@ -37,7 +40,10 @@ pub struct Options {
     /// pgbench's own threads.
     #[arg(long, default_value_t = 8)]
     threads: u32,
-    /// How long each script runs in each mode.
+    /// Draw accounts unevenly: a tenth of them, scattered, get nearly two thirds of the traffic.
+    #[arg(long)]
+    skewed: bool,
+    /// How long each script runs in each mode. With 0, none does.
     #[arg(long, default_value_t = 10)]
     seconds: u32,
     #[arg(long, value_delimiter = ',', default_value = "select-only,simple-update,tpcb-like")]
@@ -87,9 +93,9 @@ pub async fn run(options: Options) -> Result<Report> {
             report.wrong.push(format!("the load left {before:?}, not {loaded:?}"));
         }
     }
-    for &script in &bench.options.scripts {
+    for &script in bench.options.scripts.iter().filter(|_| bench.options.seconds > 0) {
         for &mode in &bench.options.modes {
-            let run = bench.measure(script, mode).await?;
+            let run = bench.measure(script, mode, before.rows / ACCOUNTS_PER_SCALE).await?;
             let after = Books::read(&bench.client).await?;
             let expected = before.after(script, run.transactions, after.history_sum);
             let title = format!("{} ({})", run.script, run.mode);
@@ -136,19 +142,25 @@ impl Bench {
         })
     }
 
-    async fn measure(&self, script: Script, mode: Mode) -> Result<Run> {
+    async fn measure(&self, script: Script, mode: Mode, scale: i64) -> Result<Run> {
         let Options { clients, threads, seconds, .. } = self.options;
         let (script, mode) = (name(script), name(mode));
+        let file = tempfile::NamedTempFile::new()?;
+        let mut choice = vec![format!("--builtin={script}")];
+        if self.options.skewed {
+            let text = self.pgbench(&[format!("--show-script={script}")]).await?;
+            ensure!(text.contains(EVEN_DRAW), "pgbench's script has changed:\n{text}");
+            std::fs::write(&file, text.replace(EVEN_DRAW, SKEWED_DRAW))?;
+            choice = vec![format!("--file={}", file.path().display()), format!("--scale={scale}")];
+        }
         let cpu_before = self.servers.cpu()?;
-        let output = self
-            .pgbench(&[
-                format!("--builtin={script}"),
-                format!("--protocol={mode}"),
-                format!("--client={clients}"),
-                format!("--jobs={threads}"),
-                format!("--time={seconds}"),
-            ])
-            .await?;
+        let pace = [
+            format!("--protocol={mode}"),
+            format!("--client={clients}"),
+            format!("--jobs={threads}"),
+            format!("--time={seconds}"),
+        ];
+        let output = self.pgbench(&[&choice[..], &pace].concat()).await?;
         let cpu = self.servers.cpu()?.saturating_sub(cpu_before);
         let transactions: i64 = figure(&output, "number of transactions actually processed: ")?;
         let micros_each = cpu.as_secs_f64() * 1e6 / transactions.max(1) as f64;

@@ -75,7 +75,7 @@ impl LeaderService for Backend {
             Ok(Request { account, action }) => match action {
                 Action::Step(step) => {
                     let began = self.env.now();
-                    reply = self.step(leader, caller.link, account, step).await;
+                    reply = self.step(leader, caller, account, step).await;
                     self.pace.observe(self.env.now() - began);
                 }
                 Action::Cancel(step) => self.shelf.cancel(step),

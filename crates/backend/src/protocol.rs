@@ -64,6 +64,8 @@ pub struct Step<'a> {
     pub loose: bool,
     /// The version of the layout that the gateway has, and need not be sent.
     pub layout: Option<LayoutVersion>,
+    /// The latest term that the gateway's own replica had seen when it sent a first step.
+    pub witness: Option<u64>,
     #[serde(borrow)]
     pub session: SessionView<'a>,
     pub backlog: Backlog,

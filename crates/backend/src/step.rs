@@ -8,7 +8,7 @@ use futures::FutureExt;
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::Account;
-use rookery_runtime::Link;
+use rookery_runtime::{Caller, Link};
 use rookery_sql::{self as sql, kv_error};
 use rookery_transaction::{Leader, NOTE_BYTES_MAX, Receipt, Ticket};
 use rookery_value::{Error, Result, SqlState};
@@ -40,13 +40,13 @@ impl Backend {
     pub(crate) async fn step(
         &self,
         leader: Arc<Leader>,
-        link: Link,
+        caller: Caller,
         account: Account,
         step: Step<'_>,
     ) -> Vec<u8> {
         let mut wire = Vec::with_capacity(REPLY_BYTES);
         let (transaction, then) = (step.transaction.unwrap_or(step.id), step.then);
-        let (mut open, mut reply) = match self.run(leader, link, account, step, &mut wire).await {
+        let (mut open, mut reply) = match self.run(leader, caller, account, step, &mut wire).await {
             Ok(ran) => ran,
             Err(reply) => return encoded(&reply),
         };
@@ -81,7 +81,7 @@ impl Backend {
     async fn run(
         &self,
         leader: Arc<Leader>,
-        link: Link,
+        caller: Caller,
         account: Account,
         step: Step<'_>,
         wire: &mut Vec<u8>,
@@ -90,7 +90,7 @@ impl Backend {
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
             Some(transaction) => self.shelf.take(transaction).ok_or_else(lost)?,
-            None => self.begin(&leader, &link, account, &step).await?,
+            None => self.begin(&leader, &caller, account, &step).await?,
         };
         let mut session = Session::new(&*self.env, step.session)?;
         let worker = Worker {
@@ -107,7 +107,7 @@ impl Backend {
             () = self.shelf.cancelled(step.id) => {
                 Err(Error::new(SqlState::QUERY_CANCELED, "canceling statement"))
             }
-            () = link.broken() => return Err(lost().into()),
+            () = caller.link.broken() => return Err(lost().into()),
             () = leader.deposed() => return Err(lost().into()),
         };
         if let Some(partition) = open.kv.moor() {
@@ -136,23 +136,24 @@ impl Backend {
     async fn begin(
         &self,
         leader: &Arc<Leader>,
-        link: &Link,
+        caller: &Caller,
         account: Account,
         step: &Step<'_>,
     ) -> Result<Box<Open>, Reply> {
         if matches!(step.then, Then::Stay) && self.shelf.is_full(step.id) {
             return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())).into());
         }
-        let kv =
+        let mut kv =
             match self.coordinator.begin(leader, account, step.loose).await.map_err(kv_error)? {
                 Begun::Here(transaction) => transaction,
                 Begun::Elsewhere(home) => return Err(Reply::elsewhere(home)),
             };
+        step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
         Ok(Box::new(Open {
             kv: Traced::new(kv, self.traces.sample(account.tenant)),
             cache: leader.attachment(),
             leader: leader.clone(),
-            link: link.clone(),
+            link: caller.link.clone(),
             state: sql::TransactionState::default(),
             savepoints: Vec::new(),
             portals: BTreeMap::new(),

@@ -101,6 +101,11 @@ impl Cluster {
                 self.leading(view.partition).on_applied(view, commands)
             }
             Effect::Confirmed { partition, round } => self.leading(partition).on_confirmed(round),
+            Effect::Partners { partition, nodes } => self.leading(partition).on_partners(nodes),
+            Effect::Witness { partition, term } => match term {
+                Some(term) => drop(self.witnessed.write().insert(partition, term)),
+                None => drop(self.witnessed.write().remove(&partition)),
+            },
             Effect::Deposed { partition } => {
                 self.leading(partition).on_deposed();
                 self.leaders.write().remove(&partition);

@@ -44,6 +44,7 @@ pub struct Cluster {
     leaders: RwLock<BTreeMap<PartitionId, Arc<Leader>>>,
     /// Requests that wait at this node for a partition's leader to be known.
     waiting: Mutex<BTreeMap<PartitionId, Vec<oneshot::Sender<door::Found>>>>,
+    witnessed: RwLock<BTreeMap<PartitionId, u64>>,
     routes: router::Routes,
     pace: Arc<Pace>,
     failure: OnceLock<storage::Error>,
@@ -69,6 +70,7 @@ impl Cluster {
             questions,
             leaders: RwLock::default(),
             waiting: Mutex::default(),
+            witnessed: RwLock::default(),
             routes: router::Routes::default(),
             pace: Arc::default(),
             failure: OnceLock::new(),
@@ -122,6 +124,11 @@ impl Cluster {
     /// Every leader that is awake on this node.
     pub fn leaders(&self) -> Vec<Arc<Leader>> {
         self.leaders.read().values().cloned().collect()
+    }
+
+    /// A term after which this node's replica of the partition has so far seen no other.
+    pub fn witness(&self, partition: PartitionId) -> Option<u64> {
+        self.witnessed.read().get(&partition).copied()
     }
 
     pub async fn hosted(&self) -> Vec<PartitionId> {

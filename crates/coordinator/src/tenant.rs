@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, IndexId, Transaction};
 use rookery_layout::{Account, Layout, PartitionId};
+use rookery_runtime::NodeId;
 use rookery_transaction::{Leader, LocalTransaction, Receipt};
 
 use crate::Coordinator;
@@ -154,6 +155,13 @@ impl TenantTransaction {
         match &mut self.0 {
             Kind::Whole(whole) => whole.confirm().await,
             Kind::Split(split) => Box::pin(async { split.party().await?.confirm().await }).await,
+        }
+    }
+
+    /// A split transaction must show more than who leads: that its locks stand everywhere (H2).
+    pub fn hear_witness(&mut self, node: NodeId, term: u64) {
+        if let Kind::Whole(whole) = &mut self.0 {
+            whole.hear_witness(node, term);
         }
     }
 

@@ -111,7 +111,17 @@ impl Remote {
             self.anchor = likely.unwrap_or(self.anchor);
         }
         let id = self.last_step;
-        let mut step = Step { id, transaction, loose: true, layout, session, backlog, work, then };
+        let mut step = Step {
+            id,
+            transaction,
+            loose: true,
+            layout,
+            witness: None,
+            session,
+            backlog,
+            work,
+            then,
+        };
         let (mut give_up, mut pause) = (None, Duration::ZERO);
         loop {
             self.follow_tenant()?;
@@ -147,6 +157,9 @@ impl Remote {
     ) -> Reply {
         self.last_step.number += 1;
         step.id = self.last_step;
+        if step.transaction.is_none() {
+            step.witness = self.gateway.cluster.witness(self.anchor);
+        }
         let lanes = &self.gateway.lanes;
         let ticket = (ending == Ending::Commit).then(|| lanes.issue(watch.env.wall_clock()));
         step.then = ticket.map_or(step.then, Then::Commit);

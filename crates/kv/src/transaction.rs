@@ -31,6 +31,16 @@ pub trait Transaction: Send {
         sees: Sees,
     ) -> Result<Option<Vec<u8>>>;
 
+    /// A row that was read in order to update it may hold changes that are not yet durable. These
+    /// are then the versions that could come to stand instead, and the client's answer will wait.
+    fn rivals(&self, _index: IndexId, _key: &[u8]) -> &[Vec<u8>] {
+        &[]
+    }
+
+    /// Says that with any of the row's rivals the client would get the same answer, and that
+    /// nothing but the row itself was written from it. So the answer need not wait.
+    fn vouch(&mut self, _index: IndexId, _key: &[u8]) {}
+
     /// Returns the next rows of a scan and moves it past them. No rows means that it is over.
     async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>>;
 

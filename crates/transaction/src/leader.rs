@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rookery_kv::{self as kv, TransactionId};
 use rookery_layout::{Account, Layout, LayoutVersion, PartitionId};
@@ -15,6 +16,7 @@ use rookery_storage::Store;
 use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
 
 use crate::anchorage::Harbour;
+use crate::loan::Lender;
 use crate::locks::{Claim, LockTable, Verdict};
 use crate::prepared::Prepared;
 use crate::sequence::Sequences;
@@ -65,6 +67,10 @@ pub(crate) struct Shared {
     /// Open transactions that have been aborted from outside, and what to tell them.
     wounded: BTreeMap<Owner, kv::Error>,
     pub locks: LockTable,
+    /// In the order of the log.
+    pub lenders: VecDeque<Lender>,
+    /// The nodes that make a majority together with this one.
+    pub partners: Vec<NodeId>,
     pub waiting: BTreeMap<Owner, (Moment, oneshot::Sender<kv::Result<()>>)>,
     pub gave_way: BTreeMap<Owner, Kept>,
     /// Ids given to transactions that have neither ended nor had their commit applied.
@@ -118,6 +124,8 @@ impl Leader {
             open: BTreeMap::new(),
             wounded: BTreeMap::new(),
             locks: LockTable::default(),
+            lenders: VecDeque::new(),
+            partners: Vec::new(),
             waiting: BTreeMap::new(),
             gave_way: BTreeMap::new(),
             running: BTreeSet::new(),
@@ -394,19 +402,16 @@ impl Leader {
     pub(crate) fn propose_locked(
         &self,
         shared: &mut Shared,
-        command: Vec<u8>,
+        command: impl Into<Bytes>,
         sequel: Sequel,
     ) -> oneshot::Receiver<()> {
         let (applied, receiver) = oneshot::channel();
+        let command: Bytes = command.into();
         self.meter.count_entry(command.len());
         self.view(shared);
         shared.in_flight.push_back((sequel, applied));
         // Sent under the mutex, so that the log's order is that of `in_flight`.
-        self.tell(Event::Propose {
-            partition: self.partition,
-            term: self.term,
-            command: command.into(),
-        });
+        self.tell(Event::Propose { partition: self.partition, term: self.term, command });
         receiver
     }
 
@@ -434,6 +439,7 @@ impl Leader {
         shared.wounded.remove(&owner);
         shared.waiting.remove(&owner);
         shared.gave_way.remove(&owner);
+        shared.lenders.pop_front_if(|(lender, _)| *lender == owner);
         id.inspect(|id| _ = shared.running.remove(id));
         if shared.harbour.lift(owner) {
             self.changed();
@@ -476,7 +482,12 @@ impl Leader {
             let _ = applied.send(());
         }
         drop(shared);
+        self.changed();
         drop(stale);
+    }
+
+    pub fn on_partners(&self, partners: Vec<NodeId>) {
+        self.shared.lock().partners = partners;
     }
 
     pub fn on_confirmed(&self, round: u64) {
@@ -523,6 +534,7 @@ impl Leader {
             self.meter.working_set.rest();
             shared.locks.shrink();
             shared.in_flight.shrink_to_fit();
+            shared.lenders.shrink_to_fit();
             shared.confirming.shrink_to_fit();
             let leader = self.clone();
             self.env.spawn(async move { drop(leader.return_sequences().await) });

@@ -17,12 +17,13 @@
 //! A transaction that spans partitions has a [`LocalTransaction`] at each. This crate keeps what a
 //! partition must know of it (`anchorage`, `prepared`), and knows nothing of how they are reached.
 //!
-//! Left out: passing a lock on before the commit is durable.
+//! A writer of a hot row need not wait for the last one's flush (`loan`), unless its tenant is split.
 
 mod anchorage;
 mod buffer;
 mod expiry;
 mod leader;
+mod loan;
 mod locks;
 mod meter;
 mod outcome;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use rookery_kv::{
     self as kv, Access, ColumnSet, IndexId, IndexSize, KeyRange, Pair, Savepoint, Scan,
     SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction, TransactionId,
@@ -11,10 +12,12 @@ use rookery_kv::{
 };
 use rookery_layout::Account;
 use rookery_partition::{Command, Commit, RunId, State, Tally, View};
+use rookery_runtime::{NodeId, format};
 use tokio::sync::oneshot;
 
 use crate::buffer::{Buffer, Pending};
 use crate::leader::{Hold, Kept, Sequel, Shared};
+use crate::loan::{LENDER_BYTES_MAX, Loans};
 use crate::locks::{Claim, Owner, Role};
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Reader};
@@ -55,6 +58,7 @@ pub struct LocalTransaction {
     used_bytes: Option<u64>,
     mode: Mode,
     pub(crate) buffer: Buffer,
+    pub(crate) loans: Loans,
     lock_timeout: Option<Duration>,
     confirmed: bool,
     calls: usize,
@@ -102,6 +106,7 @@ impl LocalTransaction {
             used_bytes: None,
             mode: Mode::Reading,
             buffer: Buffer::default(),
+            loans: Loans::default(),
             lock_timeout: None,
             confirmed: false,
             calls: 0,
@@ -179,7 +184,14 @@ impl LocalTransaction {
         if !self.confirmed {
             self.reconfirm().await?;
         }
-        Ok(())
+        self.repay_unvouched().await
+    }
+
+    /// Takes the word of `node`, which saw no term after `term` when the transaction had begun. If
+    /// it and this leader make a majority, that is all that a round of confirmation would show.
+    pub fn hear_witness(&mut self, node: NodeId, term: u64) {
+        self.confirmed |= term <= self.leader.term()
+            && self.leader.lock().is_ok_and(|shared| shared.partners.contains(&node));
     }
 
     /// Shows that the transaction's locks still stand (hazard H2).
@@ -213,16 +225,31 @@ impl LocalTransaction {
             anchorage.pass_gate().await?;
         }
         tally += std::mem::take(&mut self.leader.lock()?.uncounted);
-        let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
-        let command = Command::Commit(self.buffer.flatten().to_commit(tally));
-        let applied = self.leader.propose(&command, Sequel::Committed(holds, anchorage))?;
-        drop(command);
+        let writes = self.buffer.flatten();
+        let plain = writes.runs.is_empty() && writes.discards.is_empty() && !writes.changes_schema;
+        let entry = Bytes::from(format::encode(&Command::Commit(writes.to_commit(tally))));
+        let applied = {
+            let mut shared = self.leader.lock()?;
+            if plain && entry.len() <= LENDER_BYTES_MAX && anchorage.is_some() {
+                shared.lenders.push_back((self.owner, entry.clone()));
+                shared.locks.lend(self.owner);
+                self.leader.announce(&mut shared);
+            }
+            let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
+            self.leader.propose_locked(&mut shared, entry, Sequel::Committed(holds, anchorage))
+        };
         drop(self);
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
     }
 
     /// Takes `claim`, and returns the view to read it in.
-    pub(crate) async fn acquire(&mut self, mut claim: Claim) -> kv::Result<Arc<View>> {
+    pub(crate) async fn acquire(&mut self, claim: Claim) -> kv::Result<Arc<View>> {
+        self.repay_before(&claim).await?;
+        self.take(claim).await
+    }
+
+    /// The view may lack what this transaction has borrowed.
+    pub(crate) async fn take(&mut self, mut claim: Claim) -> kv::Result<Arc<View>> {
         self.calls += 1;
         if self.calls.is_multiple_of(CALLS_BETWEEN_YIELDS) {
             self.yield_now().await;
@@ -247,8 +274,14 @@ impl LocalTransaction {
                     }
                     return Ok(view);
                 }
+                let passing = (claim.passes() && !shared.lenders.is_empty()).then(|| claim.clone());
                 claim = match shared.locks.try_acquire(self.owner, claim) {
-                    Ok(()) => return Ok(self.current_view(&mut shared)),
+                    Ok(()) => {
+                        if let Some(claim) = passing {
+                            self.loans.passed = shared.passed(self.owner, &claim);
+                        }
+                        return Ok(self.current_view(&mut shared));
+                    }
                     Err(claim) => claim,
                 };
                 (sender, verdict) = oneshot::channel();
@@ -370,7 +403,7 @@ impl LocalTransaction {
         Ok(self.kept_view(&mut shared).unwrap_or_else(|| self.current_view(&mut shared)))
     }
 
-    fn reader<'a>(&'a self, view: &'a Arc<View>, sees: Sees) -> Reader<'a> {
+    pub(crate) fn reader<'a>(&'a self, view: &'a Arc<View>, sees: Sees) -> Reader<'a> {
         Reader { leader: &self.leader, view, layers: self.buffer.visible(sees) }
     }
 
@@ -425,7 +458,7 @@ impl LocalTransaction {
                 "index row requires {bytes} bytes, maximum size is {limit}"
             )));
         }
-        self.acquire(claim).await?;
+        self.take(claim).await?;
         if index >= IndexId::FIRST_USER {
             self.charge(growth.bytes)?;
             self.buffer.statement().grow(index, growth);
@@ -566,8 +599,21 @@ impl Transaction for LocalTransaction {
         access: Access,
         sees: Sees,
     ) -> kv::Result<Option<Vec<u8>>> {
+        let updates =
+            !access.writes().is_empty() && !access.writes().overlaps(ColumnSet::EXISTENCE);
+        if updates && self.anchorage.is_some() && index >= IndexId::FIRST_USER {
+            return self.borrow(index, key, access, sees).await;
+        }
         let view = self.acquire(Claim::key(index, key, access)).await?;
         self.reader(&view, sees).get(index, key).await
+    }
+
+    fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
+        self.loans.rivals(index, key)
+    }
+
+    fn vouch(&mut self, index: IndexId, key: &[u8]) {
+        self.loans.vouch(index, key);
     }
 
     async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {

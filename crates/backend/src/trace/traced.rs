@@ -191,6 +191,14 @@ impl Transaction for Traced {
         self.inner.kv().lock(index, key, access, wait).await
     }
 
+    fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
+        self.inner.kv_ref().rivals(index, key)
+    }
+
+    fn vouch(&mut self, index: IndexId, key: &[u8]) {
+        self.inner.kv().vouch(index, key);
+    }
+
     fn begin_statement(&mut self) {
         self.inner.kv().begin_statement();
     }

@@ -109,6 +109,16 @@ pub enum Effect {
         partition: PartitionId,
         round: u64,
     },
+    /// Any one of these nodes makes a majority together with this leader.
+    Partners {
+        partition: PartitionId,
+        nodes: Vec<NodeId>,
+    },
+    /// Until further notice, this replica has seen no term after `term`, and would confirm its leader.
+    Witness {
+        partition: PartitionId,
+        term: Option<u64>,
+    },
     /// This node serves the partition no longer. What it had proposed may or may not commit.
     Deposed {
         partition: PartitionId,

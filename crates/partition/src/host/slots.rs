@@ -285,6 +285,7 @@ impl Host {
             {
                 tracing::debug!(%partition, "a replica leaves memory");
                 replica.end_leadership(&mut self.out);
+                replica.bear_witness(None, &mut self.out);
                 *slot = Slot::Dormant(Box::new(replica.record().clone()));
             }
         }

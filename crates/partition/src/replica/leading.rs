@@ -86,6 +86,22 @@ impl Replica {
         }
     }
 
+    /// A request that comes from a follower's own node can carry that follower's confirmation.
+    pub fn bear_witness(&mut self, term: Option<u64>, out: &mut Outside) {
+        if std::mem::replace(&mut self.witness, term) != term {
+            out.effects.push(Effect::Witness { partition: self.partition, term });
+        }
+    }
+
+    pub(super) fn name_partners(&self, out: &mut Outside) {
+        if self.is_serving() {
+            let (members, me) = (self.members(), out.me);
+            let suffices = |&node: &NodeId| members.majority(|voter| voter == me || voter == node);
+            let nodes = members.voters.iter().copied().filter(suffices).collect();
+            out.effects.push(Effect::Partners { partition: self.partition, nodes });
+        }
+    }
+
     pub fn reshape(&mut self, term: u64, voters: Vec<NodeId>) {
         if let Some(leadership) = self.serving(term) {
             leadership.goal = Some(voters);
@@ -150,10 +166,9 @@ impl Replica {
             let (partition, state) = (self.partition, self.state.clone());
             tracing::debug!(%partition, term, "a leader serves");
             out.effects.push(Effect::Leading { partition, term, state });
+            self.name_partners(out);
         }
-        if leadership.phase != Phase::Serving {
-            return;
-        }
+        let Some(leadership) = self.serving(term) else { return };
         if !leadership.proposals.is_empty() {
             let entries = std::mem::take(&mut leadership.proposals).into();
             let (msg_type, from) = (MessageType::MsgPropose, out.me.0);

@@ -57,6 +57,8 @@ pub(crate) struct Replica {
     flushing: u64,
     /// About how much of the log is this replica's.
     log_bytes: u64,
+    /// The term that this node's gateway may swear is still the latest.
+    witness: Option<u64>,
     election: election::Election,
     leadership: Option<Box<leading::Leadership>>,
     incoming: Option<Box<transfer::Incoming>>,
@@ -98,6 +100,7 @@ impl Replica {
             reading_entries: false,
             flushing: 0,
             log_bytes: 0,
+            witness: None,
             election: election::Election::default(),
             leadership: None,
             incoming: None,
@@ -162,6 +165,8 @@ impl Replica {
             }
             ReplicaMessage::Confirm { term, round } if self.term() <= term => {
                 self.send(from, ReplicaMessage::Confirmed { term, round }, out);
+                let sound = !self.owes() && self.tombstone.is_none();
+                self.bear_witness(sound.then(|| self.term()), out);
             }
             ReplicaMessage::Confirm { .. } => {}
             ReplicaMessage::Overrated => self.reset_progress(from),
@@ -213,6 +218,8 @@ impl Replica {
     }
 
     fn take_ready(&mut self, mut ready: Ready, out: &mut Outside) {
+        // Before any message of a new term can leave.
+        self.bear_witness(self.witness.filter(|&term| term == self.term()), out);
         for message in ready.take_messages() {
             self.send_raft(message, out);
         }
@@ -275,6 +282,7 @@ impl Replica {
         let (partition, members) = (self.partition, record.members.clone());
         tracing::debug!(%partition, ?members, "the members change");
         self.raft.apply_conf_change(&change).expect("a leader checked the change");
+        self.name_partners(out);
         let node = NodeId(change.node_id);
         if !members.contains(node) {
             if node == out.me {
@@ -425,6 +433,7 @@ impl Replica {
     /// Ends the replica's work. The host erases it once it [`Replica::is_closed`].
     pub fn close(&mut self, mut tombstone: Record, out: &mut Outside) {
         self.end_leadership(out);
+        self.bear_witness(None, out);
         self.incoming = None;
         tombstone.term = self.term();
         self.tombstone = Some(Box::new(tombstone));

@@ -161,7 +161,11 @@ async fn values(
     Ok(values)
 }
 
-async fn all_hold(tests: &[Expr], context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+pub async fn all_hold(
+    tests: &[Expr],
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<bool> {
     for test in tests {
         if !test.holds(context, frame).await? {
             return Ok(false);

@@ -65,10 +65,13 @@ impl Assignments {
         Ok(Assignments { shared, values, change: writer.change(positions) })
     }
 
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.shared.iter().map(|pair| &pair.1).chain(self.values.iter().map(|pair| &pair.1))
+    }
+
     pub fn slots(&self) -> SlotSet {
-        let exprs = self.shared.iter().map(|pair| &pair.1).chain(self.values.iter().map(|v| &v.1));
         let mut slots = SlotSet::default();
-        exprs.for_each(|expr| expr.add_slots(&mut slots));
+        self.exprs().for_each(|expr| expr.add_slots(&mut slots));
         slots
     }
 

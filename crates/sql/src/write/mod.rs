@@ -16,6 +16,7 @@ mod insert;
 mod link;
 mod modify;
 mod queue;
+mod rival;
 mod violation;
 mod writer;
 

@@ -5,6 +5,7 @@ use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result};
 
 use super::assignment::Assignments;
+use super::rival::Trial;
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, alias, bind_returning, need};
 use crate::Context;
@@ -21,6 +22,7 @@ pub struct Modify {
     /// `None` deletes.
     assignments: Option<Assignments>,
     pub(super) returning: Vec<Output>,
+    trial: Option<Trial>,
 }
 
 /// What the two statements have in common.
@@ -82,7 +84,9 @@ impl Modify {
         };
         need(&mut needed, &target, reads);
         let plan = binder.plan_target(&target, sources, filter, &needed, writes)?;
-        Ok(Modify { writer, target, plan, assignments, returning })
+        let trial =
+            assignments.as_ref().and_then(|set| Trial::new(&plan, &writer, set, &returning));
+        Ok(Modify { writer, target, plan, assignments, returning, trial })
     }
 
     pub fn command(&self) -> &'static str {
@@ -115,6 +119,11 @@ impl Modify {
             frame.row_mut(&self.target).swap_with_slice(&mut new);
             tally.record(context, frame).await?;
             frame.row_mut(&self.target).swap_with_slice(&mut new);
+            if let Some(trial) = &self.trial
+                && !context.kv.rivals(self.writer.table.rows, frame.key(&self.target)).is_empty()
+            {
+                Box::pin(trial.hold(context, frame, &self.writer, set)).await;
+            }
         }
         Ok(())
     }

@@ -129,6 +129,26 @@ impl TableWriter {
         Change { positions, written, access: Access::new(read, written), may_move: false }
     }
 
+    /// Whether no index, foreign key or generated column hangs on what `change` writes.
+    pub fn touches_row_alone(&self, change: &Change) -> bool {
+        let mut groups = (self.indexes().map(|index| index.inputs))
+            .chain(self.generated.iter().map(|(_, derived)| derived.inputs))
+            .chain(self.parents.iter().map(|link| link.child_columns))
+            .chain(self.children.iter().map(|link| link.parent_columns));
+        !groups.any(|group| group.overlaps(change.written))
+    }
+
+    /// Whether a row that `change` has made keeps its NOT NULL and CHECK constraints.
+    pub fn admits(
+        &self,
+        context: &mut Context<'_>,
+        change: &Change,
+        new: &[Value],
+    ) -> Result<bool> {
+        let positions = change.positions.iter().copied();
+        Ok(self.flaw(context, new, positions, Some(change.written))?.is_none())
+    }
+
     /// The columns of a row that [`TableWriter::delete`] needs.
     pub fn delete_inputs(&self) -> ColumnSet {
         (self.secondary.iter().map(|index| index.inputs))

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use rookery_kv::{Access, IndexId, KeyRange};
+use rookery_kv::{Access, ColumnSet, IndexId, KeyRange};
 use rookery_layout::PartitionId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,8 @@ pub(crate) struct Claim {
     pub index: IndexId,
     pub span: Span,
     pub access: Access,
+    /// Whether it may pass the locks of those that lend.
+    passes: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -109,6 +111,8 @@ pub(crate) enum Role {
     /// It has only read, but in other partitions too, so it can only be asked for its locks.
     Tethered,
     Writer,
+    /// Its commit has its place in the log, and it lends its rows (`loan`).
+    Lender,
 }
 
 /// Locks that may be replaced by one: those on one index that all write, or all do not.
@@ -136,11 +140,23 @@ pub enum Reason {
 
 impl Claim {
     pub fn key(index: IndexId, key: &[u8], access: Access) -> Claim {
-        Claim { index, span: Span::Key(Key::from_slice(key)), access }
+        Claim { index, span: Span::Key(Key::from_slice(key)), access, passes: false }
     }
 
     pub fn range(index: IndexId, range: KeyRange, access: Access) -> Claim {
-        Claim { index, span: Span::Range(range), access }
+        Claim { index, span: Span::Range(range), access, passes: false }
+    }
+
+    pub fn passing(self) -> Claim {
+        Claim { passes: true, ..self }
+    }
+
+    pub fn passes(&self) -> bool {
+        self.passes
+    }
+
+    pub fn is_key(&self, index: IndexId, key: &[u8]) -> bool {
+        self.index == index && matches!(&self.span, Span::Key(own) if **own == *key)
     }
 
     pub fn to_range(&self) -> KeyRange {
@@ -161,7 +177,7 @@ impl Claim {
         }
     }
 
-    fn conflicts_with(&self, other: &Claim) -> bool {
+    pub fn conflicts_with(&self, other: &Claim) -> bool {
         self.index == other.index
             && self.access.conflicts_with(other.access)
             && match (&self.span, &other.span) {
@@ -254,6 +270,17 @@ impl LockTable {
         self.holdings.entry(owner).or_default().role = role;
     }
 
+    /// Lets those who wait for `owner`, and may pass a lender, do so.
+    pub fn lend(&mut self, owner: Owner) {
+        self.set_role(owner, Role::Lender);
+        self.cancel_wait(owner);
+    }
+
+    /// Those whose locks `owner` has passed, given that it holds `claim`.
+    pub fn passed(&self, owner: Owner, claim: &Claim) -> SmallVec<[Owner; 8]> {
+        self.clashing(owner, claim).map(|(holder, _)| holder).collect()
+    }
+
     /// Gives back the locks that a prepared transaction had at an earlier leader. Ranges may be
     /// wider than they were, and so overlap those of another, which does no harm.
     pub fn restore(&mut self, owner: Owner, claims: impl Iterator<Item = Claim>) {
@@ -326,18 +353,24 @@ impl LockTable {
     }
 
     fn is_writer(&self, owner: Owner) -> bool {
-        self.role(owner) == Role::Writer
+        matches!(self.role(owner), Role::Writer | Role::Lender)
     }
 
     fn position(&self, owner: Owner) -> Option<usize> {
         self.waiters.iter().position(|waiter| waiter.owner == owner)
     }
 
-    fn conflicting(&self, owner: Owner, claim: &Claim) -> impl Iterator<Item = Blocker> {
+    fn clashing(&self, owner: Owner, claim: &Claim) -> impl Iterator<Item = (Owner, Access)> {
         let locks = self.indexes.get(&claim.index).into_iter().flat_map(|it| it.overlapping(claim));
-        let locks = locks.filter(move |&(holder, access)| {
-            holder != owner && access.conflicts_with(claim.access)
-        });
+        locks
+            .filter(move |&(holder, access)| holder != owner && access.conflicts_with(claim.access))
+    }
+
+    fn conflicting(&self, owner: Owner, claim: &Claim) -> impl Iterator<Item = Blocker> {
+        let lends = |&(holder, access): &(Owner, Access)| {
+            !access.writes().overlaps(ColumnSet::EXISTENCE) && self.role(holder) == Role::Lender
+        };
+        let locks = self.clashing(owner, claim).filter(move |lock| !(claim.passes && lends(lock)));
         locks.map(|(owner, access)| {
             let both_write = access.writes().overlaps(claim.access.writes());
             Blocker {

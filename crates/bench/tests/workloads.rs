@@ -35,6 +35,35 @@ fn tpcc_passes_its_checks_until_the_data_is_tampered_with() {
 }
 
 #[test]
+fn tpcc_stays_consistent_when_split_by_hash_and_by_warehouse() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    passes(&format!("tpcc load --url {url} --warehouses 4 --shrink 100"));
+    let run = format!("tpcc run --url {url} --shrink 100 --clients 4 --seconds 1 --warmup-seconds 0");
+    let share_that_crosses = || {
+        let counts = || {
+            let shown: Value = serde_json::from_str(&cluster.run("db show shop --json")).unwrap();
+            ["committed_cross_partition", "committed"].map(|it| shown[it].as_f64().unwrap())
+        };
+        let (before, _, after) = (counts(), passes(&run), counts());
+        (after[0] - before[0]) / (after[1] - before[1])
+    };
+    cluster.run("db split shop --partitions 4 --by hash --wait");
+    let by_hash = share_that_crosses();
+    passes(&format!("tpcc split --name shop --warehouses 4 {}", cluster.dir()));
+    assert!(share_that_crosses() < by_hash);
+}
+
+#[test]
+fn moves_finish_and_lose_nothing_though_nodes_are_killed_in_the_middle() {
+    let cluster = Cluster::start();
+    success(&mut rookery(&format!("local add {}", cluster.dir())));
+    let small = "--megabytes 4 --rate 200 --clients 8 --rest-seconds 0";
+    let report = passes(&format!("moves {small} --orders hash,merge --kill {}", cluster.dir()));
+    assert!(report["orders"].as_array().unwrap().iter().any(|order| order["kills"] != 0));
+}
+
+#[test]
 fn pgbench_fails_no_transaction_and_its_balances_agree() {
     let cluster = Cluster::start();
     let url = cluster.create("bank");
@@ -186,10 +215,13 @@ impl Cluster {
     }
 
     fn create(&self, name: &str) -> String {
-        let status = self.status();
-        let mut create = rookery(&format!("db create {name} --size 10GB --tps 100000"));
-        create.env("ROOKERY_API", status["api"].as_str().unwrap());
-        success(create.env("ROOKERY_TOKEN", status["token"].as_str().unwrap()))
+        self.run(&format!("db create {name} --size 10GB --tps 100000"))
+    }
+
+    fn run(&self, words: &str) -> String {
+        let (status, mut command) = (self.status(), rookery(words));
+        command.env("ROOKERY_API", status["api"].as_str().unwrap());
+        success(command.env("ROOKERY_TOKEN", status["token"].as_str().unwrap()))
     }
 }
 

@@ -85,10 +85,11 @@ const CONDITIONS: [Condition; 12] = [
     },
     // As specified it holds only until the first delivery, so count the deliveries in.
     Condition {
-        holds: "placed - waiting = 2100 + deliveries",
+        holds: "placed - waiting = customers / 10 * 7 + deliveries",
         rows: "(SELECT
             (SELECT count(*) FROM orders WHERE o_w_id = d_w_id AND o_d_id = d_id) AS placed,
             (SELECT count(*) FROM new_order WHERE no_w_id = d_w_id AND no_d_id = d_id) AS waiting,
+            (SELECT count(*) FROM customer WHERE c_w_id = d_w_id AND c_d_id = d_id) AS customers,
             (SELECT sum(c_delivery_cnt) FROM customer WHERE c_w_id = d_w_id AND c_d_id = d_id)
                 AS deliveries
             FROM district) d",

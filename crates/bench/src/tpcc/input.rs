@@ -3,7 +3,7 @@
 use rust_decimal::Decimal;
 
 use super::random::Random;
-use super::{DISTRICTS, ITEMS};
+use super::{DISTRICTS, ITEMS, Scale};
 
 pub const UNUSED_ITEM: i32 = ITEMS + 1;
 
@@ -60,11 +60,11 @@ pub struct User {
 
 impl User {
     /// Users are dealt out over the warehouses, and then over their districts.
-    pub fn new(seed: u64, number: u32, warehouses: i32) -> User {
+    pub fn new(seed: u64, number: u32, warehouses: i32, scale: Scale) -> User {
         let place = number as i32;
         let home =
             District { warehouse: place % warehouses + 1, id: place / warehouses % DISTRICTS + 1 };
-        User { random: Random::new(seed, number), warehouses, home }
+        User { random: Random::new(seed, number, scale), warehouses, home }
     }
 
     pub fn next_input(&mut self) -> Input {
@@ -131,7 +131,7 @@ mod tests {
 
     #[test]
     fn inputs_come_in_the_specified_shares() {
-        let mut user = User::new(1, 2, 4);
+        let mut user = User::new(1, 2, 4, Scale { shrink: 1 });
         let (mut orders, mut payments) = (Vec::new(), Vec::new());
         const INPUTS: usize = 200_000;
         for _ in 0..INPUTS {

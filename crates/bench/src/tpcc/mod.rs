@@ -27,6 +27,7 @@ use futures::future::try_join_all;
 use serde::Serialize;
 
 pub(crate) use self::consistency::check;
+use self::input::User;
 use self::ledger::Audit;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::population::load;
@@ -41,8 +42,33 @@ const ITEMS: i32 = 100_000;
 const DISTRICTS: i32 = 10;
 /// In each district, which also starts with this many orders.
 const CUSTOMERS: i32 = 3_000;
-/// Of each district's first orders.
-const ORDERS_DELIVERED: i32 = 2_100;
+
+/// How large a warehouse is.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Scale {
+    /// Have this many times fewer items, customers and orders than specified, for a quick check.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(i32).range(1..=100))]
+    shrink: i32,
+}
+
+impl Scale {
+    fn items(self) -> i32 {
+        ITEMS / self.shrink
+    }
+
+    fn customers(self) -> i32 {
+        CUSTOMERS / self.shrink
+    }
+
+    fn last_names(self) -> i32 {
+        self.customers() / 3
+    }
+
+    /// Of each district's first orders.
+    fn orders_delivered(self) -> i32 {
+        self.customers() / 10 * 7
+    }
+}
 
 #[derive(clap::Subcommand)]
 pub enum Options {
@@ -54,6 +80,8 @@ pub enum Options {
         warehouses: i32,
         #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
         connections: u16,
+        #[command(flatten)]
+        scale: Scale,
     },
     /// Run the mix, and compare the database with what was acknowledged.
     Run {
@@ -68,6 +96,8 @@ pub enum Options {
         skip_conditions: bool,
         #[command(flatten)]
         servers: Servers,
+        #[command(flatten)]
+        scale: Scale,
     },
     /// Split a tenant of a local cluster by warehouse, with a copy of the items in each partition.
     Split {
@@ -90,14 +120,16 @@ pub enum Options {
 pub async fn run(options: Options) -> Result<Report> {
     let mut report = Report::default();
     let to_check = match options {
-        Options::Load { url, warehouses, connections } => {
-            report.load = Some(population::load(&url, warehouses, connections.into()).await?);
+        Options::Load { url, warehouses, connections, scale } => {
+            report.load = Some(population::load(&url, warehouses, scale, connections.into()).await?);
             None
         }
-        Options::Run { url, load, isolation, skip_conditions, servers } => {
+        Options::Run { url, load, isolation, skip_conditions, servers, scale } => {
             let ledger = Arc::new(Ledger::open(&url).await?);
-            let terminals = (0..load.clients)
-                .map(|number| Terminal::open(&url, number, load.seed, isolation, ledger.clone()));
+            let terminals = (0..load.clients).map(|number| {
+                let user = User::new(load.seed, number, ledger.warehouses(), scale);
+                Terminal::open(&url, user, isolation, ledger.clone())
+            });
             let terminals = try_join_all(terminals).await?;
             let figures = driver::drive(terminals, load, &servers.find().await?).await?;
             let audit = ledger.audit(&url, &mut report.wrong).await?;

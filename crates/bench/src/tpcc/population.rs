@@ -14,13 +14,15 @@ use serde::Serialize;
 use tokio_postgres::Client;
 
 use super::random::{Random, last_name};
-use super::{CUSTOMERS, DISTRICTS, ITEMS, ORDERS_DELIVERED};
+use super::{DISTRICTS, Scale};
 use crate::database::Database;
 
 const SEED: u64 = 0;
 const COPY_MESSAGE_BYTES: usize = 64 * 1024;
 /// Earlier than any transaction's date, which the ledger relies on.
 const LOADED_AT: &str = "2020-01-01 00:00:00";
+/// What each customer has paid so far.
+const FIRST_PAYMENT: i32 = 10;
 const NULL: &str = "\\N";
 
 #[derive(Serialize)]
@@ -40,7 +42,7 @@ impl Display for Loaded {
     }
 }
 
-pub async fn load(database: &Database, warehouses: i32, connections: usize) -> Result<Loaded> {
+pub async fn load(database: &Database, warehouses: i32, scale: Scale, connections: usize) -> Result<Loaded> {
     let client = database.connect().await?;
     run_each(&client, include_str!("tables.sql")).await?;
 
@@ -57,7 +59,7 @@ pub async fn load(database: &Database, warehouses: i32, connections: usize) -> R
             let next = || pieces.lock().next();
             let mut rows = 0;
             while let Some((piece, stream)) = next() {
-                for table in piece.generate(&mut Random::new(SEED, stream)) {
+                for table in piece.generate(&mut Random::new(SEED, stream, scale)) {
                     rows += table.copy(&client).await?;
                 }
             }
@@ -156,7 +158,7 @@ fn address(random: &mut Random) -> String {
 
 fn items(random: &mut Random) -> Rows {
     let mut rows = Rows::of("item");
-    for item in 1..=ITEMS {
+    for item in 1..=random.scale.items() {
         let (image, name) = (random.number(1..=10_000), random.text(14..=24));
         rows.push(&[
             &item,
@@ -171,14 +173,15 @@ fn items(random: &mut Random) -> Rows {
 
 fn warehouse(random: &mut Random, w: i32) -> Rows {
     let mut rows = Rows::of("warehouse");
+    let paid = FIRST_PAYMENT * random.scale.customers() * DISTRICTS;
     let tax = random.decimal(0..=2_000, 4);
-    rows.push(&[&w, &random.text(6..=10), &address(random), &tax, &"300000.00"]);
+    rows.push(&[&w, &random.text(6..=10), &address(random), &tax, &paid]);
     rows
 }
 
 fn stock(random: &mut Random, w: i32) -> Rows {
     let mut rows = Rows::of("stock");
-    for item in 1..=ITEMS {
+    for item in 1..=random.scale.items() {
         let quantity = random.number(10..=100);
         let districts = [(); DISTRICTS as usize].map(|()| random.text(24..=24)).join("\t");
         rows.push(&[&w, &item, &quantity, &districts, &0, &0, &0, &random.product_data()]);
@@ -187,16 +190,16 @@ fn stock(random: &mut Random, w: i32) -> Rows {
 }
 
 fn district(random: &mut Random, w: i32, d: i32) -> Rows {
-    let mut rows = Rows::of("district");
+    let (mut rows, paid) = (Rows::of("district"), FIRST_PAYMENT * random.scale.customers());
     let (name, tax) = (random.text(6..=10), random.decimal(0..=2_000, 4));
-    rows.push(&[&w, &d, &name, &address(random), &tax, &"30000.00", &(CUSTOMERS + 1)]);
+    rows.push(&[&w, &d, &name, &address(random), &tax, &paid, &(random.scale.customers() + 1)]);
     rows
 }
 
 fn customers(random: &mut Random, w: i32, d: i32) -> [Rows; 2] {
     let [mut customers, mut history] = ["customer", "history"].map(Rows::of);
-    for c in 1..=CUSTOMERS {
-        let last = if c <= 1_000 { last_name(c - 1) } else { random.last_name_to_load() };
+    for c in 1..=random.scale.customers() {
+        let last = if c <= random.scale.last_names() { last_name(c - 1) } else { random.last_name_to_load() };
         let name = format!("{}\tOE\t{last}", random.text(8..=16));
         let contact = format!("{}\t{}", address(random), random.digits(16));
         let credit = if random.percent(10) { "BC" } else { "GC" };
@@ -211,10 +214,10 @@ fn customers(random: &mut Random, w: i32, d: i32) -> [Rows; 2] {
 
 fn orders(random: &mut Random, w: i32, d: i32) -> [Rows; 3] {
     let [mut orders, mut waiting, mut lines] = ["orders", "new_order", "order_line"].map(Rows::of);
-    let mut buyers: Vec<i32> = (1..=CUSTOMERS).collect();
+    let mut buyers: Vec<i32> = (1..=random.scale.customers()).collect();
     random.shuffle(&mut buyers);
     for (o, buyer) in (1..).zip(buyers) {
-        let delivered = o <= ORDERS_DELIVERED;
+        let delivered = o <= random.scale.orders_delivered();
         let carrier: &dyn Display = if delivered { &random.number(1..=10) } else { &NULL };
         let line_count = random.number(5..=15);
         orders.push(&[&w, &d, &o, &buyer, &LOADED_AT, carrier, &line_count, &1]);
@@ -226,7 +229,7 @@ fn orders(random: &mut Random, w: i32, d: i32) -> [Rows; 3] {
                 true => (LOADED_AT, Decimal::ZERO),
                 false => (NULL, random.decimal(1..=999_999, 2)),
             };
-            let (item, info) = (random.number(1..=ITEMS), random.text(24..=24));
+            let (item, info) = (random.number(1..=random.scale.items()), random.text(24..=24));
             lines.push(&[&w, &d, &o, &line, &item, &w, &date, &5, &amount, &info]);
         }
     }

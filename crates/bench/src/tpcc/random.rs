@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rust_decimal::Decimal;
 
-use super::{CUSTOMERS, ITEMS};
+use super::Scale;
 
 /// NURand's `C` for each field. Clause 2.1.6.1 has the two for last names differ by 65 to 119, but
 /// by neither 96 nor 112, so that the names most asked for are not the commonest ones.
@@ -21,16 +21,19 @@ const SYLLABLES: [&str; 10] =
     ["BAR", "OUGHT", "ABLE", "PRI", "PRES", "ESE", "ANTI", "CALLY", "ATION", "EING"];
 const BRAND: &str = "ORIGINAL";
 
-pub struct Random(SmallRng);
+pub struct Random {
+    source: SmallRng,
+    pub scale: Scale,
+}
 
 impl Random {
     /// One of many independent streams under a seed.
-    pub fn new(seed: u64, stream: u32) -> Random {
-        Random(SmallRng::seed_from_u64(seed.rotate_left(32) ^ u64::from(stream)))
+    pub fn new(seed: u64, stream: u32, scale: Scale) -> Random {
+        Random { source: SmallRng::seed_from_u64(seed.rotate_left(32) ^ u64::from(stream)), scale }
     }
 
     pub fn number(&mut self, range: RangeInclusive<i32>) -> i32 {
-        self.0.random_range(range)
+        self.source.random_range(range)
     }
 
     pub fn percent(&mut self, share: i32) -> bool {
@@ -43,23 +46,23 @@ impl Random {
     }
 
     pub fn shuffle<T>(&mut self, items: &mut [T]) {
-        items.shuffle(&mut self.0);
+        items.shuffle(&mut self.source);
     }
 
     pub fn customer(&mut self) -> i32 {
-        self.skewed(1023, CUSTOMER_SHIFT, 1..=CUSTOMERS)
+        self.skewed(1023, CUSTOMER_SHIFT, 1..=self.scale.customers())
     }
 
     pub fn item(&mut self) -> i32 {
-        self.skewed(8191, ITEM_SHIFT, 1..=ITEMS)
+        self.skewed(8191, ITEM_SHIFT, 1..=self.scale.items())
     }
 
     pub fn last_name_to_load(&mut self) -> String {
-        last_name(self.skewed(255, LAST_NAME_SHIFT_LOADING, 0..=999))
+        last_name(self.skewed(255, LAST_NAME_SHIFT_LOADING, 0..=self.scale.last_names() - 1))
     }
 
     pub fn last_name_to_find(&mut self) -> String {
-        last_name(self.skewed(255, LAST_NAME_SHIFT_RUNNING, 0..=999))
+        last_name(self.skewed(255, LAST_NAME_SHIFT_RUNNING, 0..=self.scale.last_names() - 1))
     }
 
     /// NURand.
@@ -69,19 +72,19 @@ impl Random {
     }
 
     pub fn text(&mut self, length: RangeInclusive<usize>) -> String {
-        let length = self.0.random_range(length);
-        (&mut self.0).sample_iter(Alphanumeric).take(length).map(char::from).collect()
+        let length = self.source.random_range(length);
+        (&mut self.source).sample_iter(Alphanumeric).take(length).map(char::from).collect()
     }
 
     pub fn digits(&mut self, length: usize) -> String {
-        (0..length).map(|_| self.0.random_range('0'..='9')).collect()
+        (0..length).map(|_| self.source.random_range('0'..='9')).collect()
     }
 
     /// An item's or a stock's data, of which a tenth name the brand.
     pub fn product_data(&mut self) -> String {
         let mut data = self.text(26..=50);
         if self.percent(10) {
-            let start = self.0.random_range(0..=data.len() - BRAND.len());
+            let start = self.source.random_range(0..=data.len() - BRAND.len());
             data.replace_range(start..start + BRAND.len(), BRAND);
         }
         data
@@ -106,8 +109,8 @@ mod tests {
     #[test]
     fn a_fifth_of_the_items_get_most_of_the_orders() {
         const DRAWS: usize = 2_000_000;
-        let mut random = Random::new(1, 0);
-        let mut orders = vec![0; ITEMS as usize];
+        let mut random = Random::new(1, 0, Scale { shrink: 1 });
+        let mut orders = vec![0; random.scale.items() as usize];
         (0..DRAWS).for_each(|_| orders[random.item() as usize - 1] += 1);
         orders.sort_unstable_by(|a, b| b.cmp(a));
         let hottest: usize = orders[..orders.len() / 5].iter().sum();

@@ -56,13 +56,11 @@ impl Connection {
 impl Terminal {
     pub async fn open(
         database: &Database,
-        number: u32,
-        seed: u64,
+        user: User,
         isolation: Isolation,
         ledger: Arc<Ledger>,
     ) -> Result<Terminal> {
         let connection = Some(Connection::new(database.connect().await?).await?);
-        let user = User::new(seed, number, ledger.warehouses());
         Ok(Terminal { user, database: database.clone(), isolation, ledger, connection })
     }
 

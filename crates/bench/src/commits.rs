@@ -40,6 +40,7 @@ pub struct Options {
 
 pub async fn run(Options { cluster, name, load }: Options) -> Result<Report> {
     let status = cluster.all_up().await?;
+    cluster.operate(&status, "fleet autopilot off").await?;
     let database = status.api().create(&name, TENANT_SIZE_BYTES, TENANT_TPS)?;
     let client = database.connect().await?;
     for table in TABLES {

@@ -37,9 +37,10 @@ fn tpcc_passes_its_checks_until_the_data_is_tampered_with() {
 #[test]
 fn tpcc_stays_consistent_when_split_by_hash_and_by_warehouse() {
     let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
     let url = cluster.create("shop");
     passes(&format!("tpcc load --url {url} --warehouses 4 --shrink 100"));
-    let run = format!("tpcc run --url {url} --shrink 100 --clients 4 --seconds 1 --warmup-seconds 0");
+    let run = format!("tpcc run --url {url} --clients 4 --seconds 1 --warmup-seconds 0");
     let share_that_crosses = || {
         let counts = || {
             let shown: Value = serde_json::from_str(&cluster.run("db show shop --json")).unwrap();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use rookery_layout::PartitionId;
 use rookery_partition::{Effect, Event, Host, Job, Survey, TICK};
 use rookery_runtime::{NodeId, Service, ServiceId, format};
@@ -90,6 +91,10 @@ impl Cluster {
                 }
                 None => self.run(job, disk.clone()),
             },
+            Effect::Alarm(after) => {
+                let (alarm, events) = (self.env.sleep(after), self.events.clone());
+                self.env.spawn(alarm.map(move |()| drop(events.send(Event::Alarm))));
+            }
             Effect::Leading { partition, term, state } => {
                 let (env, store, host) =
                     (self.env.clone(), disk.store.clone(), self.events.clone());

@@ -30,12 +30,31 @@ impl Command<'_> {
         rookery_runtime::format::decode::<(u32, Vec<RunId>)>(bytes)
             .is_ok_and(|(variant, runs)| variant == 0 && !runs.is_empty())
     }
+
+    pub(crate) fn part(bytes: &[u8]) -> Part {
+        match rookery_runtime::format::decode::<(u32, Vec<RunId>, Part)>(bytes) {
+            Ok((0, _, part)) => part,
+            _ => Part::Whole,
+        }
+    }
+}
+
+/// What an entry is to its transaction, from the most pressing to the least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Part {
+    #[default]
+    Whole,
+    /// Those of the transaction's other partitions reach the same logs at about the same time.
+    Prepare,
+    /// Its client has had its answer already.
+    Decision,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Commit<'a> {
     /// Published first, in order.
     pub runs: Vec<RunId>,
+    pub part: Part,
     #[serde(borrow)]
     pub writes: Vec<Write<'a>>,
     /// Worked out by the leader, which has read the old rows, so that followers need not.

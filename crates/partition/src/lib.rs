@@ -20,6 +20,7 @@
 
 mod apply;
 mod command;
+mod group_commit;
 mod host;
 mod job;
 mod members;
@@ -34,7 +35,7 @@ mod survey;
 mod tail;
 mod view;
 
-pub use command::{Change, Command, Commit, RunId, Tally, Write};
+pub use command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use host::{Effect, Event, Host, Status, TICK};
 pub use job::{Done, Job};
 pub use members::Members;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
-use rookery_storage::LogWrite;
 
+use crate::group_commit::GroupCommit;
 use crate::job::{Application, Work};
 use crate::message::{Envelope, Message};
 use crate::peers::{Incarnation, Peers};
@@ -100,49 +100,5 @@ impl Outside {
         self.random ^= self.random >> 7;
         self.random ^= self.random << 17;
         duration + duration * (self.random % 1024) as u32 / 1024
-    }
-}
-
-/// One write to the log at a time, holding all that every replica asked for meanwhile (R9).
-#[derive(Default)]
-pub(crate) struct GroupCommit {
-    waiting: Vec<LogWrite>,
-    /// The replicas to tell when `waiting`, and when the write in flight, is durable.
-    waiting_for: Vec<PartitionId>,
-    writing_for: Vec<PartitionId>,
-    pub writing_since: Option<Moment>,
-    /// Writes are numbered from one.
-    started: u64,
-    pub durable: u64,
-    pub bytes_since_checkpoint: usize,
-}
-
-impl GroupCommit {
-    /// Returns the number of the write that will hold `writes`.
-    pub fn push(
-        &mut self,
-        partition: PartitionId,
-        writes: impl IntoIterator<Item = LogWrite>,
-    ) -> u64 {
-        self.waiting.extend(writes);
-        if self.waiting_for.last() != Some(&partition) {
-            self.waiting_for.push(partition);
-        }
-        self.started + 1
-    }
-
-    pub fn start(&mut self, now: Moment) -> Option<Work> {
-        if self.writing_since.is_some() || self.waiting.is_empty() {
-            return None;
-        }
-        self.started += 1;
-        self.writing_since = Some(now);
-        self.writing_for = std::mem::take(&mut self.waiting_for);
-        Some(Work::WriteLog(std::mem::take(&mut self.waiting)))
-    }
-
-    pub fn finish(&mut self) -> Vec<PartitionId> {
-        (self.durable, self.writing_since) = (self.started, None);
-        std::mem::take(&mut self.writing_for)
     }
 }

@@ -61,7 +61,7 @@ impl Harbour {
         self.fence.take_if(|fence| *fence == owner).is_some() || self.closures.len() < closures
     }
 
-    fn is_watched(&self) -> bool {
+    pub fn is_watched(&self) -> bool {
         self.fence.is_some() || !self.closures.is_empty()
     }
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange, TransactionId, cells};
 use rookery_layout::{Layout, PartitionId};
-use rookery_partition::{Change, Command, Commit, Tally, Write};
+use rookery_partition::{Change, Command, Commit, Part, Tally, Write};
 use rookery_runtime::{Moment, format};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -107,6 +107,7 @@ impl LocalTransaction {
         let command = format::encode(&Command::Commit(Commit {
             writes: vec![write],
             pins: commit.runs,
+            part: Part::Prepare,
             ..Commit::default()
         }));
         let applied = {
@@ -231,6 +232,9 @@ impl Leader {
         if !commits {
             commit = Commit { drops: commit.runs, ..Commit::default() };
         }
+        if !self.lock()?.is_held_up_by(owner) {
+            commit.part = Part::Decision;
+        }
         let sequel = Sequel::Decided { owner, commits, layout: layout_written(&commit)? };
         let change = if commits { Change::Put(&row) } else { Change::Delete };
         commit.writes.push(Write { index: PREPARED, key: &key, change });
@@ -296,6 +300,10 @@ impl Shared {
             .values()
             .filter_map(|it| it.record.intent.as_ref())
             .any(|it| it.id == Some(id))
+    }
+
+    fn is_held_up_by(&self, owner: Owner) -> bool {
+        self.harbour.is_watched() || self.locks.waits().any(|wait| wait.blocker == owner)
     }
 
     pub fn waits_for_prepared(&self, owner: Owner) -> bool {

@@ -258,7 +258,13 @@ impl Resident {
             Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
                 match tenant.class {
                     Class::Orders => {
-                        tpcc::load(&database, tenant.warehouses, LOADING_CONNECTIONS).await?;
+                        tpcc::load(
+                            &database,
+                            tenant.warehouses,
+                            tpcc::Scale::FULL,
+                            LOADING_CONNECTIONS,
+                        )
+                        .await?;
                     }
                     _ => shop::fill(&client, &tenant).await?,
                 }

@@ -61,6 +61,7 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<Report> {
     let status = options.cluster.all_up().await?;
     ensure!(status.nodes.len() >= NODES_MIN, "replicas can move only among {NODES_MIN} nodes");
+    options.cluster.operate(&status, "fleet autopilot off").await?;
     let database = status.api().create(&options.name, TENANT_SIZE_BYTES, TENANT_TPS)?;
     let bank = Bank::of_size(options.megabytes * 1_000_000);
     bank.open(&database).await?;

@@ -131,7 +131,7 @@ mod tests {
 
     #[test]
     fn inputs_come_in_the_specified_shares() {
-        let mut user = User::new(1, 2, 4, Scale { shrink: 1 });
+        let mut user = User::new(1, 2, 4, Scale::FULL);
         let (mut orders, mut payments) = (Vec::new(), Vec::new());
         const INPUTS: usize = 200_000;
         for _ in 0..INPUTS {

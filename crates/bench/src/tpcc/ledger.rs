@@ -17,8 +17,8 @@ use rust_decimal::Decimal;
 use serde::Serialize;
 use tokio_postgres::{Client, IsolationLevel, Transaction};
 
-use super::DISTRICTS;
 use super::input::District;
+use super::{DISTRICTS, ITEMS, Scale};
 use crate::database::Database;
 
 const AUDIT_PATIENCE: Duration = Duration::from_secs(60);
@@ -45,6 +45,7 @@ pub enum Effect {
 
 pub struct Ledger {
     warehouses: i32,
+    pub scale: Scale,
     books: Mutex<Books>,
 }
 
@@ -77,7 +78,8 @@ impl Ledger {
             in_doubt: vec![],
             last_date: UNIX_EPOCH,
         };
-        Ok(Ledger { warehouses, books: Mutex::new(books) })
+        let items: i32 = client.query_one("SELECT max(i_id) FROM item", &[]).await?.get(0);
+        Ok(Ledger { warehouses, scale: Scale { shrink: ITEMS / items }, books: Mutex::new(books) })
     }
 
     pub fn warehouses(&self) -> i32 {

@@ -27,7 +27,6 @@ use futures::future::try_join_all;
 use serde::Serialize;
 
 pub(crate) use self::consistency::check;
-use self::input::User;
 use self::ledger::Audit;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::population::load;
@@ -52,6 +51,8 @@ pub struct Scale {
 }
 
 impl Scale {
+    pub const FULL: Scale = Scale { shrink: 1 };
+
     fn items(self) -> i32 {
         ITEMS / self.shrink
     }
@@ -96,8 +97,6 @@ pub enum Options {
         skip_conditions: bool,
         #[command(flatten)]
         servers: Servers,
-        #[command(flatten)]
-        scale: Scale,
     },
     /// Split a tenant of a local cluster by warehouse, with a copy of the items in each partition.
     Split {
@@ -121,15 +120,14 @@ pub async fn run(options: Options) -> Result<Report> {
     let mut report = Report::default();
     let to_check = match options {
         Options::Load { url, warehouses, connections, scale } => {
-            report.load = Some(population::load(&url, warehouses, scale, connections.into()).await?);
+            report.load =
+                Some(population::load(&url, warehouses, scale, connections.into()).await?);
             None
         }
-        Options::Run { url, load, isolation, skip_conditions, servers, scale } => {
+        Options::Run { url, load, isolation, skip_conditions, servers } => {
             let ledger = Arc::new(Ledger::open(&url).await?);
-            let terminals = (0..load.clients).map(|number| {
-                let user = User::new(load.seed, number, ledger.warehouses(), scale);
-                Terminal::open(&url, user, isolation, ledger.clone())
-            });
+            let terminals = (0..load.clients)
+                .map(|number| Terminal::open(&url, number, load.seed, isolation, ledger.clone()));
             let terminals = try_join_all(terminals).await?;
             let figures = driver::drive(terminals, load, &servers.find().await?).await?;
             let audit = ledger.audit(&url, &mut report.wrong).await?;

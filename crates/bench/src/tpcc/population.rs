@@ -42,7 +42,12 @@ impl Display for Loaded {
     }
 }
 
-pub async fn load(database: &Database, warehouses: i32, scale: Scale, connections: usize) -> Result<Loaded> {
+pub async fn load(
+    database: &Database,
+    warehouses: i32,
+    scale: Scale,
+    connections: usize,
+) -> Result<Loaded> {
     let client = database.connect().await?;
     run_each(&client, include_str!("tables.sql")).await?;
 
@@ -199,7 +204,11 @@ fn district(random: &mut Random, w: i32, d: i32) -> Rows {
 fn customers(random: &mut Random, w: i32, d: i32) -> [Rows; 2] {
     let [mut customers, mut history] = ["customer", "history"].map(Rows::of);
     for c in 1..=random.scale.customers() {
-        let last = if c <= random.scale.last_names() { last_name(c - 1) } else { random.last_name_to_load() };
+        let last = if c <= random.scale.last_names() {
+            last_name(c - 1)
+        } else {
+            random.last_name_to_load()
+        };
         let name = format!("{}\tOE\t{last}", random.text(8..=16));
         let contact = format!("{}\t{}", address(random), random.digits(16));
         let credit = if random.percent(10) { "BC" } else { "GC" };

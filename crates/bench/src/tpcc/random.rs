@@ -109,7 +109,7 @@ mod tests {
     #[test]
     fn a_fifth_of_the_items_get_most_of_the_orders() {
         const DRAWS: usize = 2_000_000;
-        let mut random = Random::new(1, 0, Scale { shrink: 1 });
+        let mut random = Random::new(1, 0, Scale::FULL);
         let mut orders = vec![0; random.scale.items() as usize];
         (0..DRAWS).for_each(|_| orders[random.item() as usize - 1] += 1);
         orders.sort_unstable_by(|a, b| b.cmp(a));

@@ -56,11 +56,13 @@ impl Connection {
 impl Terminal {
     pub async fn open(
         database: &Database,
-        user: User,
+        number: u32,
+        seed: u64,
         isolation: Isolation,
         ledger: Arc<Ledger>,
     ) -> Result<Terminal> {
         let connection = Some(Connection::new(database.connect().await?).await?);
+        let user = User::new(seed, number, ledger.warehouses(), ledger.scale);
         Ok(Terminal { user, database: database.clone(), isolation, ledger, connection })
     }
 

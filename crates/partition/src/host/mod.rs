@@ -47,6 +47,7 @@ pub enum Event {
         envelope: Envelope,
     },
     Done(Done),
+    Alarm,
     /// Somebody needs the partition's leader. The answer is `Leading`, `Elsewhere`, `Gone`, or none.
     Want {
         partition: PartitionId,
@@ -94,6 +95,8 @@ pub enum Effect {
     },
     /// Run the job, and pass its result back as [`Event::Done`].
     Run(Job),
+    /// Send [`Event::Alarm`] after this long, which is less than a tick.
+    Alarm(Duration),
     /// This node now serves the partition, whose store is at `state` until it proposes something.
     Leading {
         partition: PartitionId,
@@ -211,6 +214,7 @@ impl Host {
             Event::Tick { linked } => self.tick(&linked),
             Event::Received { from, envelope } => self.receive(from, envelope),
             Event::Done(Done(outcome)) => self.done(outcome),
+            Event::Alarm => self.out.log.alarm = None,
             Event::Want { partition } => self.deliver(partition, Input::Want),
             Event::Propose { partition, term, command } => {
                 self.with(partition, |replica, _| replica.propose(term, command));
@@ -250,9 +254,7 @@ impl Host {
         }
         self.start_fetches();
         self.out.post_all();
-        if let Some(work) = self.out.log.start(self.out.now) {
-            self.out.run(work);
-        }
+        self.out.effects.extend(self.out.log.start(self.out.now));
         self.start_applications();
         std::mem::take(&mut self.out.effects)
     }
@@ -294,7 +296,7 @@ impl Host {
     fn done(&mut self, outcome: Outcome) {
         match outcome {
             Outcome::LogWritten => {
-                for partition in self.out.log.finish() {
+                for partition in self.out.log.finish(self.out.now) {
                     self.with(partition, Replica::log_written);
                 }
                 let durable = self.out.log.durable;

@@ -31,7 +31,7 @@ use crate::peers::Incarnation;
 use crate::recall::Promise;
 use crate::record::Record;
 use crate::tail::{Need, Tail};
-use crate::{Effect, Members, Position, State, View};
+use crate::{Command, Effect, Members, Position, State, View};
 
 const APPEND_BYTES_MAX: u64 = 256 << 10;
 const APPENDS_IN_FLIGHT_MAX: usize = 128;
@@ -263,15 +263,17 @@ impl Replica {
             (tail.record.term, tail.record.vote) = (hard.term, hard.vote);
             tail.record.commit = hard.commit;
         }
+        let part = ready.entries().iter().map(|entry| Command::part(&entry.data)).min();
+        let due = out.now + out.log.patience(part.unwrap_or_default());
         if !ready.entries().is_empty() {
             let entries = ready.take_entries();
             let bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
             self.log_bytes += bytes as u64;
             out.log.bytes_since_checkpoint += bytes;
             tail.append(&entries);
-            out.log.push(partition, [LogWrite::Append { group, entries }]);
+            out.log.push_by(due, partition, [LogWrite::Append { group, entries }]);
         }
-        ready.must_sync().then(|| out.log.push(partition, [tail.record.write(partition)]))
+        ready.must_sync().then(|| out.log.push_by(due, partition, [tail.record.write(partition)]))
     }
 
     /// Takes note of a committed entry. Members change now; rows change when it is applied.

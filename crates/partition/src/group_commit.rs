@@ -1,0 +1,117 @@
+//! One write to the log at a time, holding all that every replica asked for meanwhile (R9).
+//!
+//! A write starts as soon as the last has ended, but for one case. An entry that just misses a flush
+//! waits for two, and on a quiet node the entries of a commit across partitions do that to each other
+//! every time. So they *linger* for a fraction of a flush, unless anything else is waiting.
+
+use std::time::Duration;
+
+use rookery_layout::PartitionId;
+use rookery_runtime::Moment;
+use rookery_storage::LogWrite;
+
+use crate::job::Work;
+use crate::{Effect, Job, Part};
+
+/// On a disk that flushes faster than this, a timer would cost more than a second flush.
+const LINGERING_FLUSHES: std::ops::Range<Duration> =
+    Duration::from_micros(1500)..Duration::from_millis(20);
+
+#[derive(Default)]
+pub(crate) struct GroupCommit {
+    waiting: Vec<LogWrite>,
+    /// When the most pressing of `waiting` should start.
+    due: Option<Moment>,
+    pub alarm: Option<Moment>,
+    /// The replicas to tell when `waiting`, and when the write in flight, is durable.
+    waiting_for: Vec<PartitionId>,
+    writing_for: Vec<PartitionId>,
+    pub writing_since: Option<Moment>,
+    /// How long the last few writes took.
+    flush: Duration,
+    /// Writes are numbered from one.
+    started: u64,
+    pub durable: u64,
+    pub bytes_since_checkpoint: usize,
+}
+
+impl GroupCommit {
+    /// Returns the number of the write that will hold `writes`.
+    pub fn push(
+        &mut self,
+        partition: PartitionId,
+        writes: impl IntoIterator<Item = LogWrite>,
+    ) -> u64 {
+        self.push_by(Moment::default(), partition, writes)
+    }
+
+    pub fn push_by(
+        &mut self,
+        due: Moment,
+        partition: PartitionId,
+        writes: impl IntoIterator<Item = LogWrite>,
+    ) -> u64 {
+        self.waiting.extend(writes);
+        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+        if self.waiting_for.last() != Some(&partition) {
+            self.waiting_for.push(partition);
+        }
+        self.started + 1
+    }
+
+    /// A prepare waits for its siblings, and a decision for its client's next commit.
+    pub fn patience(&self, part: Part) -> Duration {
+        let flush = self.flush.min(LINGERING_FLUSHES.end);
+        match part {
+            _ if flush < LINGERING_FLUSHES.start => Duration::ZERO,
+            Part::Whole => Duration::ZERO,
+            Part::Prepare => flush / 10,
+            Part::Decision => flush / 2,
+        }
+    }
+
+    pub fn start(&mut self, now: Moment) -> Option<Effect> {
+        let due = self.due.filter(|_| self.writing_since.is_none() && !self.waiting.is_empty())?;
+        if now < due {
+            return (self.alarm.replace(due) != Some(due)).then(|| Effect::Alarm(due - now));
+        }
+        self.started += 1;
+        (self.writing_since, self.due) = (Some(now), None);
+        self.writing_for = std::mem::take(&mut self.waiting_for);
+        Some(Effect::Run(Job(Work::WriteLog(std::mem::take(&mut self.waiting)))))
+    }
+
+    pub fn finish(&mut self, now: Moment) -> Vec<PartitionId> {
+        let took = now - self.writing_since.take().expect("a write was started");
+        (self.durable, self.flush) = (self.started, (self.flush * 3 + took) / 4);
+        std::mem::take(&mut self.writing_for)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_storage::GroupId;
+
+    use super::*;
+
+    fn at(micros: u64) -> Moment {
+        Moment(Duration::from_micros(micros))
+    }
+
+    /// Whether a write starts when this entry arrives.
+    fn arrives(log: &mut GroupCommit, now: Moment, part: Part, partition: u64) -> bool {
+        let write = LogWrite::Erase { group: GroupId(partition) };
+        log.push_by(now + log.patience(part), PartitionId(partition), [write]);
+        matches!(log.start(now), Some(Effect::Run(_)))
+    }
+
+    #[test]
+    fn the_entries_of_a_commit_across_partitions_share_a_flush_and_hold_up_no_other() {
+        let log = &mut GroupCommit { flush: Duration::from_millis(5), ..GroupCommit::default() };
+        assert!(!arrives(log, at(0), Part::Prepare, 1) && !arrives(log, at(200), Part::Prepare, 2));
+        assert!(matches!(log.start(at(500)), Some(Effect::Run(_))));
+        assert_eq!(log.finish(at(5500)).len(), 2);
+        assert!(!arrives(log, at(6000), Part::Decision, 1));
+        assert!(arrives(log, at(6100), Part::Whole, 3));
+    }
+}

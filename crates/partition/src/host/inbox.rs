@@ -134,6 +134,10 @@ impl Host {
             return false;
         }
         let record = self.slots.get(&partition).map(Slot::record);
+        if record.is_some_and(|record| record.standing == Standing::Dropped) {
+            self.out.send(from, Message::Dropped { partition });
+            return false;
+        }
         let held = record.is_some_and(|record| record.standing == Standing::Member);
         let known_since = record.map_or(0, |record| record.members.since);
         let (since, listed) = (promise.members.since, promise.members.contains(self.out.me));
@@ -176,5 +180,31 @@ impl Host {
             }
             self.deliver(partition, Input::Members(members));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_runtime::Moment;
+
+    use super::*;
+    use crate::record::Record;
+    use crate::{Members, Position, Survey};
+
+    #[test]
+    fn a_dropped_replica_does_not_wait_to_recall_because_a_peer_has_yet_to_drop_its_own() {
+        let (partition, [me, late, other]) = (PartitionId(7), [1, 2, 3].map(NodeId));
+        let members = Members { voters: vec![me, late, other], ..Members::default() };
+        let live = Record::at(Position::BIRTH, members);
+        let mut dropped = live.blanked();
+        dropped.standing = Standing::Dropped;
+        let survey = Survey { records: vec![(partition, dropped.clone())] };
+        let mut host = Host::new(me, false, survey, 0, Moment::default());
+
+        for (from, record) in [(late, &live), (other, &dropped)] {
+            let promises = vec![(partition, Promise::from(record))];
+            host.receive_message(from, Message::Recalled { promises, inventory: false });
+        }
+        assert!(host.status().caught_up);
     }
 }

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use rookery_node::{CertificateFiles, Config, DiskSpec, SharedPorts};
+use rustix::process::{getpid, getsid, setsid};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -75,8 +76,9 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> Result<Output> {
-        if self.detach {
-            rustix::process::setsid().context("cannot start a session")?;
+        // A node that starts over in the same process has one already.
+        if self.detach && getsid(None) != Ok(getpid()) {
+            setsid().context("cannot start a session")?;
         }
         let filter = EnvFilter::try_from_env("ROOKERY_LOG").unwrap_or(EnvFilter::new(LOG_FILTER));
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);

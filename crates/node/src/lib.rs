@@ -15,6 +15,7 @@ mod port;
 mod process;
 mod secret;
 mod server;
+mod shared_ports;
 
 pub use config::{CertificateFiles, Config, SharedPorts};
 pub use cutter::serve_cut;

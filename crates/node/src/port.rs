@@ -24,19 +24,9 @@ pub struct Port {
 
 impl Port {
     pub fn claim(purpose: &'static str, address: SocketAddr) -> Result<Port> {
-        Port::bind(purpose, address, false)
-    }
-
-    /// The kernel deals connections out among the processes that have opened the port.
-    pub fn share(purpose: &'static str, address: SocketAddr) -> Result<Port> {
-        Port::bind(purpose, address, true)
-    }
-
-    fn bind(purpose: &'static str, address: SocketAddr, shared: bool) -> Result<Port> {
         let bind = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
-            socket.set_reuseport(shared)?;
             // Accepted connections inherit these.
             socket.set_nodelay(true)?;
             SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
@@ -101,14 +91,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_shared_port_sends_clients_only_to_those_who_have_opened_it() {
-        let closed = Port::share("SQL", "127.0.0.1:0".parse().unwrap()).unwrap();
-        let address = closed.address();
-        let listener = Port::share("SQL", address).unwrap().open().unwrap();
-        for _ in 0..20 {
-            let _client = TcpStream::connect(address).await.unwrap();
-            assert!(accept(&listener).await.nodelay().unwrap());
-        }
+    async fn a_port_that_is_open_cannot_be_claimed_again() {
+        let listener = Port::claim("SQL", "127.0.0.1:0".parse().unwrap()).unwrap().open().unwrap();
+        let address = listener.local_addr().unwrap();
+        let _client = TcpStream::connect(address).await.unwrap();
+        assert!(accept(&listener).await.nodelay().unwrap());
         let refusal = Port::claim("SQL", address).err().unwrap();
         assert_eq!(
             refusal.to_string(),

@@ -1,6 +1,8 @@
 //! The process as a whole: its allocator, its limits and its end.
 
-use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::{env, fs};
 
 use anyhow::{Context, Result};
 
@@ -29,6 +31,13 @@ pub fn memory_bytes() -> Result<u64> {
         .chain(machine)
         .min()
         .context("cannot tell how much memory there is; give --node-memory")
+}
+
+/// Runs the same command afresh in this process, which whoever started it goes on watching.
+pub fn start_over() -> ! {
+    let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
+    tracing::error!("cannot start over: {}", env::current_exe().map_or_else(|error| error, exec));
+    exit_at_once(1)
 }
 
 /// Runs no destructors: RocksDB's would wait for its compactions, and nothing durable needs them.

@@ -1,16 +1,21 @@
 //! A node's process, from its start to its end.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use axum::serve::Listener;
 use futures::future::pending;
 use rookery_control::{Settings, http};
 use rookery_runtime::{Network, NodeInfo, SharedEnv};
 use rookery_storage::{Error, Storage, StorageOptions, Store};
+use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::data_dir::{DataDir, Opened};
@@ -19,18 +24,16 @@ use crate::machine::RealMachine;
 use crate::network::TcpNetwork;
 use crate::port::{self, Port};
 use crate::secret::Credentials;
-use crate::{Config, Node, Parts, certificate, process};
+use crate::shared_ports::Sharing;
+use crate::{Config, Node, Parts, SharedPorts, certificate, process};
 
-/// How long a node that finds no peers keeps off the shared ports. After that, an error that says
-/// what is wrong serves a client better than a refused connection.
-const SHARING_DELAY_MAX: Duration = Duration::from_secs(3);
-const SHARING_POLL: Duration = Duration::from_millis(10);
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
 const RETIREMENT_MAX: Duration = Duration::from_secs(30);
 /// A parsed statement that nobody uses leaves memory within twice this (R8).
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
-/// Runs a node until SIGTERM or SIGINT, or until its disk fails, and then ends the process.
+/// Runs a node until SIGTERM or SIGINT, or until its disk fails, and then ends the process. If it
+/// finds its data damaged, it starts over as a new node, and is rebuilt from its peers.
 /// It returns only if the node cannot start. Call it outside any tokio runtime.
 pub fn run(config: Config) -> Result<()> {
     process::raise_open_file_limit();
@@ -54,7 +57,9 @@ struct Server {
     store: Arc<dyn Store>,
     directory: Arc<DataDir>,
     own: Doors,
-    shared: Option<Doors>,
+    shared: Option<SharedPorts>,
+    /// Resolves if the store turns out to be damaged.
+    damage: oneshot::Receiver<Error>,
     seeds: usize,
 }
 
@@ -65,16 +70,9 @@ impl Server {
         let node_port = Port::claim("node", config.listen)?;
         let sql = Port::claim("SQL", config.sql_listen)?;
         let own = Doors { sql, api: Port::claim("API", config.api_listen)? };
-        let shared = config.shared.map(|ports| {
-            anyhow::Ok(Doors {
-                sql: Port::share("SQL", ports.sql)?,
-                api: Port::share("API", ports.api)?,
-            })
-        });
-        let shared = shared.transpose()?;
         let given_tls = config.certificate.as_ref().map(certificate::given).transpose()?;
         let credentials = Credentials::derive(&config.secret)?;
-        let Opened { node: id, newborn, storage: Storage { log, store } } =
+        let Opened { node: id, newborn, storage: Storage { log, store, scrubber } } =
             open(&directory, &config, &credentials, cores)?;
         let (host, _) = port::split(&config.advertise);
         let tls = given_tls.map_or_else(|| certificate::self_signed(&directory, host), Ok)?;
@@ -92,8 +90,8 @@ impl Server {
         let info = NodeInfo { id, name, zone: config.zone };
         let seeds = config.join.iter().map(complete).collect();
         let network = TcpNetwork::new(env.clone(), info, address, credentials, seeds);
-        let public_address = config.public_address.unwrap_or_else(|| match &shared {
-            Some(shared) => shared.sql.address().to_string(),
+        let public_address = config.public_address.unwrap_or_else(|| match config.shared {
+            Some(shared) => shared.sql.to_string(),
             None => port::complete(host, sql.port()),
         });
         let asked = network.clone();
@@ -117,7 +115,10 @@ impl Server {
             settings,
             tls: Some(tls),
         };
-        let node = Node::assemble(parts).inspect_err(|error| record_damage(&directory, error))?;
+        let node =
+            Node::assemble(parts).inspect_err(|error| start_over_if_damaged(&directory, error))?;
+        let (found, damage) = oneshot::channel();
+        std::thread::spawn(|| found.send(scrubber.await_damage()));
         network.connect(node_port.open()?, directory.peers());
         Ok(Server {
             node: Arc::new(node),
@@ -125,27 +126,39 @@ impl Server {
             store,
             directory,
             own,
-            shared,
+            shared: config.shared,
+            damage,
             seeds: config.join.len(),
         })
     }
 
     async fn serve(self) -> Result<()> {
-        let Server { node, network, store, directory, own, shared, seeds } = self;
+        let Server { node, network, store, directory, own, shared, damage, seeds } = self;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         tokio::spawn(remember_peers(network.clone(), directory.clone()));
         tokio::spawn(sweep_caches(node.cluster.env().clone()));
+        let failure = async {
+            tokio::select! {
+                error = node.cluster.failed() => error,
+                Ok(error) = damage => error,
+            }
+        };
+        let mut sharing = None;
         let serve_shared = async {
-            let Some(shared) = shared else { return pending().await };
-            let _ = timeout(SHARING_DELAY_MAX, link_to_most(&network, seeds)).await;
-            shared.serve(&node).await
+            let Some(ports) = shared else { return pending().await };
+            let is_cut_off = move || network.linked().len() * 2 <= seeds;
+            let (joined, [sql, api]) =
+                spawn_blocking(move || Sharing::join(ports, is_cut_off)).await??;
+            sharing = Some(joined);
+            tokio::spawn(serve_doors(node.clone(), sql, api));
+            pending::<Result<Infallible>>().await
         };
         tokio::select! {
             biased;
-            error = node.cluster.failed() => {
+            error = failure => {
                 tracing::error!("stopping at once: {error}");
-                record_damage(&directory, &error);
+                start_over_if_damaged(&directory, &error);
                 process::exit_at_once(1)
             }
             _ = terminate.recv() => {}
@@ -153,6 +166,7 @@ impl Server {
             Err(error) = own.serve(&node) => return Err(error),
             Err(error) = serve_shared => return Err(error),
         }
+        spawn_blocking(|| sharing.map(Sharing::leave)).await?;
 
         tracing::info!("finishing transactions and handing over, in order to stop");
         let retirement = async {
@@ -168,18 +182,23 @@ impl Server {
 
 impl Doors {
     /// Dropping this closes the ports, and leaves the connections that they accepted.
-    async fn serve(self, node: &Node) -> Result<Infallible> {
-        let (sql, api) = (self.sql.open()?, self.api.open()?);
-        let serve_sql = async {
-            loop {
-                // Not through the `Env`: a panic here ends one connection, not the process.
-                tokio::spawn(node.gateway.clone().serve(port::accept(&sql).await));
-            }
-        };
-        let serve_api = axum::serve(api, http::router(node.control.clone())).into_future();
-        let (never, _): (Infallible, _) = tokio::join!(serve_sql, serve_api);
-        Ok(never)
+    async fn serve(self, node: &Arc<Node>) -> Result<Infallible> {
+        Ok(serve_doors(node.clone(), self.sql.open()?, self.api.open()?).await)
     }
+}
+
+async fn serve_doors<L>(node: Arc<Node>, mut sql: L, api: L) -> Infallible
+where
+    L: Listener<Io = TcpStream, Addr = SocketAddr>,
+{
+    let serve_sql = async {
+        loop {
+            // Not through the `Env`: a panic here ends one connection, not the process.
+            tokio::spawn(node.gateway.clone().serve(sql.accept().await.0));
+        }
+    };
+    let serve_api = axum::serve(api, http::router(node.control.clone())).into_future();
+    tokio::join!(serve_sql, serve_api).0
 }
 
 fn open(
@@ -203,18 +222,11 @@ fn open(
     })
 }
 
-fn record_damage(directory: &DataDir, error: &Error) {
-    if let Error::Damaged(damage) = error
-        && let Err(error) = directory.condemn(damage)
-    {
-        tracing::error!("cannot mark the data directory as damaged: {error}");
-    }
-}
-
-/// A node that is alone would attract clients that it cannot serve.
-async fn link_to_most(network: &TcpNetwork, seeds: usize) {
-    while network.linked().len() * 2 <= seeds {
-        sleep(SHARING_POLL).await;
+fn start_over_if_damaged(directory: &DataDir, error: &Error) {
+    let Error::Damaged(damage) = error else { return };
+    match directory.condemn(damage) {
+        Ok(()) => process::start_over(),
+        Err(error) => tracing::error!("cannot mark the data directory as damaged: {error}"),
     }
 }
 
@@ -228,7 +240,7 @@ async fn sweep_caches(env: SharedEnv) {
 async fn remember_peers(network: Arc<TcpNetwork>, directory: Arc<DataDir>) {
     loop {
         let (addresses, directory) = (network.changed_addresses().await, directory.clone());
-        let writing = tokio::task::spawn_blocking(move || directory.remember_peers(&addresses));
+        let writing = spawn_blocking(move || directory.remember_peers(&addresses));
         if let Ok(Err(error)) = writing.await {
             tracing::warn!("cannot remember the addresses of peers: {error}");
         }

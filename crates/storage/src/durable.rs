@@ -11,6 +11,7 @@
 
 pub(crate) mod files;
 pub(crate) mod log;
+mod scrub;
 mod seal;
 mod store;
 
@@ -23,6 +24,7 @@ use std::sync::atomic::AtomicU64;
 use raft_engine::env::DefaultFileSystem;
 
 use self::log::{DurableLog, LogOptions};
+pub use self::scrub::Scrubber;
 use self::store::DurableStore;
 use crate::disk::Disk;
 use crate::{DiskSpec, Error, Log, Merge, Result, Store};
@@ -34,6 +36,7 @@ const LOG_BYTES: u64 = 256 << 20;
 pub struct Storage {
     pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
+    pub scrubber: Scrubber,
 }
 
 #[derive(Clone, Copy)]
@@ -72,12 +75,14 @@ impl Storage {
     fn start(directory: &Path, options: StorageOptions, create: bool) -> Result<Storage> {
         let disk = Arc::new(Disk::new(options.disk));
         let progress = Arc::new(Progress::default());
+        let (damage, reports) = std::sync::mpsc::sync_channel(1);
         let store = DurableStore::open(
             &directory.join("store"),
             &options,
             create,
             disk.clone(),
             progress.clone(),
+            damage,
         )?;
         let log_options = LogOptions {
             directory: directory.join("log"),
@@ -88,7 +93,9 @@ impl Storage {
             store_stamp: store.stamp(),
         };
         let log = DurableLog::open(log_options, DefaultFileSystem, disk, progress)?;
-        Ok(Storage { log: Arc::new(log), store: Arc::new(store) })
+        let store = Arc::new(store);
+        let scrubber = Scrubber { store: store.clone(), reports: reports.into() };
+        Ok(Storage { log: Arc::new(log), store, scrubber })
     }
 }
 

@@ -13,7 +13,7 @@ mod store;
 mod tests;
 
 pub use disk::{DiskSpec, DiskSpecError};
-pub use durable::{Storage, StorageOptions};
+pub use durable::{Scrubber, Storage, StorageOptions};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};
 pub use store::{Merge, Order, Reach, Snapshot, Store, StoreBatch, StoreWrite, Visit};

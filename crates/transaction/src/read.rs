@@ -243,5 +243,9 @@ fn in_direction<T>(
 }
 
 fn disk_error(error: storage::Error) -> kv::Error {
-    kv::Error::Disk(error.to_string())
+    match error {
+        // The store has raised the alarm, and the node is about to start over.
+        storage::Error::Damaged(_) => kv::Error::LeaderLost,
+        _ => kv::Error::Disk(error.to_string()),
+    }
 }

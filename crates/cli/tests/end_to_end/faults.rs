@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
@@ -9,6 +11,8 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::harness::{Cluster, copy_dir, eventually, sql, text, try_sql};
+
+const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 
 /// A database whose table `t` holds the one row 1.
 pub fn shop(cluster: &Cluster, name: &str) -> String {
@@ -67,6 +71,26 @@ fn commands_get_past_a_paused_node() {
         assert_eq!(cluster.json("fleet status")["nodes"][node]["up"], false);
         cluster.signal(node, Signal::CONT);
         (0..3).for_each(|node| cluster.await_up(node));
+    }
+}
+
+#[test]
+fn a_paused_node_takes_no_connections_from_the_shared_address() {
+    let cluster = Cluster::start();
+    let address = text(&cluster.json("local status")["address"]);
+    // It has to get the port from the others.
+    cluster.kill(1);
+    cluster.restart(1);
+    cluster.await_up(1);
+    for node in [0, 1] {
+        cluster.signal(node, Signal::STOP);
+        for _ in 0..20 {
+            let mut client = TcpStream::connect(&address).unwrap();
+            client.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+            client.write_all(&SSL_REQUEST).unwrap();
+            client.read_exact(&mut [0]).expect("a node that runs has the connection");
+        }
+        cluster.signal(node, Signal::CONT);
     }
 }
 

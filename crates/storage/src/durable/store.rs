@@ -10,6 +10,7 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::Ordering;
+use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -51,6 +52,18 @@ pub struct DurableStore {
 struct Shared {
     db: DB,
     admission: Mutex<Admission>,
+    damage: SyncSender<Error>,
+}
+
+impl Shared {
+    /// A reader can only fail its own statement, so the scrubber is told as well.
+    fn check<T>(&self, read: std::result::Result<T, rocksdb::Error>) -> Result<T> {
+        read.map_err(Error::from).inspect_err(|error| {
+            if let Error::Damaged(_) = error {
+                _ = self.damage.try_send(error.clone());
+            }
+        })
+    }
 }
 
 struct Admission {
@@ -74,6 +87,7 @@ impl DurableStore {
         create: bool,
         disk: Arc<Disk>,
         progress: Arc<Progress>,
+        damage: SyncSender<Error>,
     ) -> Result<DurableStore> {
         if !create && !directory.join("CURRENT").try_exists()? {
             return damaged("the store is missing");
@@ -92,11 +106,28 @@ impl DurableStore {
         unlogged.disable_wal(true); // S1
         let admission = Mutex::new(Admission { since: Instant::now(), bytes: 0 });
         let stamp = Mutex::new(stamp.map_or(0, u64::from_le_bytes));
-        Ok(DurableStore { shared: Arc::new(Shared { db, admission }), unlogged, progress, stamp })
+        Ok(DurableStore {
+            shared: Arc::new(Shared { db, admission, damage }),
+            unlogged,
+            progress,
+            stamp,
+        })
     }
 
     pub fn stamp(&self) -> u64 {
         *self.stamp.lock()
+    }
+
+    /// Reads from `start` on, and keeps nothing. A block that is not cached meets its checksum.
+    pub fn verify(&self, start: &[u8], visit: &mut Visit<'_>) -> Result<()> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let mut rows = self.shared.db.raw_iterator_opt(options);
+        rows.seek(start);
+        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+            rows.next();
+        }
+        self.shared.check(rows.status())
     }
 }
 
@@ -249,7 +280,8 @@ impl Snapshot for DurableSnapshot {
     fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>> {
         let view = self.borrow_dependent();
         let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
-        Ok(self.borrow_owner().db.get_pinned_opt(key, options)?.map(|value| value.to_vec()))
+        let shared = self.borrow_owner();
+        Ok(shared.check(shared.db.get_pinned_opt(key, options))?.map(|value| value.to_vec()))
     }
 
     fn scan(
@@ -286,7 +318,7 @@ impl Snapshot for DurableSnapshot {
                 if admitted_bytes >= SCAN_ADMISSION_BYTES {
                     let mut rest = open(false);
                     rest.seek(key);
-                    rest.status()?;
+                    shared.check(rest.status())?;
                     (rows, admitted) = (rest, false);
                 }
             }
@@ -298,7 +330,7 @@ impl Snapshot for DurableSnapshot {
         if admitted_bytes > 0 {
             shared.admission.lock().bytes += admitted_bytes;
         }
-        Ok(rows.status()?) // S3
+        shared.check(rows.status()) // S3
     }
 }
 

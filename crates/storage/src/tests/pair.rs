@@ -84,6 +84,27 @@ fn a_missing_part_is_damage() {
 }
 
 #[test]
+fn rot_in_rows_that_nobody_reads_is_found() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::create(directory.path(), options()).unwrap();
+    let mut batch = StoreBatch::default();
+    for row in 0..3_000_u32 {
+        let value: Vec<u8> = rand::random_iter().take(1_000).collect();
+        batch.push(StoreWrite::Put { key: &row.to_be_bytes(), value: &value });
+    }
+    storage.store.write(batch).unwrap();
+    storage.store.flush().unwrap();
+    let copy = assemble(directory.path(), directory.path());
+    let file = files(&copy.path().join("store"), ".sst").pop().unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[2_500_000] ^= 1;
+    fs::write(file, bytes).unwrap();
+
+    let scrubber = Storage::open(copy.path(), options()).unwrap().scrubber;
+    assert_damaged::<()>(Err(scrubber.await_damage()));
+}
+
+#[test]
 fn damage_to_any_log_file_is_reported_and_left_as_found() {
     let directory = tempfile::tempdir().unwrap();
     let whole = log::open(directory.path(), DefaultFileSystem, true).unwrap();

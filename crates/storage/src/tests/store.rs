@@ -121,7 +121,7 @@ fn random_batch(random: &mut StdRng) -> StoreBatch {
 fn a_read_limited_to_memory_is_right_or_says_that_it_needs_the_disk() {
     let mut random = StdRng::seed_from_u64(3);
     let directory = tempfile::tempdir().unwrap();
-    let Storage { log, store } = Storage::create(directory.path(), options()).unwrap();
+    let Storage { log, store, .. } = Storage::create(directory.path(), options()).unwrap();
     let model = MemoryStore::new(merge);
     let (mut refused_gets, mut scans_cut_short) = (0, 0);
     for round in 0..200 {

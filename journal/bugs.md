@@ -89,3 +89,18 @@ every script now runs on split tenants too.
 **A split tenant's catalog showed one partition's share of each table's size.** Found by running the
 scripts on split tenants. Other partitions were counted in the background, once a second. A query of
 the catalog now counts them first. `tests/sql/rookery/sizes.slt`.
+**A node waited for ever to recall a partition that it had dropped.** Found by `rookery-bench chaos`, in
+both of two runs, just after 120 s, when the first merged partitions are destroyed; no earlier run was that
+long. A peer that had yet to drop its replica listed the node as a member, the node began to recall, and the
+other peer's answer, "dropped", was turned away unheard. It was never `up` again. A dropped replica now tells
+the peer so instead. `a_dropped_replica_does_not_wait_to_recall_because_a_peer_has_yet_to_drop_its_own`.
+
+**Rot in the store was not repaired.** Found by chaos's `rotten-store`: the node that met a bad block exited
+and stayed down. A bad block that a statement met was worse, for that statement failed with 58030 every time
+and the node went on leading, and one that nobody read was never found. Any failed checksum now has the node
+start over in the same process, and a scrubber reads the whole store; see `rot.md`.
+`rot_in_rows_that_nobody_reads_is_found`, and `rotten-store` in `make test`.
+
+**A paused node took its share of new connections** on the shared port, and left them hanging. Each node had
+a queue of its own. They now share one; see `one-port-for-all.md`.
+`a_paused_node_takes_no_connections_from_the_shared_address`.

@@ -1,5 +1,6 @@
 //! A running local cluster, as its operator sees it: the `rookery` command, the HTTP API, and kill.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use crate::process::Processes;
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(120);
+const STOP_PATIENCE: Duration = Duration::from_secs(90);
 const API_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, clap::Args)]
@@ -22,9 +24,19 @@ pub struct Program {
     /// The `rookery` command [default: the one beside this program]
     #[arg(long = "rookery", env = "ROOKERY_BIN", value_name = "PATH")]
     path: Option<PathBuf>,
+    #[arg(skip)]
+    preloaded: Option<PathBuf>,
 }
 
 impl Program {
+    /// Has a library that lies beside this program loaded into the nodes that are started from now.
+    pub fn preload(&mut self, library: &str) -> Result<()> {
+        let path = std::env::current_exe()?.with_file_name(library);
+        ensure!(path.exists(), "{} is missing; run `make build`", path.display());
+        self.preloaded = Some(path);
+        Ok(())
+    }
+
     pub fn path(&self) -> Result<PathBuf> {
         match &self.path {
             Some(path) => Ok(path.clone()),
@@ -45,6 +57,15 @@ pub struct LocalCluster {
 impl LocalCluster {
     pub async fn status(&self) -> Result<Status> {
         Ok(serde_json::from_slice(&self.local(&["status", "--json"]).await?)?)
+    }
+
+    /// Starts the cluster again after [`LocalCluster::down`].
+    pub async fn up(&self) -> Result<()> {
+        self.local(&["up"]).await.map(drop)
+    }
+
+    pub async fn down(&self) -> Result<()> {
+        self.local(&["down"]).await.map(drop)
     }
 
     /// Returns once the node's process runs, which is before it has caught up.
@@ -101,6 +122,7 @@ impl LocalCluster {
 
     async fn local(&self, arguments: &[&str]) -> Result<Vec<u8>> {
         let mut command = Command::new(self.rookery.path()?);
+        command.envs(self.rookery.preloaded.iter().map(|library| ("LD_PRELOAD", library)));
         let printed =
             output(command.arg("local").args(arguments).arg("--dir").arg(&self.dir)).await;
         printed.with_context(|| format!("rookery local {}", arguments[0]))
@@ -140,6 +162,9 @@ pub struct Node {
     pub data_dir: PathBuf,
     /// Its own address, which serves every tenant.
     pub sql: String,
+    /// Where the other nodes reach it.
+    pub peers: SocketAddr,
+    pub zone: Option<String>,
 }
 
 impl Node {
@@ -150,6 +175,17 @@ impl Node {
     pub fn signal(&self, signal: Signal) -> Result<()> {
         let pid = Pid::from_raw(self.pid()?).context("a process id is positive")?;
         kill_process(pid, signal).with_context(|| format!("signal node {}", self.index))
+    }
+
+    /// Asks it to stop, and waits until it has.
+    pub async fn terminate(&self) -> Result<()> {
+        self.signal(Signal::TERM)?;
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while self.has_threads() {
+            ensure!(Instant::now() < deadline, "node {} does not stop", self.index);
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+        Ok(())
     }
 
     /// A killed process holds its ports and locks until its last thread has gone.

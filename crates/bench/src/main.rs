@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
     chaos, commits, compare, failover, fleet, moves, pgbench, race, tenants, tpcc,
@@ -40,6 +41,8 @@ enum Command {
     Moves(moves::Options),
     /// What a commit at two partitions costs, beside one at a single partition.
     Commits(commits::Options),
+    /// How long tenants wait when their leader is killed, paused, cut off or told to stop.
+    Outage(outage::Options),
     /// Record what clients are told while faults strike, and hold it against every promise.
     Chaos(chaos::Options),
     /// Random SQL on whole, split and moving tenants, compared with PostgreSQL.
@@ -70,6 +73,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Moves(options) => format.publish(&moves::run(options).await?),
         Command::Commits(options) => format.publish(&commits::run(options).await?),
         Command::Compare(options) => format.publish(&compare::run(*options).await?),
+        Command::Outage(options) => format.publish(&outage::run(options).await?),
         Command::Failover(options) => format.publish(&failover::run(options).await?),
     }
 }

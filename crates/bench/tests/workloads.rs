@@ -113,7 +113,10 @@ fn killing_nodes_loses_and_doubles_nothing() {
 fn faults_under_load_break_no_promise() {
     let cluster = Cluster::start();
     let dir = cluster.dir();
-    let report = passes(&format!("chaos --seed 1 --seconds 20 --clients 4 {dir} {RECORDS}"));
+    let faults = "--faults kill,kill-two,kill-all,pause,pause-in-turn,terminate,empty-disk,\
+                  old-disk,smeared-disk,old-disk-meets-laggard";
+    let report =
+        passes(&format!("chaos --seed 1 --seconds 20 --clients 4 {faults} {dir} {RECORDS}"));
     assert!(!report["faults"].as_object().unwrap().is_empty());
 }
 

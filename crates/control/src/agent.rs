@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rookery_cluster::Cluster;
+use rookery_cluster::{Cluster, Status};
 use rookery_runtime::{Caller, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,7 @@ pub struct Report {
     pub waiting_for: Option<String>,
     pub replicas: usize,
     pub leaders: usize,
+    pub holds_directory: bool,
 }
 
 pub async fn ask<T: DeserializeOwned>(
@@ -202,7 +203,8 @@ impl Agent {
                 Some(format!("word from {}", names.join(" and ")))
             }
         };
-        Report { waiting_for, replicas: status.replicas, leaders: status.leaders }
+        let Status { replicas, leaders, holds_directory, .. } = status;
+        Report { waiting_for, replicas, leaders, holds_directory }
     }
 
     /// What the directory counts on this node for, and its replicas cannot know of.

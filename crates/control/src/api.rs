@@ -126,6 +126,7 @@ pub struct NodeStatus {
     pub replicas: usize,
     pub leaders: usize,
     pub draining: bool,
+    pub holds_directory: bool,
     /// Why it is not up.
     pub waiting_for: Option<String>,
 }

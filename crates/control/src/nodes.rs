@@ -90,6 +90,7 @@ impl Control {
             waiting_for: Some("its process, which does not answer".into()),
             replicas: mirror.load.get(&node.id).copied().unwrap_or_default(),
             leaders: 0,
+            holds_directory: false,
         });
         NodeStatus {
             id: node.name.as_str().into(),
@@ -98,6 +99,7 @@ impl Control {
             replicas: report.replicas,
             leaders: report.leaders,
             draining: mirror.members.get(&node.id).is_some_and(|member| member.draining),
+            holds_directory: report.holds_directory,
             waiting_for: report.waiting_for,
         }
     }

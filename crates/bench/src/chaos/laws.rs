@@ -117,6 +117,15 @@ pub async fn audit(session: &mut Session) -> Result<(), Error> {
     session.commit().await
 }
 
+/// Needs every partition that has an account.
+pub async fn read_and_write(session: &mut Session) -> Result<(), Error> {
+    let (sum, lawful) = LAWS[0];
+    session.intend(Intent::Read, &[]).await?;
+    expect(session, sum, &[], lawful).await?;
+    transfer(session).await?;
+    session.commit().await
+}
+
 async fn transfer(session: &mut Session) -> Result<(), Error> {
     let first = session.below(ACCOUNTS - 1);
     let second = first + 1 + session.below(ACCOUNTS - 1 - first);

@@ -22,6 +22,7 @@ pub struct Pages {
     pub timeline: Vec<String>,
     pub wrong: Vec<String>,
     pub faults: BTreeMap<String, u64>,
+    pub effects: BTreeMap<String, u64>,
     pub changes: BTreeMap<String, u64>,
     pub errors: BTreeMap<String, u64>,
 }
@@ -54,6 +55,11 @@ impl Logbook {
 
     pub fn count_fault(&self, fault: impl Display) {
         *self.pages.lock().faults.entry(fault.to_string()).or_default() += 1;
+    }
+
+    /// A sign that a fault did what it was meant to.
+    pub fn count_effect(&self, effect: &str) {
+        *self.pages.lock().effects.entry(effect.to_owned()).or_default() += 1;
     }
 
     /// A change of schema, layout or placement that was carried out.

@@ -8,9 +8,6 @@
 //!
 //! A seed fixes the faults and each client's dice, but not how real processes interleave, so a
 //! failing run keeps its record instead of promising a replay.
-//!
-//! Left out: network cuts, power loss, clock jumps and failing disks, which need either separate
-//! machines or the simulator.
 
 mod audit;
 mod errors;
@@ -33,7 +30,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use clap::ValueEnum;
 use futures::future::{join_all, try_join_all};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -42,6 +38,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::logbook::Logbook;
+pub use self::nemesis::Rig;
 use self::nemesis::{Fault, Nemesis};
 use self::operator::{Operator, Treatment};
 use self::session::Session;
@@ -76,7 +73,8 @@ pub struct Options {
     /// How many tenants to create.
     #[arg(long, default_value_t = KINDS.len())]
     tenants: usize,
-    /// Which faults to cause [default: all]
+    /// Which faults to cause. Those of networks, clocks and failing disks have the cluster restarted
+    /// first [default: all that it has the nodes and zones for]
     #[arg(long, value_delimiter = ',')]
     faults: Option<Vec<Fault>>,
     /// A database to use while someone else causes faults, once for each tenant. Its tables named
@@ -103,7 +101,14 @@ pub async fn run(options: Options) -> Result<Report> {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let (mut dice, logbook) = (StdRng::seed_from_u64(seed), Arc::new(Logbook::new()));
     let rookery = options.rookery.clone();
-    let cluster = options.dir.clone().map(|dir| LocalCluster { dir, rookery });
+    let mut cluster = options.dir.clone().map(|dir| LocalCluster { dir, rookery });
+    let (mut faults, mut rig) = (Vec::new(), None);
+    if let Some(cluster) = &mut cluster {
+        faults = options.faults.clone().unwrap_or(Fault::deck(&cluster.status().await?.nodes));
+        if faults.iter().any(|fault| fault.needs_rig()) {
+            rig = Some(Rig::install(cluster).await?);
+        }
+    }
     let tenants = match &cluster {
         Some(cluster) => create_tenants(cluster, options.tenants, seed, &logbook).await?,
         None => adopt_tenants(&options, &logbook)?,
@@ -126,8 +131,8 @@ pub async fn run(options: Options) -> Result<Report> {
         clients.spawn(change_schema(Session::new(tenant, dice.random()), leaving.clone()));
     }
     if let Some(cluster) = &cluster {
-        let faults = options.faults.as_deref().unwrap_or(Fault::value_variants());
-        let attacked = attack(cluster, &tenants, &logbook, faults, deadline, &mut dice).await;
+        let rig = rig.as_ref();
+        let attacked = attack(cluster, rig, &tenants, &logbook, &faults, deadline, &mut dice).await;
         attacked.unwrap_or_else(|error| logbook.wrong(format_args!("{error:#}")));
     } else {
         tokio::time::sleep_until(deadline.into()).await;
@@ -138,8 +143,8 @@ pub async fn run(options: Options) -> Result<Report> {
     logbook.note("the load has stopped, and the audit starts");
     let seconds = logbook.seconds();
     let tenants = join_all(tenants.iter().map(|tenant| judge(tenant, &options))).await;
-    let logbook::Pages { timeline, wrong, faults, changes, errors } = logbook.pages();
-    Ok(Report { seed, seconds, tenants, faults, changes, errors, timeline, wrong })
+    let logbook::Pages { timeline, wrong, faults, effects, changes, errors } = logbook.pages();
+    Ok(Report { seed, seconds, tenants, faults, effects, changes, errors, timeline, wrong })
 }
 
 async fn create_tenants(
@@ -202,6 +207,7 @@ async fn change_schema(mut session: Session, leaving: Arc<AtomicBool>) {
 
 async fn attack(
     cluster: &LocalCluster,
+    rig: Option<&Rig>,
     tenants: &[Arc<Tenant>],
     logbook: &Logbook,
     faults: &[Fault],
@@ -209,9 +215,8 @@ async fn attack(
     dice: &mut StdRng,
 ) -> Result<()> {
     let status = &cluster.status().await?;
-    let nemesis = Nemesis::new(cluster, tenants, logbook, dice.random())?;
-    let operators: Vec<_> =
-        tenants.iter().map(|tenant| Operator { cluster, status, tenant }).collect();
+    let operators: Vec<_> = tenants.iter().map(|it| Operator::new(cluster, status, it)).collect();
+    let nemesis = Nemesis::new(cluster, rig, &operators, logbook, dice.random())?;
     let treated = operators.iter().zip(KINDS.iter().cycle());
     let meddling =
         treated.map(|(operator, &(treatment, _))| operator.meddle(treatment, dice.random()));
@@ -246,6 +251,7 @@ pub struct Report {
     seconds: f64,
     tenants: Vec<TenantReport>,
     faults: BTreeMap<String, u64>,
+    effects: BTreeMap<String, u64>,
     changes: BTreeMap<String, u64>,
     errors: BTreeMap<String, u64>,
     timeline: Vec<String>,
@@ -276,8 +282,12 @@ impl fmt::Display for Report {
             write!(f, "{:<24} {:>12} {:>9}", it.name, it.transactions, it.committed)?;
             writeln!(f, " {:>6} {:>11.1} s", it.rounds, it.longest_stall_seconds)?;
         }
-        let tallies =
-            [("faults", &self.faults), ("changes", &self.changes), ("errors", &self.errors)];
+        let tallies = [
+            ("faults", &self.faults),
+            ("effects", &self.effects),
+            ("changes", &self.changes),
+            ("errors", &self.errors),
+        ];
         for (heading, tally) in tallies {
             writeln!(f, "{heading}: {}", tally.values().sum::<u64>())?;
             tally.iter().try_for_each(|(kind, count)| writeln!(f, "{count:>9}  {kind}"))?;

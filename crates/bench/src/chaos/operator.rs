@@ -2,6 +2,7 @@
 //!
 //! A command may fail because of a fault. Whatever it began must then finish or be given up.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
 use super::session::RECOVERY_MAX;
@@ -18,6 +20,14 @@ use crate::local::{LocalCluster, Status};
 const REST_MILLIS: std::ops::Range<u64> = 200..3_000;
 const POLL_PAUSE: Duration = Duration::from_millis(200);
 const PARTITIONS_MAX: usize = 5;
+/// These only grow.
+const COUNTERS: [&str; 5] = [
+    "committed",
+    "committed_cross_partition",
+    "committed_cross_node",
+    "lookups_fanned_out",
+    "moves_done",
+];
 
 /// What is done to a tenant, besides moving its replicas.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,12 +38,20 @@ pub enum Treatment {
 }
 
 pub struct Operator<'a> {
-    pub cluster: &'a LocalCluster,
-    pub status: &'a Status,
-    pub tenant: &'a Tenant,
+    cluster: &'a LocalCluster,
+    status: &'a Status,
+    pub tenant: &'a Arc<Tenant>,
+    /// Held during each change.
+    hands: Mutex<()>,
+    /// The highest of each of [`COUNTERS`] that was shown.
+    counts: parking_lot::Mutex<[u64; COUNTERS.len()]>,
 }
 
-impl Operator<'_> {
+impl<'a> Operator<'a> {
+    pub fn new(cluster: &'a LocalCluster, status: &'a Status, tenant: &'a Arc<Tenant>) -> Self {
+        Operator { cluster, status, tenant, hands: Mutex::new(()), counts: Default::default() }
+    }
+
     /// Until it is dropped.
     pub async fn meddle(&self, treatment: Treatment, seed: u64) {
         let mut dice = StdRng::seed_from_u64(seed);
@@ -46,6 +64,7 @@ impl Operator<'_> {
     }
 
     async fn meddle_once(&self, treatment: Treatment, dice: &mut StdRng) -> Result<()> {
+        let _hands = self.hands.lock().await;
         let shown = self.show().await?;
         if shown["moves_running"] != 0 {
             return Ok(());
@@ -64,12 +83,49 @@ impl Operator<'_> {
             ("move", format!("move {} --partition {partition} --to {node}", self.tenant.name))
         } else {
             let change = if parts < partitions.len() { "merge" } else { "split" };
-            (change, format!("split {} --partitions {parts} --by hash", self.tenant.name))
+            let by = if dice.random() { "hash" } else { "workload" };
+            (change, format!("split {} --partitions {parts} --by {by}", self.tenant.name))
         };
-        self.tenant.logbook.note(&order);
+        self.order(change, &order).await
+    }
+
+    async fn order(&self, change: &str, order: &str) -> Result<()> {
+        self.tenant.logbook.note(order);
         self.cluster.operate(self.status, &format!("db {order} --wait")).await?;
         self.tenant.logbook.count_change(change);
         Ok(())
+    }
+
+    /// Leaves each partition a majority on nodes that do not hold the directory, and says which do.
+    /// Nothing more is moved while the guard is held.
+    pub async fn move_off_directory(&self) -> Result<(MutexGuard<'_, ()>, Vec<usize>)> {
+        let (hands, deadline) = (self.hands.lock().await, Instant::now() + RECOVERY_MAX);
+        loop {
+            self.await_moves().await?;
+            let fleet = self.cluster.operate(self.status, "fleet status").await?;
+            let nodes = fleet["nodes"].as_array().context("no nodes are shown")?.iter();
+            let holders = nodes.filter(|node| node["holds_directory"] == true);
+            let holders: Vec<usize> = holders.flat_map(|node| index(&node["id"])).collect();
+            let shown = self.show().await?;
+            let partitions = shown["partitions"].as_array().context("no partitions are shown")?;
+            let exposed = partitions.iter().find_map(|partition| {
+                let replicas = partition["replicas"].as_array()?.iter().flat_map(index);
+                let replicas: Vec<usize> = replicas.collect();
+                let mut doomed = replicas.iter().copied().filter(|node| holders.contains(node));
+                let free = self.status.nodes.iter().map(|node| node.index);
+                let mut free =
+                    free.filter(|node| !holders.contains(node) && !replicas.contains(node));
+                Some((&partition["id"], [doomed.nth(1)?, free.next()?]))
+            });
+            let Some((partition, route)) = exposed else { return Ok((hands, holders)) };
+            ensure!(Instant::now() < deadline, "it cannot be moved off {holders:?}: {shown}");
+            // A move takes the place of the leader.
+            for node in route {
+                let order =
+                    format!("move {} --partition {partition} --to {node}", self.tenant.name);
+                self.order("move", &order).await?;
+            }
+        }
     }
 
     /// Once the faults are over.
@@ -86,6 +142,21 @@ impl Operator<'_> {
     }
 
     async fn show(&self) -> Result<Value> {
-        self.cluster.operate(self.status, &format!("db show {}", self.tenant.name)).await
+        let (name, before) = (&self.tenant.name, *self.counts.lock());
+        let shown = self.cluster.operate(self.status, &format!("db show {name}")).await?;
+        for ((counter, before), highest) in
+            COUNTERS.iter().zip(before).zip(&mut *self.counts.lock())
+        {
+            let count = shown[counter].as_u64().unwrap_or(before);
+            if count < before {
+                self.tenant.wrong(format_args!("{counter} fell from {before} to {count}"));
+            }
+            *highest = count.max(*highest);
+        }
+        Ok(shown)
     }
+}
+
+fn index(node: &Value) -> Option<usize> {
+    node.as_u64()?.try_into().ok()
 }

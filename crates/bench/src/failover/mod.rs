@@ -7,6 +7,7 @@
 //! Commits have resumed when one that was *sent* after the kill is acknowledged. One that was
 //! already under way proves nothing.
 
+pub mod outage;
 mod writer;
 
 use std::fmt;

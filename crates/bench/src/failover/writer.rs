@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use tokio::sync::watch;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Error};
 
@@ -41,22 +42,27 @@ pub struct Write {
     pub outcome: Outcome,
 }
 
+#[derive(Default)]
 pub struct Record {
     pub id: i32,
     pub node: usize,
     /// A write's number is its place here.
     pub writes: Vec<Write>,
     pub disconnections: Vec<(Instant, String)>,
+    pub first_error: Option<String>,
 }
 
 pub struct Writer {
     database: Database,
     record: Record,
+    /// After each commit it rests for up to this long, or until the bell rings.
+    pub rest: Option<(Duration, watch::Receiver<()>)>,
 }
 
 impl Writer {
     pub fn new(id: i32, node: usize, database: Database) -> Writer {
-        Writer { database, record: Record { id, node, writes: vec![], disconnections: vec![] } }
+        let record = Record { id, node, ..Record::default() };
+        Writer { database, record, rest: None }
     }
 
     pub async fn write_until(mut self, stop: Arc<AtomicBool>) -> Result<Record> {
@@ -83,6 +89,13 @@ impl Writer {
             Err(Setback::Fatal) => return result.map(|()| false).context(format!("writer {id}")),
         };
         self.record.writes.push(Write { sent, answered: Instant::now(), outcome });
+        if let (Err(error), None) = (&result, &self.record.first_error) {
+            self.record.first_error =
+                Some(error.as_db_error().map_or(error.to_string(), |it| it.to_string()));
+        }
+        if let (Ok(()), Some((rest, bell))) = (&result, &mut self.rest) {
+            _ = tokio::time::timeout(rest.mul_f64(rand::random()), bell.changed()).await;
+        }
         if let Err(error) = result
             && client.batch_execute("ROLLBACK").await.is_err()
         {
@@ -163,7 +176,7 @@ mod tests {
         let now = Instant::now();
         let writes = [Outcome::Acknowledged, Outcome::Refused, Outcome::Unknown]
             .map(|outcome| Write { sent: now, answered: now, outcome });
-        let record = Record { id: 7, node: 0, writes: writes.into(), disconnections: vec![] };
+        let record = Record { id: 7, writes: writes.into(), ..Record::default() };
 
         assert!(record.compare(&[0], 1).is_empty());
         assert!(record.compare(&[0, 2], 2).is_empty());

@@ -60,6 +60,10 @@ impl Shape {
         0..self.nodes
     }
 
+    pub fn zone(&self, index: u16) -> Option<String> {
+        self.zones.map(|zones| format!("zone-{}", index % zones))
+    }
+
     pub fn shared_sql(&self) -> SocketAddr {
         self.address(0)
     }

@@ -217,6 +217,8 @@ struct Node {
     log: String,
     sql: String,
     api: String,
+    peers: String,
+    zone: Option<String>,
 }
 
 impl Status {
@@ -231,6 +233,8 @@ impl Status {
             log: home.log_file(index).display().to_string(),
             sql: home.shape.node(index).sql.to_string(),
             api: format!("http://{}", home.shape.node(index).api),
+            peers: home.shape.node(index).peers.to_string(),
+            zone: home.shape.zone(index),
         });
         Status {
             address: home.shape.shared_sql().to_string(),

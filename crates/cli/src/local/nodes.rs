@@ -56,7 +56,7 @@ impl Home {
     }
 
     pub fn check_ports(&self, indexes: Range<u16>) -> Result<()> {
-        // Nodes share these two, and would share them with a stranger that lets them.
+        // Any node that runs holds these two, and lends them to the others.
         if self.processes(self.shape.indexes()).is_empty() {
             check_port(self.shape.shared_sql())?;
             check_port(self.shape.shared_api())?;
@@ -118,7 +118,7 @@ impl Home {
             .args([shape.shared_sql(), shape.shared_api()].map(|it| it.to_string()));
         let options = [
             ("--name", Some(index.to_string())),
-            ("--zone", shape.zones.map(|zones| format!("zone-{}", index % zones))),
+            ("--zone", shape.zone(index)),
             ("--listen", Some(own.peers.to_string())),
             ("--advertise", Some(own.peers.to_string())),
             ("--join", Some(peers.join(","))),

@@ -141,6 +141,7 @@ pub struct Status {
     pub caught_up: bool,
     pub replicas: usize,
     pub leaders: usize,
+    pub holds_directory: bool,
     /// This node and the peers that it is in touch with, in order.
     pub alive: Vec<NodeId>,
     /// The nodes that it must hear from before it can catch up.
@@ -266,6 +267,7 @@ impl Host {
             caught_up: self.recall.is_done() && self.slots.values().all(|it| it.debt().is_none()),
             replicas: self.hosted().count(),
             leaders: self.slots.values().filter(serving).count(),
+            holds_directory: self.hosted().any(|it| it == PartitionId::DIRECTORY),
             alive: alive.into_iter().collect(),
             awaited: self.recall.questions().into_keys().collect(),
         }

@@ -104,3 +104,8 @@ start over in the same process, and a scrubber reads the whole store; see `rot.m
 **A paused node took its share of new connections** on the shared port, and left them hanging. Each node had
 a queue of its own. They now share one; see `one-port-for-all.md`.
 `a_paused_node_takes_no_connections_from_the_shared_address`.
+
+**A cut between two nodes stopped every transaction that needed both**, for as long as it lasted. Found by
+chaos's `cut-one-link`. Each node kept a majority and went on leading, so nothing failed over, and an anchor at
+one could not reach a partition at the other. Such nodes now link by way of a third
+(`node/src/network/detour.rs`). `cut-one-link` is in `make test`.

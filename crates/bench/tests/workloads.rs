@@ -121,6 +121,18 @@ fn faults_under_load_break_no_promise() {
 }
 
 #[test]
+fn cut_links_lost_power_and_rot_break_no_promise() {
+    let cluster = Cluster::start();
+    let faults = "--faults cut-one-link,power-loss-everywhere,rotten-store,full-disk";
+    let dir = cluster.dir();
+    let report = passes(&format!(
+        "chaos --seed 1 --strikes 4 --tenants 2 --clients 3 {faults} {dir} {RECORDS}"
+    ));
+    assert_eq!(report["faults"].as_object().unwrap().len(), 4);
+    assert!(report["effects"]["all tenants were served during a fault"].is_number());
+}
+
+#[test]
 fn chaos_on_a_bare_url_notices_data_that_is_tampered_with() {
     let cluster = Cluster::start();
     let url = cluster.create("shop");

@@ -3,8 +3,9 @@
 //! Two nodes have one link, which carries everything between them. [`discovery`] finds peers and
 //! keeps dialling them, [`handshake`] proves who is there, [`peer`] runs a link, and [`frame`] packs
 //! whatever is waiting into each write. Every node links to every other that it hears of, which
-//! suits a cell of about a hundred.
+//! suits a cell of about a hundred, and by a [`detour`] if it must.
 
+mod detour;
 mod discovery;
 mod frame;
 mod handshake;

@@ -39,7 +39,7 @@ use tokio::time::sleep;
 
 use self::logbook::Logbook;
 pub use self::nemesis::Rig;
-use self::nemesis::{Fault, Nemesis};
+use self::nemesis::{Fault, Nemesis, Plan};
 use self::operator::{Operator, Treatment};
 use self::session::Session;
 use self::tenant::{Patience, Tenant};
@@ -89,6 +89,9 @@ pub struct Options {
     clients: usize,
     #[arg(long, default_value_t = 300)]
     seconds: u64,
+    /// Stop after this many faults, if the time is not up by then.
+    #[arg(long, conflicts_with = "urls")]
+    strikes: Option<usize>,
     /// [default: a random one]
     #[arg(long)]
     seed: Option<u64>,
@@ -131,8 +134,8 @@ pub async fn run(options: Options) -> Result<Report> {
         clients.spawn(change_schema(Session::new(tenant, dice.random()), leaving.clone()));
     }
     if let Some(cluster) = &cluster {
-        let rig = rig.as_ref();
-        let attacked = attack(cluster, rig, &tenants, &logbook, &faults, deadline, &mut dice).await;
+        let plan = Plan { faults, deadline, strikes_max: options.strikes.unwrap_or(usize::MAX) };
+        let attacked = attack(cluster, rig.as_ref(), &tenants, &logbook, &plan, &mut dice).await;
         attacked.unwrap_or_else(|error| logbook.wrong(format_args!("{error:#}")));
     } else {
         tokio::time::sleep_until(deadline.into()).await;
@@ -210,8 +213,7 @@ async fn attack(
     rig: Option<&Rig>,
     tenants: &[Arc<Tenant>],
     logbook: &Logbook,
-    faults: &[Fault],
-    deadline: Instant,
+    plan: &Plan,
     dice: &mut StdRng,
 ) -> Result<()> {
     let status = &cluster.status().await?;
@@ -221,7 +223,7 @@ async fn attack(
     let meddling =
         treated.map(|(operator, &(treatment, _))| operator.meddle(treatment, dice.random()));
     tokio::select! {
-        struck = nemesis.run(faults, deadline) => struck?,
+        struck = nemesis.run(plan) => struck?,
         _ = join_all(meddling) => {}
     }
     try_join_all(operators.iter().map(Operator::await_moves)).await.map(drop)

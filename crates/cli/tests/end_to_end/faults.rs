@@ -84,6 +84,8 @@ fn a_paused_node_takes_no_connections_from_the_shared_address() {
     cluster.await_up(1);
     for node in [0, 1] {
         cluster.signal(node, Signal::STOP);
+        // A signal takes a moment to stop every thread.
+        eventually("the pause to begin", || (cluster.node(node)["up"] == false).then_some(()));
         for _ in 0..20 {
             let mut client = TcpStream::connect(&address).unwrap();
             client.set_read_timeout(Some(Duration::from_secs(30))).unwrap();

@@ -23,6 +23,15 @@ impl Nemesis<'_> {
         served
     }
 
+    /// Both ends still reach a majority, so each must go on serving what the other leads.
+    pub(super) async fn cut_one_link(&mut self, one: &[Node], other: &[Node]) -> Result<()> {
+        self.rig().isolate(&one[0], other);
+        let served = tokio::try_join!(self.serve_all(&one[0]), self.serve_all(&other[0]));
+        self.wait(CALM_MILLIS).await;
+        self.rig().heal();
+        served.map(drop)
+    }
+
     /// Every direction of every link takes its own chance, several times over.
     pub(super) async fn cut_at_random(&mut self, nodes: &[Node]) {
         for _ in 0..3 {

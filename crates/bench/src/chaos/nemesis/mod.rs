@@ -105,6 +105,12 @@ impl Fault {
     }
 }
 
+pub struct Plan {
+    pub faults: Vec<Fault>,
+    pub deadline: Instant,
+    pub strikes_max: usize,
+}
+
 pub struct Nemesis<'a> {
     cluster: &'a LocalCluster,
     rig: Option<&'a Rig>,
@@ -130,11 +136,11 @@ impl<'a> Nemesis<'a> {
         Ok(Nemesis { cluster, rig, operators, logbook, dice, copies, killed })
     }
 
-    pub async fn run(mut self, faults: &[Fault], deadline: Instant) -> Result<()> {
+    pub async fn run(mut self, plan: &Plan) -> Result<()> {
         let mut deck = Vec::new();
-        while Instant::now() < deadline {
+        for _ in (0..plan.strikes_max).take_while(|_| Instant::now() < plan.deadline) {
             if deck.is_empty() {
-                deck = faults.to_vec();
+                deck = plan.faults.clone();
                 deck.shuffle(&mut self.dice);
             }
             self.wait(CALM_MILLIS).await;
@@ -182,7 +188,7 @@ impl<'a> Nemesis<'a> {
                 self.cut_one_way([one, others], others).await?
             }
             Fault::CutOneWay => self.cut_one_way([others, one], others).await?,
-            Fault::CutOneLink => self.cut([one, &nodes[1..2]], &nodes[2..]).await?,
+            Fault::CutOneLink => self.cut_one_link(one, &nodes[1..2]).await?,
             Fault::CutInHalf => self.cut(halves.into(), &[]).await?,
             Fault::CutAtRandom => self.cut_at_random(nodes).await,
             Fault::LossAndDelay => self.lose_and_delay(nodes).await,
@@ -241,11 +247,17 @@ impl<'a> Nemesis<'a> {
     async fn outage(&mut self, spared: &[Node]) -> Result<()> {
         let (began, millis) = (Instant::now(), self.dice.random_range(OUTAGE_MILLIS));
         if let Some(door) = spared.first().filter(|_| millis > OUTAGE_MILLIS.end / 2) {
-            try_join_all(self.operators.iter().map(|operator| serve(operator, door))).await?;
-            self.logbook.note(format_args!("all tenants were served in {:.1?}", began.elapsed()));
-            self.logbook.count_effect("all tenants were served during a fault");
+            self.serve_all(door).await?;
         }
         sleep(Duration::from_millis(millis).saturating_sub(began.elapsed())).await;
+        Ok(())
+    }
+
+    async fn serve_all(&self, door: &Node) -> Result<()> {
+        let began = Instant::now();
+        try_join_all(self.operators.iter().map(|operator| serve(operator, door))).await?;
+        self.logbook.note(format_args!("all tenants were served in {:.1?}", began.elapsed()));
+        self.logbook.count_effect("all tenants were served during a fault");
         Ok(())
     }
 

@@ -1,0 +1,58 @@
+//! A link by way of a third node, for two that both run and cannot reach each other.
+//!
+//! Both would go on leading, each with a majority of its own, and a transaction that needs the two
+//! would wait for as long as the cut lasted. So a node whose dialling meets silence asks one of its
+//! peers to dial instead, and to pass bytes on. Nothing above the link can tell the difference. It
+//! is severed, and made again, as soon as the direct way is open.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use super::TcpNetwork;
+use super::handshake::{HANDSHAKE_TIMEOUT, Stream, receive, send};
+
+const DIRECT_TRY_PAUSE: Duration = Duration::from_secs(2);
+
+impl TcpNetwork {
+    /// A secure stream that leads to `address`, through any one peer.
+    pub(super) async fn open_detour(&self, address: &str) -> io::Result<Stream> {
+        let peers: Vec<_> = self.peers.read().values().map(|it| it.hello.address.clone()).collect();
+        let helper = peers.into_iter().filter(|it| it != address).choose(&mut rand::rng());
+        let mut stream = self.open(&helper.ok_or(io::ErrorKind::HostUnreachable)?).await?;
+        let ask = async {
+            send(&mut stream, &[]).await?;
+            send(&mut stream, address.as_bytes()).await?;
+            let _helpers_hello = receive(&mut stream).await?;
+            stream.read_u8().await
+        };
+        timeout(HANDSHAKE_TIMEOUT, ask).await??;
+        Ok(stream)
+    }
+
+    /// Answers a caller that sent an empty hello.
+    pub(super) async fn pass_on(&self, mut caller: Stream) -> io::Result<()> {
+        let address = String::from_utf8(receive(&mut caller).await?).map_err(io::Error::other)?;
+        let mut called = self.open(&address).await?;
+        caller.write_u8(1).await?;
+        caller.flush().await?;
+        // It ends when either end hangs up, as each does when the other falls silent.
+        self.env.spawn(
+            async move { _ = tokio::io::copy_bidirectional(&mut caller, &mut called).await },
+        );
+        Ok(())
+    }
+
+    pub(super) async fn await_direct_way(&self, address: &str) -> io::Result<Infallible> {
+        loop {
+            sleep(DIRECT_TRY_PAUSE).await;
+            if self.open(address).await.is_ok() {
+                return Err(io::Error::other("its detour is no longer needed"));
+            }
+        }
+    }
+}

@@ -38,7 +38,7 @@ pub enum Fault {
     Kill,
     Pause,
     Cut,
-    /// No writer may see an error. Repeated, it is a rolling restart.
+    /// No writer may see an error. Nodes take turns at this, as in a rolling restart.
     Terminate,
 }
 
@@ -114,8 +114,11 @@ impl Round<'_> {
         let status = cluster.all_up().await?;
         let leaders = self.leaders(&status).await?;
         let led_by = |node: usize| leaders.iter().filter(|&&leader| leader == node).count();
-        let mut others = status.nodes;
-        others.sort_by_key(|node| led_by(node.index));
+        let (count, mut others) = (status.nodes.len(), status.nodes);
+        match fault {
+            Fault::Terminate => others.rotate_right(self.number % count),
+            _ => others.sort_by_key(|node| led_by(node.index)),
+        }
         let victim = others.pop().context("the cluster has no node")?;
 
         let (stop, bell) = (Arc::new(AtomicBool::new(false)), watch::Sender::new(()));

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use rookery_kv::IndexId;
-use rookery_layout::{Field, Layout, PartitionId, Scheme};
+use rookery_layout::{Field, Layout};
 use rookery_value::key::{self, Order};
 use rookery_value::{Settings, Type, Value, binary, text};
 use serde::{Deserialize, Serialize};
@@ -59,8 +59,9 @@ impl Recipe {
         Some(Recipe { index, parts })
     }
 
-    /// Where these arguments lead. Settings are ignored, which at worst makes for a detour.
-    pub fn follow(&self, scheme: &Scheme, arguments: &Arguments<'_>) -> Option<PartitionId> {
+    /// The index and locator that these arguments make. Settings are ignored, which at worst makes
+    /// for a detour.
+    pub fn follow(&self, arguments: &Arguments<'_>) -> Option<(IndexId, Vec<u8>)> {
         let (encoded, formats) = match arguments {
             Arguments::Bound(encoded, formats) => (encoded, Some(formats)),
             Arguments::Lifted { literals, .. } => (literals, None),
@@ -75,12 +76,14 @@ impl Recipe {
             };
             key::encode(&value.ok()?, order, &mut locator);
         }
-        scheme.locate(self.index, &locator)
+        Some((self.index, locator))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rookery_layout::{PartitionId, Scheme};
+
     use super::*;
 
     const INDEX: IndexId = IndexId(20);
@@ -109,7 +112,8 @@ mod tests {
                 ["1", &district, "9"].map(|it| Some(serde_bytes::Bytes::new(it.as_bytes())));
             let arguments = Arguments::Lifted { literals: literals.into(), original: "" };
             let owners = layout.owners_of_key(INDEX, &key_of(["9", &district]));
-            assert_eq!(recipe.follow(&layout.scheme, &arguments), Some(owners[0]));
+            let (index, locator) = recipe.follow(&arguments).unwrap();
+            assert_eq!(layout.scheme.locate(index, &locator), Some(owners[0]));
         }
         assert_eq!(Recipe::learn(INDEX, &key_of(["3", "8"]), &types, &seen), None);
     }

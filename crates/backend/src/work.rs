@@ -144,7 +144,7 @@ impl Worker<'_, '_> {
 
     /// For a query that failed because it is better begun at another partition.
     async fn hint(&mut self, query: &Query<'_>) -> Option<Box<Hint>> {
-        let Detour { layout, index, locator } = self.open.kv.detour()?;
+        let Detour { layout, index, locator } = self.open.kv.detour().await?;
         if let Arguments::Selected(_) = query.arguments {
             return None;
         }

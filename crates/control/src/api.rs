@@ -95,6 +95,8 @@ pub struct DatabaseDetail {
     pub committed_cross_partition: Option<u64>,
     pub committed_cross_node: Option<u64>,
     pub lookups_fanned_out: Option<u64>,
+    pub lock_waits: Option<u64>,
+    pub lock_wait_micros: Option<u64>,
     /// How far a split has come, in rows looked at.
     pub split_rows_done: u64,
     pub split_rows: u64,
@@ -108,6 +110,8 @@ pub struct PartitionDetail {
     pub bytes: Option<u64>,
     /// What its present leader has sent to new replicas, which shows how far a move has come.
     pub copied_bytes: u64,
+    /// The transactions that ran here. The first partition takes over the count of any that leave.
+    pub committed: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -88,6 +88,8 @@ impl Control {
             committed_cross_partition: sum(|it| it.tally.cross_partition),
             committed_cross_node: sum(|it| it.tally.cross_node),
             lookups_fanned_out: sum(|it| it.tally.lookups_fanned_out),
+            lock_waits: sum(|it| it.tally.lock_waits),
+            lock_wait_micros: sum(|it| it.tally.lock_wait_micros),
             split_rows_done: progress.rows_seen,
             split_rows: progress.rows,
         })
@@ -108,7 +110,8 @@ impl Control {
         let (leader, bytes) =
             seen.map(|(leader, report)| (name_of(leader), report.used_bytes)).unzip();
         let copied_bytes = seen.map_or(0, |(_, report)| report.copied_bytes);
-        PartitionDetail { id: id.0, leader, replicas, bytes, copied_bytes }
+        let committed = seen.map(|(_, report)| report.tally.committed);
+        PartitionDetail { id: id.0, leader, replicas, bytes, copied_bytes, committed }
     }
 
     /// When it returns, sessions on every node that answers have the new quota.

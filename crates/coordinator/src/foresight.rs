@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::fresh::Ceilings;
 use crate::op::{Answer, Lookup, Op};
 use crate::party::Party;
 
@@ -136,23 +137,25 @@ pub(crate) async fn look(
     at: &mut LocalTransaction,
     lookups: Vec<Lookup>,
     finding: bool,
+    ceilings: &Ceilings,
 ) -> kv::Result<Vec<Sighting>> {
     let (mut sightings, mut bytes) = (Vec::with_capacity(lookups.len()), 0);
-    for Lookup { index, key, access, sees } in lookups {
+    for lookup @ &Lookup { index, ref key, access, sees } in &lookups {
         if bytes >= ANSWER_BYTES_MAX {
             break;
         }
-        sightings.push(
-            if finding && at.get(index, &key, Access::UNLOCKED, sees).await?.is_none() {
-                Sighting::Missed
-            } else if at.try_lock(index, &key, access).await? {
-                let row = at.get(index, &key, access, sees).await?;
-                bytes += row.as_ref().map_or(0, Vec::len);
-                Sighting::Locked(row.map(ByteBuf::from))
-            } else {
-                Sighting::Unknown
-            },
-        );
+        sightings.push(if finding && at.get(index, key, Access::UNLOCKED, sees).await?.is_none() {
+            Sighting::Missed
+        } else if at.try_lock(index, key, access).await? {
+            let row = at.get(index, key, access, sees).await?;
+            match &row {
+                Some(row) => bytes += row.len(),
+                None => ceilings.raise(lookup),
+            }
+            Sighting::Locked(row.map(ByteBuf::from))
+        } else {
+            Sighting::Unknown
+        });
     }
     Ok(sightings)
 }

@@ -10,6 +10,9 @@
 //! - a consistent snapshot, so that a reader can give way (`snapshot`);
 //! - finding deadlocks, and finishing commits whose anchor is gone (`site`, `deadlock`).
 //!
+//! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
+//! look at their children. They are spared that by `fresh` and `parents`.
+//!
 //! Rows move by the same transactions (`relayout`, `mover`), so a move needs no recovery of its own.
 //!
 //! Left out: a transaction keeps its first anchor,
@@ -18,10 +21,12 @@
 mod commit;
 mod deadlock;
 mod foresight;
+mod fresh;
 mod member;
 mod merge;
 mod mover;
 mod op;
+mod parents;
 mod participant;
 mod party;
 mod relayout;

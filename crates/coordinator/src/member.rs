@@ -91,7 +91,9 @@ impl Member {
         let queued = std::mem::take(&mut self.queue);
         self.queue_bytes = 0;
         let answer = match &mut self.place {
-            Place::Here(at) => Op::apply_all(queued, op, at, &terms.coordinator).await,
+            Place::Here(at) => {
+                Op::apply_all(queued, op, at, &terms.coordinator, &terms.site.ceilings).await
+            }
             place => {
                 self.flight = Some(terms.send(place, partition, queued, op));
                 self.land().await

@@ -8,13 +8,14 @@
 //! *Strays* are looked for without locks. Where the key of a row that stays shows that a whole family
 //! or range stays with it, the search jumps over that, so it reads little more than what moves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Pair, Scan, Sees, Transaction};
-use rookery_layout::{Destination, LayoutVersion, PartitionId};
+use rookery_layout::{Destination, LayoutVersion, Owners, PartitionId};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
 use crate::op::{Answer, Mark, Op};
@@ -128,23 +129,53 @@ impl Party {
         Ok(rows)
     }
 
-    /// Where each of the rows belongs. Children of one parent tend to come one after another.
+    /// Where each of the rows belongs. Their floating parents are looked for together.
     async fn destinations(
         &mut self,
         index: IndexId,
         rows: &[Pair],
     ) -> kv::Result<Vec<PartitionId>> {
-        let (mut partitions, mut last) = (Vec::new(), None::<(Destination, PartitionId)>);
-        for (key, row) in rows {
-            let destination = self.layout.scheme.destination(index, key, row);
-            let partition = match last {
-                Some((known, partition)) if known == destination => partition,
-                _ => self.destination(destination.clone()).await?[0],
-            };
-            last = Some((destination, partition));
-            partitions.push(partition);
+        let layout = self.layout.clone();
+        let wanted = rows.iter().map(|(key, row)| layout.scheme.destination(index, key, row));
+        let wanted: Vec<_> = wanted.collect();
+        let floating = |destination: &Destination| match destination {
+            Destination::Beside(parent, key) if layout.scheme.placement(*parent).floats() => {
+                Some((*parent, ByteBuf::from(&key[..])))
+            }
+            _ => None,
+        };
+        let holders = self.holders(wanted.iter().filter_map(floating).collect()).await?;
+        let mut partitions = Vec::new();
+        for destination in wanted {
+            partitions.push(match floating(&destination) {
+                Some(parent) => self.first_staying(holders.get(&parent).copied()),
+                None => self.destination(destination).await?[0],
+            });
         }
         Ok(partitions)
+    }
+
+    /// The partitions that have these keys at the moment. This one is asked first, and then the rest.
+    async fn holders(
+        &mut self,
+        mut keys: BTreeSet<(IndexId, ByteBuf)>,
+    ) -> kv::Result<BTreeMap<(IndexId, ByteBuf), PartitionId>> {
+        let (own, others): (Owners, Owners) =
+            self.layout.partitions().into_iter().partition(|&it| it == self.anchor());
+        let mut holders = BTreeMap::new();
+        for asked in [own, others] {
+            keys.retain(|key| !holders.contains_key(key));
+            if keys.is_empty() {
+                break;
+            }
+            let answers = self.broadcast(&asked, Op::Which(keys.iter().cloned().collect())).await?;
+            for (partition, answer) in asked.into_iter().zip(answers) {
+                let Answer::Flags(has) = answer else { unreachable!("it says which it has") };
+                let found = keys.iter().zip(has).filter(|it| it.1);
+                holders.extend(found.map(|(key, _)| (key.clone(), partition)));
+            }
+        }
+        Ok(holders)
     }
 
     /// Commits, and returns the keys of the strays that could not be had, in order.
@@ -185,6 +216,14 @@ impl Party {
         let mut held = Vec::new();
         for ((key, _), _) in page {
             held.push(self.here()?.try_lock(index, key, Access::EXCLUSIVE).await?);
+        }
+        // A parent may have been deleted and inserted elsewhere. Now that would wait for these locks.
+        if self.layout.scheme.placement(index).parent().is_some() {
+            let rows: Vec<_> = page.iter().map(|it| it.0.clone()).collect();
+            let again = self.destinations(index, &rows).await?;
+            held.iter_mut()
+                .zip(page.iter().zip(again))
+                .for_each(|(held, it)| *held &= it.0.1 == it.1);
         }
         let end = Some(KeyRange::successor(&page[page.len() - 1].0.0));
         let (mut span, mut now) = (KeyRange { start: page[0].0.0.clone(), end }, Vec::new());

@@ -13,6 +13,7 @@ use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
 use crate::foresight::{self, Sighting};
+use crate::fresh::Ceilings;
 
 /// Goes to every part of a transaction, in order, and cannot fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub(crate) enum Op {
     Mark(Mark),
     IntendToWrite,
     Get(Lookup),
+    /// A `Get` that raises no ceiling: see [`crate::fresh`].
+    GetFresh(Lookup),
     /// Like `Get` if the row is here. If it is not, the answer is `Flag(false)` and nothing is locked.
     Find(Lookup),
     /// Many `Get`s, or `Find`s, that wait for no lock.
@@ -36,6 +39,8 @@ pub(crate) enum Op {
         lookups: Vec<Lookup>,
         finding: bool,
     },
+    /// Says which of the keys are here, and locks none.
+    Which(Vec<(IndexId, ByteBuf)>),
     Scan(Scan),
     /// A scan whose rows go through a fragment: see [`kv::Spread`].
     Evaluate(Scan, ByteBuf),
@@ -145,7 +150,7 @@ impl Op {
             Op::Get(Lookup { access, .. })
             | Op::Scan(Scan { access, .. })
             | Op::Evaluate(Scan { access, .. }, _) => *access != Access::UNLOCKED,
-            Op::Lock(..) | Op::LockRange(..) => true,
+            Op::GetFresh(_) | Op::Lock(..) | Op::LockRange(..) => true,
             _ => self.writes(),
         }
     }
@@ -195,6 +200,7 @@ impl Op {
         self,
         at: &mut LocalTransaction,
         coordinator: &Coordinator,
+        ceilings: &Ceilings,
     ) -> kv::Result<Answer> {
         let done = |()| Answer::Done;
         if self.glances() {
@@ -206,7 +212,8 @@ impl Op {
                 Ok(Answer::Done)
             }
             Op::IntendToWrite => at.intend_to_write().await.map(done),
-            Op::Get(lookup) => get(at, &lookup).await,
+            Op::Get(lookup) => get(at, &lookup).await.inspect(|it| ceilings.note(&lookup, it)),
+            Op::GetFresh(lookup) => get(at, &lookup).await,
             Op::Find(lookup) => {
                 match at.get(lookup.index, &lookup.key, Access::UNLOCKED, lookup.sees).await? {
                     Some(_) => get(at, &lookup).await,
@@ -214,8 +221,9 @@ impl Op {
                 }
             }
             Op::Look { lookups, finding } => {
-                foresight::look(at, lookups, finding).await.map(Answer::Sightings)
+                foresight::look(at, lookups, finding, ceilings).await.map(Answer::Sightings)
             }
+            Op::Which(keys) => which(at, keys).await.map(Answer::Flags),
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
             Op::Evaluate(mut scan, fragment) => {
                 // Without one, the node is still starting.
@@ -270,12 +278,13 @@ impl Op {
         last: Op,
         at: &mut LocalTransaction,
         coordinator: &Coordinator,
+        ceilings: &Ceilings,
     ) -> kv::Result<Answer> {
         let mut result = Ok(Answer::Done);
         for op in queued.into_iter().chain([last]) {
             match op {
                 Op::Mark(mark) => mark.apply(at),
-                op if result.is_ok() => result = op.apply(at, coordinator).await,
+                op if result.is_ok() => result = op.apply(at, coordinator, ceilings).await,
                 _ => {}
             }
         }
@@ -286,6 +295,14 @@ impl Op {
 async fn get(at: &mut LocalTransaction, lookup: &Lookup) -> kv::Result<Answer> {
     let row = at.get(lookup.index, &lookup.key, lookup.access, lookup.sees).await?;
     Ok(Answer::Row(row.map(ByteBuf::from)))
+}
+
+async fn which(at: &mut LocalTransaction, keys: Vec<(IndexId, ByteBuf)>) -> kv::Result<Vec<bool>> {
+    let mut has = Vec::with_capacity(keys.len());
+    for (index, key) in keys {
+        has.push(at.get(index, &key, Access::UNLOCKED, Sees::Everything).await?.is_some());
+    }
+    Ok(has)
 }
 
 async fn adopt(

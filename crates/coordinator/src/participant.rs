@@ -11,15 +11,22 @@ use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::{Caller, NodeId, Service, format};
 use rookery_transaction::{Drawn, Leader, Owner, Tally};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
+use crate::fresh::Survey;
 use crate::op::{Answer, Op};
 use crate::site::Site;
 
 /// Each is answered with a `kv::Result`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Work { owner: Owner, join: Option<Join>, queued: Vec<Op>, op: Op },
+    Work {
+        owner: Owner,
+        join: Option<Join>,
+        queued: Vec<Op>,
+        op: Op,
+    },
     Interrupt(Owner),
     Prepare(Owner, Vec<PartitionId>),
     Inquire(Owner),
@@ -27,6 +34,9 @@ pub(crate) enum Request {
     Waits,
     Sizes,
     Report,
+    Survey(Survey),
+    /// Whether this key is here at the moment.
+    Probe(IndexId, ByteBuf),
     // These go to the tenant's home.
     ReserveIds(u32),
     SequenceDraw(SequenceId, SequenceRule, u32),
@@ -36,7 +46,11 @@ pub(crate) enum Request {
     StatusOf(TransactionId),
     Relayout(Scheme, u64),
     // And this to a partition that has rows to give up.
-    Move { version: LayoutVersion, index: IndexId, start: Vec<u8> },
+    Move {
+        version: LayoutVersion,
+        index: IndexId,
+        start: Vec<u8>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +97,8 @@ impl LeaderService for Services {
                 reply(leader.await_rows().await.map(|()| leader.state().sizes.clone()))
             }
             Request::Report => reply(crate::report::own(&site).await),
+            Request::Survey(survey) => reply(site.answer_survey(survey).await),
+            Request::Probe(index, key) => reply(probe(&leader, index, &key).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
             Request::SequenceDraw(id, rule, spare) => {
                 reply(leader.sequence_draw(id, rule, spare).await)
@@ -109,6 +125,13 @@ impl LeaderService for Services {
     fn serves_while_draining(&self) -> bool {
         true
     }
+}
+
+async fn probe(leader: &Arc<Leader>, index: IndexId, key: &[u8]) -> kv::Result<bool> {
+    let (mut transaction, sees) = (leader.begin(None)?, kv::Sees::Everything);
+    Ok(kv::Transaction::get(&mut transaction, index, key, kv::Access::UNLOCKED, sees)
+        .await?
+        .is_some())
 }
 
 impl Service for Services {
@@ -151,7 +174,7 @@ impl Coordinator {
             site.admit_guest(caller, transaction);
         }
         let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
-        let answer = Op::apply_all(queued, op, &mut transaction, self).await;
+        let answer = Op::apply_all(queued, op, &mut transaction, self, &site.ceilings).await;
         site.return_guest(transaction, self.env.now());
         answer
     }

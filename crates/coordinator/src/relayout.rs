@@ -264,7 +264,7 @@ impl Party {
             version: LayoutVersion(old.version.0 + 1),
             order: old.order,
             scheme: old.scheme.clone(),
-            leaving: None,
+            leaving: old.left_to_leave(),
         };
         self.raise_fences(&all).await?;
         for &retiring in all.iter().filter(|it| !new.scheme.partitions.contains(it)) {

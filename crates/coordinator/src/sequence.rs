@@ -27,16 +27,16 @@ impl Spares {
         (coordinator, anchor, home): (&Coordinator, &Arc<Leader>, PartitionId),
         id: SequenceId,
         rule: &SequenceRule,
-    ) -> kv::Result<Option<i64>> {
+    ) -> kv::Result<Option<Drawn>> {
         if anchor.partition() == home {
-            return anchor.sequence_next(id, rule).await;
+            return anchor.sequence_draw(id, *rule, 0).await;
         }
         let mut used = 0;
         if let Some((drawn, count)) = self.0.get_mut(&id) {
             *count = count.saturating_add(1);
             if drawn.rule == *rule && drawn.spare > 0 {
                 (drawn.value, drawn.spare) = (drawn.value + rule.increment, drawn.spare - 1);
-                return Ok(Some(drawn.value));
+                return Ok(Some(*drawn));
             }
             used = *count;
         }
@@ -44,7 +44,14 @@ impl Spares {
         let drawn: Option<Drawn> =
             coordinator.ask(home, &Request::SequenceDraw(id, *rule, spare)).await?;
         self.0.extend(drawn.map(|drawn| (id, (drawn, used))));
-        Ok(drawn.map(|drawn| drawn.value))
+        Ok(drawn)
+    }
+
+    /// Makes a spare of the one value that was drawn, which nobody will hear of.
+    pub fn take_back(&mut self, id: SequenceId, drawn: Drawn) {
+        if let Some(value) = drawn.value.checked_sub(drawn.rule.increment) {
+            self.0.insert(id, (Drawn { value, spare: drawn.spare + 1, ..drawn }, 0));
+        }
     }
 
     /// If this fails, the sequence skips them.

@@ -42,6 +42,7 @@ pub(crate) struct Site {
     pub anchoring: AtomicBool,
     ids: Mutex<Range<u64>>,
     pub pursuit: Mutex<crate::relayout::Pursuit>,
+    pub ceilings: crate::fresh::Ceilings,
 }
 
 struct Guest {
@@ -134,7 +135,7 @@ impl Coordinator {
         {
             return site.clone();
         }
-        let (guests, settling, census, anchoring, ids, pursuit) = Default::default();
+        let (guests, settling, census, anchoring, ids, pursuit, ceilings) = Default::default();
         let site = Arc::new(Site {
             leader: leader.clone(),
             guests,
@@ -143,6 +144,7 @@ impl Coordinator {
             anchoring,
             ids,
             pursuit,
+            ceilings,
         });
         // A request that was on its way to a deposed leader must not displace its successor.
         if sites.get(&leader.partition()).is_none_or(|it| it.leader.term() < leader.term()) {

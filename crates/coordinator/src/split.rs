@@ -8,19 +8,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
     TransactionStatus, Wait, cells,
 };
 use rookery_layout::{Destination, Layout, Owners, PartitionId};
+use rookery_transaction::{Drawn, Tally};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
-use crate::foresight::{Foresight, Wanted};
+use crate::foresight::{Foresight, Found, Wanted};
+use crate::fresh::{self, Origin, Vouchers};
 use crate::merge::Merge;
 use crate::op::{Answer, Lookup, Mark, Op};
+use crate::parents::Parents;
 use crate::participant::Request;
 use crate::party::Party;
 use crate::sequence::Spares;
@@ -51,9 +55,9 @@ enum Unsent {
     Abandon,
 }
 
-struct Router {
-    layout: Arc<Layout>,
-    anchor: PartitionId,
+pub(crate) struct Router {
+    pub layout: Arc<Layout>,
+    pub anchor: PartitionId,
     /// Where rows are that have several possible owners. They are locked, so they stay there.
     whereabouts: FxHashMap<(IndexId, Vec<u8>), PartitionId>,
     /// The statement has deleted such a row, so its own query may still see it where it was.
@@ -62,6 +66,12 @@ struct Router {
     foresight: Foresight,
     mooring: Mooring,
     detour: Option<Detour>,
+    /// The one value that was drawn while it could still start elsewhere.
+    drawn: Option<(SequenceId, Drawn)>,
+    pub vouchers: Vouchers,
+    /// The key that was last found to be fresh, until it is used.
+    fresh: Option<(IndexId, Vec<u8>)>,
+    pub parents: Parents,
 }
 
 /// A transaction that has done nothing yet would rather start where its first row is.
@@ -77,8 +87,21 @@ impl SplitTransaction {
         let (coordinator, site) = (party.terms.coordinator.clone(), party.terms.site.clone());
         let (layout, anchor, (whereabouts, displaced, merges, foresight, detour)) =
             (party.layout.clone(), party.anchor(), Default::default());
-        let router =
-            Router { layout, anchor, whereabouts, displaced, merges, foresight, mooring, detour };
+        let (drawn, vouchers, fresh, parents) = Default::default();
+        let router = Router {
+            layout,
+            anchor,
+            whereabouts,
+            displaced,
+            merges,
+            foresight,
+            mooring,
+            detour,
+            drawn,
+            vouchers,
+            fresh,
+            parents,
+        };
         SplitTransaction {
             cell: party.enrol(),
             coordinator,
@@ -101,7 +124,13 @@ impl SplitTransaction {
         self.site.leader.await_schema().await
     }
 
-    pub fn detour(&mut self) -> Option<Detour> {
+    pub async fn detour(&mut self) -> Option<Detour> {
+        if let (Mooring::BetterAt(_), Some((id, drawn))) = (self.router.mooring, self.router.drawn)
+        {
+            self.spares.take_back(id, drawn);
+            self.router.vouchers = Vouchers::default();
+            self.give_back_spares().await;
+        }
         self.router.detour.take()
     }
 
@@ -160,7 +189,7 @@ impl SplitTransaction {
         if !access.writes().is_empty() {
             party.intend_to_write().await?;
         }
-        let owners = router.layout.owners_of_range(index, &scan.range);
+        let owners = router.owners_of_range(&mut party, index, &scan.range, (access, sees)).await?;
         if router.layout.is_copied(index) {
             if !router.reads_copy(index, access) {
                 router.route(&owners)?;
@@ -220,7 +249,7 @@ impl Party {
             Destination::Everywhere => return Ok(self.layout.partitions()),
             Destination::Beside(index, key) => (index, key),
         };
-        let (layout, anchor) = (self.layout.clone(), self.anchor());
+        let layout = self.layout.clone();
         let scheme = &layout.scheme;
         // A parent whose key says where it belongs is there, or on its way.
         if let Some(partition) =
@@ -239,8 +268,28 @@ impl Party {
                 .into_iter()
                 .collect();
         }
-        let mut choices = owners.into_iter().chain([anchor, layout.home()]);
-        Ok(choices.find(|it| layout.scheme.partitions.contains(it)).into_iter().collect())
+        Ok([self.first_staying(owners.first().copied())][..].into())
+    }
+
+    /// The partition that is `wanted`, unless there is none or it is being emptied.
+    pub fn first_staying(&self, wanted: Option<PartitionId>) -> PartitionId {
+        let mut choices = wanted.into_iter().chain([self.anchor()]);
+        choices.find(|it| self.layout.scheme.partitions.contains(it)).unwrap_or(self.layout.home())
+    }
+
+    /// Where a floating row is at the moment, found without joining any partition.
+    async fn probe(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<PartitionId>> {
+        if self.here()?.get(index, key, Access::UNLOCKED, Sees::Everything).await?.is_some() {
+            return Ok(Some(self.anchor()));
+        }
+        let (request, partitions) =
+            (Request::Probe(index, key.to_vec().into()), &self.layout.scheme.partitions);
+        let others: Owners = partitions.iter().copied().filter(|&it| it != self.anchor()).collect();
+        let lookups_fanned_out = u64::from(others.len() > 1);
+        self.terms.site.leader.count(Tally { lookups_fanned_out, ..Tally::default() });
+        let asks = others.iter().map(|&it| self.terms.coordinator.ask::<bool>(it, &request));
+        let answers = join_all(asks).await;
+        Ok(others.into_iter().zip(answers).find(|it| it.1 == Ok(true)).map(|it| it.0))
     }
 
     /// Asks the anchor, and then the other owners at once, until one has a row.
@@ -306,10 +355,60 @@ impl Router {
 
     /// Also notes what a detour would be owed to.
     fn route_key(&mut self, owners: &[PartitionId], index: IndexId, key: &[u8]) -> kv::Result<()> {
+        if self.mooring == Mooring::Fast {
+            return Ok(());
+        }
+        let scheme = &self.layout.scheme;
+        let locator = scheme.locator(index, key);
+        // A second try may draw another value, and so need yet another partition.
+        if let (Mooring::Loose, Some((_, drawn)), Some(locator)) =
+            (self.mooring, self.drawn, &locator)
+            && locator.ends_with(&fresh::key_of(drawn.value))
+        {
+            self.mooring = Mooring::Fast;
+        }
+        let locator = locator.or_else(|| scheme.placement(index).floats().then(|| key.to_vec()));
         self.route(owners).inspect_err(|_| {
-            let (layout, locator) = (self.layout.clone(), self.layout.scheme.locator(index, key));
+            let layout = self.layout.clone();
             self.detour = locator.map(|locator| Detour { layout, index, locator });
         })
+    }
+
+    /// [`Router::route_key`] for a row that is expected to exist. One that floats is found first.
+    async fn route_to_row(
+        &mut self,
+        party: &mut Party,
+        owners: &[PartitionId],
+        (index, key): (IndexId, &[u8]),
+    ) -> kv::Result<()> {
+        if self.mooring == Mooring::Loose
+            && owners.len() > 1
+            && self.layout.scheme.placement(index).floats()
+            && let Some(holder) = Box::pin(party.probe(index, key)).await?
+        {
+            return self.route_key(&[holder], index, key);
+        }
+        self.route_key(owners, index, key)
+    }
+
+    fn may_be_fresh(&self, Lookup { index, key, access, sees }: &Lookup) -> bool {
+        *sees == Sees::Everything
+            && *access != Access::UNLOCKED
+            && self.vouchers.has(key)
+            && self.layout.leaving.is_none()
+            && self.layout.scheme.placement(*index).can_be_parent()
+    }
+
+    /// Where a row is that the transaction has locked, if that could have been elsewhere.
+    pub fn whereabouts(&self, index: IndexId, key: &[u8]) -> Option<PartitionId> {
+        self.whereabouts.get(&(index, key.to_vec())).copied()
+    }
+
+    /// For a row that is no longer where it was.
+    pub fn forget(&mut self, index: IndexId, key: &[u8]) {
+        self.whereabouts.remove(&(index, key.to_vec()));
+        self.foresight.forget(index, key);
+        self.displaced = true;
     }
 
     fn reads_copy(&self, index: IndexId, access: Access) -> bool {
@@ -329,12 +428,19 @@ impl Router {
             && !self.layout.is_copied(index)
     }
 
-    async fn get(
-        &mut self,
-        party: &mut Party,
-        lookup: Lookup,
-    ) -> kv::Result<Option<(PartitionId, Vec<u8>)>> {
-        let Lookup { index, access, .. } = lookup;
+    async fn get(&mut self, party: &mut Party, lookup: Lookup) -> kv::Result<Found> {
+        if self.may_be_fresh(&lookup) {
+            party.intend_to_write().await?;
+            if Box::pin(party.claim_fresh(&lookup, &self.vouchers)).await? {
+                self.fresh = Some((lookup.index, lookup.key.into_vec()));
+                return Ok(None);
+            }
+        }
+        self.get_plainly(party, lookup).await
+    }
+
+    pub async fn get_plainly(&mut self, party: &mut Party, lookup: Lookup) -> kv::Result<Found> {
+        let Lookup { index, access, sees, .. } = lookup;
         if self.reads_copy(index, access) {
             return Ok(party
                 .read_copy(Op::Get(lookup))
@@ -342,8 +448,8 @@ impl Router {
                 .into_row()
                 .map(|row| (self.anchor, row)));
         }
-        let owners = self.layout.owners_of_key(index, &lookup.key);
-        self.route_key(&owners, index, &lookup.key)?;
+        let owners = self.owners_of_key(party, index, &lookup.key, (access, sees)).await?;
+        self.route_to_row(party, &owners, (index, &lookup.key)).await?;
         if let Some(found) = self.foresight.get(&lookup).filter(|_| access != Access::UNLOCKED) {
             return Ok(found.clone());
         }
@@ -352,7 +458,7 @@ impl Router {
         }
         let mut found = None;
         if owners.len() > 1 && !self.layout.is_copied(index) {
-            let known = self.whereabouts.get(&(index, lookup.key.to_vec())).copied();
+            let known = self.whereabouts(index, &lookup.key);
             let asked = known.as_ref().map_or(&owners[..], std::slice::from_ref);
             found = party.find(asked, Op::Find(lookup.clone())).await?;
         }
@@ -361,7 +467,7 @@ impl Router {
             found =
                 owners.iter().zip(answers).find_map(|(&it, answer)| Some((it, answer.into_row()?)));
         }
-        if owners.len() > 1 {
+        if owners.len() > 1 || self.layout.scheme.placement(index).floats() {
             self.place(&lookup, found.as_ref().map(|it| it.0));
         }
         Ok(found)
@@ -378,9 +484,20 @@ impl Router {
             if self.reads_copy(index, access) || key.len() > kv::KEY_BYTES_MAX {
                 continue;
             }
-            let (lookup, owners) =
-                (lookup(index, key, access, sees), self.layout.owners_of_key(index, key));
-            self.route_key(&owners, index, key)?;
+            let lookup = lookup(index, key, access, sees);
+            let parent = self.layout.scheme.placement(index).parent_of_key(key);
+            let owners = match parent.filter(|_| self.relies_on_parents(access, sees)) {
+                _ if !expects_row && self.may_be_fresh(&lookup) => continue,
+                None => self.layout.owners_of_key(index, key),
+                Some((parent, key)) => match self.whereabouts(parent, key) {
+                    Some(partition) => [partition][..].into(),
+                    None => continue,
+                },
+            };
+            match expects_row {
+                true => self.route_to_row(party, &owners, (index, key)).await?,
+                false => self.route_key(&owners, index, key)?,
+            }
             if !access.writes().is_empty() {
                 party.intend_to_write().await?;
             }
@@ -416,15 +533,17 @@ impl Router {
         index: IndexId,
         key: &[u8],
     ) -> kv::Result<Owners> {
-        let owners = self.layout.owners_of_key(index, key);
+        let owners =
+            self.owners_of_key(party, index, key, (Access::EXISTS, Sees::Everything)).await?;
         self.route_key(&owners, index, key)?;
         if owners.len() == 1 || self.layout.is_copied(index) {
             return Ok(owners);
         }
-        if let Some(&known) = self.whereabouts.get(&(index, key.to_vec())) {
+        if let Some(known) = self.whereabouts(index, key) {
             return Ok([known][..].into());
         }
-        let found = self.get(party, lookup(index, key, Access::EXISTS, Sees::Everything)).await?;
+        let found =
+            self.get_plainly(party, lookup(index, key, Access::EXISTS, Sees::Everything)).await?;
         Ok(found.map(|(partition, _)| partition).into_iter().collect())
     }
 
@@ -435,25 +554,70 @@ impl Router {
         key: &[u8],
         row: Vec<u8>,
     ) -> kv::Result<()> {
-        let mut destination = self.layout.scheme.destination(index, key, &row);
-        if let Destination::Beside(parent, key) = &destination
-            && let Some(known) = self.whereabouts.get(&(*parent, key.clone()))
-            && self.layout.scheme.partitions.contains(known)
-        {
-            destination = Destination::Partition(*known);
-        }
-        let partitions = party.destination(destination).await?;
+        let is_fresh = self.fresh.take().is_some_and(|it| (it.0, &it.1[..]) == (index, key));
+        self.vouchers.spend(key);
+        let partitions = self.destination(party, index, key, &row).await?;
         self.route_key(&partitions, index, key)?;
         self.foresight.forget(index, key);
+        let op = Op::Insert { index, key: key.to_vec().into(), row: row.into() };
+        post_each(party, &partitions, op).await?;
         if let ([partition], 2..) = (&partitions[..], self.layout.owners_of_key(index, key).len()) {
             self.remember(index, key, *partition);
         }
-        post_each(
-            party,
-            &partitions,
-            Op::Insert { index, key: key.to_vec().into(), row: row.into() },
-        )
-        .await
+        if self.is_parent(index) {
+            self.parents.note((index, key), partitions[0]);
+            if !is_fresh {
+                Box::pin(self.gather(party, (index, key), partitions[0])).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_parent(&self, index: IndexId) -> bool {
+        let scheme = &self.layout.scheme;
+        scheme.placement(index).can_be_parent() && scheme.under(index).next().is_some()
+    }
+
+    async fn destination(
+        &mut self,
+        party: &mut Party,
+        index: IndexId,
+        key: &[u8],
+        row: &[u8],
+    ) -> kv::Result<Owners> {
+        if let Some(parent) = self.layout.scheme.placement(index).parent_of_key(key) {
+            return self.place_under(party, parent).await;
+        }
+        let mut destination = self.layout.scheme.destination(index, key, row);
+        if let Destination::Beside(parent, key) = &destination
+            && let Some(known) = self.whereabouts(*parent, key)
+            && self.layout.scheme.partitions.contains(&known)
+        {
+            destination = Destination::Partition(known);
+        }
+        party.destination(destination).await
+    }
+
+    /// Takes a row to the family that a patch gives it. Returns false if it is there already.
+    async fn rehome(
+        &mut self,
+        party: &mut Party,
+        index: IndexId,
+        key: &[u8],
+        patch: &[u8],
+    ) -> kv::Result<bool> {
+        let claim = lookup(index, key, Access::EXCLUSIVE, Sees::Everything);
+        let Some((holder, old)) = self.get_plainly(party, claim.clone()).await? else {
+            return Ok(false);
+        };
+        let row = cells::merge(&old, patch);
+        if self.destination(party, index, key, &row).await?[..] == [holder] {
+            return Ok(false);
+        }
+        // Rule F1 of `fresh`.
+        party.lock_each(&self.layout.partitions(), claim.access, Op::Get(claim)).await?;
+        self.delete(party, index, key, &old).await?;
+        self.insert(party, index, key, row).await.map(|()| true)
     }
 
     async fn delete(
@@ -464,9 +628,10 @@ impl Router {
         old: &[u8],
     ) -> kv::Result<()> {
         let holders = self.holders(party, index, key).await?;
-        self.whereabouts.remove(&(index, key.to_vec()));
-        self.foresight.forget(index, key);
-        self.displaced = true;
+        self.forget(index, key);
+        if let Some(&holder) = holders.first().filter(|_| self.is_parent(index)) {
+            self.parents.note((index, key), holder);
+        }
         post_each(
             party,
             &holders,
@@ -476,7 +641,7 @@ impl Router {
     }
 }
 
-fn lookup(index: IndexId, key: &[u8], access: Access, sees: Sees) -> Lookup {
+pub(crate) fn lookup(index: IndexId, key: &[u8], access: Access, sees: Sees) -> Lookup {
     Lookup { index, key: key.to_vec().into(), access, sees }
 }
 
@@ -490,7 +655,8 @@ async fn post_each(party: &mut Party, partitions: &[PartitionId], op: Op) -> kv:
 #[async_trait]
 impl Transaction for SplitTransaction {
     fn begin_statement(&mut self) {
-        self.router.displaced = false;
+        (self.router.displaced, self.router.parents.gathered) = (false, false);
+        self.router.vouchers.forget_chance();
         self.mark(Mark::BeginStatement);
     }
 
@@ -514,6 +680,10 @@ impl Transaction for SplitTransaction {
         self.read(scan, None).await
     }
 
+    fn vouch_for(&mut self, key: &[u8]) {
+        self.router.vouchers.add(key.to_vec(), Origin::Chance);
+    }
+
     fn spread(&mut self) -> Option<&mut dyn Spread> {
         Some(self)
     }
@@ -534,7 +704,8 @@ impl Transaction for SplitTransaction {
         if router.reads_copy(index, access) {
             return Ok(party.read_copy(op).await?.is_true());
         }
-        let owners = router.layout.owners_of_key(index, key);
+        let owners =
+            router.owners_of_key(&mut party, index, key, (access, Sees::Everything)).await?;
         router.route_key(&owners, index, key)?;
         for partition in owners {
             if !party.call(partition, op.clone()).await?.is_true() {
@@ -555,7 +726,8 @@ impl Transaction for SplitTransaction {
         if router.reads_copy(index, access) {
             return party.read_copy(op).await.map(drop);
         }
-        let owners = router.layout.owners_of_range(index, range);
+        let owners =
+            router.owners_of_range(&mut party, index, range, (access, Sees::Everything)).await?;
         router.route(&owners)?;
         party.lock_each(&owners, access, op).await.map(drop)
     }
@@ -574,14 +746,11 @@ impl Transaction for SplitTransaction {
         patch: Vec<u8>,
     ) -> kv::Result<()> {
         let (mut party, router) = self.enter_to_write().await?;
-        // A row that changes its family goes to its new one, and for that all of it is needed.
         if router.layout.scheme.placement(index).is_moved_by(&patch)
-            && let Some((_, old)) = router
-                .get(&mut party, lookup(index, key, Access::EXCLUSIVE, Sees::Everything))
-                .await?
+            && !router.is_parent(index)
+            && Box::pin(router.rehome(&mut party, index, key, &patch)).await?
         {
-            router.delete(&mut party, index, key, &old).await?;
-            return router.insert(&mut party, index, key, cells::merge(&old, &patch)).await;
+            return Ok(());
         }
         let holders = router.holders(&mut party, index, key).await?;
         router.foresight.forget(index, key);
@@ -611,7 +780,8 @@ impl Transaction for SplitTransaction {
     }
 
     fn rollback_to(&mut self, savepoint: Savepoint) {
-        self.router.whereabouts.clear();
+        let Router { whereabouts, parents, vouchers, fresh, .. } = &mut self.router;
+        (*whereabouts, *parents, *vouchers, *fresh) = Default::default();
         self.savepoints = savepoint.0;
         self.mark(Mark::RollbackTo(savepoint));
     }
@@ -646,9 +816,14 @@ impl Transaction for SplitTransaction {
         id: SequenceId,
         rule: &SequenceRule,
     ) -> kv::Result<Option<i64>> {
-        self.moor();
+        if self.router.drawn.is_some() {
+            self.moor();
+        }
         let places = (&*self.coordinator, &self.site.leader, self.router.layout.home());
-        self.spares.draw(places, id, rule).await
+        let Some(drawn) = self.spares.draw(places, id, rule).await? else { return Ok(None) };
+        self.router.drawn = Some((id, drawn));
+        self.router.vouchers.add(fresh::key_of(drawn.value), Origin::Sequence(drawn.streak));
+        Ok(Some(drawn.value))
     }
 
     async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
@@ -690,7 +865,9 @@ impl Transaction for SplitTransaction {
 impl Spread for SplitTransaction {
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
         let Router { layout, anchor, .. } = &self.router;
-        !layout.is_copied(index) && layout.owners_of_range(index, range)[..] != [*anchor]
+        !layout.is_copied(index)
+            && layout.owners_of_range(index, range)[..] != [*anchor]
+            && !self.router.is_likely_here(index, range)
     }
 
     async fn recount(&mut self) {
@@ -717,7 +894,8 @@ impl Spread for SplitTransaction {
         // has counted it to one that has not.
         assert!(scan.limit.is_none() && scan.access.writes().is_empty());
         let (mut party, router) = self.enter().await?;
-        let owners = router.layout.owners_of_range(scan.index, &scan.range);
+        let (index, how) = (scan.index, (scan.access, scan.sees));
+        let owners = router.owners_of_range(&mut party, index, &scan.range, how).await?;
         router.route_key(&owners, scan.index, &scan.range.start)?;
         rests.resize(owners.len(), scan.range.clone());
         let open: Vec<_> =

@@ -30,7 +30,8 @@ pub enum Begun {
     Elsewhere(PartitionId),
 }
 
-/// Why a transaction is better begun at another partition: its first key has this locator.
+/// Why a transaction is better begun at another partition: its first key has this locator, or if
+/// the index floats, is this.
 pub struct Detour {
     pub layout: Arc<Layout>,
     pub index: IndexId,
@@ -94,8 +95,9 @@ impl TenantTransaction {
         if let Mooring::BetterAt(partition) = split.moor() { Some(partition) } else { None }
     }
 
-    pub fn detour(&mut self) -> Option<Detour> {
-        if let Kind::Split(split) = &mut self.0 { split.detour() } else { None }
+    /// For a statement that has failed: if that was for want of a better anchor, why.
+    pub async fn detour(&mut self) -> Option<Detour> {
+        if let Kind::Split(split) = &mut self.0 { split.detour().await } else { None }
     }
 
     /// A split transaction starts with locks even so: a snapshot would pause every writer, and most

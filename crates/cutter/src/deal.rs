@@ -3,14 +3,14 @@
 use rookery_layout::{FamilyMap, Rule, Slot, Table};
 use serde_bytes::ByteBuf;
 
-use crate::evidence::Evidence;
 use crate::graph::{BYTES_TOLERANCE, Family, Graph};
 use crate::judge::Judge;
 
 /// A family with less of one partition's load is not worth naming for the sake of balance.
 const NOTABLE_SHARE: f64 = 0.002;
 /// Families are taken from a partition with more than this many times the mean load.
-const OVERLOAD: f64 = 1.1;
+const OVERLOAD: f64 = 1.12;
+const REFINEMENTS_MAX: usize = 12;
 const SWAPS_MAX: usize = 64;
 /// Swaps are looked for among so many of the busiest families.
 const SWAPPED_FAMILIES_MAX: usize = 256;
@@ -25,15 +25,17 @@ pub(crate) enum Method {
     /// The busy families by name, so that load is even, and the rest by hash.
     Load,
     Ranges,
+    /// From where they are now, one at a time to where most of their edges lead.
+    Mend,
     Metis,
 }
 
 pub(crate) struct Dealer<'a> {
-    pub evidence: &'a Evidence<'a>,
     /// Knows where rows are now.
     pub present: &'a Judge<'a>,
     pub graph: &'a Graph,
-    pub maps: usize,
+    /// For each map, the present one that names the same families over as many partitions.
+    pub maps: Vec<Option<&'a FamilyMap>>,
     pub partitions: usize,
 }
 
@@ -53,19 +55,35 @@ pub(crate) fn hashing(partitions: usize) -> FamilyMap {
 impl Dealer<'_> {
     pub fn deal(&self, method: Method) -> Option<Vec<FamilyMap>> {
         match method {
-            Method::Hash => Some(vec![hashing(self.partitions); self.maps]),
+            Method::Hash => Some(vec![hashing(self.partitions); self.maps.len()]),
             Method::Load => Some(self.by_load()),
             Method::Ranges => Some(self.by_ranges()),
             Method::Metis => {
                 let mut hands = self.hands(self.graph.cut(self.partitions)?);
                 hands.relieve(self.graph);
-                Some(self.listing(&self.relabelled(hands.parts)))
+                hands.refine(self.graph);
+                Some(self.amending(&self.relabelled(hands.parts)))
+            }
+            Method::Mend => {
+                self.maps.iter().find_map(|it| *it)?;
+                let mut hands = self.hands(self.unchanged());
+                hands.refine(self.graph);
+                hands.relieve(self.graph);
+                hands.refine(self.graph);
+                Some(self.amending(&hands.parts))
             }
         }
     }
 
     fn name(&self, family: usize) -> &[u8] {
-        self.evidence.bytes(self.graph.families[family].value)
+        &self.graph.families[family].name
+    }
+
+    /// Where the present maps put each family.
+    fn unchanged(&self) -> Vec<usize> {
+        let rule = hashing(self.partitions);
+        let part = |it: &Family| self.maps[it.map].unwrap_or(&rule).slot(&it.name).0.into();
+        self.graph.families.iter().map(part).collect()
     }
 
     fn hands(&self, parts: Vec<usize>) -> Hands<'_> {
@@ -116,7 +134,7 @@ impl Dealer<'_> {
                 passed += families[member].load;
             }
         }
-        let (parts, mut maps) = (self.relabelled(parts), vec![hashing(count); self.maps]);
+        let (parts, mut maps) = (self.relabelled(parts), vec![hashing(count); self.maps.len()]);
         for members in by_map() {
             let runs = members.chunk_by(|&one, &next| parts[one] == parts[next]);
             let bound = |first| (ByteBuf::from(self.name(first)), Slot(parts[first] as u8));
@@ -149,16 +167,32 @@ impl Dealer<'_> {
 
     /// Hashing, which also spreads the families that are yet to be seen, and a list of exceptions.
     fn listing(&self, parts: &[usize]) -> Vec<FamilyMap> {
-        let (rule, mut listed) = (hashing(self.partitions), vec![Vec::new(); self.maps]);
-        for (at, family) in self.graph.families.iter().enumerate() {
-            let slot = Slot(parts[at] as u8);
-            if rule.slot(self.name(at)) != slot {
-                listed[family.map].push((self.name(at), slot));
+        let rule = hashing(self.partitions);
+        (0..self.maps.len()).map(|map| self.listed(map, &rule.rule, parts)).collect()
+    }
+
+    /// The present maps with more exceptions, so that families which were not traced stay put.
+    fn amending(&self, parts: &[usize]) -> Vec<FamilyMap> {
+        let hashing = hashing(self.partitions);
+        let amended = |(map, present): (usize, &Option<&FamilyMap>)| {
+            let FamilyMap { table, rule } = present.unwrap_or(&hashing);
+            match table.amended(&self.exceptions(map, present.unwrap_or(&hashing), parts)) {
+                Some(table) => FamilyMap { table, rule: rule.clone() },
+                None => self.listed(map, rule, parts),
             }
-        }
-        let map =
-            |listed: Vec<_>| FamilyMap { table: Table::new(listed.into_iter()), ..rule.clone() };
-        listed.into_iter().map(map).collect()
+        };
+        self.maps.iter().enumerate().map(amended).collect()
+    }
+
+    fn listed(&self, map: usize, rule: &Rule, parts: &[usize]) -> FamilyMap {
+        let bare = FamilyMap { table: Table::default(), rule: rule.clone() };
+        FamilyMap { table: Table::new(self.exceptions(map, &bare, parts).into_iter()), ..bare }
+    }
+
+    fn exceptions(&self, map: usize, to: &FamilyMap, parts: &[usize]) -> Vec<(&[u8], Slot)> {
+        let own = self.graph.families.iter().zip(parts).filter(|it| it.0.map == map);
+        let dealt = own.map(|(family, &part)| (&family.name[..], Slot(part as u8)));
+        dealt.filter(|&(name, slot)| to.slot(name) != slot).collect()
     }
 }
 
@@ -193,6 +227,31 @@ impl Hands<'_> {
         self.pass(one, self.parts[other]);
         self.pass(other, busiest);
         true
+    }
+
+    /// Takes families one by one to where more of their edges lead, as long as they fit there.
+    fn refine(&mut self, graph: &Graph) {
+        let (limit, mut pull) = (OVERLOAD / self.loads.len() as f64, vec![0.0; self.loads.len()]);
+        for _ in 0..REFINEMENTS_MAX {
+            let mut settled = true;
+            for family in 0..self.parts.len() {
+                pull.fill(0.0);
+                graph.edges(family).for_each(|(other, weight)| pull[self.parts[other]] += weight);
+                let is_better = |&part: &usize| {
+                    pull[part] > pull[self.parts[family]]
+                        && self.loads[part] + self.families[family].load <= limit
+                        && self.has_room(part, family)
+                };
+                let better = (0..pull.len()).filter(is_better);
+                if let Some(part) = least(better, |part| self.loads[part] - pull[part]) {
+                    self.pass(family, part);
+                    settled = false;
+                }
+            }
+            if settled {
+                return;
+            }
+        }
     }
 
     /// METIS misses its tolerance when families are few or uneven. This takes the most loosely

@@ -9,13 +9,15 @@ use std::ops::Range;
 use rookery_kv::{IndexId, KeyRange, cells};
 use rookery_value::key::{self, Order};
 use rookery_value::{Value, cell};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::schema::{Index, Schema, Site};
 use crate::trace::{self, Act, Sample, Trace};
 
-/// A kind of write that none of this many of the latest writers made is taken to have stopped.
-const RECENT_WRITERS: usize = 1000;
+/// A kind of write has stopped when so many transactions have passed without it, and so many times
+/// as many as used to.
+const SILENCE_MIN: usize = 200;
+const SILENCE_PER_USUAL_GAP: usize = 20;
 /// A column that has changed on more of a table's sightings would keep moving its rows.
 const CHANGES_SHARE_MAX: f64 = 0.02;
 
@@ -24,13 +26,14 @@ const CHANGES_SHARE_MAX: f64 = 0.02;
 pub(crate) struct ValueId(u32);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RowId(u32);
+pub(crate) struct RowId(pub u32);
 
 pub(crate) struct Evidence<'a> {
     pub schema: &'a Schema,
     pub transactions: Vec<Transaction<'a>>,
     /// For each table.
     pub usage: Vec<Usage>,
+    pub index_usage: FxHashMap<IndexId, IndexUsage>,
     touches: Vec<Touch<'a>>,
     rows: Vec<Row<'a>>,
     by_key: FxHashMap<(usize, &'a [u8]), RowId>,
@@ -68,12 +71,21 @@ pub(crate) struct Usage {
     pub writers: usize,
 }
 
+/// Counts of touches.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct IndexUsage {
+    /// Scans and misses, which must lock wherever an entry could be.
+    pub searches: usize,
+    pub writes: usize,
+}
+
 impl<'a> Evidence<'a> {
     pub fn new(schema: &'a Schema, traces: &'a [Trace]) -> Evidence<'a> {
         let mut evidence = Evidence {
             schema,
             transactions: Vec::new(),
             usage: vec![Usage::default(); schema.tables.len()],
+            index_usage: FxHashMap::default(),
             touches: Vec::new(),
             rows: Vec::new(),
             by_key: FxHashMap::default(),
@@ -100,11 +112,15 @@ impl<'a> Evidence<'a> {
         &self.rows[id.0 as usize]
     }
 
+    pub fn rows(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn value(&self, row: RowId, column: usize) -> Option<ValueId> {
         self.cells[self.row(row).cells + column]
     }
 
-    pub fn bytes(&self, value: ValueId) -> &[u8] {
+    fn bytes(&self, value: ValueId) -> &[u8] {
         &self.values[value.0 as usize]
     }
 
@@ -150,6 +166,9 @@ impl<'a> Evidence<'a> {
             let row = self.identify(table, index, &traced);
             self.touches.push(Touch { traced, row });
             self.usage[table].touches += 1;
+            let usage = self.index_usage.entry(index.id).or_default();
+            usage.searches += usize::from(matches!(traced.act, Act::Scan | Act::Miss));
+            usage.writes += usize::from(traced.act.writes());
             tables.push((table, !traced.act.writes()));
         }
         tables.sort_unstable();
@@ -179,7 +198,7 @@ impl<'a> Evidence<'a> {
         };
         if !holds_rows {
             self.learn_key(row, index, key, None);
-        } else if matches!(touch.act, Act::Read | Act::Insert | Act::Delete) {
+        } else if touch.act != Act::Miss {
             self.learn_cells(row, rest);
         }
         row
@@ -243,11 +262,20 @@ fn ongoing_samples(traces: &[Trace]) -> Vec<(Sample<'_>, &Trace)> {
         traces.iter().flat_map(|trace| trace.samples().map(move |it| (it, trace))).collect();
     samples.sort_by_key(|(sample, _)| sample.at_ms);
     let shapes: Vec<_> = samples.iter().map(|(sample, _)| shape(sample)).collect();
-    let recent = RECENT_WRITERS.min(shapes.iter().flatten().count().div_ceil(2));
-    let ongoing: FxHashSet<_> = shapes.iter().flatten().rev().take(recent).collect();
+    let mut sightings = FxHashMap::<u64, (usize, usize, usize)>::default();
+    for (at, shape) in shapes.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?))) {
+        let (_, last, count) = sightings.entry(shape).or_insert((at, at, 0));
+        (*last, *count) = (at, *count + 1);
+    }
+    sightings.retain(|_, &mut (first, last, count)| {
+        count == 1
+            || shapes.len() - last
+                < SILENCE_MIN + SILENCE_PER_USUAL_GAP * (last - first) / (count - 1)
+    });
     let mut shapes = shapes.iter();
-    samples
-        .retain(|_| shapes.next().and_then(Option::as_ref).is_none_or(|it| ongoing.contains(it)));
+    samples.retain(|_| {
+        shapes.next().and_then(Option::as_ref).is_none_or(|it| sightings.contains_key(it))
+    });
     samples
 }
 

@@ -19,7 +19,7 @@ pub struct Explanation {
     pub summary: String,
     /// On trace that the cut had not seen. `None` if there was too little.
     pub predicted: Option<Figures>,
-    /// Whether it is expected to commit more than one partition would.
+    /// Whether its partitions are expected to commit enough more than one to be worth their nodes.
     pub pays: bool,
     /// The busiest first.
     pub tables: Vec<TableNote>,
@@ -53,6 +53,7 @@ pub(crate) fn method(method: Method) -> &'static str {
         Method::Hash => "a hash of each family",
         Method::Load => "families dealt out by their load",
         Method::Ranges => "ranges of families",
+        Method::Mend => "the layout as it was, mended",
         Method::Metis => "a cut of the graph of families",
     }
 }
@@ -79,23 +80,29 @@ fn placement(schema: &Schema, scheme: &Scheme, table: &Table) -> String {
         let known = table.columns.iter().filter(|it| columns.iter().any(|c| c.column == it.id));
         known.map(|column| &column.name[..]).collect::<Vec<_>>().join(", ")
     };
+    let keyed = |positions: &[usize]| {
+        let parts = positions.iter().filter_map(|&at| table.rows().parts.get(at));
+        parts.map(|it| table.key_column(it.0, it.1)).collect::<Vec<_>>()
+    };
+    let with_parent = |parent, columns: &[KeyColumn]| {
+        let parent = schema.tables.iter().find(|it| it.rows().id == parent);
+        let parent = parent.map_or("a table that is gone", |it| &it.name);
+        format!("with its parent in {parent}, through {}", listed(columns))
+    };
     match scheme.placement(table.rows().id) {
         _ if scheme.partitions.len() == 1 => "whole, in one partition".into(),
         Placement::Whole(_) => "whole, in one partition".into(),
         Placement::Copied => "copied to every partition".into(),
         Placement::Hashed | Placement::WithRow { .. } => "by a hash of the whole key".into(),
         Placement::ByKey { family, map, .. } => {
-            let parts = family.iter().filter_map(|&at| table.rows().parts.get(at));
-            let columns: Vec<_> = parts.map(|it| table.key_column(it.0, it.1)).collect();
-            format!("by {} ({})", listed(&columns), rule(&scheme.maps[*map]))
+            format!("by {} ({})", listed(&keyed(family)), rule(&scheme.maps[*map]))
         }
         Placement::ByColumns { columns, map } => {
             format!("by {} ({})", listed(columns), rule(&scheme.maps[*map]))
         }
-        Placement::WithParent { parent, columns } => {
-            let parent = schema.tables.iter().find(|it| it.rows().id == *parent);
-            let parent = parent.map_or("a table that is gone", |it| &it.name);
-            format!("with its parent in {parent}, through {}", listed(columns))
+        Placement::WithParent { parent, columns } => with_parent(*parent, columns),
+        Placement::UnderParent { parent, fields, .. } => {
+            with_parent(*parent, &keyed(&Vec::from_iter(0..fields.len())))
         }
     }
 }
@@ -113,7 +120,7 @@ fn reason(evidence: &Evidence<'_>, plan: &Plan, table: usize) -> String {
     let usage = evidence.usage[table];
     match plan.seats[table].1 {
         Reason::Root if usage.touches == 0 => "not traced, so it goes by its key".into(),
-        Reason::Root => "this column names a family".into(),
+        Reason::Root => "this names a family".into(),
         Reason::Keyless => "it has no key, and nothing ties it to another table".into(),
         Reason::ReadMostly => format!(
             "it is small, and {} of the {} transactions that used it wrote it",
@@ -121,9 +128,11 @@ fn reason(evidence: &Evidence<'_>, plan: &Plan, table: usize) -> String {
         ),
         Reason::Follows { table, bond } => {
             let leader = &evidence.schema.tables[table];
-            let leader = match plan.seats[table].0 {
-                Seat::By { column, .. } => {
-                    format!("{} (by {})", leader.name, leader.columns[column].name)
+            let leader = match &plan.seats[table].0 {
+                Seat::By { columns, .. } => {
+                    let names: Vec<_> =
+                        columns.iter().map(|&it| &leader.columns[it].name[..]).collect();
+                    format!("{} (by {})", leader.name, names.join(", "))
                 }
                 _ => leader.name.clone(),
             };

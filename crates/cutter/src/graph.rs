@@ -6,7 +6,7 @@
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::evidence::{Evidence, RowId, Transaction, ValueId};
+use crate::evidence::{Evidence, RowId, Transaction};
 use crate::plan::Plan;
 
 /// A transaction with more families joins them in a chain, and not each to each.
@@ -15,7 +15,7 @@ const CLIQUE_MAX: usize = 6;
 const EDGE_WEIGHT: usize = 12;
 /// Weights of each kind are scaled to add up to no more than about this.
 const WEIGHT_SUM: f64 = (1 << 28) as f64;
-const LOAD_TOLERANCE: f32 = 1.06;
+const LOAD_TOLERANCE: f32 = 1.1;
 pub(crate) const BYTES_TOLERANCE: f64 = 1.5;
 /// Smaller graphs are cut several times over, and the best cut is kept.
 const EDGE_ENDS_PER_CUT: usize = 2_000_000;
@@ -25,7 +25,7 @@ static METIS: Mutex<()> = Mutex::new(());
 
 pub(crate) struct Family {
     pub map: usize,
-    pub value: ValueId,
+    pub name: Box<[u8]>,
     /// Any one of its rows.
     pub row: RowId,
     /// Shares of the whole.
@@ -45,13 +45,17 @@ impl Graph {
     pub fn new(evidence: &Evidence<'_>, plan: &Plan, transactions: &[Transaction<'_>]) -> Graph {
         let (mut families, mut numbers) = (Vec::<Family>::new(), FxHashMap::default());
         let (mut edges, mut members) = (Vec::new(), Vec::new());
+        let mut of_row = vec![None; evidence.rows()];
         for transaction in transactions {
             members.clear();
             for row in evidence.touches(transaction).iter().map(|touch| touch.row) {
-                let Some((map, value)) = plan.family(evidence, row) else { continue };
-                members.push(*numbers.entry((map, value)).or_insert_with(|| {
-                    families.push(Family { map, value, row, load: 0.0, bytes: 0.0 });
-                    families.len() as i32 - 1
+                members.extend(*of_row[row.0 as usize].get_or_insert_with(|| {
+                    let known = numbers.entry(plan.family(evidence, row)?);
+                    Some(*known.or_insert_with_key(|(map, name)| {
+                        let (map, name) = (*map, name[..].into());
+                        families.push(Family { map, name, row, load: 0.0, bytes: 0.0 });
+                        families.len() as i32 - 1
+                    }))
                 }));
             }
             for &member in &members {

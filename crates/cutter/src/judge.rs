@@ -1,7 +1,8 @@
 //! What transactions would cost under a scheme, by the rules that the coordinator routes them by.
 //!
 //! Those are hard on floating indexes: a scan of one, or a miss in one, locks every partition, and
-//! the insertion of a unique key begins with a miss.
+//! the insertion of a unique key begins with a miss. The exceptions are an index under a parent, and
+//! a key that is fresh, whose miss is not traced.
 
 use rookery_kv::IndexId;
 use rookery_layout::{KeyColumn, Layout, Owners, Placement, Scheme};
@@ -17,8 +18,9 @@ use crate::trace::Act;
 const CROSSING_COST: f64 = 2.0;
 const PARTITION_COST: f64 = 1.0;
 const SEARCH_COST: f64 = 0.25;
-/// Load that is this even is even enough, so that noise does not choose between schemes.
-const BALANCED: f64 = 1.12;
+/// Up to here uneven load counts for little, so that noise does not choose between schemes.
+const BALANCED: f64 = 1.15;
+const SLIGHT_IMBALANCE_COST: f64 = 0.25;
 
 /// One bit for each slot.
 type Slots = u128;
@@ -46,7 +48,8 @@ impl Figures {
             + CROSSING_COST * self.cross_partition_share
             + PARTITION_COST * (self.partitions_per_transaction - 1.0)
             + SEARCH_COST * self.searching_share;
-        each * self.busiest_load.max(BALANCED)
+        let slight = self.busiest_load.clamp(1.0, BALANCED) - 1.0;
+        each * (self.busiest_load.max(1.0) - slight + SLIGHT_IMBALANCE_COST * slight)
     }
 }
 
@@ -74,7 +77,7 @@ impl<'a> Judge<'a> {
                 let slots = self.reach(touch);
                 reached |= slots;
                 served.extend(slots.is_power_of_two().then(|| slots.trailing_zeros() as usize));
-                searches |= touch.traced.act == Act::Read && self.floats(touch.traced.index);
+                searches |= touch.traced.act != Act::Insert && self.floats(touch.traced.index);
             }
             // A transaction that could run anywhere runs where its session last was.
             served.extend(served.is_empty().then_some(last_slot));
@@ -94,14 +97,31 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// The statement with which a transaction first needs a second partition.
-    pub fn culprit<'t>(&self, transaction: &Transaction<'t>) -> Option<&'t str> {
+    /// The share of the rows that `transactions` touch which another scheme has elsewhere.
+    pub fn moved_share(&self, other: &Judge<'_>, transactions: &[&Transaction<'_>]) -> f64 {
+        let touches = transactions.iter().flat_map(|it| self.evidence.touches(it));
+        let mut rows: Vec<_> = touches.map(|touch| touch.row).collect();
+        rows.sort_unstable();
+        rows.dedup();
+        let moved = rows.iter().filter(|&&row| self.whereabouts(row) != other.whereabouts(row));
+        moved.count() as f64 / rows.len().max(1) as f64
+    }
+
+    pub fn crosses(&self, transaction: &Transaction<'_>) -> bool {
+        self.crossing(transaction).is_some()
+    }
+
+    fn crossing(&self, transaction: &Transaction<'_>) -> Option<&Touch<'a>> {
         let mut reached = 0;
-        let crossing = self.evidence.touches(transaction).iter().find(|touch| {
+        self.evidence.touches(transaction).iter().find(|touch| {
             reached |= self.reach(touch);
             reached.count_ones() > 1
-        });
-        Some(transaction.trace.statements.get(&crossing?.traced.statement)?)
+        })
+    }
+
+    /// The statement with which a transaction first needs a second partition.
+    pub fn culprit<'t>(&self, transaction: &Transaction<'t>) -> Option<&'t str> {
+        Some(transaction.trace.statements.get(&self.crossing(transaction)?.traced.statement)?)
     }
 
     /// The slot that holds a row, if there is one such and the trace has shown enough to tell.
@@ -118,23 +138,33 @@ impl<'a> Judge<'a> {
                 Some(self.scheme().maps[*map].slot(&key_of(columns)?).0.into())
             }
             Placement::WithParent { parent, columns } => {
-                let key = key_of(columns)?;
-                let seen = self.tables.get(parent).and_then(|&it| self.evidence.find(it, &key));
-                // Even the children of an unseen parent are together.
-                only(&self.layout.owners_of_key(*parent, &key))
-                    .or_else(|| self.whereabouts(seen?))
-                    .or_else(|| Some(self.anywhere(&key)))
+                Some(self.beside(*parent, &key_of(columns)?))
+            }
+            under @ Placement::UnderParent { .. } => {
+                under.parent_of_key(found.key?).map(|(parent, key)| self.beside(parent, key))
             }
             _ => only(&self.layout.owners_of_key(table.rows().id, found.key?)),
         }
     }
 
+    /// Even the children of a parent that was never seen are together.
+    fn beside(&self, parent: IndexId, key: &[u8]) -> usize {
+        let seen = || self.evidence.find(*self.tables.get(&parent)?, key);
+        let keyed = (!self.floats(parent)).then(|| only(&self.layout.owners_of_key(parent, key)));
+        keyed.unwrap_or_else(|| self.whereabouts(seen()?)).unwrap_or_else(|| self.anywhere(key))
+    }
+
     fn floats(&self, index: IndexId) -> bool {
-        let placement = self.scheme().placement(index);
-        matches!(placement, Placement::ByColumns { .. }) || placement.follows().is_some()
+        self.scheme().placement(index).floats()
     }
 
     fn reach(&self, Touch { traced, row }: &Touch<'_>) -> Slots {
+        let placement = self.scheme().placement(traced.index);
+        if let Some((parent, key)) = placement.parent_of_key(traced.key)
+            && (traced.act != Act::Scan || placement.parent_of_range(&traced.range()).is_some())
+        {
+            return 1 << self.beside(parent, key);
+        }
         let owners = match traced.act {
             act if self.layout.is_copied(traced.index) && !act.writes() => return 0,
             Act::Scan => self.layout.owners_of_range(traced.index, &traced.range()),

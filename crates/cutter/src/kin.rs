@@ -1,5 +1,6 @@
 //! Which columns of different tables name the same things.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
@@ -40,6 +41,10 @@ impl Kin {
         let tables = &evidence.schema.tables;
         let mut kin = Kin { followers: BTreeMap::new(), children: vec![Vec::new(); tables.len()] };
         for ((leader, follower), percent) in agreements(evidence, transactions) {
+            // Two sequences may keep step for a while, and mean nothing by it.
+            if [leader, follower].iter().all(|it| tables[it.table].columns[it.column].is_serial) {
+                continue;
+            }
             let bond = Bond { percent: Some(percent), declared: false };
             kin.followers.entry(leader).or_default().insert(follower, bond);
             if matches!(tables[leader.table].rows().parts[..], [(only, _)] if only == leader.column)
@@ -63,12 +68,36 @@ impl Kin {
         kin
     }
 
-    pub fn followers(&self, leader: Site) -> impl Iterator<Item = (Site, Bond)> {
+    fn followers(&self, leader: Site) -> impl Iterator<Item = (Site, Bond)> {
         self.followers.get(&leader).into_iter().flatten().map(|(&site, &bond)| (site, bond))
     }
 
     pub fn children(&self, parent: usize) -> &[(usize, Link, Bond)] {
         &self.children[parent]
+    }
+
+    pub fn parents(&self, child: usize) -> impl Iterator<Item = (&Link, Bond)> {
+        self.children.iter().flatten().filter(move |it| it.0 == child).map(|it| (&it.1, it.2))
+    }
+
+    /// The tables that have columns to match all of `columns`, each with its weakest bond.
+    pub fn matches(&self, table: usize, columns: &[usize]) -> Vec<(usize, Vec<usize>, Bond)> {
+        let followers = |column| self.followers(Site { table, column });
+        let complete = |(first, mut weakest): (Site, Bond)| {
+            let mut matched = vec![first.column];
+            for &column in &columns[1..] {
+                let fits = |it: &Site| it.table == first.table && !matched.contains(&it.column);
+                // Columns that belong together tend to be declared together.
+                let rank = |it: &(Site, Bond)| {
+                    (it.1.strength() / 10, Reverse(it.0.column.wrapping_sub(first.column)))
+                };
+                let (site, bond) = followers(column).filter(|it| fits(&it.0)).max_by_key(rank)?;
+                matched.push(site.column);
+                weakest = std::cmp::min_by_key(weakest, bond, |it| it.strength());
+            }
+            Some((first.table, matched, weakest))
+        };
+        followers(columns[0]).filter_map(complete).collect()
     }
 
     fn declare(&mut self, leader: Site, follower: Site) -> Bond {

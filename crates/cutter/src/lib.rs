@@ -3,15 +3,16 @@
 //!
 //! 1. The `trace` is decoded into `evidence`: rows, their key-like values, and who touched them.
 //! 2. Columns are `kin` if a foreign key joins them or their values are equal within transactions.
-//! 3. Each column is tried as the root of a `plan`, which seats every table: by a column that is kin
-//!    to the root, beside its parent, copied, or by a root of its own.
-//! 4. The best few plans have their families put in a `graph` and dealt out (`deal`) in four ways:
-//!    by hash, by load, by ranges and by METIS.
+//! 3. Each column, and each start of a primary key, is tried as the root of a `plan`, which seats
+//!    every table: by columns that are kin to the root, beside its parent, copied, or by a root of
+//!    its own.
+//! 4. The best few plans have their families put in a `graph` and dealt out (`deal`): by hash, by
+//!    load, by ranges, by mending the present layout, and by METIS.
 //! 5. The `judge` prices each on the last part of the trace, which none was cut from. The cheapest
 //!    wins, or the simplest on a tie (`search`), and the `explanation` says why.
 //!
-//! Left out: a family is named by one column, so a tenant with fewer warehouses than partitions is
-//! not cut by district; and the families of a map are taken to be of one size in bytes.
+//! Left out: the families of a map are taken to be of one size in bytes, and the cutter reads no
+//! rows, so it follows foreign keys only through rows that some traced transaction has touched.
 
 mod deal;
 mod evidence;
@@ -53,6 +54,8 @@ pub enum Goal {
 pub struct Cut {
     /// Its partitions are numbered from zero, and stand for the present ones followed by new ones.
     pub scheme: Scheme,
+    /// Whether that is another than the present one.
+    pub is_new: bool,
     pub explanation: Explanation,
 }
 

@@ -28,6 +28,8 @@ pub struct Column {
     pub id: ColumnId,
     pub name: String,
     pub ty: Type,
+    /// Its default is the next value of a sequence.
+    pub is_serial: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Trying plans and ways of dealing, and choosing among them on trace that they have not seen.
 
-use rookery_layout::{FamilyMap, Scheme};
+use rookery_layout::{FamilyMap, Placement, Scheme};
 
 use crate::deal::{Dealer, Method, hashing};
 use crate::evidence::{Evidence, Transaction};
@@ -8,31 +8,44 @@ use crate::explanation::{self, Explanation, Rival};
 use crate::graph::Graph;
 use crate::judge::{Figures, Judge};
 use crate::kin::Kin;
-use crate::plan::{Floating, Plan, busiest_first, numbered};
+use crate::plan::{Floating, PLAIN_MAP, Plan, busiest_first, numbered};
 use crate::schema::Site;
 use crate::{Cut, Request};
 
 /// A shorter trace could not tell a good cut from a lucky one.
 const TRANSACTIONS_MIN: usize = 100;
-/// One part in this many of the trace, the last, is held back.
+/// One part in this many of the trace, the last, is held back, up to as much as it takes to judge.
 const HELD_BACK: usize = 4;
+const HELD_BACK_MAX: usize = 20_000;
 /// Only the busiest tables are tried as roots, or tried as copies.
 const TABLES_TRIED: usize = 24;
+const FAMILY_COLUMNS_MAX: usize = 4;
 const FINALISTS: usize = 3;
 const TOUCHES_SCREENED: usize = 15_000;
 const TOUCHES_JUDGED: usize = 250_000;
 /// What is more elaborate must cost less than this share of what is simpler.
-const WORTH_ELABORATING: f64 = 0.98;
-/// And to be worth moving rows for, less than this share of the present layout.
-const WORTH_MOVING: f64 = 0.95;
+const WORTH_ELABORATING: f64 = 0.99;
+/// Moving every row counts as much as this share more work, for good.
+const MOVING_COST: f64 = 0.04;
+/// The present layout is left unless another beats it by this share, and by more than chance would.
+const GAIN_MIN: f64 = 0.01;
+/// Where so few transactions cross, no graph is worth cutting.
+const FEW_CROSS: f64 = 0.002;
+/// A cut pays if it commits this many times as much as one partition, and costs no more than this.
+const SPEEDUP_MIN: f64 = 1.3;
+const COST_MAX: f64 = 2.5;
+/// A drift changes the share that crosses by this much, and by this many times what chance would.
+const DRIFT_MIN: f64 = 0.03;
+const DRIFT_DEVIATIONS_MIN: f64 = 6.0;
 
 struct Search<'a> {
     request: &'a Request,
     partitions: usize,
     evidence: &'a Evidence<'a>,
     present: Judge<'a>,
-    earlier: &'a [Transaction<'a>],
-    later: &'a [Transaction<'a>],
+    /// The first transaction since the workload last changed, and the first that is held back.
+    drift: usize,
+    held_back: usize,
     judged: Vec<&'a Transaction<'a>>,
 }
 
@@ -44,19 +57,21 @@ struct Candidate {
     since: usize,
     maps: Vec<FamilyMap>,
     figures: Figures,
+    /// With the moving of rows.
+    cost: f64,
 }
 
 pub(crate) fn review(request: &Request) -> Cut {
     let evidence = Evidence::new(&request.schema, &request.traces);
     let (judge, all) = (Judge::new(&evidence, request.present.clone()), &evidence.transactions);
-    let latest = &all[all.len() - all.len() / HELD_BACK..];
+    let latest = &all[all.len() - (all.len() / HELD_BACK).min(HELD_BACK_MAX)..];
     let judged: Vec<_> = Evidence::thinned(latest, TOUCHES_JUDGED).collect();
     let explanation = Explanation {
         tables: explanation::tables(&evidence, judge.scheme(), None),
         crossings: explanation::crossings(&judge, &judged),
         ..Explanation::default()
     };
-    Cut { scheme: judge.scheme().clone(), explanation }
+    Cut { scheme: judge.scheme().clone(), is_new: false, explanation }
 }
 
 pub(crate) fn run(request: &Request, partitions: usize) -> Cut {
@@ -66,15 +81,35 @@ pub(crate) fn run(request: &Request, partitions: usize) -> Cut {
     if count < TRANSACTIONS_MIN {
         return guess(request, partitions, count);
     }
-    let (earlier, later) = evidence.transactions.split_at(count - count / HELD_BACK);
     let present = Judge::new(&evidence, request.present.clone());
-    let judged = Evidence::thinned(later, TOUCHES_JUDGED).collect();
+    let drift = drift(&present, &evidence.transactions).unwrap_or_default();
+    let held_back = count - ((count - drift) / HELD_BACK).min(HELD_BACK_MAX);
+    let judged = Evidence::thinned(&evidence.transactions[held_back..], TOUCHES_JUDGED).collect();
     let search =
-        Search { request, partitions, evidence: &evidence, present, earlier, later, judged };
-    let contests = search.finalists().into_iter().map(|plan| search.contest(&plan));
-    let best = |it: &Vec<Candidate>| simplest_best(it.iter(), |it| it.figures).clone();
-    let contest = simplest_best(contests, |contest| best(contest).figures);
-    search.conclude(search.polish(best(&contest)), &contest)
+        Search { request, partitions, evidence: &evidence, present, drift, held_back, judged };
+    let kin = Kin::new(&evidence, &evidence.transactions[drift..held_back]);
+    let contests = search.finalists(&kin).into_iter().map(|plan| search.contest(&plan));
+    let best = |it: &Vec<Candidate>| simplest_best(it.iter(), |it| it.cost).clone();
+    let contest = simplest_best(contests, |contest| best(contest).cost);
+    search.conclude(search.polish(best(&contest), &kin), &contest)
+}
+
+/// Where the share that would cross under the present scheme most clearly changes, if it does.
+fn drift(present: &Judge<'_>, transactions: &[Transaction<'_>]) -> Option<usize> {
+    let mut crossed = vec![0.0];
+    for transaction in transactions {
+        crossed.push(crossed[crossed.len() - 1] + f64::from(present.crosses(transaction)));
+    }
+    let (count, all) = (transactions.len(), crossed[transactions.len()]);
+    let variance = all / count as f64 * (1.0 - all / count as f64);
+    let clarity = |at: usize| {
+        let (before, after) = (at as f64, (count - at) as f64);
+        let step = (crossed[at] / before - (all - crossed[at]) / after).abs();
+        let deviations = step / (variance * (1.0 / before + 1.0 / after)).sqrt();
+        (step >= DRIFT_MIN && deviations >= DRIFT_DEVIATIONS_MIN).then_some((deviations, at))
+    };
+    let drifts = (TRANSACTIONS_MIN..count - TRANSACTIONS_MIN).filter_map(clarity);
+    drifts.max_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
 }
 
 /// Without a trace: leading key columns, joined by foreign keys, and hashed.
@@ -99,7 +134,7 @@ fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
         tables: explanation::tables(&evidence, &scheme, plan),
         ..Explanation::default()
     };
-    Cut { scheme, explanation }
+    Cut { scheme, is_new: !keeps, explanation }
 }
 
 impl<'a> Search<'a> {
@@ -109,22 +144,17 @@ impl<'a> Search<'a> {
 
     /// The plans that do best with their families hashed. Groups that only the graph can find do
     /// badly at that, so the plans that go by primary keys are finalists whatever their showing.
-    fn finalists(&self) -> Vec<Plan> {
-        let (evidence, kin) = (self.evidence, Kin::new(self.evidence, self.earlier));
-        let screened: Vec<_> = Evidence::thinned(self.earlier, TOUCHES_SCREENED).collect();
-        let busiest = busiest_first(evidence).into_iter().take(TABLES_TRIED);
-        let mut plans: Vec<(f64, Plan)> = Vec::new();
-        let mut finalists = Vec::new();
-        for table in busiest.filter(|&table| evidence.usage[table].touches > 0) {
-            let of = &evidence.schema.tables[table];
-            let roots = (0..of.columns.len()).map(|column| Site { table, column });
-            for root in roots.filter(|&root| evidence.is_stable(root)) {
+    fn finalists(&self, kin: &Kin) -> Vec<Plan> {
+        let evidence = self.evidence;
+        let earlier = &evidence.transactions[self.drift..self.held_back];
+        let screened: Vec<_> = Evidence::thinned(earlier, TOUCHES_SCREENED).collect();
+        let (mut plans, mut by_keys) = (Vec::<(f64, Plan)>::new(), Vec::new());
+        for table in self.busiest() {
+            let is_first_written = by_keys.is_empty() && evidence.usage[table].writers > 0;
+            for (root, starts_key) in self.roots(table) {
                 for floating in [Floating::Avoided, Floating::Allowed] {
-                    let plan = Plan::grow(evidence, &kin, Some(root), floating);
-                    let leads = of.rows().position(root.column) == Some(0);
-                    if finalists.is_empty() && leads && evidence.usage[table].writers > 0 {
-                        finalists.push(plan.clone());
-                    }
+                    let plan = Plan::grow(evidence, kin, Some((table, &root)), floating);
+                    by_keys.extend((is_first_written && starts_key).then(|| plan.clone()));
                     if !plans.iter().any(|known| known.1.seats_alike(&plan)) {
                         let maps = vec![hashing(self.partitions); plan.maps];
                         plans.push((self.judge(&plan, maps).figures(&screened).cost(), plan));
@@ -133,8 +163,9 @@ impl<'a> Search<'a> {
             }
         }
         plans.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let by_keys = Plan::grow(evidence, &kin, None, Floating::Avoided);
-        for plan in plans.into_iter().take(FINALISTS).map(|it| it.1).chain([by_keys]) {
+        by_keys.push(Plan::grow(evidence, kin, None, Floating::Avoided));
+        let mut finalists: Vec<Plan> = Vec::new();
+        for plan in plans.into_iter().take(FINALISTS).map(|it| it.1).chain(by_keys) {
             if !finalists.iter().any(|known| known.seats_alike(&plan)) {
                 finalists.push(plan);
             }
@@ -142,46 +173,97 @@ impl<'a> Search<'a> {
         finalists
     }
 
+    fn busiest(&self) -> impl Iterator<Item = usize> {
+        let busiest = busiest_first(self.evidence).into_iter().take(TABLES_TRIED);
+        busiest.filter(|&table| self.evidence.usage[table].touches > 0)
+    }
+
+    /// The columns that could name a family, and whether the table's key starts with them.
+    fn roots(&self, table: usize) -> Vec<(Vec<usize>, bool)> {
+        let of = &self.evidence.schema.tables[table];
+        let key: Vec<_> = of.rows().parts.iter().map(|it| it.0).take(FAMILY_COLUMNS_MAX).collect();
+        let starts = (1..=key.len()).map(|parts| (key[..parts].to_vec(), true));
+        let is_other = |&column: &usize| {
+            key.first() != Some(&column) && self.evidence.is_stable(Site { table, column })
+        };
+        starts.chain((0..of.columns.len()).filter(is_other).map(|it| (vec![it], false))).collect()
+    }
+
     fn deal(&self, plan: &Plan, graph: &Graph, method: Method) -> Option<Vec<FamilyMap>> {
-        let (evidence, present, partitions) = (self.evidence, &self.present, self.partitions);
+        let (present, partitions) = (&self.present, self.partitions);
         let allowed = method != Method::Metis || self.request.with_metis;
-        let dealer = Dealer { evidence, present, graph, maps: plan.maps, partitions };
+        let dealer = Dealer { present, graph, maps: self.present_maps(plan), partitions };
         allowed.then(|| dealer.deal(method))?
     }
 
+    /// For each of the plan's maps, the present one that a table is placed by in the same way.
+    fn present_maps(&self, plan: &Plan) -> Vec<Option<&FamilyMap>> {
+        let (schema, present) = (&self.request.schema, self.present.scheme());
+        let mut maps = vec![None; plan.maps];
+        for (at, table) in schema.tables.iter().enumerate().filter(|_| self.may_stay()) {
+            let mut old = present.placement(table.rows().id).clone();
+            if let Placement::ByKey { map, .. } | Placement::ByColumns { map, .. } = &mut old
+                && let Some(new_map) = plan.map_of(at).filter(|&it| it != PLAIN_MAP)
+                && let old_map = std::mem::replace(map, new_map)
+                && old == plan.placement(schema, at, table.rows())
+            {
+                maps[new_map].get_or_insert(&present.maps[old_map]);
+            }
+        }
+        maps
+    }
+
+    fn may_stay(&self) -> bool {
+        self.present.scheme().partitions.len() == self.partitions
+    }
+
+    fn appraise(&self, judge: &Judge<'_>) -> (Figures, f64) {
+        let figures = judge.figures(&self.judged);
+        let moved =
+            if self.may_stay() { judge.moved_share(&self.present, &self.judged) } else { 0.0 };
+        (figures, figures.cost() * (1.0 + MOVING_COST * moved))
+    }
+
     fn candidates(&self, plan: &Plan, since: usize, methods: &[Method]) -> Vec<Candidate> {
-        let graph = Graph::new(self.evidence, plan, &self.earlier[since..]);
-        let candidate = |&method| {
-            let maps = self.deal(plan, &graph, method)?;
-            let figures = self.judge(plan, maps.clone()).figures(&self.judged);
-            Some(Candidate { plan: plan.clone(), method, since, maps, figures })
-        };
-        methods.iter().filter_map(candidate).collect()
+        let transactions = &self.evidence.transactions[since..self.held_back];
+        let (graph, mut candidates) = (Graph::new(self.evidence, plan, transactions), Vec::new());
+        for &method in methods {
+            let is_needless = |it: &Candidate| it.figures.cross_partition_share < FEW_CROSS;
+            if method == Method::Metis && candidates.iter().any(is_needless) {
+                continue;
+            }
+            let Some(maps) = self.deal(plan, &graph, method) else { continue };
+            let (figures, cost) = self.appraise(&self.judge(plan, maps.clone()));
+            candidates.push(Candidate { plan: plan.clone(), method, since, maps, figures, cost });
+        }
+        candidates
     }
 
     fn contest(&self, plan: &Plan) -> Vec<Candidate> {
-        self.candidates(plan, 0, &[Method::Hash, Method::Load, Method::Ranges, Method::Metis])
+        use Method::*;
+        self.candidates(plan, self.drift, &[Hash, Load, Ranges, Mend, Metis])
     }
 
-    /// Tries forgetting the older trace, in case the workload has drifted, and then small changes.
-    fn polish(&self, best: Candidate) -> Candidate {
-        let since = self.earlier.len() - self.later.len();
-        let recent = self.candidates(&best.plan, since, &[Method::Load, Method::Metis]);
-        let mut best = simplest_best([best].into_iter().chain(recent), |it| it.figures);
-        let consider = |best: &mut Candidate, plan: Option<Plan>| {
-            let Some(plan) = plan else { return };
-            let figures = self.judge(&plan, best.maps.clone()).figures(&self.judged);
-            if figures.cost() < WORTH_ELABORATING * best.figures.cost() {
-                (best.plan, best.figures) = (plan, figures);
+    /// Tries more of the trace or less, since a drift need not show as one, and then small changes.
+    fn polish(&self, best: Candidate, kin: &Kin) -> Candidate {
+        let since = if self.drift > 0 { 0 } else { self.held_back - self.held_back / 3 };
+        let others =
+            self.candidates(&best.plan, since, &[Method::Load, Method::Mend, Method::Metis]);
+        let mut best = simplest_best([best].into_iter().chain(others), |it| it.cost);
+        let consider = |best: &mut Candidate, plan: Plan| {
+            let (figures, cost) = self.appraise(&self.judge(&plan, best.maps.clone()));
+            if cost < WORTH_ELABORATING * best.cost {
+                (best.plan, best.figures, best.cost) = (plan, figures, cost);
             }
         };
-        let busiest = busiest_first(self.evidence).into_iter().take(TABLES_TRIED);
-        for table in busiest.filter(|&table| self.evidence.usage[table].touches > 0) {
-            let copied = best.plan.with_copy(self.evidence, table);
-            consider(&mut best, copied);
+        for table in self.busiest() {
+            if let Some(copied) = best.plan.with_copy(self.evidence, table) {
+                consider(&mut best, copied);
+            }
             for index in &self.request.schema.tables[table].indexes[1..] {
-                let global = best.plan.with_global(index);
-                consider(&mut best, global);
+                for relodged in best.plan.with_lodgings(kin, table, index) {
+                    consider(&mut best, relodged);
+                }
             }
         }
         best
@@ -190,18 +272,20 @@ impl<'a> Search<'a> {
     fn conclude(&self, best: Candidate, contest: &[Candidate]) -> Cut {
         let partitions = self.partitions;
         let naive = Judge::new(self.evidence, Scheme::hashed(numbered(partitions)));
-        let (by_rows, staying) = (naive.figures(&self.judged), self.present.figures(&self.judged));
+        let (by_rows, naive_cost) = self.appraise(&naive);
+        let (staying, may_stay) = (self.present.figures(&self.judged), self.may_stay());
         let rival = |name: &str, figures| Rival { name: name.to_owned(), figures };
         let mut rivals = vec![rival("a hash of each row's key", by_rows)];
         rivals.extend(contest.iter().map(|it| rival(explanation::method(it.method), it.figures)));
-        let may_stay = self.present.scheme().partitions.len() == partitions;
         rivals.extend(may_stay.then(|| rival("the layout as it was", staying)));
 
         let tested = self.judge(&best.plan, best.maps.clone());
-        let least = best.figures.cost().min(by_rows.cost());
-        let (judge, plan, choice) = if may_stay && least > WORTH_MOVING * staying.cost() {
+        let chance = (partitions as f64 / self.judged.len().max(1) as f64).sqrt();
+        let least = best.cost.min(naive_cost) * (1.0 + GAIN_MIN + chance);
+        let is_new = !may_stay || least < staying.cost();
+        let (judge, plan, choice) = if !is_new {
             (&self.present, None, "the layout as it was, since no other is worth moving rows for")
-        } else if by_rows.cost() < WORTH_ELABORATING * best.figures.cost() {
+        } else if naive_cost < WORTH_ELABORATING * best.cost {
             (&naive, None, "a hash of each row's key, since no grouping does better")
         } else {
             (&tested, Some(&best.plan), explanation::method(best.method))
@@ -210,17 +294,24 @@ impl<'a> Search<'a> {
         let relearnt = plan.and_then(|plan| {
             let graph = Graph::new(self.evidence, plan, &self.evidence.transactions[best.since..]);
             let judge = self.judge(plan, self.deal(plan, &graph, best.method)?);
-            (judge.figures(&self.judged).cost() <= best.figures.cost()).then_some(judge)
+            (self.appraise(&judge).1 <= best.cost).then_some(judge)
         });
         let scheme = relearnt.as_ref().unwrap_or(judge).scheme().clone();
         let figures = judge.figures(&self.judged);
-        let pays = figures.cost() < WORTH_MOVING * partitions as f64;
-        let (all, later) = (self.evidence.transactions.len(), self.later.len());
+        let pays = figures.cost() < COST_MAX.min(partitions as f64 / SPEEDUP_MIN);
+        let (all, later) = (
+            self.evidence.transactions.len() - best.since,
+            self.evidence.transactions.len() - self.held_back,
+        );
         let explanation = Explanation {
             summary: format!(
                 "Cut from {all} traced transactions, and judged on the last {later}, which were \
                  held back. Chosen: {choice}.{}",
-                if pays { "" } else { " No cut pays: one partition would likely commit more." }
+                if pays {
+                    ""
+                } else {
+                    " No cut pays: too many transactions cross, or load is too uneven."
+                }
             ),
             predicted: Some(figures),
             pays,
@@ -228,14 +319,14 @@ impl<'a> Search<'a> {
             rivals,
             crossings: explanation::crossings(judge, &self.judged),
         };
-        Cut { scheme, explanation }
+        Cut { scheme, is_new, explanation }
     }
 }
 
 /// The first of `candidates`, unless a later one is clearly cheaper.
-fn simplest_best<T>(candidates: impl Iterator<Item = T>, figures: impl Fn(&T) -> Figures) -> T {
+fn simplest_best<T>(candidates: impl Iterator<Item = T>, cost: impl Fn(&T) -> f64) -> T {
     let better = |best, next| {
-        if figures(&next).cost() < WORTH_ELABORATING * figures(&best).cost() { next } else { best }
+        if cost(&next) < WORTH_ELABORATING * cost(&best) { next } else { best }
     };
     candidates.reduce(better).expect("hashing by keys is always a candidate")
 }

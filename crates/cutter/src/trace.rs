@@ -19,7 +19,7 @@ const TOUCHES_MAX: usize = 384;
 const CALLS_MAX: usize = 2048;
 /// Longer keys are cut short, and longer cells left out.
 const KEY_BYTES_MAX: usize = 128;
-const CELL_BYTES_MAX: usize = 64;
+const CELL_BYTES_MAX: usize = 48;
 
 /// What one node has seen of one tenant.
 #[derive(Default, Serialize, Deserialize)]
@@ -58,11 +58,11 @@ pub(crate) struct Touch<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Act {
     Read,
-    /// Looked for a key that is not there.
+    /// Looked for a key that is not there, and that it had not just made up.
     Miss,
     Scan,
     Insert,
-    /// Changed a row, or locked it in order to. It comes without cells, since it was read before.
+    /// Read a row with the lock to change it.
     Update,
     Delete,
 }
@@ -81,6 +81,8 @@ pub struct Recording {
     seen: Vec<(IndexId, u32)>,
     touches: Vec<u8>,
     cells: Vec<u8>,
+    /// Hashes of the keys that it has drawn from sequences or by chance.
+    fresh: Vec<u64>,
 }
 
 impl StatementId {
@@ -111,6 +113,9 @@ impl Lens {
 
 impl Recording {
     pub fn touch(&mut self, lens: &Lens, act: Act, index: IndexId, key: &[u8], row: &[u8]) {
+        if act == Act::Miss && self.fresh.contains(&FxBuildHasher.hash_one(key)) {
+            return;
+        }
         let Some(wanted) = self.admit(lens, act, index, key) else { return };
         let mut kept = std::mem::take(&mut self.cells);
         kept.clear();
@@ -128,6 +133,12 @@ impl Recording {
         if self.admit(lens, Act::Scan, index, &range.start).is_some() {
             let end = range.end.as_deref().unwrap_or_default();
             self.push(Act::Scan, index, &range.start, shortened(end));
+        }
+    }
+
+    pub fn make_up(&mut self, key: &[u8]) {
+        if self.fresh.len() < TOUCHES_MAX {
+            self.fresh.push(FxBuildHasher.hash_one(key));
         }
     }
 

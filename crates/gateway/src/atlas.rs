@@ -2,13 +2,18 @@
 //!
 //! All of it is a hint (R5): a statement that is sent to the wrong partition is sent on from there.
 //! So nothing is ever refreshed, and whatever misleads or does not fit is simply forgotten.
+//!
+//! A floating row's key says nothing of where it is, so where such rows turned up is noted too, in
+//! one byte each. The key itself is not kept: another key's note is no worse than none.
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use rookery_backend::hint::{Hint, Recipe};
 use rookery_backend::protocol::Query;
+use rookery_kv::IndexId;
 use rookery_layout::{Layout, LayoutVersion, PartitionId, TenantId};
 use rookery_runtime::format;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -16,9 +21,14 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 const TENANTS_MAX: usize = 1024;
 const LAYOUTS_BYTES_MAX: usize = 64 << 20;
 const RECIPES_PER_TENANT_MAX: usize = 512;
+const SIGHTINGS: usize = 1 << 22;
 
 #[derive(Default)]
-pub struct Atlas(RwLock<FxHashMap<TenantId, Chart>>);
+pub struct Atlas {
+    charts: RwLock<FxHashMap<TenantId, Chart>>,
+    /// By a hash of tenant, index and key: the place of its partition in the scheme, from one.
+    sightings: OnceLock<Box<[AtomicU8]>>,
+}
 
 struct Chart {
     layout: Arc<Layout>,
@@ -38,24 +48,52 @@ impl Atlas {
         tenant: TenantId,
         query: &Query<'_>,
     ) -> (Option<LayoutVersion>, Option<PartitionId>) {
-        let charts = self.0.read();
+        let charts = self.charts.read();
         let Some(Chart { layout, recipes, .. }) = charts.get(&tenant) else { return (None, None) };
-        let recipe = recipes.get(&name(query));
-        (Some(layout.version), recipe.and_then(|it| it.follow(&layout.scheme, &query.arguments)))
+        let first = recipes.get(&name(query)).and_then(|it| it.follow(&query.arguments));
+        let likely = first.and_then(|(index, locator)| {
+            layout.scheme.locate(index, &locator).or_else(|| {
+                let place = self.sighting(tenant, index, &locator).load(Ordering::Relaxed);
+                layout.scheme.partitions.get(usize::from(place.checked_sub(1)?)).copied()
+            })
+        });
+        (Some(layout.version), likely)
     }
 
-    /// For a query that was sent on. Without a hint, any recipe that it had is a wrong one.
-    pub fn correct(&self, tenant: TenantId, query: &Query<'_>, hint: Option<Hint>) {
+    fn sighting(&self, tenant: TenantId, index: IndexId, key: &[u8]) -> &AtomicU8 {
+        let all = self.sightings.get_or_init(|| (0..SIGHTINGS).map(|_| AtomicU8::new(0)).collect());
+        &all[FxBuildHasher.hash_one((key, index, tenant)) as usize % SIGHTINGS]
+    }
+
+    /// For a query that was sent on `to` a partition. Without a hint, any recipe that it had is wrong.
+    pub fn correct(
+        &self,
+        tenant: TenantId,
+        query: &Query<'_>,
+        to: PartitionId,
+        hint: Option<Hint>,
+    ) {
         let Some(Hint { recipe, layout }) = hint else {
-            if self.0.read().get(&tenant).is_some_and(|it| it.recipes.contains_key(&name(query))) {
-                self.0.write().get_mut(&tenant).map(|it| it.recipes.remove(&name(query)));
+            if self
+                .charts
+                .read()
+                .get(&tenant)
+                .is_some_and(|it| it.recipes.contains_key(&name(query)))
+            {
+                self.charts.write().get_mut(&tenant).map(|it| it.recipes.remove(&name(query)));
             }
             return;
         };
         if let Some(layout) = layout {
             self.chart(tenant, layout);
         }
-        if let Some(Chart { recipes, .. }) = self.0.write().get_mut(&tenant) {
+        if let Some(Chart { recipes, layout, .. }) = self.charts.write().get_mut(&tenant) {
+            if let Some((index, key)) = recipe.follow(&query.arguments)
+                && layout.scheme.placement(index).floats()
+                && let Some(place) = layout.scheme.partitions.iter().position(|&it| it == to)
+            {
+                self.sighting(tenant, index, &key).store(place as u8 + 1, Ordering::Relaxed);
+            }
             if recipes.len() >= RECIPES_PER_TENANT_MAX {
                 recipes.clear();
             }
@@ -64,12 +102,12 @@ impl Atlas {
     }
 
     pub fn forget(&self, tenant: TenantId) {
-        self.0.write().remove(&tenant);
+        self.charts.write().remove(&tenant);
     }
 
     fn chart(&self, tenant: TenantId, layout: Arc<Layout>) {
         let layout_bytes = format::encode(&layout).len();
-        let mut charts = self.0.write();
+        let mut charts = self.charts.write();
         let recipes = charts.remove(&tenant).map(|old| old.recipes).unwrap_or_default();
         let bytes: usize = charts.values().map(|chart| chart.layout_bytes).sum();
         if charts.len() >= TENANTS_MAX || bytes + layout_bytes > LAYOUTS_BYTES_MAX {

@@ -132,8 +132,9 @@ impl Remote {
             // After any other failure the home is the one partition that is sure to exist.
             let better =
                 if let Fate::Elsewhere(partition) = reply.fate { Some(partition) } else { None };
-            if let (Some(_), Work::Execute(query, _)) = (better, &step.work) {
-                self.gateway.atlas.correct(tenant, query, reply.effects.hint.take().map(|it| *it));
+            if let (Some(better), Work::Execute(query, _)) = (better, &step.work) {
+                let hint = reply.effects.hint.take().map(|it| *it);
+                self.gateway.atlas.correct(tenant, query, better, hint);
             }
             (self.anchor, step.loose) = (better.unwrap_or(self.tenant.home), better.is_none());
             let now = self.gateway.env.now();

@@ -42,6 +42,7 @@ pub struct Table {
 }
 
 const FAMILIES_PER_BUCKET: usize = 16;
+const FAMILIES_PER_BUCKET_MAX: usize = 128;
 
 impl FamilyMap {
     pub fn slot(&self, family: &[u8]) -> Slot {
@@ -77,15 +78,40 @@ impl FamilyMap {
 impl Table {
     pub fn new<F: AsRef<[u8]>>(families: impl ExactSizeIterator<Item = (F, Slot)>) -> Table {
         let buckets = families.len().div_ceil(FAMILIES_PER_BUCKET);
-        let mut entries: Vec<_> =
-            families.map(|(it, slot)| (locate(it.as_ref(), buckets), slot)).collect();
-        entries.sort_unstable();
+        Table::of(
+            families.map(|(it, slot)| (locate(it.as_ref(), buckets), slot)).collect(),
+            buckets,
+        )
+    }
+
+    /// This table with some families added or put elsewhere, unless that would crowd its buckets.
+    /// It cannot have more of them, since it has not kept enough of each hash.
+    pub fn amended<F: AsRef<[u8]>>(&self, changes: &[(F, Slot)]) -> Option<Table> {
+        let buckets = self.ends.len();
+        if self.families() + changes.len() > buckets * FAMILIES_PER_BUCKET_MAX {
+            return None;
+        }
+        let changed = changes.iter().map(|(it, slot)| (locate(it.as_ref(), buckets), *slot));
+        let kept = (0..buckets).flat_map(|bucket| {
+            self.bucket(bucket).map(move |at| ((bucket, self.fingerprints[at]), self.slots[at]))
+        });
+        Some(Table::of(changed.chain(kept).collect(), buckets))
+    }
+
+    /// Of entries with one bucket and fingerprint, the first counts.
+    fn of(mut entries: Vec<((usize, u16), Slot)>, buckets: usize) -> Table {
+        entries.sort_by_key(|entry| entry.0);
+        entries.dedup_by_key(|entry| entry.0);
         let end = |bucket| entries.partition_point(|entry| entry.0.0 <= bucket) as u32;
         Table {
             ends: (0..buckets).map(end).collect(),
             fingerprints: entries.iter().map(|entry| entry.0.1).collect(),
             slots: entries.iter().map(|entry| entry.1).collect(),
         }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.ends[..]) + size_of_val(&self.fingerprints[..]) + self.slots.len()
     }
 
     pub fn families(&self) -> usize {
@@ -97,9 +123,14 @@ impl Table {
             return None;
         }
         let (bucket, fingerprint) = locate(family, self.ends.len());
-        let start = bucket.checked_sub(1).map_or(0, |previous| self.ends[previous]) as usize;
-        let listed = &self.fingerprints[start..self.ends[bucket] as usize];
-        listed.iter().position(|&it| it == fingerprint).map(|at| self.slots[start + at])
+        self.bucket(bucket)
+            .find(|&at| self.fingerprints[at] == fingerprint)
+            .map(|at| self.slots[at])
+    }
+
+    fn bucket(&self, bucket: usize) -> std::ops::Range<usize> {
+        let start = bucket.checked_sub(1).map_or(0, |previous| self.ends[previous]);
+        start as usize..self.ends[bucket] as usize
     }
 }
 
@@ -124,6 +155,14 @@ mod tests {
         let found = |it: &u32| table.get(&it.to_be_bytes());
         assert!((0..100_000).filter(|it| found(it) != Some(slot(*it))).count() < 50);
         assert!((100_000..200_000).filter(|it| found(it).is_some()).count() < 50);
+    }
+
+    #[test]
+    fn an_amended_table_keeps_the_families_that_it_was_not_told_of() {
+        let table = Table::new([(b"a", Slot(1)), (b"b", Slot(2))].into_iter());
+        let amended = table.amended(&[(b"b", Slot(3)), (b"c", Slot(4))]).unwrap();
+        assert_eq!([b"a", b"b", b"c"].map(|it| amended.get(it).unwrap().0), [1, 3, 4]);
+        assert_eq!(table.amended(&vec![(b"d", Slot(0)); FAMILIES_PER_BUCKET_MAX]), None);
     }
 
     #[test]

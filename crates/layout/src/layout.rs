@@ -76,6 +76,17 @@ impl Layout {
         *self.scheme.placement(index) == Placement::Copied
     }
 
+    /// What the layout is still leaving once a move has been through every index.
+    ///
+    /// Until a move has ended, a late batch may yet carry a parent away from what is under it. So
+    /// those indexes are gone through once more, in a move in which their parents stay.
+    pub fn left_to_leave(&self) -> Option<Scheme> {
+        let (leaving, mut rest) = (self.leaving.as_ref()?, self.scheme.clone());
+        let stayed = |parent| self.scheme.places_alike(leaving, parent);
+        rest.placements.retain(|_, placement| placement.parent().is_none_or(stayed));
+        (rest.placements.len() < self.scheme.placements.len()).then_some(rest)
+    }
+
     pub fn owners_of_key(&self, index: IndexId, key: &[u8]) -> Owners {
         self.owners(|scheme| scheme.one_or_all(scheme.slot_of_key(index, key)))
     }
@@ -106,6 +117,11 @@ impl Scheme {
         self.placements.get(&index).unwrap_or(unlisted)
     }
 
+    /// The indexes whose entries are under those of `parent`.
+    pub fn under(&self, parent: IndexId) -> impl Iterator<Item = IndexId> {
+        self.placements.iter().filter(move |it| it.1.parent() == Some(parent)).map(|it| *it.0)
+    }
+
     pub fn destination(&self, index: IndexId, key: &[u8], row: &[u8]) -> Destination {
         let slot = match self.placement(index) {
             Placement::Copied => return Destination::Everywhere,
@@ -114,6 +130,10 @@ impl Scheme {
             }
             Placement::WithRow { table } => {
                 return Destination::Beside(*table, cells::first(row).to_vec());
+            }
+            under @ Placement::UnderParent { table, .. } => {
+                let (index, key) = under.parent_of_key(key).unwrap_or((*table, cells::first(row)));
+                return Destination::Beside(index, key.to_vec());
             }
             Placement::ByColumns { columns, map } => {
                 self.maps[*map].slot(&key_of_row(columns, row))
@@ -191,6 +211,11 @@ impl Scheme {
                 Placement::Whole(slot) => usize::from(slot.0) < slots,
                 Placement::ByKey { map, .. } | Placement::ByColumns { map, .. } => {
                     *map < self.maps.len()
+                }
+                Placement::UnderParent { parent, .. }
+                    if !self.placement(*parent).can_be_parent() =>
+                {
+                    false
                 }
                 _ => self.depth(index) <= self.placements.len(),
             };

@@ -1,7 +1,7 @@
 //! Tenants, partitions, and which partition owns a row.
 //!
 //! A tenant's [`Layout`] gives each of its indexes a [`Placement`]. Indexes are placed one by one,
-//! and no answer depends on two of them agreeing, so any layout is a correct one. A good one gives
+//! and any layout is a correct one. A good one gives
 //! the indexes of rows that are used together the same [`FamilyMap`].
 //!
 //! An index is of one of three kinds, by how a key's owner is found:
@@ -9,7 +9,8 @@
 //! - **Keyed**: the key says where it lives, so one partition is asked.
 //! - **Copied**: every partition has it. Reads are local, and writes go everywhere.
 //! - **Floating**: the *row* says where it should be put, and a key alone says nothing. A lookup
-//!   asks until it finds the row, and has missed only when it has missed everywhere.
+//!   asks until it finds the row, and has missed only when it has missed everywhere. An index may
+//!   also be *under* a floating parent, and then whoever has found the parent knows where to ask.
 //!
 //! While rows move, a layout holds two schemes, and a key may be with its owner in either.
 

@@ -33,6 +33,14 @@ pub enum Placement {
     WithRow {
         table: IndexId,
     },
+    /// Floating, beside the entry of `parent` whose key its own starts with. This one is a promise:
+    /// between moves, all that is under a parent is in the parent's partition.
+    UnderParent {
+        parent: IndexId,
+        fields: Vec<Field>,
+        /// An entry that starts with a NULL is under no parent, and goes with its row here.
+        table: IndexId,
+    },
 }
 
 /// One value within a key.
@@ -53,11 +61,40 @@ impl Placement {
     /// The index whose rows must be in place before this one's can follow.
     pub fn follows(&self) -> Option<IndexId> {
         match self {
-            Placement::WithParent { parent: index, .. } | Placement::WithRow { table: index } => {
-                Some(*index)
-            }
+            Placement::WithParent { parent: index, .. }
+            | Placement::UnderParent { parent: index, .. }
+            | Placement::WithRow { table: index } => Some(*index),
             _ => None,
         }
+    }
+
+    pub fn floats(&self) -> bool {
+        matches!(self, Placement::ByColumns { .. }) || self.follows().is_some()
+    }
+
+    /// The index that its entries are under.
+    pub fn parent(&self) -> Option<IndexId> {
+        if let Placement::UnderParent { parent, .. } = self { Some(*parent) } else { None }
+    }
+
+    /// Whether others may be under its entries.
+    pub fn can_be_parent(&self) -> bool {
+        self.floats() && self.parent().is_none()
+    }
+
+    /// The entry that a key is under.
+    pub fn parent_of_key<'k>(&self, key: &'k [u8]) -> Option<(IndexId, &'k [u8])> {
+        let Placement::UnderParent { parent, fields, .. } = self else { return None };
+        let mut rest = key;
+        for field in fields {
+            key::decode(&mut rest, field.ty, field.order).ok().filter(|it| !it.is_null())?;
+        }
+        Some((*parent, &key[..key.len() - rest.len()]))
+    }
+
+    /// The entry that all keys of a range are under.
+    pub fn parent_of_range<'k>(&self, range: &'k KeyRange) -> Option<(IndexId, &'k [u8])> {
+        self.parent_of_key(&range.start).filter(|it| KeyRange::prefixed(it.1).covers(range))
     }
 
     /// Whether a patch may give a row another family.

@@ -77,6 +77,9 @@ pub struct Tally {
     pub cross_partition: u64,
     pub cross_node: u64,
     pub lookups_fanned_out: u64,
+    /// These two are kept where the waiting was done.
+    pub lock_waits: u64,
+    pub lock_wait_micros: u64,
 }
 
 impl std::ops::AddAssign for Tally {
@@ -85,6 +88,8 @@ impl std::ops::AddAssign for Tally {
         self.cross_partition += other.cross_partition;
         self.cross_node += other.cross_node;
         self.lookups_fanned_out += other.lookups_fanned_out;
+        self.lock_waits += other.lock_waits;
+        self.lock_wait_micros += other.lock_wait_micros;
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! An index whose key holds its table's family is placed by that key, so that a lookup asks one
 //! partition. Any other floats beside its row, except a unique one: that is hashed, because a new
-//! entry must be shown absent wherever it could be, and so that should be one place.
+//! entry must be shown absent wherever it could be, and so that should be one place. One
+//! that starts with the key of a floating parent goes under that parent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -70,6 +71,7 @@ fn scheme(
             table.secondary().map(|it| (it.entries, resolver.place_entries(table, it, home)));
         scheme.placements.extend(entries);
     }
+    resolver.put_under_parents(&mut scheme);
     scheme.maps = resolver.maps.into_iter().map(|(.., map)| map).collect();
     scheme.check().or_else(refuse)?;
     Ok(scheme)
@@ -240,6 +242,30 @@ impl<'a> Resolver<'a> {
             ));
         }
         Ok(slot)
+    }
+
+    /// A child's indexes that start with the foreign key that it follows, if its parent floats.
+    fn put_under_parents(&self, scheme: &mut Scheme) {
+        let mut children: Vec<_> = self.homes.keys().map(|&oid| self.catalog.table(oid)).collect();
+        children.sort_by_key(|table| scheme.depth(table.rows));
+        for table in children {
+            let Placement::WithParent { parent, columns } = scheme.placement(table.rows).clone()
+            else {
+                continue;
+            };
+            let starts_so = |index: &&Index| {
+                let parts = index.parts.iter().map(|part| (part.column(), row::order(part)));
+                parts
+                    .take(columns.len())
+                    .eq(columns.iter().map(|it| (Some(it.column), it.field.order)))
+            };
+            let fields = columns.iter().map(|column| column.field).collect();
+            let under = Placement::UnderParent { parent, fields, table: table.rows };
+            if scheme.placement(parent).can_be_parent() {
+                let indexes = table.indexes.iter().filter(starts_so);
+                scheme.placements.extend(indexes.map(|index| (index.entries, under.clone())));
+            }
+        }
     }
 
     fn place_rows(&self, table: &Table, home: &Home) -> Placement {

@@ -40,5 +40,5 @@ pub use meter::{Meter, Usage};
 pub use outcome::{NOTE_BYTES_MAX, Receipt, Resolution, Ticket};
 pub use prepared::Standing;
 pub use rookery_partition::{State, Tally};
-pub use sequence::Drawn;
+pub use sequence::{Drawn, Streak};
 pub use transaction::LocalTransaction;

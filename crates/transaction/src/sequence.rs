@@ -33,7 +33,13 @@ struct Block {
     left: i128,
     size: i128,
     reserved_at: Moment,
+    streak: Streak,
 }
+
+/// A stretch of one sequence's life, within which it gives no value twice. It ends when the sequence
+/// is set or altered or wraps around, and with the leader. No two have the same number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Streak(u64);
 
 /// A value, and how many of those that follow it were taken along.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,6 +47,7 @@ pub struct Drawn {
     pub rule: SequenceRule,
     pub value: i64,
     pub spare: u32,
+    pub streak: Streak,
 }
 
 impl Drawn {
@@ -88,11 +95,19 @@ impl Leader {
         id: SequenceId,
         rule: &SequenceRule,
     ) -> kv::Result<Option<i64>> {
+        Ok(self.draw_one(id, rule).await?.map(|(value, _)| value))
+    }
+
+    async fn draw_one(
+        self: &Arc<Self>,
+        id: SequenceId,
+        rule: &SequenceRule,
+    ) -> kv::Result<Option<(i64, Streak)>> {
         let block = self.sequences.block(id);
         let mut block = block.lock().await;
         if let Some(block) = block.as_mut().filter(|block| block.left > 0 && block.rule == *rule) {
             (block.last_value, block.left) = (block.last_value + rule.increment, block.left - 1);
-            return Ok(Some(block.last_value));
+            return Ok(Some((block.last_value, block.streak)));
         }
         // Taken out, so that if this is cancelled midway the next draw trusts only the row.
         let (old, now) = (block.take(), self.env.now());
@@ -100,6 +115,13 @@ impl Leader {
         let stored = transaction.lock_record(SEQUENCES, &key(id)).await?;
         let Some(value) = value_after(old.map(Block::state).or(stored), rule) else {
             return Ok(None);
+        };
+        let goes_on = |old: &Block| {
+            old.rule == *rule && old.last_value.checked_add(rule.increment) == Some(value)
+        };
+        let streak = match old.filter(goes_on) {
+            Some(old) => old.streak,
+            None => Streak(kv::Transaction::unique_id(&mut transaction)?),
         };
         let size = match old {
             Some(old) if now - old.reserved_at < BLOCK_LIFE => (old.size * 2).min(BLOCK_VALUES_MAX),
@@ -112,8 +134,9 @@ impl Leader {
         let last_value = (i128::from(value) + left * increment) as i64;
         transaction.put_record(SEQUENCES, &key(id), &SequenceState { last_value, is_called: true });
         transaction.commit(None).await.map_err(|_| kv::Error::LeaderLost)?;
-        *block = Some(Block { rule: *rule, last_value: value, left, size, reserved_at: now });
-        Ok(Some(value))
+        *block =
+            Some(Block { rule: *rule, last_value: value, left, size, reserved_at: now, streak });
+        Ok(Some((value, streak)))
     }
 
     /// Draws a value, and up to `spare` more if they are already reserved.
@@ -123,11 +146,16 @@ impl Leader {
         rule: SequenceRule,
         spare: u32,
     ) -> kv::Result<Option<Drawn>> {
-        let Some(value) = self.sequence_next(id, &rule).await? else { return Ok(None) };
-        let mut drawn = Drawn { rule, value, spare: 0 };
+        let Some((value, streak)) = self.draw_one(id, &rule).await? else { return Ok(None) };
+        let mut drawn = Drawn { rule, value, spare: 0, streak };
+        if spare == 0 {
+            return Ok(Some(drawn));
+        }
         let block = self.sequences.block(id);
         let mut block = block.lock().await;
-        if let Some(block) = block.as_mut().filter(|it| it.rule == rule && it.last_value == value) {
+        if let Some(block) =
+            block.as_mut().filter(|it| it.streak == streak && it.last_value == value)
+        {
             drawn.spare = block.left.min(spare.into()) as u32;
             (block.last_value, block.left) =
                 (drawn.last_value(), block.left - i128::from(drawn.spare));
@@ -140,7 +168,7 @@ impl Leader {
         let block = self.sequences.block(id);
         let mut block = block.lock().await;
         let untouched =
-            |it: &&mut Block| it.rule == drawn.rule && it.last_value == drawn.last_value();
+            |it: &&mut Block| it.streak == drawn.streak && it.last_value == drawn.last_value();
         if let Some(block) = block.as_mut().filter(untouched) {
             (block.last_value, block.left) = (drawn.value, block.left + i128::from(drawn.spare));
         }

@@ -289,7 +289,12 @@ impl LocalTransaction {
                 shared.locks.wait(self.owner, claim.clone());
                 leader.announce(&mut shared);
             }
-            self.wait_for(verdict).await?;
+            let (began, waited) = (leader.env.now(), self.wait_for(verdict).await);
+            if self.account.is_some() {
+                let lock_wait_micros = (leader.env.now() - began).as_micros() as u64;
+                leader.count(Tally { lock_waits: 1, lock_wait_micros, ..Tally::default() });
+            }
+            waited?;
         }
     }
 
@@ -301,6 +306,16 @@ impl LocalTransaction {
                 .await?;
         }
         Ok(())
+    }
+
+    /// No key of `range` beyond this is here, or is being put here. It takes no lock.
+    pub async fn last_key(&mut self, index: IndexId, range: KeyRange) -> kv::Result<Vec<u8>> {
+        // In this order, since a commit's rows appear as its locks go.
+        let claimed = self.leader.lock()?.locks.last_claimed(index, &range);
+        let view = self.peek()?;
+        let reader = self.reader(&view, Sees::Everything);
+        let last = reader.scan(index, &range, kv::Direction::Backward, 1).await?.rows.pop();
+        Ok(claimed.max(last.map(|(key, _)| key)).unwrap_or_default())
     }
 
     /// Takes a lock only if nobody, not even a reader, is in the way. If so, a read will not wait.

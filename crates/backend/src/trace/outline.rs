@@ -2,12 +2,14 @@
 
 use rookery_cutter::schema::{Column, Index, Link, Schema, Table};
 use rookery_kv::{ColumnId, IndexId, IndexSize};
-use rookery_sql::catalog::{self, Catalog, Oid, row};
+use rookery_sql::catalog::{self, Catalog, ColumnDefault, Oid, row};
 use rookery_value::Type;
 use rustc_hash::FxHashMap;
 
-/// Columns in no key, index or foreign key are traced only up to this many a table.
-const LOOSE_COLUMNS_MAX: usize = 12;
+/// Columns in no key, index or foreign key are traced only up to so many a table. Strings are more
+/// often prose than names, and take more room.
+const LOOSE_NUMBERS_MAX: usize = 12;
+const LOOSE_STRINGS_MAX: usize = 3;
 
 /// Its sizes are all zero.
 pub(crate) fn outline(catalog: &Catalog) -> Schema {
@@ -42,12 +44,16 @@ fn key_like(table: &catalog::Table) -> Vec<Column> {
     let indexed = table.indexes.iter().flat_map(|it| &it.parts).filter_map(|part| part.column());
     let linked = table.foreign_keys.iter().flat_map(|key| key.columns.iter().copied());
     let mut ids: Vec<_> = indexed.chain(linked).collect();
-    let loose = table.columns.iter().filter(|column| {
-        matches!(column.ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Uuid)
-            && !ids.contains(&column.id)
-    });
-    let loose: Vec<_> = loose.take(LOOSE_COLUMNS_MAX).map(|column| column.id).collect();
-    ids.extend(loose);
+    let loose = || table.columns.iter().filter(|column| !ids.contains(&column.id));
+    let numbers = loose().filter(|it| it.ty.is_integer() || it.ty == Type::Uuid);
+    let strings = loose().filter(|it| it.ty.is_string() && it.ty != Type::Bpchar);
+    let loose = numbers.take(LOOSE_NUMBERS_MAX).chain(strings.take(LOOSE_STRINGS_MAX));
+    ids.extend(loose.map(|column| column.id).collect::<Vec<_>>());
     let kept = table.columns.iter().filter(|column| ids.contains(&column.id));
-    kept.map(|it| Column { id: it.id, name: it.name.clone(), ty: it.ty }).collect()
+    let column = |it: &catalog::Column| {
+        let is_serial =
+            matches!(it.default, Some(ColumnDefault::Sequence(_) | ColumnDefault::Identity { .. }));
+        Column { id: it.id, name: it.name.clone(), ty: it.ty, is_serial }
+    };
+    kept.map(column).collect()
 }

@@ -12,6 +12,8 @@ use rookery_kv::{
 };
 use rookery_sql::TransactionState;
 use rookery_transaction::Receipt;
+use rookery_value::Value;
+use rookery_value::key::{self, Order};
 
 use super::Sample;
 
@@ -73,10 +75,8 @@ impl Traced {
 
     /// A write lock on a copied row is taken at every copy, whether or not a write follows.
     fn note_read(&mut self, index: IndexId, key: &[u8], row: &[u8], access: Access) {
-        self.note(Act::Read, index, key, row);
-        if !access.writes().is_empty() {
-            self.note(Act::Update, index, key, &[]);
-        }
+        let act = if access.writes().is_empty() { Act::Read } else { Act::Update };
+        self.note(act, index, key, row);
     }
 }
 
@@ -148,6 +148,11 @@ impl Transaction for Traced {
         let rows = self.inner.kv().scan(scan).await?;
         self.note_rows(scan, &rows);
         Ok(rows)
+    }
+
+    fn vouch_for(&mut self, key: &[u8]) {
+        self.sample.iter_mut().for_each(|sample| sample.recording.make_up(key));
+        self.inner.kv().vouch_for(key);
     }
 
     fn spread(&mut self) -> Option<&mut dyn Spread> {
@@ -240,7 +245,13 @@ impl Transaction for Traced {
     }
 
     async fn sequence_next(&mut self, id: SequenceId, rule: &SequenceRule) -> Result<Option<i64>> {
-        self.inner.kv().sequence_next(id, rule).await
+        let drawn = self.inner.kv().sequence_next(id, rule).await?;
+        if let Some((value, sample)) = drawn.zip(self.sample.as_mut()) {
+            let mut bytes = Vec::new();
+            key::encode(&Value::Int(value), Order::ASCENDING, &mut bytes);
+            sample.recording.make_up(&bytes);
+        }
+        Ok(drawn)
     }
 
     async fn sequence_state(&mut self, id: SequenceId) -> Result<Option<SequenceState>> {

@@ -15,5 +15,6 @@ mod scripts;
 mod spanning;
 mod splits;
 mod spread;
+mod surrogates;
 mod wire;
 mod writing;

@@ -38,6 +38,7 @@ impl Stage {
             id: ColumnId(id),
             name: name.to_owned(),
             ty: Type::Int8,
+            is_serial: false,
         });
         let number = self.schema.tables.len();
         let index = Index {
@@ -64,7 +65,6 @@ impl Stage {
     }
 
     pub fn update(&mut self, table: usize, values: &[i64]) {
-        self.touch(Act::Read, table, values);
         self.touch(Act::Update, table, values);
     }
 
@@ -110,9 +110,7 @@ impl Stage {
             keyed => key(&values[..keyed]),
         };
         let mut row = Vec::new();
-        for (&value, id) in
-            values.iter().zip(1..).filter(|_| !matches!(act, Act::Miss | Act::Update))
-        {
+        for (&value, id) in values.iter().zip(1..).filter(|_| act != Act::Miss) {
             let mut bytes = Vec::new();
             cell::encode(&Value::Int(value), &mut bytes);
             cells::push(&mut row, (ColumnId(id), Some(&bytes)));

@@ -1,7 +1,8 @@
 //! INSERT.
 
 use rookery_syntax::ast::{self, OverridingKind};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::key::{self, Order};
+use rookery_value::{Error, Result, SqlState, Value};
 
 use super::assignment::position_of;
 use super::batch::{Batch, is_conflict};
@@ -11,7 +12,7 @@ use crate::Context;
 use crate::bind::{Binder, Clause};
 use crate::catalog::{ColumnDefault, Table};
 use crate::execute::{Cursor, Frame};
-use crate::expr::Expr;
+use crate::expr::{Expr, Op};
 use crate::plan::{Output, Plan, TableRow};
 use crate::tree::{self, each};
 
@@ -162,7 +163,15 @@ impl Insert {
         source.taken += 1;
         for (position, (place, default)) in self.columns.iter().enumerate() {
             let expr = place.and_then(|place| row[place].as_ref()).unwrap_or(default);
-            frame[self.target.slot(position)] = expr.value(context, frame).await?;
+            let value = expr.value(context, frame).await?;
+            if matches!(value, Value::Uuid(_))
+                && matches!(expr.as_apply(), Some((Op::Call(call), [])) if call.name() == "gen_random_uuid")
+            {
+                let mut random = Vec::new();
+                key::encode(&value, Order::ASCENDING, &mut random);
+                context.kv.vouch_for(&random);
+            }
+            frame[self.target.slot(position)] = value;
         }
         self.writer.complete(context, frame.row_mut(&self.target)).map(|()| true)
     }

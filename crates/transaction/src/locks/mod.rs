@@ -257,6 +257,17 @@ impl LockTable {
         self.reconsider(vec![owner]);
     }
 
+    /// No key of `range` beyond this is locked against its coming or going.
+    pub fn last_claimed(&self, index: IndexId, range: &KeyRange) -> Option<Vec<u8>> {
+        let locks = self.indexes.get(&index)?;
+        let claims = |access: Access| access.writes().overlaps(ColumnSet::EXISTENCE);
+        let mut keys = locks.keys.range::<[u8], _>(range.bounds());
+        let key = keys.rfind(|(_, holders)| holders.iter().any(|it| claims(it.1)));
+        let ranges = locks.ranges.iter().filter(|it| claims(it.1) && it.2.overlaps(range));
+        let ends = ranges.map(|it| it.2.end.clone().unwrap_or(vec![u8::MAX]));
+        ends.chain(key.map(|it| it.0.to_vec())).max()
+    }
+
     pub fn cancel_wait(&mut self, owner: Owner) {
         let unblocked = self.dequeue(owner);
         self.reconsider(unblocked);

@@ -1,0 +1,206 @@
+//! Inserting a new id into a floating index without asking every partition whether it is there.
+//!
+//! A sequence gives no value twice within a [`Streak`]. So a value that a transaction has just drawn
+//! is free, unless it was used before that streak or by someone who did not draw it (hazard H8).
+//! Each anchor keeps a *ceiling* over all such keys, and a drawn value above it is *fresh*.
+//!
+//! F1. Whoever puts a key in a partition has first locked it either at every partition, or as fresh
+//!     at its anchor. The first kind raises every ceiling as it goes by.
+//! F2. A fresh key is locked before it is compared with the ceiling, so it meets the first kind
+//!     either at the lock or at the ceiling.
+//! F3. A ceiling is in memory, and for one streak and one layout. It starts from a *survey* of the
+//!     last key that each partition has or has locked, which ends their ceilings for other streaks.
+//! F4. A survey goes round twice. A key may have been on its way from its anchor to a partition
+//!     that the first round had passed, but then the second finds it there.
+//!
+//! Sequences are still drawn from at the home, so ids come in order and without gaps.
+//!
+//! Left out: nothing is fresh during a move, since the mover does not keep F1. Nor is an id that a
+//! client chose, and after one far ahead of the sequence, nothing is until that row is gone.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rookery_kv::{self as kv, Access, IndexId, KeyRange};
+use rookery_layout::{Layout, LayoutVersion};
+use rookery_runtime::Moment;
+use rookery_transaction::Streak;
+use rookery_value::Value;
+use rookery_value::key::{self, Order};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::op::{Answer, Lookup, Op};
+use crate::participant::Request;
+use crate::party::Party;
+use crate::site::Site;
+
+/// Several batches of rows' worth. Those that are forgotten are claimed the slow way.
+const VOUCHERS_MAX: usize = 4096;
+/// A ceiling that is in the way is surveyed again this often, since its key may have gone.
+const SURVEY_PAUSE: Duration = Duration::from_secs(1);
+
+/// The values that a transaction has made and not yet used as keys.
+#[derive(Default)]
+pub(crate) struct Vouchers(FxHashMap<Vec<u8>, SmallVec<[Origin; 1]>>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Chance,
+    Sequence(Streak),
+}
+
+/// There is at most one for each floating index.
+#[derive(Default)]
+pub(crate) struct Ceilings(Mutex<BTreeMap<IndexId, Ceiling>>);
+
+struct Ceiling {
+    streak: Streak,
+    version: LayoutVersion,
+    key: Vec<u8>,
+    /// When its survey began, which also tells it from any that takes its place.
+    since: Moment,
+    is_surveyed: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Survey {
+    index: IndexId,
+    /// An entry here may be waiting for a parent with its key.
+    under: Vec<IndexId>,
+    streak: Streak,
+}
+
+impl Vouchers {
+    pub fn add(&mut self, key: Vec<u8>, origin: Origin) {
+        if self.0.len() >= VOUCHERS_MAX {
+            self.0.clear();
+        }
+        let origins = self.0.entry(key).or_default();
+        origins.truncate(origins.inline_size());
+        origins.insert(0, origin);
+    }
+
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.0.contains_key(key)
+    }
+
+    pub fn spend(&mut self, key: &[u8]) {
+        self.0.remove(key);
+    }
+
+    /// For when a statement's rows may have reached the client, who could use them elsewhere.
+    pub fn forget_chance(&mut self) {
+        self.0.retain(|_, origins| origins[0] != Origin::Chance);
+    }
+}
+
+pub(crate) fn key_of(value: i64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    key::encode(&Value::Int(value), Order::ASCENDING, &mut bytes);
+    bytes
+}
+
+impl Ceilings {
+    /// F1, for a lookup that has locked its key here and found nothing.
+    pub fn raise(&self, Lookup { index, key, access, .. }: &Lookup) {
+        if *access == Access::EXCLUSIVE
+            && let Some(ceiling) = self.0.lock().get_mut(index).filter(|it| it.key[..] < key[..])
+        {
+            ceiling.key = key.to_vec();
+        }
+    }
+
+    pub fn note(&self, lookup: &Lookup, answer: &Answer) {
+        if matches!(answer, Answer::Row(None)) {
+            self.raise(lookup);
+        }
+    }
+
+    fn admit(&self, lookup: &Lookup, origins: &[Origin], version: LayoutVersion) -> bool {
+        origins.contains(&Origin::Chance)
+            || self.0.lock().get(&lookup.index).is_some_and(|it| {
+                it.is_surveyed
+                    && it.version == version
+                    && origins.contains(&Origin::Sequence(it.streak))
+                    && it.key[..] < lookup.key[..]
+            })
+    }
+
+    /// Says whether a survey is due. Ceilings are raised from now on, and used once it is done.
+    fn open(&self, index: IndexId, streak: Streak, version: LayoutVersion, now: Moment) -> bool {
+        let mut ceilings = self.0.lock();
+        let is_due = ceilings.get(&index).is_none_or(|it| {
+            now - it.since >= SURVEY_PAUSE
+                || it.is_surveyed && now > it.since && (it.streak, it.version) != (streak, version)
+        });
+        if is_due {
+            let key = Vec::new();
+            ceilings
+                .insert(index, Ceiling { streak, version, key, since: now, is_surveyed: false });
+        }
+        is_due
+    }
+
+    fn close(&self, survey: &Survey, since: Moment, last: Vec<u8>) {
+        let is_ours = |it: &&mut Ceiling| (it.streak, it.since) == (survey.streak, since);
+        if let Some(ceiling) = self.0.lock().get_mut(&survey.index).filter(is_ours) {
+            (ceiling.key, ceiling.is_surveyed) = (last.max(ceiling.key.clone()), true);
+        }
+    }
+}
+
+impl Site {
+    /// F3, at one partition.
+    pub async fn answer_survey(&self, survey: Survey) -> kv::Result<Vec<u8>> {
+        let is_rival =
+            |index: &IndexId, it: &Ceiling| *index == survey.index && it.streak != survey.streak;
+        self.ceilings.0.lock().retain(|index, it| !is_rival(index, it));
+        let (mut transaction, mut last) = (self.leader.begin(None)?, Vec::new());
+        let integers =
+            KeyRange { start: Vec::new(), end: KeyRange::prefixed(&key_of(i64::MAX)).end };
+        for index in survey.under.into_iter().chain([survey.index]) {
+            last = last.max(transaction.last_key(index, integers.clone()).await?);
+        }
+        transaction.confirm().await.map(|()| last)
+    }
+}
+
+impl Party {
+    /// Whether the key is known to be absent, and is locked, with no partition asked but the anchor.
+    pub async fn claim_fresh(&mut self, lookup: &Lookup, vouchers: &Vouchers) -> kv::Result<bool> {
+        let Some(origins) = vouchers.0.get(&lookup.key[..]) else { return Ok(false) };
+        let (site, version) = (self.terms.site.clone(), self.layout.version);
+        let admitted = || site.ceilings.admit(lookup, origins, version);
+        if let (Origin::Sequence(streak), Access::EXCLUSIVE) = (origins[0], lookup.access)
+            && !admitted()
+        {
+            // Without a ceiling the key is claimed the slow way, which meets the same trouble.
+            Box::pin(self.survey(lookup.index, streak)).await.ok();
+        }
+        if !admitted() {
+            return Ok(false);
+        }
+        let found = self.call(self.anchor(), Op::GetFresh(lookup.clone())).await?.into_row();
+        Ok(found.is_none() && admitted())
+    }
+
+    async fn survey(&mut self, index: IndexId, streak: Streak) -> kv::Result<()> {
+        let (site, coordinator) = (&self.terms.site, &self.terms.coordinator);
+        let (Layout { version, scheme, .. }, now) = (&*self.layout, coordinator.env.now());
+        if !site.ceilings.open(index, streak, *version, now) {
+            return Ok(());
+        }
+        let survey = || Survey { index, under: scheme.under(index).collect(), streak };
+        let (request, mut last) = (Request::Survey(survey()), Vec::new());
+        for _ in 0..2 {
+            let asks = scheme.partitions.iter().map(|&it| coordinator.ask::<Vec<u8>>(it, &request));
+            last = try_join_all(asks).await?.into_iter().fold(last, Vec::max);
+        }
+        site.ceilings.close(&survey(), now, last);
+        Ok(())
+    }
+}

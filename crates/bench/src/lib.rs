@@ -11,6 +11,7 @@
 pub mod chaos;
 pub mod commits;
 pub mod compare;
+pub mod cuts;
 pub mod database;
 pub mod driver;
 pub mod failover;

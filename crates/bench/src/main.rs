@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    chaos, commits, compare, failover, fleet, moves, pgbench, race, tenants, tpcc,
+    chaos, commits, compare, cuts, failover, fleet, moves, pgbench, race, tenants, tpcc,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -35,6 +35,8 @@ enum Command {
     /// Larkspur at any scale: many tenants at once in an open loop, each held against the limit.
     #[command(subcommand)]
     Fleet(Box<fleet::Options>),
+    /// Workloads with known best cuts, and how close a learned layout comes to them.
+    Cuts(cuts::Options),
     /// Kill a local cluster's leader under load, and then all its nodes.
     Failover(failover::Options),
     /// Split, cut again, move and merge a tenant that is under a steady load.
@@ -74,6 +76,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Commits(options) => format.publish(&commits::run(options).await?),
         Command::Compare(options) => format.publish(&compare::run(*options).await?),
         Command::Outage(options) => format.publish(&outage::run(options).await?),
+        Command::Cuts(options) => format.publish(&cuts::run(options).await?),
         Command::Failover(options) => format.publish(&failover::run(options).await?),
     }
 }

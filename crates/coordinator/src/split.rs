@@ -680,7 +680,7 @@ impl Transaction for SplitTransaction {
         self.read(scan, None).await
     }
 
-    fn vouch_for(&mut self, key: &[u8]) {
+    fn declare_random(&mut self, key: &[u8]) {
         self.router.vouchers.add(key.to_vec(), Origin::Chance);
     }
 

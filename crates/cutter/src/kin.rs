@@ -62,6 +62,7 @@ impl Kin {
                     kin.declare(own, parents);
                     bond = kin.declare(parents, own);
                 }
+                kin.children[link.parent].retain(|known| (known.0, &known.1) != (child, link));
                 kin.children[link.parent].push((child, link.clone(), bond));
             }
         }

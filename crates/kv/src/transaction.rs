@@ -51,7 +51,7 @@ pub trait Transaction: Send {
 
     /// Says that a key was made of random bits a moment ago, and that nobody has been told of it.
     /// So whichever index it is about to go into, it is not there yet.
-    fn vouch_for(&mut self, _key: &[u8]) {}
+    fn declare_random(&mut self, _key: &[u8]) {}
 
     /// Locks a key without reading it. Returns false only under [`Wait::No`].
     async fn lock(

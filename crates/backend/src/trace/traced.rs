@@ -150,9 +150,9 @@ impl Transaction for Traced {
         Ok(rows)
     }
 
-    fn vouch_for(&mut self, key: &[u8]) {
+    fn declare_random(&mut self, key: &[u8]) {
         self.sample.iter_mut().for_each(|sample| sample.recording.make_up(key));
-        self.inner.kv().vouch_for(key);
+        self.inner.kv().declare_random(key);
     }
 
     fn spread(&mut self) -> Option<&mut dyn Spread> {

@@ -9,6 +9,7 @@
 //! the database against itself.
 
 mod consistency;
+mod disguise;
 mod input;
 mod layout;
 mod ledger;
@@ -27,6 +28,7 @@ use futures::future::try_join_all;
 use serde::Serialize;
 
 pub(crate) use self::consistency::check;
+pub(crate) use self::disguise::{Names, disguise};
 use self::ledger::Audit;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::population::load;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio_postgres::{Client, Statement};
 
-use super::DISTRICTS;
+use super::{DISTRICTS, Names};
 
 macro_rules! statements {
     ($($name:ident: $sql:literal,)*) => {
@@ -18,8 +18,8 @@ macro_rules! statements {
         }
 
         impl Statements {
-            pub async fn prepare(client: &Client) -> Result<Statements> {
-                let prepare = async |sql: String| client.prepare(&sql).await.context(sql);
+            pub async fn prepare(client: &Client, names: Names) -> Result<Statements> {
+                let prepare = async |sql: String| client.prepare(&names.spell(&sql)).await.context(sql);
                 Ok(Statements {
                     $($name: prepare($sql.to_owned()).await?,)*
                     take_stock: try_join_all((1..=DISTRICTS).map(take_stock).map(prepare)).await?,

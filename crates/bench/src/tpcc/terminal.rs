@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tokio_postgres::Client;
 
+use super::Names;
 use super::input::{Input, User};
 use super::ledger::Ledger;
 use super::statements::Statements;
@@ -37,6 +38,7 @@ pub struct Terminal {
     user: User,
     database: Database,
     isolation: Isolation,
+    names: Names,
     ledger: Arc<Ledger>,
     /// `None` after it was lost.
     connection: Option<Connection>,
@@ -48,8 +50,8 @@ struct Connection {
 }
 
 impl Connection {
-    async fn new(client: Client) -> Result<Connection> {
-        Ok(Connection { sql: Statements::prepare(&client).await?, client })
+    async fn new(client: Client, names: Names) -> Result<Connection> {
+        Ok(Connection { sql: Statements::prepare(&client, names).await?, client })
     }
 }
 
@@ -61,9 +63,19 @@ impl Terminal {
         isolation: Isolation,
         ledger: Arc<Ledger>,
     ) -> Result<Terminal> {
-        let connection = Some(Connection::new(database.connect().await?).await?);
+        Terminal::open_with(database, number, seed, (isolation, Names::Specified), ledger).await
+    }
+
+    pub async fn open_with(
+        database: &Database,
+        number: u32,
+        seed: u64,
+        (isolation, names): (Isolation, Names),
+        ledger: Arc<Ledger>,
+    ) -> Result<Terminal> {
+        let connection = Some(Connection::new(database.connect().await?, names).await?);
         let user = User::new(seed, number, ledger.warehouses(), ledger.scale);
-        Ok(Terminal { user, database: database.clone(), isolation, ledger, connection })
+        Ok(Terminal { user, database: database.clone(), isolation, names, ledger, connection })
     }
 
     /// After an error the transaction is certainly not applied, though it may still be open.
@@ -72,7 +84,7 @@ impl Terminal {
             Some(connection) => connection,
             lost => {
                 let client = self.database.connect_within(RECONNECT_PATIENCE).await?;
-                lost.insert(Connection::new(client).await?)
+                lost.insert(Connection::new(client, self.names).await?)
             }
         };
         let access = match input {

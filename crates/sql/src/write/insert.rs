@@ -169,7 +169,7 @@ impl Insert {
             {
                 let mut random = Vec::new();
                 key::encode(&value, Order::ASCENDING, &mut random);
-                context.kv.vouch_for(&random);
+                context.kv.declare_random(&random);
             }
             frame[self.target.slot(position)] = value;
         }

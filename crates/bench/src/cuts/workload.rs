@@ -1,0 +1,115 @@
+//! The workloads, behind one face.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use futures::future::try_join_all;
+
+use super::app::Running;
+use super::bank::Bank;
+use super::tracker::Tracker;
+use crate::database::Database;
+use crate::driver::{self, Figures, Load};
+use crate::process::Processes;
+use crate::tpcc::{self, Isolation, Ledger, Names, Scale, Terminal};
+
+const LOADERS: usize = 8;
+/// Of TPC-C's transactions: 45% are orders, 9.5% of them remote, and 43% payments, 15% of them.
+const TPCC_REMOTE_SHARE: f64 = 0.107;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    /// A quarter of the warehouses have twice as many terminals as the rest
+    Tpcc,
+    /// The same with meaningless names of columns, and no foreign keys
+    TpccDisguised,
+    /// An issue tracker as an ORM writes it
+    Orm,
+    /// Transfers within circles of accounts, which nothing in the rows reveals. They can drift
+    Circles,
+    /// Transfers between any two accounts, for which there is no good cut
+    Strangers,
+}
+
+pub enum Workload {
+    /// With the SQL that takes off its disguise, if it has one.
+    Tpcc(Box<Database>, Arc<Ledger>, Option<String>),
+    Tracker(Arc<Running<Tracker>>),
+    Bank(Arc<Running<Bank>>),
+}
+
+impl Workload {
+    pub async fn load(
+        kind: Kind,
+        at: Database,
+        (groups, scale): (Option<u32>, Scale),
+        seed: u64,
+    ) -> Result<Workload> {
+        let groups = |usual| groups.unwrap_or(usual) as usize;
+        Ok(match kind {
+            Kind::Tpcc | Kind::TpccDisguised => {
+                tpcc::load(&at, groups(16) as i32, scale, LOADERS).await?;
+                let ledger = Arc::new(Ledger::open(&at).await?);
+                let undo = if kind == Kind::Tpcc { None } else { Some(tpcc::disguise(&at).await?) };
+                Workload::Tpcc(at.into(), ledger, undo)
+            }
+            Kind::Orm => {
+                Workload::Tracker(Running::load(at, Tracker::new(groups(500), seed)).await?)
+            }
+            Kind::Circles | Kind::Strangers => {
+                let bank = Bank::new(groups(200), kind == Kind::Circles, seed);
+                Workload::Bank(Running::load(at, bank).await?)
+            }
+        })
+    }
+
+    /// The share of transactions that join two groups. The best cut keeps each group whole, and so
+    /// leaves that share crossing, less the one in K whose groups happen to be together.
+    pub fn share_between_groups(&self) -> f64 {
+        match self {
+            Workload::Tpcc(..) => TPCC_REMOTE_SHARE,
+            Workload::Tracker(_) => Tracker::SHARE_BETWEEN_GROUPS,
+            Workload::Bank(bank) => bank.app.share_between_groups,
+        }
+    }
+
+    pub fn drift(&self, percent: u64, seed: u64) -> Result<()> {
+        let Workload::Bank(bank) = self else { bail!("only circles can drift") };
+        bank.app.regroup(percent, seed);
+        Ok(())
+    }
+
+    pub async fn drive(&self, load: Load, servers: &Processes) -> Result<Figures> {
+        match self {
+            Workload::Tpcc(database, ledger, undo) => {
+                let names = if undo.is_some() { Names::Meaningless } else { Names::Specified };
+                let terminals = skewed_terminals(ledger.warehouses() as u32).map(|number| {
+                    let manner = (Isolation::Serializable, names);
+                    Terminal::open_with(database, number, load.seed, manner, ledger.clone())
+                });
+                let terminals = try_join_all(terminals.take(load.clients as usize)).await?;
+                driver::drive(terminals, load, servers).await
+            }
+            Workload::Tracker(tracker) => tracker.drive(load, servers).await,
+            Workload::Bank(bank) => bank.drive(load, servers).await,
+        }
+    }
+
+    /// A sentence for each thing that is wrong with the database.
+    pub async fn audit(&self) -> Result<Vec<String>> {
+        match self {
+            Workload::Tpcc(database, ledger, undo) => {
+                database.connect().await?.batch_execute(undo.as_deref().unwrap_or("")).await?;
+                let mut wrong = tpcc::check(database).await?;
+                ledger.audit(database, &mut wrong).await.map(|_| wrong)
+            }
+            Workload::Tracker(tracker) => tracker.audit().await,
+            Workload::Bank(bank) => bank.audit().await,
+        }
+    }
+}
+
+/// A terminal's number decides its warehouse. Every other round is for a quarter of them alone.
+fn skewed_terminals(warehouses: u32) -> impl Iterator<Item = u32> {
+    (0..).filter(move |it| (it / warehouses).is_multiple_of(2) || it % warehouses < warehouses / 4)
+}

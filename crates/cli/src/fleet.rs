@@ -3,8 +3,8 @@
 use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
-    Autopilot, DatabaseProfile, Decision, FleetStatus, Forgotten, NodeName, NodeStatus,
-    PartitionProfile, SwitchAutopilot,
+    Autopilot, DatabaseProfile, Decision, FleetPlan, FleetStatus, Forgotten, NodeName, NodePlan,
+    NodeStatus, PartitionProfile, PlannedMove, SwitchAutopilot,
 };
 use serde_json::json;
 use ureq::http::Method;
@@ -34,6 +34,8 @@ pub enum Command {
     Forget { node: String },
     /// Switch splitting and packing by measured load on or off, or show its latest decisions
     Autopilot { switch: Option<Switch> },
+    /// Show what the autopilot would move next, and why, without moving anything
+    Plan,
     /// Show what a database has been measured to use
     Profile { name: String },
 }
@@ -68,6 +70,7 @@ impl Command {
                 let now: Autopilot = client.call(Method::PUT, &["fleet", "autopilot"], &order)?;
                 Ok(describe_autopilot(&Autopilot { decisions: Vec::new(), ..now }))
             }
+            Command::Plan => Ok(describe_plan(&client.get(&["fleet", "plan"])?)),
             Command::Profile { name } => {
                 Ok(describe_profile(&client.get(&["databases", &name, "profile"])?))
             }
@@ -159,4 +162,47 @@ fn describe_profile(profile: &DatabaseProfile) -> Output {
         "STORED",
     ];
     Output::new(profile, table(headings, rows))
+}
+
+fn describe_plan(plan: &FleetPlan) -> Output {
+    const MOVES_SHOWN_MAX: usize = 20;
+    let node_row = |node: &NodePlan| {
+        let change = |now: f32, then: f32| format!("{:.0}% > {:.0}%", now * 100.0, then * 100.0);
+        let (now, then) = (node.fullness, node.planned_fullness);
+        [
+            node.node.clone(),
+            format!("{} > {}", node.replicas, node.planned_replicas),
+            change(now.cpu, then.cpu),
+            change(now.disk_writes, then.disk_writes),
+            change(now.cache, then.cache),
+            change(now.storage, then.storage),
+            size(node.log_bytes_per_second as u64),
+            or_dash(node.knee_bytes_per_second.map(|knee| size(knee as u64))),
+        ]
+    };
+    let move_row = |it: &PlannedMove| {
+        let database = it.database.as_deref().unwrap_or("(the directory)").to_owned();
+        let (from, to) = (list(&it.from), list(&it.to));
+        [database, it.partition.to_string(), from, to, size(it.bytes), it.reason.clone()]
+    };
+    let FleetPlan { nodes_in_use, nodes_planned, nodes_at_least, moves_planned, .. } = plan;
+    let headings = ["NODE", "REPLICAS", "CPU", "DISK WRITES", "CACHE", "SPACE", "LOG/S", "KNEE"];
+    let mut parts = vec![
+        format!(
+            "{nodes_in_use} nodes are in use. After {moves_planned} moves {nodes_planned} would be; \
+             no plan does with fewer than {nodes_at_least}."
+        ),
+        table(headings, plan.nodes.iter().map(node_row)),
+    ];
+    parts.extend((!plan.reasons.is_empty()).then(|| plan.reasons.join("\n")));
+    if !plan.moves.is_empty() {
+        let headings = ["DATABASE", "PARTITION", "FROM", "TO", "COPIES", "IN ORDER TO"];
+        parts.push(table(headings, plan.moves.iter().take(MOVES_SHOWN_MAX).map(move_row)));
+        if !plan.autopilot {
+            parts.push("The autopilot is off, so none of this will be done.".into());
+        } else if plan.calm_in_seconds > 0 {
+            parts.push(format!("No node will be emptied for {} s yet.", plan.calm_in_seconds));
+        }
+    }
+    Output::new(plan, parts.join("\n\n"))
 }

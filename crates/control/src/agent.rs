@@ -101,7 +101,7 @@ impl Service for Agent {
             Ok(Request::Found) => reply(self.found().await),
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
-            Ok(Request::Readings) => reply(Ok(self.readings())),
+            Ok(Request::Readings) => reply(Ok(self.readings().await)),
             Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
         }
     }

@@ -4,7 +4,7 @@ use std::fmt;
 
 pub use rookery_cutter::{Crossing, Figures, Rival, TableNote};
 pub use rookery_layout::Declaration;
-pub use rookery_packer::Load;
+pub use rookery_packer::{Capacity, Load};
 use serde::{Deserialize, Serialize};
 
 /// The header that makes a repeated `POST /v1/databases` return the database that it first made.
@@ -173,6 +173,60 @@ pub struct PartitionProfile {
     pub now: Load,
     /// Over the last day.
     pub peak: Load,
+}
+
+/// What the autopilot would do next.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FleetPlan {
+    pub autopilot: bool,
+    /// Until then it relieves nodes, and empties none.
+    pub calm_in_seconds: u64,
+    pub nodes_in_use: usize,
+    pub nodes_planned: usize,
+    /// No placement fits on fewer.
+    pub nodes_at_least: usize,
+    /// How many different sets of nodes would hold a partition.
+    pub copysets: usize,
+    pub reasons: Vec<String>,
+    pub nodes: Vec<NodePlan>,
+    pub moves_planned: usize,
+    /// The first of them.
+    pub moves: Vec<PlannedMove>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodePlan {
+    pub node: String,
+    pub replicas: usize,
+    pub planned_replicas: usize,
+    pub fullness: Fullness,
+    pub planned_fullness: Fullness,
+    pub log_bytes_per_second: f32,
+    /// How much log it is expected to take within the limit.
+    pub knee_bytes_per_second: Option<f64>,
+    /// `None` while it is down, being drained, or yet to be measured.
+    pub capacity: Option<Capacity>,
+}
+
+/// In the worst time slot and after the worst failure. At one, the node is relieved.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fullness {
+    pub cpu: f32,
+    pub disk_writes: f32,
+    pub cache: f32,
+    pub storage: f32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlannedMove {
+    /// `None` for the directory.
+    pub database: Option<String>,
+    pub partition: u64,
+    /// The leader comes first.
+    pub from: Vec<String>,
+    pub to: Vec<String>,
+    pub bytes: u64,
+    pub reason: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ pub fn router(control: Arc<Control>) -> Router {
         .route("/v1/databases/{name}/profile", get(profile))
         .route("/v1/node", get(node_status))
         .route("/v1/fleet", get(fleet_status))
+        .route("/v1/fleet/plan", get(fleet_plan))
         .route("/v1/fleet/autopilot", get(autopilot).put(switch_autopilot))
         .route("/v1/fleet/{node}/drain", post(drain).delete(undrain))
         .route("/v1/fleet/{node}/forget", post(forget))
@@ -108,6 +109,10 @@ async fn node_status(State(control): Shared) -> Response {
 
 async fn fleet_status(State(control): Shared) -> Response {
     json(Ok(control.fleet_status().await))
+}
+
+async fn fleet_plan(State(control): Shared) -> Response {
+    json(control.fleet_plan().await)
 }
 
 async fn autopilot(State(control): Shared) -> Response {

@@ -8,7 +8,8 @@
 //! [`Control`] offers the calls of customers and operators on any node, and [`http`] is a thin
 //! layer over it. Everything else uses only `Env`, `Network` and `Cluster` (R7).
 //!
-//! Left out: load is counted in replicas, not measured, and nothing splits or moves unasked.
+//! The directory's leader also runs the autopilot, which moves tenants by what each node's
+//! `machine` reports them to use.
 
 mod agent;
 pub mod api;

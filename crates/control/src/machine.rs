@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
+use rookery_packer::Capacity;
 use rookery_runtime::Moment;
 use rookery_transaction::{Tally, Usage};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ pub trait Machine: Send + Sync + 'static {
 
     /// How much more its disk can hold. It may block.
     fn room_bytes(&self) -> u64;
+
+    /// As it is known by now, if it is. It may block briefly.
+    fn capacity(&self) -> Option<Capacity>;
 }
 
 /// Whatever has changed since the node was last asked. If it is lost, profiles have a gap.
@@ -23,6 +27,7 @@ pub trait Machine: Send + Sync + 'static {
 pub struct Readings {
     pub elapsed: Duration,
     pub cpu_time: Duration,
+    pub capacity: Option<Capacity>,
     pub partitions: Vec<Reading>,
 }
 
@@ -44,7 +49,9 @@ pub struct LastReading {
 }
 
 impl Agent {
-    pub fn readings(&self) -> Readings {
+    pub async fn readings(&self) -> Readings {
+        let machine = self.machine.clone();
+        let capacity = self.cluster.env().offload(move || machine.capacity()).await;
         let now = LastReading { at: self.cluster.env().now(), cpu_time: self.machine.cpu_time() };
         let last = std::mem::replace(&mut *self.last_reading.lock(), now);
         let partitions = self.cluster.leaders().into_iter().filter_map(|leader| {
@@ -60,6 +67,7 @@ impl Agent {
         Readings {
             elapsed: now.at - last.at,
             cpu_time: now.cpu_time.saturating_sub(last.cpu_time),
+            capacity,
             partitions: partitions.collect(),
         }
     }

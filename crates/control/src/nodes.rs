@@ -6,7 +6,9 @@ use std::time::Duration;
 use rookery_runtime::{NodeId, NodeInfo};
 
 use crate::agent::{Report, Request};
-use crate::api::{Autopilot, DatabaseProfile, FleetStatus, Forgotten, NodeName, NodeStatus};
+use crate::api::{
+    Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeName, NodeStatus,
+};
 use crate::databases::CHANGE_PATIENCE;
 use crate::{Control, Error, Result, directory};
 
@@ -47,6 +49,10 @@ impl Control {
     /// Switches the autopilot, if `on` is given. Moves that it has begun are finished either way.
     pub async fn autopilot(&self, on: Option<bool>) -> Result<Autopilot> {
         directory::ask(&self.cluster, &directory::Request::Autopilot { on }, CHANGE_PATIENCE).await
+    }
+
+    pub async fn fleet_plan(&self) -> Result<FleetPlan> {
+        directory::ask(&self.cluster, &directory::Request::Plan, CHANGE_PATIENCE).await
     }
 
     pub async fn profile(&self, name: &str) -> Result<DatabaseProfile> {

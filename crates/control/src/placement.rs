@@ -1,6 +1,6 @@
 //! Which nodes should hold a partition's replicas. Pure functions of a picture of the fleet.
 //!
-//! Zones come first, then being alive, then load. A zone that is down still gets its replica of a
+//! Zones come first, then being alive, then having room, then holding few replicas. A zone that is down still gets its replica of a
 //! new tenant, and catches up later: two replicas in one zone would stay a risk for good.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,10 @@ pub struct Node {
     /// Another disk now goes by this one's name.
     pub superseded: bool,
     pub load: usize,
+    /// It is measured to have no room.
+    pub is_full: bool,
+    /// The autopilot keeps it empty.
+    pub is_spare: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,13 +80,32 @@ impl Fleet {
         let nodes = members.into_iter().map(|member| {
             let (id, superseded) =
                 (member.info.id, claim(&member) < best_claims[&member.info.name]);
-            (id, Node { member, health: health(id), superseded, load: load(id) })
+            (
+                id,
+                Node {
+                    member,
+                    health: health(id),
+                    superseded,
+                    load: load(id),
+                    is_full: false,
+                    is_spare: false,
+                },
+            )
         });
         Fleet { nodes: nodes.collect() }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.nodes.values()
+    }
+
+    pub fn nodes_mut(&mut self) -> impl Iterator<Item = &mut Node> {
+        self.nodes.values_mut()
+    }
+
+    /// Makes spare nodes the last resort. Otherwise they are the first, since they hold least.
+    pub fn shun_spares(&mut self) {
+        self.nodes_mut().filter(|node| node.is_spare).for_each(|node| node.load += usize::MAX / 2);
     }
 
     pub fn named(&self, name: &str) -> Result<&Node> {
@@ -210,7 +233,9 @@ impl Fleet {
         let machines: BTreeSet<&str> = self.known(voters).map(Node::name).collect();
         self.nodes()
             .filter(|node| node.is_open() && !machines.contains(node.name()) && qualifies(node))
-            .min_by_key(|node| (self.crowding(node, voters), !node.is_alive(), node.load))
+            .min_by_key(|node| {
+                (self.crowding(node, voters), !node.is_alive(), node.is_full, node.load)
+            })
             .map(Node::id)
     }
 
@@ -226,7 +251,9 @@ impl Fleet {
             let node = self.nodes.get(&id);
             let same_machine = node.map(Node::name) == kept.map(Node::name);
             let crowding = node.map_or(0, |node| self.crowding(node, &without(voters, id)));
-            (same_machine, crowding, !self.is_alive(id), self.is_leaving(id), Some(id) == preferred)
+            let is_leaving =
+                self.is_leaving(id) || node.is_some_and(|node| node.is_spare && kept.is_none());
+            (same_machine, crowding, !self.is_alive(id), is_leaving, Some(id) == preferred)
         })
     }
 

@@ -1,20 +1,74 @@
 //! The [`Machine`] of a server.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rookery_control::Machine;
+use rookery_packer::{Capacity, DiskLearner};
+use rookery_storage::{DiskActivity, DiskGauge, DiskProbe};
 use rustix::time::{ClockId, clock_gettime};
 
+/// The pause before each probe of the disk. One alone might fall in a busy moment.
+const PROBE_PAUSES: [Duration; 3] =
+    [Duration::from_millis(300), Duration::from_secs(2), Duration::from_secs(6)];
+
 pub struct RealMachine {
-    pub data_dir: PathBuf,
+    cores: usize,
+    cache_bytes: u64,
+    data_dir: PathBuf,
     /// Of a simulated disk, which holds the data directory and nothing else.
-    pub disk_bytes: Option<u64>,
+    disk_bytes: Option<u64>,
+    gauge: DiskGauge,
+    learner: Mutex<(DiskLearner, Instant)>,
+}
+
+impl RealMachine {
+    pub fn start(
+        cores: usize,
+        cache_bytes: u64,
+        data_dir: PathBuf,
+        disk_bytes: Option<u64>,
+        gauge: DiskGauge,
+    ) -> Arc<RealMachine> {
+        let learner = Mutex::new((DiskLearner::default(), Instant::now()));
+        let machine =
+            Arc::new(RealMachine { cores, cache_bytes, data_dir, disk_bytes, gauge, learner });
+        let prober = machine.clone();
+        tokio::task::spawn_blocking(move || prober.probe_disk());
+        machine
+    }
+
+    fn probe_disk(&self) {
+        for pause in PROBE_PAUSES {
+            std::thread::sleep(pause);
+            match self.gauge.probe() {
+                Ok(DiskProbe { bytes_per_second, busy_flush }) => {
+                    self.learner.lock().0.probe(bytes_per_second, busy_flush.as_secs_f64());
+                }
+                Err(error) => tracing::warn!("cannot probe the disk: {error}"),
+            }
+        }
+    }
 }
 
 impl Machine for RealMachine {
     fn cpu_time(&self) -> Duration {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    }
+
+    fn capacity(&self) -> Option<Capacity> {
+        let (learner, since) = &mut *self.learner.lock();
+        let DiskActivity { flush_seconds, log_bytes, all_bytes } = self.gauge.take_activity();
+        let seconds = std::mem::replace(since, Instant::now()).elapsed().as_secs_f64();
+        learner.observe(seconds, &flush_seconds, log_bytes, all_bytes);
+        Some(Capacity {
+            cores: self.cores as f32,
+            cache_bytes: self.cache_bytes,
+            free_bytes: self.room_bytes(),
+            disk: learner.model()?,
+        })
     }
 
     fn room_bytes(&self) -> u64 {

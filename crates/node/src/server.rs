@@ -72,8 +72,11 @@ impl Server {
         let own = Doors { sql, api: Port::claim("API", config.api_listen)? };
         let given_tls = config.certificate.as_ref().map(certificate::given).transpose()?;
         let credentials = Credentials::derive(&config.secret)?;
-        let Opened { node: id, newborn, storage: Storage { log, store, scrubber } } =
-            open(&directory, &config, &credentials, cores)?;
+        let Opened {
+            node: id,
+            newborn,
+            storage: Storage { log, store, scrubber, gauge, cache_bytes },
+        } = open(&directory, &config, &credentials, cores)?;
         let (host, _) = port::split(&config.advertise);
         let tls = given_tls.map_or_else(|| certificate::self_signed(&directory, host), Ok)?;
 
@@ -94,17 +97,11 @@ impl Server {
             Some(shared) => shared.sql.to_string(),
             None => port::complete(host, sql.port()),
         });
+        let machine =
+            RealMachine::start(cores, cache_bytes, config.data_dir, config.disk.size_bytes, gauge);
         let asked = network.clone();
         let absent_seeds = Box::new(move || asked.absent_seeds());
-        let settings = Settings {
-            secret: config.secret,
-            public_address,
-            absent_seeds,
-            machine: Arc::new(RealMachine {
-                data_dir: config.data_dir,
-                disk_bytes: config.disk.size_bytes,
-            }),
-        };
+        let settings = Settings { secret: config.secret, public_address, absent_seeds, machine };
         let parts = Parts {
             cutter: crate::cutter::in_child,
             env,

@@ -1,7 +1,167 @@
-//! What partitions use, and which nodes should hold them.
+//! Which nodes should hold which partitions: the fewest on which every time slot fits, also after
+//! any one of them fails.
 //!
-//! Everything here is a pure function of measurements. It knows nothing of the cluster.
+//! A `profile` is what a partition has used over time, and its `demand` what that asks of a leader
+//! and of a follower. Each node has a capacity, in which the `disk` counts by what it has been seen
+//! to do. [`plan`] starts from the present placement and changes as little as it must (`search`).
+//!
+//! Everything here is a pure function of measurements, and knows nothing of the cluster.
+//!
+//! Left out: the loss of a node is planned for as its leaders' work passing to their heirs. Its
+//! replicas are rebuilt later, on whatever nodes then have room.
 
+mod bin;
+mod board;
+mod demand;
+mod disk;
 mod profile;
+mod search;
 
+use std::collections::BTreeMap;
+
+use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::NodeId;
+
+use board::Board;
+pub use demand::{Amounts, Capacity, Demand, Resource};
+pub use disk::{DiskLearner, DiskModel};
 pub use profile::{Load, Profile, RECENT_SLOTS, SLOTS, Second};
+pub use search::FILL;
+
+pub struct Fleet {
+    pub nodes: Vec<Node>,
+    pub partitions: Vec<Partition>,
+    /// Enough has been seen, and for long enough, to move things that need not be moved.
+    pub is_calm: bool,
+}
+
+pub struct Node {
+    pub id: NodeId,
+    pub zone: Option<String>,
+    /// `None` for a node that must be neither given anything nor counted on.
+    pub capacity: Option<Capacity>,
+    /// An earlier plan set out to empty it.
+    pub is_spare: bool,
+}
+
+pub struct Partition {
+    pub id: PartitionId,
+    pub tenant: TenantId,
+    /// The leader, then the one that is asked to lead if it fails.
+    pub voters: Vec<NodeId>,
+    pub demand: Demand,
+    pub is_fixed: bool,
+    /// Many of its transactions also use another partition of the tenant.
+    pub shares_transactions: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Those that copy nothing come first.
+    pub moves: Vec<Move>,
+    /// In the order of the fleet's.
+    pub nodes: Vec<Outlook>,
+    /// No placement fits on fewer nodes.
+    pub nodes_at_least: usize,
+    /// How many different sets of nodes hold a partition, after the moves.
+    pub copysets: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Move {
+    /// Its index among the fleet's.
+    pub partition: usize,
+    /// In the same order as [`Partition::voters`].
+    pub voters: Vec<NodeId>,
+    /// How many replicas are made.
+    pub copies: usize,
+    pub reason: Reason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reason {
+    /// The node is at `share` of its ceiling.
+    Relieve {
+        node: NodeId,
+        resource: Resource,
+        share: f32,
+    },
+    Empty(NodeId),
+    /// The node leads partitions that it shares transactions with.
+    Gather(NodeId),
+}
+
+/// One node before and after the moves. Fullness is one at the node's ceilings.
+#[derive(Clone, Debug)]
+pub struct Outlook {
+    pub in_use: Amounts,
+    /// Without the bursts.
+    pub lasting_use: Amounts,
+    pub fullness: Amounts,
+    pub planned_fullness: Amounts,
+    pub replicas: usize,
+    pub planned_replicas: usize,
+    /// What it will still be past its ceiling of, for want of anywhere to move it.
+    pub shortage: Option<Resource>,
+}
+
+impl Fleet {
+    fn ceilings(&self) -> Vec<Option<Amounts>> {
+        let mut stored = BTreeMap::<NodeId, f64>::new();
+        for Partition { voters, demand, .. } in
+            self.partitions.iter().filter(|it| !it.demand.is_guess)
+        {
+            voters
+                .iter()
+                .for_each(|&it| *stored.entry(it).or_default() += demand.stored_bytes as f64);
+        }
+        let ceilings = |node: &Node| {
+            node.capacity.as_ref()?.ceilings(stored.get(&node.id).map_or(0.0, |&it| it as f32))
+        };
+        self.nodes.iter().map(ceilings).collect()
+    }
+}
+
+pub fn plan(fleet: &Fleet) -> Plan {
+    let mut board = Board::new(fleet);
+    let (seats, bins) = (board.seats.clone(), board.bins.clone());
+    // With a node away, the others' load is not what it will be.
+    let is_whole = (0..bins.len()).all(|node| board.is_open(node) || !board.is_in_use(node));
+    let is_pressed = board.relieve();
+    if fleet.is_calm && is_whole && (!is_pressed || board.reasons.is_empty()) {
+        board.consolidate();
+        board.gather();
+    }
+    let moves = board.reasons.iter().filter_map(|(&partition, &reason)| {
+        let (from, to) = seats[partition].zip(board.seats[partition]).filter(|it| it.0 != it.1)?;
+        let copies = to.iter().filter(|node| !from.contains(node)).count();
+        Some(Move { partition, voters: to.map(|it| fleet.nodes[it].id).to_vec(), copies, reason })
+    });
+    let mut moves: Vec<_> = moves.collect();
+    moves.sort_by_key(|it| (it.copies > 0, fleet.partitions[it.partition].demand.is_idle()));
+    let nodes = bins.iter().zip(&board.bins).map(|(before, after)| Outlook {
+        in_use: before.in_use(1),
+        lasting_use: before.in_use(RECENT_SLOTS),
+        fullness: before.fullness(),
+        planned_fullness: after.fullness(),
+        replicas: before.partitions.len(),
+        planned_replicas: after.partitions.len(),
+        shortage: Some(after.pressure().greatest()).filter(|it| it.1 > 1.0).map(|it| it.0),
+    });
+    let (nodes_at_least, copysets) = (nodes_at_least(fleet), board.copyset_count());
+    Plan { moves, nodes: nodes.collect(), nodes_at_least, copysets }
+}
+
+/// As if partitions could be cut anywhere, no node failed, and every node were as large as the
+/// largest, and filled as far as the packer fills them.
+fn nodes_at_least(fleet: &Fleet) -> usize {
+    let ceilings = fleet.ceilings().into_iter().flatten();
+    let mut all = bin::Bin::new(ceilings.reduce(|one, other| one.zip(other, f32::max)));
+    let replicas = fleet.partitions.iter().flat_map(|partition| {
+        let role = |seat| if seat == 0 { bin::Role::Leader } else { bin::Role::Follower };
+        (0..partition.voters.len()).map(move |seat| (&partition.demand, role(seat)))
+    });
+    replicas.enumerate().for_each(|(index, (demand, role))| all.add(index, demand, role));
+    let voters = fleet.partitions.iter().map(|partition| partition.voters.len()).max();
+    ((all.fullness().greatest().1 / FILL).ceil() as usize).max(voters.unwrap_or(0))
+}

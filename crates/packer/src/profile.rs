@@ -134,6 +134,14 @@ impl Periods {
 }
 
 impl Load {
+    /// Whether any one machine could have carried it.
+    pub(crate) fn is_plausible(&self) -> bool {
+        let cores = [self.leader_cores, self.replica_cores].map(|it| (it, 1e4));
+        let counts = [self.transactions, self.commits, self.rows_written].map(|it| (it, 1e9));
+        let mut amounts = cores.into_iter().chain(counts).chain([(self.log_bytes, 1e11)]);
+        amounts.all(|(amount, most)| (0.0..most).contains(&amount))
+    }
+
     pub fn max(self, other: Load) -> Load {
         self.zip(other, f32::max)
     }

@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 
+use crate::DiskActivity;
+
 /// A large write queues piece by piece, as in a real disk, so that small ones pass in between.
 const PIECE_BYTES: u64 = 256 << 10;
 const FSYNC_MAX: Duration = Duration::from_secs(60);
@@ -82,6 +84,7 @@ pub(crate) struct Disk {
     fsync: Duration,
     bytes: Option<Queue>,
     flushes: Option<Queue>,
+    pub activity: Mutex<DiskActivity>,
 }
 
 impl Disk {
@@ -90,11 +93,27 @@ impl Disk {
             fsync: spec.fsync,
             bytes: spec.mib.map(|mib| Queue::new(u64::from(mib.get()) << 20)),
             flushes: spec.iops.map(|iops| Queue::new(u64::from(iops.get()))),
+            activity: Mutex::default(),
         }
     }
 
     /// Runs `real_flush`, and returns once this disk too would have flushed `bytes`.
     pub fn flush<T>(&self, bytes: u64, real_flush: impl FnOnce() -> T) -> T {
+        let result = self.wait_for(bytes, real_flush);
+        self.activity.lock().all_bytes += bytes;
+        result
+    }
+
+    /// The same, for a flush that commits wait for.
+    pub fn flush_log<T>(&self, bytes: u64, real_flush: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let result = self.flush(bytes, real_flush);
+        self.activity.lock().note_log_flush(bytes, began.elapsed());
+        result
+    }
+
+    /// The same, for bytes that are no part of the node's work.
+    pub fn wait_for<T>(&self, bytes: u64, real_flush: impl FnOnce() -> T) -> T {
         if let Some(queue) = &self.bytes {
             for _ in 0..bytes / PIECE_BYTES {
                 sleep_until(queue.join(PIECE_BYTES).end);

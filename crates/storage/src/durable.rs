@@ -27,7 +27,7 @@ use self::log::{DurableLog, LogOptions};
 pub use self::scrub::Scrubber;
 use self::store::DurableStore;
 use crate::disk::Disk;
-use crate::{DiskSpec, Error, Log, Merge, Result, Store};
+use crate::{DiskGauge, DiskSpec, Error, Log, Merge, Result, Store};
 
 const LOG_FILE_BYTES: u64 = 32 << 20;
 /// The log grows to this before any of it is reclaimed. A restart reads all of it.
@@ -37,6 +37,8 @@ pub struct Storage {
     pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
     pub scrubber: Scrubber,
+    pub gauge: DiskGauge,
+    pub cache_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -92,10 +94,17 @@ impl Storage {
             total_bytes: LOG_BYTES,
             store_stamp: store.stamp(),
         };
-        let log = DurableLog::open(log_options, DefaultFileSystem, disk, progress)?;
+        let log = DurableLog::open(log_options, DefaultFileSystem, disk.clone(), progress)?;
+        let gauge = DiskGauge { disk, directory: directory.to_owned() };
         let store = Arc::new(store);
         let scrubber = Scrubber { store: store.clone(), reports: reports.into() };
-        Ok(Storage { log: Arc::new(log), store, scrubber })
+        Ok(Storage {
+            log: Arc::new(log),
+            store,
+            scrubber,
+            gauge,
+            cache_bytes: store::cache_bytes(&options),
+        })
     }
 }
 

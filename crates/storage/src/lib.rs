@@ -6,6 +6,7 @@
 
 mod disk;
 mod durable;
+mod gauge;
 mod log;
 mod memory;
 mod store;
@@ -14,6 +15,7 @@ mod tests;
 
 pub use disk::{DiskSpec, DiskSpecError};
 pub use durable::{Scrubber, Storage, StorageOptions};
+pub use gauge::{DiskActivity, DiskGauge, DiskProbe};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};
 pub use store::{Merge, Order, Reach, Snapshot, Store, StoreBatch, StoreWrite, Visit};

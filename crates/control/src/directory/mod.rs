@@ -36,7 +36,7 @@ use crate::credentials::Verifier;
 use crate::placement::Fleet;
 use crate::record::{Member, Provenance, Version};
 use crate::{Error, Result};
-use autopilot::Census;
+use autopilot::{Census, Packing};
 use feed::Feed;
 use steward::Steward;
 
@@ -71,6 +71,8 @@ pub enum Request {
     Autopilot { on: Option<bool> },
     /// `DatabaseProfile`
     Profile { name: String },
+    /// `FleetPlan`
+    Plan,
 }
 
 /// Asks the directory's leader, whoever that is or becomes within `patience`.
@@ -111,6 +113,7 @@ pub struct Directory {
     steward: Steward,
     /// Of the present term.
     census: Mutex<Census>,
+    packing: Mutex<Packing>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
     reserved: Mutex<BTreeMap<NodeId, usize>>,
 }
@@ -126,13 +129,14 @@ struct Service(Arc<Directory>);
 
 impl Directory {
     pub fn service(agent: Arc<Agent>, coordinator: Arc<Coordinator>) -> Arc<dyn LeaderService> {
-        let (feed, steward, census, reserved) = Default::default();
+        let (feed, steward, census, packing, reserved) = Default::default();
         Arc::new(Service(Arc::new(Directory {
             agent,
             coordinator,
             feed,
             steward,
             census,
+            packing,
             reserved,
         })))
     }
@@ -163,6 +167,7 @@ impl LeaderService for Service {
             Ok(Request::Provenance(id)) => reply(office.provenance(id).await),
             Ok(Request::Autopilot { on }) => reply(office.autopilot(on).await),
             Ok(Request::Profile { name }) => reply(office.profile(&name)),
+            Ok(Request::Plan) => reply(office.fleet_plan().await),
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),
@@ -191,6 +196,9 @@ impl Office {
         }
         self.leader.voters().into_iter().for_each(|node| *load.entry(node).or_default() += 1);
         let health = self.agent().health(self.directory.steward.lost());
-        Fleet::new(members, health, |node| load.get(&node).copied().unwrap_or_default())
+        let mut fleet =
+            Fleet::new(members, health, |node| load.get(&node).copied().unwrap_or_default());
+        self.weigh(&mut fleet, &Default::default());
+        fleet
     }
 }

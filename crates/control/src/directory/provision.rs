@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use rookery_layout::{PartitionId, Quota, TenantId};
+use rookery_packer::Demand;
 use rookery_runtime::NodeId;
 
 use super::Office;
@@ -36,8 +37,11 @@ impl Office {
             let is_ours = existing.verifier == verifier;
             return rows.conclude(is_ours.then_some(existing).ok_or_else(duplicate)).await;
         }
+        if let Err(refusal) = self.admit(None, quota) {
+            return rows.conclude(Err(refusal)).await;
+        }
         let members = rows.members(SHARED).await?;
-        let (home, reservation) = self.conceive(&mut rows, members).await?;
+        let (home, reservation) = self.conceive(&mut rows, members, Some(quota)).await?;
         self.found(&home).await?;
         let record = TenantRecord {
             name: name.into(),
@@ -54,14 +58,21 @@ impl Office {
         Ok(record)
     }
 
-    /// Chooses an id and nodes for a new partition.
+    /// Chooses an id and nodes for a new partition. A new tenant's goes by what it `declared`, among
+    /// the nodes in use. One that is split off goes where there is least.
     pub(super) async fn conceive(
         &self,
         rows: &mut Rows,
         members: Vec<Member>,
+        declared: Option<Quota>,
     ) -> Result<(PartitionRecord, Reservation)> {
         let id = rows.add_partition().await?;
-        let replicas = self.fleet(members).place(id)?;
+        let mut fleet = self.fleet(members);
+        if let Some(Quota { size_bytes, tps }) = declared {
+            self.weigh(&mut fleet, &Demand::expected(size_bytes, tps));
+            fleet.shun_spares();
+        }
+        let replicas = fleet.place(id)?;
         let reservation = Reservation::new(self.clone(), replicas.clone());
         Ok((PartitionRecord { id, replicas, moving: None, retired_at: None }, reservation))
     }
@@ -77,10 +88,14 @@ impl Office {
         let Some(mut record) = rows.tenant(name).await? else {
             return rows.conclude(Err(Error::no_database(name))).await;
         };
-        record.quota = Quota {
+        let quota = Quota {
             size_bytes: resize.size_bytes.unwrap_or(record.quota.size_bytes),
             tps: resize.tps.unwrap_or(record.quota.tps),
         };
+        if let Err(refusal) = self.admit(Some(record.quota), quota) {
+            return rows.conclude(Err(refusal)).await;
+        }
+        record.quota = quota;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         Ok(record)
     }

@@ -46,6 +46,8 @@ pub enum Single {
     Switch,
     /// `Vec<Decision>`, oldest first.
     Decisions,
+    /// `BTreeSet<NodeId>`: the nodes that the autopilot keeps empty.
+    Spare,
 }
 
 const PARTITION_IDS: SequenceId = SequenceId(1);

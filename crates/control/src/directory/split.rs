@@ -53,7 +53,7 @@ impl Office {
         let members = rows.members(SHARED).await?;
         let mut births = Vec::new();
         while scheme.partitions.len() < count {
-            let birth = self.conceive(&mut rows, members.clone()).await?;
+            let birth = self.conceive(&mut rows, members.clone(), None).await?;
             scheme.partitions.push(birth.0.id);
             births.push(birth);
         }

@@ -15,7 +15,6 @@ use rookery_transaction::Leader;
 use tokio::sync::{Notify, Semaphore};
 
 use super::Office;
-use super::autopilot::Census;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::placement::Fleet;
@@ -96,7 +95,7 @@ impl Office {
         let this_term = Arc::downgrade(&self.leader);
         let last_term = std::mem::replace(&mut *self.steward().term.lock(), this_term.clone());
         if !last_term.ptr_eq(&this_term) {
-            *self.directory.census.lock() = Census::default();
+            (*self.directory.census.lock(), *self.packing()) = Default::default();
             let office = self.clone();
             self.spawn_for_term(async move {
                 tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly());
@@ -164,8 +163,7 @@ impl Office {
         let mended = fleet.mend(&voters);
         let mut found_work = mended != voters;
         if found_work {
-            self.launch(Task::Move(PartitionId::DIRECTORY), self.clone().move_directory(mended))
-                .await;
+            self.launch_directory_move(mended).await;
         }
         let tenants = self.agent().mirror.tenants();
         let mut moves: Vec<_> = tenants
@@ -212,8 +210,10 @@ impl Office {
     }
 
     /// The directory needs no record of its own moves: its leader knows its voters.
-    async fn move_directory(self, voters: Vec<NodeId>) -> Result<()> {
-        self.reshape(PartitionId::DIRECTORY, &[], &Move { voters, lead: None }).await
+    pub(super) async fn launch_directory_move(&self, voters: Vec<NodeId>) {
+        let (office, to) = (self.clone(), Move { voters, lead: None });
+        let work = async move { office.reshape(PartitionId::DIRECTORY, &[], &to).await };
+        self.launch(Task::Move(PartitionId::DIRECTORY), work).await;
     }
 
     async fn move_partition(self, name: Arc<str>, id: PartitionId) -> Result<()> {

@@ -108,7 +108,11 @@ impl<F: FileSystem> Handle for File<F> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.disk.flush(self.unsynced_bytes.swap(0, Ordering::Relaxed), || self.real.sync())?;
+        let bytes = self.unsynced_bytes.swap(0, Ordering::Relaxed);
+        match self.id.holds_new_writes() {
+            true => self.disk.flush_log(bytes, || self.real.sync())?,
+            false => self.disk.flush(bytes, || self.real.sync())?,
+        }
         let synced = (self.id.number, self.written_to.load(Ordering::Relaxed));
         let extent = &mut self.extents.lock()[self.id.queue];
         (extent.last_file, extent.last_file_bytes) =

@@ -54,6 +54,10 @@ impl FileId {
         Some(FileId { queue, number: number.parse().ok()? })
     }
 
+    pub fn holds_new_writes(self) -> bool {
+        self.queue == 0
+    }
+
     pub fn name(self) -> String {
         format!("{:016}.{}", self.number, SUFFIXES[self.queue])
     }

@@ -131,11 +131,14 @@ impl DurableStore {
     }
 }
 
+pub fn cache_bytes(options: &StorageOptions) -> u64 {
+    options.memory_bytes / 100 * CACHE_PERCENT_OF_MEMORY
+}
+
 fn tuning(options: &StorageOptions) -> Result<Options> {
     let share = |percent| options.memory_bytes / 100 * percent;
     let mut table = BlockBasedOptions::default();
-    table
-        .set_block_cache(&Cache::new_hyper_clock_cache(share(CACHE_PERCENT_OF_MEMORY) as usize, 0));
+    table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes(options) as usize, 0));
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
     table.set_bloom_filter(10.0, false);

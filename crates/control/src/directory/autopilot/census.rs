@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
-use rookery_packer::{Load, Profile, Second};
+use rookery_packer::{Capacity, Load, Profile, Second};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::Usage;
 
@@ -41,6 +41,10 @@ pub struct Census {
     partitions: BTreeMap<PartitionId, Counted>,
     /// Every node has been asked for what happened up to here.
     now: Second,
+    /// What each node last said of itself.
+    capacities: BTreeMap<NodeId, Capacity>,
+    /// When any tenant last did anything.
+    stirred_at: Second,
     is_loaded: bool,
     unsaved: BTreeSet<PartitionId>,
     saved_at: Moment,
@@ -72,6 +76,15 @@ impl Census {
         self.partitions.get(&partition)?.leader
     }
 
+    pub fn capacity(&self, node: NodeId) -> Option<Capacity> {
+        self.capacities.get(&node).cloned()
+    }
+
+    /// Whether the latest slots of every profile are empty.
+    pub fn is_quiet(&self) -> bool {
+        self.now.0 - self.stirred_at.0 > PRESENT_SECONDS
+    }
+
     fn count(&mut self, now: Second, nodes: Vec<(NodeId, Readings)>) {
         (self.spent_seconds, self.timed_seconds) =
             (self.spent_seconds * MEMORY, self.timed_seconds * MEMORY);
@@ -83,8 +96,15 @@ impl Census {
         }
         let overhead = self.spent_seconds / self.timed_seconds.max(f64::EPSILON);
         let overhead = overhead.clamp(*OVERHEAD.start(), *OVERHEAD.end());
-        for (node, Readings { elapsed, partitions, .. }) in nodes {
-            for reading in partitions {
+        for (node, Readings { elapsed, capacity, partitions, .. }) in nodes {
+            match capacity {
+                Some(capacity) => self.capacities.insert(node, capacity),
+                None => self.capacities.remove(&node),
+            };
+            for reading in
+                partitions.into_iter().filter(|it| it.partition != PartitionId::DIRECTORY)
+            {
+                self.stirred_at = now;
                 self.unsaved.insert(reading.partition);
                 let counted = self.partitions.entry(reading.partition).or_default();
                 counted.leader = Some(node);
@@ -171,12 +191,15 @@ impl Office {
         let known: BTreeSet<_> =
             tenants.iter().flat_map(|record| &record.partitions).map(|it| it.id).collect();
         let changed: Vec<_> = {
-            let Census { partitions, unsaved, now, .. } = &mut *self.directory.census.lock();
+            let members = self.agent().roster();
+            let Census { partitions, capacities, unsaved, now, .. } =
+                &mut *self.directory.census.lock();
+            capacities.retain(|&node, _| members.iter().any(|member| member.id == node));
             let before = |id: &PartitionId| known.last().is_some_and(|newest| id < newest);
             partitions.retain(|id, counted| {
                 counted.profile.forget(*now);
                 // One that is newer than any in the mirror is not dropped, but yet to be heard of.
-                known.contains(id) || *id == PartitionId::DIRECTORY || !before(id)
+                known.contains(id) || !before(id)
             });
             let changed = std::mem::take(unsaved).into_iter().filter(|id| known.contains(id));
             changed.filter_map(|id| Some((id, partitions.get(&id)?.profile.clone()))).collect()

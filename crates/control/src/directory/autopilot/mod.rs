@@ -7,12 +7,16 @@
 
 mod census;
 mod logbook;
+mod packing;
+mod reasons;
+mod room;
 
 use std::time::Duration;
 
 use super::Office;
 use crate::Result;
 pub use census::Census;
+pub use packing::Packing;
 
 const ROUND_PAUSE: Duration = Duration::from_secs(2);
 
@@ -29,7 +33,9 @@ impl Office {
 
     async fn autopilot_round(&self) -> Result<()> {
         self.take_census().await?;
-        if !self.is_autopilot_on().await? {
+        let is_on = self.is_autopilot_on().await?;
+        self.pack(is_on).await?;
+        if !is_on {
             return Ok(());
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rookery_control::Machine;
+use rookery_packer::{Capacity, DiskModel};
 
 pub struct SimulatedMachine;
 
@@ -13,5 +14,15 @@ impl Machine for SimulatedMachine {
 
     fn cpu_time(&self) -> Duration {
         Duration::ZERO
+    }
+
+    fn capacity(&self) -> Option<Capacity> {
+        let disk = DiskModel {
+            bytes_per_second: 1e9,
+            amplification: 2.0,
+            floor_seconds: 0.01,
+            limit_seconds: 0.04,
+        };
+        Some(Capacity { cores: 64.0, cache_bytes: 1 << 30, free_bytes: 1 << 40, disk })
     }
 }

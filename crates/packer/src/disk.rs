@@ -1,0 +1,288 @@
+//! How long commits wait for one node's disk as its load grows, learned from that disk.
+//!
+//! Commits share flushes, so their number costs almost nothing. Bytes cost more than themselves: the
+//! store writes them again, and while it does, each flush of the log queues behind it. A longer flush
+//! then gathers more bytes for the next. So the 99th percentile of the wait follows
+//!
+//! ```text
+//! wait(load) = floor / (1 - amplification * load / bandwidth)
+//! ```
+//!
+//! and the *knee* is the load at which that uses up the disk's part of the limit. A probe gives the
+//! first curve, before there is any load. From then on the curve is bent through what the log really
+//! saw, the more so the higher the load was. Whatever the node writes is in that: its followers'
+//! entries, its compactions, and the copies that it takes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Load;
+
+/// What the disk may take of a transaction's 50 ms. The rest goes on statements, locks and peers.
+const WAIT_SECONDS_MAX: f64 = 0.038;
+/// A disk that is too slow for that at any load has its knee where it is this much slower still.
+const HOPELESS_SLOWDOWN: f64 = 1.5;
+/// What the log writes for each entry besides the entry.
+const ENTRY_OVERHEAD_BYTES: f32 = 64.0;
+
+/// Long enough to hold two flushes of the store.
+const PERIOD_SECONDS: f64 = 10.0;
+const PERIOD_FLUSHES_MAX: usize = 1 << 16;
+/// Below this the log is idle, and a slow flush says nothing about load.
+const LOAD_BYTES_MIN: f64 = 128e3;
+const LEVELS_PER_OCTAVE: f64 = 4.0;
+const PERIODS_PER_LEVEL_MAX: usize = 7;
+/// So many periods at one level, and all above it, are believed whatever the curve says.
+const PERIODS_AS_PROOF: usize = 3;
+/// A disk may recover, and a node that is never again filled so far would not find out.
+const MEMORY_SECONDS: f64 = 86_400.0;
+
+/// Each byte is written to the log and to the store. It counts as this many seconds at full speed.
+const AMPLIFICATION_AT_FIRST: f64 = 2.2;
+const FIRST_GUESS_SECONDS: f64 = 2.0;
+const AMPLIFICATION_MAX: f64 = 30.0;
+/// Amplification is the mean over so many seconds of writing at full speed.
+const AMPLIFICATION_MEMORY_SECONDS: f64 = 120.0;
+/// The probe counts for as much as one period at half of its knee.
+const PROBE_WEIGHT: f64 = 0.0625;
+
+pub(crate) fn log_bytes_on_disk(load: &Load) -> f32 {
+    load.log_bytes + load.commits * ENTRY_OVERHEAD_BYTES
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskModel {
+    pub bytes_per_second: f64,
+    /// All bytes written, for each that goes to the log.
+    pub amplification: f64,
+    /// The 99th percentile of a commit's wait, under a load that is only just noticed.
+    pub floor_seconds: f64,
+    /// The wait that counts as too long.
+    pub limit_seconds: f64,
+}
+
+impl DiskModel {
+    /// The bytes of log a second at which commits begin to wait too long.
+    pub fn knee_bytes(&self) -> f64 {
+        (1.0 - self.floor_seconds / self.limit_seconds) * self.saturation_bytes()
+    }
+
+    pub(crate) fn saturation_bytes(&self) -> f64 {
+        self.bytes_per_second / self.amplification
+    }
+
+    fn with_knee(self, knee_bytes: f64) -> DiskModel {
+        let floor_seconds = (1.0 - knee_bytes / self.saturation_bytes()) * self.limit_seconds;
+        DiskModel { floor_seconds, ..self }
+    }
+
+    /// The knee of the curve that has this wait at this load.
+    fn knee_through(self, Point { load_bytes, wait_seconds, .. }: Point) -> f64 {
+        let floor_seconds = wait_seconds * (1.0 - load_bytes / self.saturation_bytes()).max(0.05);
+        // Past the knee less is written than is asked, and the wait says only that it is too long.
+        DiskModel { floor_seconds, ..self }
+            .knee_bytes()
+            .max(load_bytes.min(self.saturation_bytes()) * 0.7)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Point {
+    load_bytes: f64,
+    wait_seconds: f64,
+    at_seconds: f64,
+}
+
+#[derive(Default)]
+pub struct DiskLearner {
+    /// The best of the probes so far: bytes a second, and seconds for a flush beside a large write.
+    probed: Option<(f64, f64)>,
+    period: Period,
+    /// The latest periods at each level of load.
+    levels: BTreeMap<u32, VecDeque<Point>>,
+    log_bytes: f64,
+    all_bytes: f64,
+    age_seconds: f64,
+}
+
+#[derive(Default)]
+struct Period {
+    seconds: f64,
+    flush_seconds: Vec<f32>,
+    log_bytes: f64,
+    all_bytes: f64,
+}
+
+impl DiskLearner {
+    /// Whatever else used the disk meanwhile can only have made a probe slower.
+    pub fn probe(&mut self, bytes_per_second: f64, busy_flush_seconds: f64) {
+        let (speed, flush) = self.probed.unwrap_or((0.0, f64::MAX));
+        self.probed = Some((speed.max(bytes_per_second), flush.min(busy_flush_seconds)));
+    }
+
+    /// Takes what the disk did in the last `seconds`, with the length of each flush of the log.
+    pub fn observe(&mut self, seconds: f64, flush_seconds: &[f32], log_bytes: u64, all_bytes: u64) {
+        let period = &mut self.period;
+        period.seconds += seconds;
+        let room = PERIOD_FLUSHES_MAX - period.flush_seconds.len();
+        period.flush_seconds.extend(flush_seconds.iter().take(room));
+        period.log_bytes += log_bytes as f64;
+        period.all_bytes += all_bytes as f64;
+        if period.seconds >= PERIOD_SECONDS * 0.95 {
+            let period = std::mem::take(period);
+            self.learn(&period);
+        }
+    }
+
+    fn learn(&mut self, period: &Period) {
+        self.age_seconds += period.seconds;
+        let oldest = self.age_seconds - MEMORY_SECONDS;
+        self.levels.values_mut().for_each(|points| points.retain(|it| it.at_seconds > oldest));
+        self.levels.retain(|_, points| !points.is_empty());
+        let load_bytes = period.log_bytes / period.seconds;
+        let Some((speed, _)) = self.probed.as_mut().filter(|_| load_bytes >= LOAD_BYTES_MIN) else {
+            return;
+        };
+        *speed = speed.max(period.all_bytes / period.seconds * 0.9);
+        let kept = (-period.all_bytes / (*speed * AMPLIFICATION_MEMORY_SECONDS)).exp();
+        self.log_bytes = self.log_bytes * kept + period.log_bytes;
+        self.all_bytes = self.all_bytes * kept + period.all_bytes;
+        let points = self.levels.entry((load_bytes.log2() * LEVELS_PER_OCTAVE) as u32).or_default();
+        points.push_front(Point {
+            load_bytes,
+            wait_seconds: period.wait_seconds(),
+            at_seconds: self.age_seconds,
+        });
+        points.truncate(PERIODS_PER_LEVEL_MAX);
+    }
+
+    /// `None` until the disk has been probed.
+    pub fn model(&self) -> Option<DiskModel> {
+        let (bytes_per_second, busy_flush_seconds) = self.probed?;
+        let guessed_bytes = bytes_per_second * FIRST_GUESS_SECONDS;
+        let amplification = (self.all_bytes + guessed_bytes)
+            / (self.log_bytes + guessed_bytes / AMPLIFICATION_AT_FIRST);
+        // A commit waits out the flush that is under way, and then its own.
+        let floor_seconds = 2.0 * busy_flush_seconds;
+        let probed = DiskModel {
+            bytes_per_second,
+            amplification: amplification.clamp(1.0, AMPLIFICATION_MAX),
+            floor_seconds,
+            limit_seconds: WAIT_SECONDS_MAX.max(floor_seconds * HOPELESS_SLOWDOWN),
+        };
+        Some(probed.with_knee(self.fitted_knee(probed).min(self.proven_knee(probed))))
+    }
+
+    fn fitted_knee(&self, probed: DiskModel) -> f64 {
+        let (mut sum, mut weights) = (probed.knee_bytes() * PROBE_WEIGHT, PROBE_WEIGHT);
+        for points in self.levels.values() {
+            let typical = typical(points);
+            let nearness = (typical.load_bytes / probed.knee_bytes()).min(1.0);
+            let weight = points.len() as f64 * nearness.powi(4);
+            sum += weight * probed.knee_through(typical);
+            weights += weight;
+        }
+        sum / weights
+    }
+
+    /// The least load from which on the wait was always too long. It catches a disk that is not what
+    /// its probe made it seem, such as one that allows a short burst.
+    fn proven_knee(&self, probed: DiskModel) -> f64 {
+        let levels = self.levels.values().rev().filter(|points| points.len() >= PERIODS_AS_PROOF);
+        let broken = levels.map(typical).take_while(|it| it.wait_seconds > probed.limit_seconds);
+        broken.last().map_or(f64::MAX, |point| point.load_bytes)
+    }
+}
+
+/// The one with the middle wait, so that a hiccup teaches nothing.
+fn typical(points: &VecDeque<Point>) -> Point {
+    let mut points = Vec::from_iter(points.iter().copied());
+    points.sort_by(|one, other| one.wait_seconds.total_cmp(&other.wait_seconds));
+    points[(points.len() - 1) / 2]
+}
+
+impl Period {
+    /// The wait that a commit arriving at a random moment would exceed one time in a hundred.
+    fn wait_seconds(&self) -> f64 {
+        let time_to_wait_longer = |wait: f32| {
+            let each =
+                self.flush_seconds.windows(2).map(|it| (it[0] + it[1] - wait).clamp(0.0, it[0]));
+            f64::from(each.sum::<f32>())
+        };
+        let (mut low, mut high) = (1e-4_f32, 100.0);
+        for _ in 0..12 {
+            let middle = (low * high).sqrt();
+            if time_to_wait_longer(middle) > self.seconds / 100.0 {
+                low = middle
+            } else {
+                high = middle
+            }
+        }
+        high.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: f64 = 1e6;
+
+    /// 100 MB a second, on which a commit waits 10 ms when there is little to do.
+    fn probed() -> DiskLearner {
+        let mut learner = DiskLearner::default();
+        learner.probe(100.0 * MB, 0.005);
+        learner
+    }
+
+    fn carry(learner: &mut DiskLearner, load: f64, amplification: f64, wait: f64, periods: usize) {
+        let flushes = vec![wait as f32 / 2.0; (PERIOD_SECONDS * 2.0 / wait) as usize];
+        let log_bytes = load * PERIOD_SECONDS;
+        for _ in 0..periods {
+            learner.observe(
+                PERIOD_SECONDS,
+                &flushes,
+                log_bytes as u64,
+                (log_bytes * amplification) as u64,
+            );
+        }
+    }
+
+    fn knee(learner: &DiskLearner) -> f64 {
+        learner.model().unwrap().knee_bytes() / MB
+    }
+
+    #[test]
+    fn the_knee_is_found_from_loads_that_never_reached_it() {
+        let mut learner = probed();
+        let (amplification, floor) = (4.0, 0.019);
+        for load in [6.0 * MB, 8.0 * MB, 10.0 * MB] {
+            let wait = floor / (1.0 - amplification * load / (100.0 * MB));
+            carry(&mut learner, load, amplification, wait, 7);
+        }
+        let truth = (1.0 - floor / WAIT_SECONDS_MAX) * 100.0 / amplification;
+        assert!((knee(&learner) / truth - 1.0).abs() < 0.15, "{} for {truth}", knee(&learner));
+        assert!(knee(&probed()) > 2.0 * truth, "the probe alone would have been wrong");
+    }
+
+    #[test]
+    fn a_hiccup_teaches_nothing_but_a_disk_that_keeps_failing_is_believed() {
+        let mut learner = probed();
+        carry(&mut learner, 2.0 * MB, 2.2, 0.011, 4);
+        carry(&mut learner, 2.0 * MB, 2.2, 0.9, 2);
+        assert!(knee(&learner) > 0.95 * knee(&probed()));
+        carry(&mut learner, 2.0 * MB, 2.2, 0.9, 3);
+        assert!(knee(&learner) <= 2.001);
+        carry(&mut learner, 0.0, 2.2, 1.0, 9000);
+        assert!(knee(&learner) > 0.95 * knee(&probed()), "and is forgiven after a day");
+    }
+
+    #[test]
+    fn a_disk_too_slow_for_the_limit_still_has_a_knee() {
+        let mut learner = DiskLearner::default();
+        assert_eq!(learner.model(), None);
+        learner.probe(100.0 * MB, 0.050);
+        assert!(knee(&learner) > 10.0);
+    }
+}

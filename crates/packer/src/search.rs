@@ -1,0 +1,211 @@
+//! The three things that the packer does to a placement: relieve, consolidate and gather.
+//!
+//! Nodes are filled to [`FILL`] and relieved only past their ceilings, so a load that wavers by less
+//! than the gap moves nothing. A node that gains in one plan never also needs to lose in it, so the
+//! moves are safe in any order and any number at a time.
+
+use std::collections::BTreeMap;
+
+use crate::bin::Role;
+use crate::board::{Board, Lifted, Seats, orders};
+use crate::{Amounts, Reason, Resource};
+
+/// The share of its ceilings to which a node is filled.
+pub const FILL: f32 = 0.85;
+/// A move must take this share of a ceiling off a node to be worth its disturbance.
+const RELIEF_MIN: f32 = 0.002;
+/// What moving a replica costs besides its bytes, in bytes.
+const MOVE_OVERHEAD_BYTES: f64 = 1e6;
+/// Consolidation ends once so many nodes in a row could not be emptied.
+const FAILURES_MAX: usize = 6;
+
+impl Board<'_> {
+    /// Takes load off every node that is past a ceiling. Returns whether any is.
+    pub fn relieve(&mut self) -> bool {
+        let pressed =
+            (0..self.bins.len()).map(|node| (node, self.bins[node].pressure().greatest()));
+        let mut pressed: Vec<_> = pressed.filter(|(_, (_, share))| *share > 1.0).collect();
+        pressed.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
+        // Only when there is no room at all are others filled to the brim.
+        for limit in [FILL, 1.0] {
+            for &(node, (resource, share)) in &pressed {
+                let reason = Reason::Relieve { node: self.fleet.nodes[node].id, resource, share };
+                self.shed_leaders(node, limit, reason);
+                self.shed_replicas(node, resource, limit, reason);
+            }
+        }
+        !pressed.is_empty()
+    }
+
+    fn shed_leaders(&mut self, node: usize, limit: f32, reason: Reason) {
+        let weight = |board: &Board, partition: usize| {
+            let demand = &board.fleet.partitions[partition].demand;
+            let leading = demand.peak(true).zip(demand.peak(false), |leader, other| leader - other);
+            board.share(node, leading).greatest().1.into()
+        };
+        for partition in self.heaviest_first(node, weight) {
+            if self.bins[node].excess(limit) == 0.0 {
+                return;
+            }
+            let Some(seats) = self.movable(partition) else { continue };
+            let seat = |seats: &Seats| seats.iter().position(|&it| it == node);
+            let mut humbler: Vec<_> = orders(seats).filter(|it| seat(it) > seat(&seats)).collect();
+            humbler.sort_by_key(|it| std::cmp::Reverse(seat(it)));
+            self.reseat_if_it_helps(partition, node, limit, reason, |board, lifted| {
+                humbler.into_iter().find(|&seats| board.fits(&lifted, seats, limit))
+            });
+        }
+    }
+
+    fn shed_replicas(&mut self, node: usize, resource: Resource, limit: f32, reason: Reason) {
+        let relief_per_byte = |board: &Board, partition: usize| {
+            let demand = &board.fleet.partitions[partition].demand;
+            let leads = board.seats[partition].is_some_and(|seats| seats[2] != node);
+            let relief = f64::from(demand.peak(leads).of(resource));
+            relief / (demand.stored_bytes as f64 + MOVE_OVERHEAD_BYTES)
+        };
+        let partitions = self.heaviest_first(node, relief_per_byte);
+        // A node that is empty is called on only when those in use have taken all that they can.
+        let (mut takers, spares): (Vec<_>, Vec<_>) =
+            self.open_nodes().partition(|&it| self.is_in_use(it));
+        for takes_spares in [false, true] {
+            for &partition in &partitions {
+                if self.bins[node].excess(limit) == 0.0 {
+                    return;
+                }
+                let is_here = self.movable(partition).is_some_and(|seats| seats.contains(&node));
+                if is_here {
+                    self.reseat_if_it_helps(partition, node, limit, reason, |board, lifted| {
+                        let spare = || board.replace(&lifted, node, &spares, limit);
+                        let in_use = board.replace(&lifted, node, &takers, limit);
+                        in_use.or_else(|| takes_spares.then(spare)?)
+                    });
+                    takers = self.open_nodes().filter(|&it| self.is_in_use(it)).collect();
+                }
+            }
+        }
+    }
+
+    fn reseat_if_it_helps(
+        &mut self,
+        partition: usize,
+        node: usize,
+        limit: f32,
+        reason: Reason,
+        choose: impl FnOnce(&Board, Lifted) -> Option<Seats>,
+    ) {
+        let (seats, excess) = (self.seats[partition], self.bins[node].excess(limit));
+        if !self.reseat(partition, choose) {
+            return;
+        }
+        let left = self.bins[node].excess(limit);
+        let is_crowd = self.bins[node].fullness().of(Resource::Replicas) > limit;
+        if left == 0.0 || excess - left >= RELIEF_MIN || is_crowd {
+            self.reasons.entry(partition).or_insert(reason);
+        } else {
+            self.reseat(partition, |_, _| seats);
+        }
+    }
+
+    /// Empties as many nodes as the others can stand in for, those with the least to copy first.
+    pub fn consolidate(&mut self) {
+        let mut victims: Vec<_> = self.open_nodes().filter(|&it| self.is_in_use(it)).collect();
+        let cost = |node: usize| {
+            let bin = &self.bins[node];
+            let bytes = bin.stored_bytes + bin.partitions.len() as f64 * MOVE_OVERHEAD_BYTES;
+            (!self.fleet.nodes[node].is_spare, bytes as u64, std::cmp::Reverse(node))
+        };
+        victims.sort_by_key(|&node| cost(node));
+        let mut failures = 0;
+        for victim in victims {
+            if self.bins[victim].partitions.iter().all(|&it| self.movable(it).is_some()) {
+                failures = if self.empty(victim) { 0 } else { failures + 1 };
+            }
+            if failures == FAILURES_MAX {
+                return;
+            }
+        }
+    }
+
+    /// Moves everything off `victim`, or nothing.
+    fn empty(&mut self, victim: usize) -> bool {
+        let takers: Vec<_> =
+            self.open_nodes().filter(|&it| it != victim && self.is_in_use(it)).collect();
+        let size = |board: &Board, partition: usize| {
+            board
+                .share(victim, board.fleet.partitions[partition].demand.peak(true))
+                .greatest()
+                .1
+                .into()
+        };
+        let mut moved = Vec::new();
+        for partition in self.heaviest_first(victim, size) {
+            let seats = self.seats[partition];
+            if !self.reseat(partition, |board, it| board.replace(&it, victim, &takers, FILL)) {
+                for (partition, seats) in moved {
+                    self.reseat(partition, |_, _| seats);
+                }
+                return false;
+            }
+            moved.push((partition, seats));
+        }
+        for (partition, _) in moved {
+            self.reasons.entry(partition).or_insert(Reason::Empty(self.fleet.nodes[victim].id));
+        }
+        true
+    }
+
+    /// Has partitions that share transactions led from one node, as far as that node has room.
+    pub fn gather(&mut self) {
+        let mut kin = BTreeMap::<_, Vec<usize>>::new();
+        for (index, partition) in self.fleet.partitions.iter().enumerate() {
+            if partition.shares_transactions {
+                kin.entry(partition.tenant).or_default().push(index);
+            }
+        }
+        for partitions in kin.into_values() {
+            let leaders: Vec<_> =
+                partitions.iter().flat_map(|&it| Some(self.seats[it]?[0])).collect();
+            let following = |node: &usize| leaders.iter().filter(|&it| it == node).count();
+            let Some(hub) = leaders.iter().copied().rev().max_by_key(following) else { continue };
+            for partition in partitions {
+                if self.is_open(hub) && self.movable(partition).is_some_and(|it| it[0] != hub) {
+                    self.lead_from(partition, hub);
+                }
+            }
+        }
+    }
+
+    fn lead_from(&mut self, partition: usize, hub: usize) {
+        let moved = self.reseat(partition, |board, lifted| {
+            let (seats, demand) = (lifted.seats, &board.fleet.partitions[partition].demand);
+            if board.bins[hub].fullness_with(demand, Role::Leader).greatest().1 > FILL {
+                return None;
+            }
+            let leavers = seats.into_iter().filter(|&it| board.may_replace(seats, it, hub));
+            let sets = leavers.map(|leaver| seats.map(|it| if it == leaver { hub } else { it }));
+            let mut options = sets.chain([seats]).flat_map(orders);
+            options.find(|&seats| seats[0] == hub && board.fits(&lifted, seats, FILL))
+        });
+        if moved {
+            self.reasons.entry(partition).or_insert(Reason::Gather(self.fleet.nodes[hub].id));
+        }
+    }
+
+    fn open_nodes(&self) -> impl Iterator<Item = usize> {
+        (0..self.bins.len()).filter(|&node| self.is_open(node))
+    }
+
+    fn share(&self, node: usize, amounts: Amounts) -> Amounts {
+        amounts
+            .zip(self.bins[node].ceilings.expect("it is open"), |amount, ceiling| amount / ceiling)
+    }
+
+    /// The partitions on `node` that have any weight.
+    fn heaviest_first(&self, node: usize, weight: impl Fn(&Board, usize) -> f64) -> Vec<usize> {
+        let weighed = self.bins[node].partitions.iter().map(|&it| (weight(self, it), it));
+        let mut weighed: Vec<_> = weighed.filter(|&(weight, _)| weight > 0.0).collect();
+        weighed.sort_by(|one, other| other.0.total_cmp(&one.0));
+        weighed.into_iter().map(|(_, partition)| partition).collect()
+    }
+}

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test sim chaos compare bench demo prerequisites
+.PHONY: build test clients suites sim chaos compare bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -10,6 +10,14 @@ test: build
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 	cargo test --release --workspace
+
+# Real drivers and ORMs, in their own languages. For some: make clients CLIENTS="pgx django"
+clients: build
+	@scripts/clients $(CLIENTS)
+
+# SQLAlchemy's and Django's own tests, scored against PostgreSQL. For some: make suites SUITES=schema
+suites: build
+	@scripts/suites $(SUITES)
 
 # A long sweep of the simulator. For other seeds: make sim SIM="--from 5000 --seeds 100000"
 sim: build

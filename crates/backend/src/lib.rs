@@ -10,8 +10,10 @@
 //! B3. A transaction ends when its gateway's link breaks or its leader is deposed.
 //! B4. A panic in a statement ends that transaction and nothing else.
 //!
-//! This crate knows nothing of connections, and keeps nothing of a session between transactions.
+//! This crate knows nothing of connections, and between transactions keeps nothing of a session but
+//! its `advisory` locks.
 
+mod advisory;
 mod cutting;
 mod declared;
 pub mod hint;
@@ -47,6 +49,7 @@ pub struct Backend {
     coordinator: Arc<Coordinator>,
     shelf: Arc<Shelf>,
     pace: Arc<Pace>,
+    waiters: advisory::Waiters,
     network: SharedNetwork,
     traces: Arc<Traces>,
     /// Locked while it runs, so that a node makes one cut at a time.
@@ -61,8 +64,8 @@ impl Backend {
         let (shelf, traces) = (Shelf::new(env.clone()), Traces::new(env.clone()));
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
-        let backend =
-            Backend { env, coordinator, shelf, pace, network, traces, cutter: cutter.into() };
+        let (waiters, cutter) = (Default::default(), cutter.into());
+        let backend = Backend { env, coordinator, shelf, pace, waiters, network, traces, cutter };
         cluster.serve(ServiceId::Backend, Arc::new(backend));
     }
 }
@@ -75,10 +78,12 @@ impl LeaderService for Backend {
             Ok(Request { account, action }) => match action {
                 Action::Step(step) => {
                     let began = self.env.now();
-                    reply = self.step(leader, caller, account, step).await;
+                    let reply = self.step(&leader, &caller, account, step).await;
                     self.pace.observe(self.env.now() - began);
+                    return reply;
                 }
                 Action::Cancel(step) => self.shelf.cancel(step),
+                Action::Unlock { session } => drop(self.shelf.take_locks(session)),
                 Action::Rollback(transaction) => drop(self.shelf.take(transaction)),
                 Action::ResolveLayout(declaration, partitions) => {
                     let scheme = declared::answer(&leader, account, &declaration, partitions);

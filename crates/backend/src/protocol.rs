@@ -37,6 +37,10 @@ pub enum Action<S> {
     Rollback(StepId),
     /// Answered with a `kv::Result<Verdict>`.
     Resolve(Ticket),
+    /// Frees a session's advisory locks. The reply is empty.
+    Unlock {
+        session: u64,
+    },
     /// From the control plane: see [`crate::resolve_layout`].
     ResolveLayout(Declaration, Vec<PartitionId>),
     /// From the control plane: see [`crate::cut_by_workload`].
@@ -85,6 +89,9 @@ pub struct SessionView<'a> {
     /// Between BEGIN and COMMIT, or among other statements in one query.
     pub in_block: bool,
     pub drawn: Drawn,
+    pub holds_locks: bool,
+    /// The schema of its temporary relations, once it has set out to create one.
+    pub temporary_schema: Option<&'a str>,
     pub transaction_start: UnixMicros,
     pub statement_start: UnixMicros,
 }
@@ -214,6 +221,8 @@ pub struct Effects {
     pub notices: Vec<Notice>,
     pub settings: Vec<Change>,
     pub drawn: Option<Drawn>,
+    /// Whether the session now holds advisory locks, if it does or did.
+    pub holds_locks: Option<bool>,
 }
 
 /// A call of `set_config`.

@@ -46,7 +46,7 @@ impl Portal {
     }
 }
 
-impl Worker<'_, '_> {
+impl Worker<'_, '_, '_> {
     pub async fn fetch(&mut self, output: Output) -> Result<Progress> {
         let portal = self.open.portals.remove(&output.portal).ok_or_else(|| {
             let message = "the portal cannot be run, because it has failed";

@@ -4,10 +4,12 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use rookery_kv::Wait;
 use rookery_runtime::Env;
-use rookery_sql::Drawn;
+use rookery_sql::{AdvisoryLock, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
 
+use crate::advisory::Keeper;
 use crate::protocol::{Change, Effects, SessionView};
 use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
 
@@ -16,7 +18,8 @@ const NOTICES_MAX: usize = 1000;
 
 static PUBLIC: LazyLock<Arc<[String]>> = LazyLock::new(|| Arc::new(["public".to_owned()]));
 
-pub(crate) struct Session<'a> {
+pub(crate) struct Session<'a, 'k> {
+    keeper: &'a mut Keeper<'k>,
     pub env: &'a dyn Env,
     view: SessionView<'a>,
     /// The settings, if `set_config` has changed them.
@@ -29,13 +32,18 @@ pub(crate) struct Session<'a> {
     pub effects: Effects,
 }
 
-impl<'a> Session<'a> {
-    pub fn new(env: &'a dyn Env, view: SessionView<'a>) -> Result<Session<'a>> {
+impl<'a, 'k> Session<'a, 'k> {
+    pub fn new(
+        env: &'a dyn Env,
+        view: SessionView<'a>,
+        keeper: &'a mut Keeper<'k>,
+    ) -> Result<Self> {
         Ok(Session {
+            keeper,
             for_values: view
                 .settings
                 .for_values(Timestamp::from_unix_micros(view.transaction_start.0))?,
-            search_path: view.settings.explicit("search_path").map(|path| schemas(path, view.user)),
+            search_path: search_path(&view),
             changed: None,
             drew: false,
             idempotency_key: None,
@@ -54,6 +62,15 @@ impl<'a> Session<'a> {
     }
 }
 
+/// `None` is the default. The temporary schema comes first, unless the setting gives it a place.
+fn search_path(view: &SessionView<'_>) -> Option<Arc<[String]>> {
+    let set = view.settings.explicit("search_path").map(|path| schemas(path, view.user));
+    let Some(temporary) = view.temporary_schema else { return set };
+    let mut path = set.as_ref().unwrap_or(&PUBLIC).to_vec();
+    path.insert(path.iter().position(|name| name == "pg_temp").unwrap_or(0), temporary.to_owned());
+    Some(path.into())
+}
+
 /// The names in a `search_path`, which are quoted as identifiers are.
 fn schemas(path: &str, user: &str) -> Arc<[String]> {
     let mut quoted = false;
@@ -70,7 +87,7 @@ fn schemas(path: &str, user: &str) -> Arc<[String]> {
     names.map(|name| if name == "$user" { user.to_owned() } else { name }).collect()
 }
 
-impl rookery_sql::Session for Session<'_> {
+impl rookery_sql::Session for Session<'_, '_> {
     fn search_path(&self) -> &Arc<[String]> {
         self.search_path.as_ref().unwrap_or(&PUBLIC)
     }
@@ -101,9 +118,26 @@ impl rookery_sql::Session for Session<'_> {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.env.sleep(duration)
     }
+
+    fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>> {
+        let limit = self.settings().timeout("lock_timeout");
+        Box::pin(self.keeper.lock(lock, wait, limit))
+    }
+
+    fn unlock(&mut self, lock: AdvisoryLock) -> bool {
+        self.keeper.unlock(lock)
+    }
+
+    fn unlock_all(&mut self) {
+        self.keeper.unlock_all();
+    }
+
+    fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
+        self.keeper.prolong(lock)
+    }
 }
 
-impl rookery_function::Context for Session<'_> {
+impl rookery_function::Context for Session<'_, '_> {
     fn settings(&self) -> &value::Settings {
         &self.for_values
     }

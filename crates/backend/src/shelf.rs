@@ -13,6 +13,7 @@ use rookery_runtime::SharedEnv;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+use crate::advisory::Holdings;
 use crate::protocol::StepId;
 use crate::step::Open;
 
@@ -31,6 +32,8 @@ pub(crate) struct Shelf {
 #[repr(align(64))]
 struct Shard {
     open: FxHashMap<StepId, Box<Open>>,
+    /// By session.
+    locks: FxHashMap<u64, Box<Holdings>>,
     /// Dropping a sender cancels its step.
     running: FxHashMap<StepId, oneshot::Sender<()>>,
 }
@@ -40,20 +43,33 @@ impl Shelf {
         Arc::new(Shelf { env, shards: Default::default(), sweeping: AtomicBool::new(false) })
     }
 
-    fn shard(&self, id: StepId) -> &Mutex<Shard> {
-        &self.shards[id.session as usize % SHARDS]
+    fn shard(&self, session: u64) -> &Mutex<Shard> {
+        &self.shards[session as usize % SHARDS]
+    }
+
+    pub fn take_locks(&self, session: u64) -> Option<Box<Holdings>> {
+        self.shard(session).lock().locks.remove(&session)
+    }
+
+    pub fn put_locks(self: &Arc<Self>, session: u64, holdings: Box<Holdings>) {
+        self.shard(session).lock().locks.insert(session, holdings);
+        self.keep_sweeping();
     }
 
     pub fn take(&self, transaction: StepId) -> Option<Box<Open>> {
-        self.shard(transaction).lock().open.remove(&transaction)
+        self.shard(transaction.session).lock().open.remove(&transaction)
     }
 
     pub fn is_full(&self, transaction: StepId) -> bool {
-        self.shard(transaction).lock().open.len() >= OPEN_MAX / SHARDS
+        self.shard(transaction.session).lock().open.len() >= OPEN_MAX / SHARDS
     }
 
     pub fn put(self: &Arc<Self>, transaction: StepId, open: Box<Open>) {
-        self.shard(transaction).lock().open.insert(transaction, open);
+        self.shard(transaction.session).lock().open.insert(transaction, open);
+        self.keep_sweeping();
+    }
+
+    fn keep_sweeping(self: &Arc<Self>) {
         if !self.sweeping.load(Ordering::SeqCst) && !self.sweeping.swap(true, Ordering::SeqCst) {
             self.env.spawn(self.clone().sweep());
         }
@@ -71,9 +87,10 @@ impl Shelf {
                     open.link.is_broken() || open.leader.deposed().now_or_never().is_some()
                 };
                 let orphans: Vec<_> = shard.open.extract_if(|_, open| is_orphan(open)).collect();
-                remaining += shard.open.len();
+                let locks: Vec<_> = shard.locks.extract_if(|_, locks| locks.is_orphan()).collect();
+                remaining += shard.open.len() + shard.locks.len();
                 drop(shard);
-                drop(orphans);
+                drop((orphans, locks));
             }
             if remaining == 0 || self.sweeping.swap(true, Ordering::SeqCst) {
                 return;
@@ -90,12 +107,12 @@ impl Shelf {
             }
         }
         let (sender, receiver) = oneshot::channel();
-        self.shard(step).lock().running.insert(step, sender);
+        self.shard(step.session).lock().running.insert(step, sender);
         let _listed = Listed(self, step);
         let _ = receiver.await;
     }
 
     pub fn cancel(&self, step: StepId) {
-        self.shard(step).lock().running.remove(&step);
+        self.shard(step.session).lock().running.remove(&step);
     }
 }

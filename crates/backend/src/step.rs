@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
@@ -14,6 +15,7 @@ use rookery_transaction::{Leader, NOTE_BYTES_MAX, Receipt, Ticket};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
+use crate::advisory::{Holder, Keeper};
 use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, Then};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
@@ -34,19 +36,41 @@ pub(crate) struct Open {
     pub portals: BTreeMap<PortalId, Box<Portal>>,
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
+    pub prolonged: Vec<Holder>,
 }
 
 impl Backend {
     pub(crate) async fn step(
         &self,
-        leader: Arc<Leader>,
-        caller: Caller,
+        leader: &Arc<Leader>,
+        caller: &Caller,
         account: Account,
         step: Step<'_>,
-    ) -> Vec<u8> {
+    ) -> Bytes {
+        let session = step.id.session;
+        let holdings = step.session.holds_locks.then(|| self.shelf.take_locks(session)).flatten();
+        let mut keeper = Keeper {
+            backend: self,
+            leader,
+            caller,
+            account,
+            session,
+            holdings,
+            prolonged: Vec::new(),
+        };
+        let reply = Bytes::from(self.conclude(&mut keeper, step).await);
+        let is_told =
+            || Reply::decode(reply.clone()).is_ok_and(|it| it.effects.holds_locks.is_some());
+        if let Some(holdings) = keeper.holdings.and_then(|holdings| holdings.settle(is_told())) {
+            self.shelf.put_locks(session, holdings);
+        }
+        reply
+    }
+
+    async fn conclude(&self, keeper: &mut Keeper<'_>, step: Step<'_>) -> Vec<u8> {
         let mut wire = Vec::with_capacity(REPLY_BYTES);
         let (transaction, then) = (step.transaction.unwrap_or(step.id), step.then);
-        let (mut open, mut reply) = match self.run(leader, caller, account, step, &mut wire).await {
+        let (mut open, mut reply) = match self.run(keeper, step, &mut wire).await {
             Ok(ran) => ran,
             Err(reply) => return encoded(&reply),
         };
@@ -80,19 +104,22 @@ impl Backend {
     /// and says nothing about data.
     async fn run(
         &self,
-        leader: Arc<Leader>,
-        caller: Caller,
-        account: Account,
+        keeper: &mut Keeper<'_>,
         step: Step<'_>,
         wire: &mut Vec<u8>,
     ) -> Result<(Box<Open>, Reply), Reply> {
+        let (&mut Keeper { leader, caller, account, .. }, holds_locks) =
+            (&mut *keeper, step.session.holds_locks);
+        if holds_locks {
+            keeper.require()?;
+        }
         let lost = || kv_error(kv::Error::LeaderLost);
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
             Some(transaction) => self.shelf.take(transaction).ok_or_else(lost)?,
-            None => self.begin(&leader, &caller, account, &step).await?,
+            None => self.begin(leader, caller, account, &step).await?,
         };
-        let mut session = Session::new(&*self.env, step.session)?;
+        let mut session = Session::new(&*self.env, step.session, keeper)?;
         let worker = Worker {
             open: &mut open,
             session: &mut session,
@@ -127,6 +154,11 @@ impl Backend {
                     open.kv.abandon_statement();
                 }
                 let (fate, mut effects) = (Fate::RolledBack, session.into_effects());
+                if holds_locks {
+                    Box::pin(keeper.confirm()).await?;
+                }
+                open.prolonged.append(&mut keeper.prolonged);
+                effects.holds_locks = keeper.holds_any();
                 effects.lingers = open.kv.is_split();
                 Ok((open, Reply { wire: Default::default(), result, fate, effects }))
             }
@@ -158,6 +190,7 @@ impl Backend {
             savepoints: Vec::new(),
             portals: BTreeMap::new(),
             stream: None,
+            prolonged: Vec::new(),
         }))
     }
 }

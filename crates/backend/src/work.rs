@@ -17,16 +17,16 @@ use crate::session::Session;
 use crate::step::Open;
 use crate::wire::{self, Column, Formats};
 
-pub(crate) struct Worker<'a, 's> {
+pub(crate) struct Worker<'a, 's, 'k> {
     pub open: &'a mut Open,
-    pub session: &'a mut Session<'s>,
+    pub session: &'a mut Session<'s, 'k>,
     pub wire: &'a mut Vec<u8>,
     /// This is the transaction's first step.
     pub begins: bool,
     pub known_layout: Option<LayoutVersion>,
 }
 
-impl Worker<'_, '_> {
+impl Worker<'_, '_, '_> {
     pub fn sql(&mut self) -> (sql::Context<'_>, &mut Vec<u8>) {
         let Open { kv, cache, state, .. } = &mut *self.open;
         (sql::Context { kv: kv.kv(), cache, state, session: self.session }, self.wire)
@@ -232,7 +232,8 @@ fn preface(
 ) -> Result<()> {
     if shape.is_some_and(|shape| shape != protocol::shape(columns.unwrap_or_default())) {
         let message = "cached plan must not change result type";
-        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_routine("RevalidateCachedQuery"));
     }
     if let Some(columns) = columns {
         output.formats.check(columns.len(), "columns")?;

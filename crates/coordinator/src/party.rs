@@ -246,6 +246,14 @@ impl Party {
         self.members.values_mut().for_each(|member| member.queue.retain(|op| !op.writes()));
     }
 
+    /// Asks every member whether its locks still stand.
+    pub async fn reconfirm(&mut self) -> kv::Result<()> {
+        self.members
+            .values_mut()
+            .for_each(|member| (member.read, member.confirmed) = (true, false));
+        self.confirm().await
+    }
+
     /// Sends the queued writes, and shows that all that has been read is from one state (hazard H2).
     ///
     /// For that, each member that has read must still have had its locks after the last read at any

@@ -167,6 +167,14 @@ impl TenantTransaction {
         }
     }
 
+    /// Shows that all its locks still stand, however long it has been idle.
+    pub async fn reconfirm(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.reconfirm().await,
+            Kind::Split(split) => Box::pin(async { split.party().await?.reconfirm().await }).await,
+        }
+    }
+
     pub fn is_split(&self) -> bool {
         matches!(self.0, Kind::Split(_))
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use rookery_value::{Array, Date, Error, Interval, Json, Numeric, Result, Time, Timestamp, Value};
+use rookery_value::{
+    Array, Date, Error, Interval, Json, Network, Numeric, Result, Time, Timestamp, Value,
+};
 
 /// A body that needs only its arguments: `pure!(|a: i64, b: i64| a & b)`. It may use `?`.
 macro_rules! pure {
@@ -58,6 +60,7 @@ arguments! {
     &'a Numeric: Value::Numeric(numeric) => numeric;
     &'a str: Value::Text(text) | Value::Bpchar(text) => text.as_str();
     &'a [u8]: Value::Bytea(bytes) => &**bytes;
+    Network: packed @ Value::Bytea(_) => Network::of(packed)?;
     Date: Value::Date(date) => *date;
     Time: Value::Time(time) => *time;
     Timestamp: Value::Timestamp(timestamp) => *timestamp;

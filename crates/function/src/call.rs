@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use rookery_value::{Error, Result, SqlState, Text, Type, Value};
+use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use crate::overload::{Choice, Notation, choose_written};
 use crate::registry::{Body, Function, overloads};
@@ -20,8 +20,6 @@ pub struct Call {
     pub result: Type,
     /// The parameter that each argument is for, unless they are all given and in order.
     positions: Option<Box<[usize]>>,
-    /// Arguments that are rows of a table, and the names of its columns.
-    field_names: Vec<(usize, Vec<Text>)>,
 }
 
 /// `operands` holds one type for a prefix operator. Literals and untyped parameters are unknown.
@@ -81,15 +79,6 @@ impl Call {
         &self.function.signature.columns
     }
 
-    /// A record does not know its fields' names, so the binder tells them: JSON uses them as keys.
-    pub fn name_fields(&mut self, argument: usize, names: Vec<Text>) {
-        self.field_names.push((argument, names));
-    }
-
-    pub(crate) fn field_names(&self, argument: usize) -> &[Text] {
-        self.field_names.iter().find(|named| named.0 == argument).map_or(&[], |named| &named.1)
-    }
-
     /// Computes a scalar function, of values that have the types in [`Call::arguments`].
     #[inline]
     pub fn evaluate(&self, values: &[Value], context: &mut dyn Context) -> Result<Value> {
@@ -145,7 +134,7 @@ impl From<Choice<'static, Function>> for Call {
         let in_order =
             signature.variadic || positions.iter().copied().eq(0..signature.parameters.len());
         let positions = (!in_order).then(|| positions.into());
-        Call { function, arguments, result, positions, field_names: Vec::new() }
+        Call { function, arguments, result, positions }
     }
 }
 
@@ -154,7 +143,6 @@ impl PartialEq for Call {
         std::ptr::eq(self.function, other.function)
             && self.arguments == other.arguments
             && self.positions == other.positions
-            && self.field_names == other.field_names
     }
 }
 

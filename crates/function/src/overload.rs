@@ -92,7 +92,10 @@ fn element_type(patterns: &[Pattern], given: &[Type]) -> Option<Type> {
         match pattern {
             Pattern::Exactly(_) | Pattern::Any => {}
             Pattern::NonArray if ty.element().is_some() => return None,
-            Pattern::Element | Pattern::NonArray | Pattern::Compatible => elements.push(ty),
+            Pattern::Enum if ty.category() != Category::Enum => return None,
+            Pattern::Element | Pattern::Enum | Pattern::NonArray | Pattern::Compatible => {
+                elements.push(ty)
+            }
             Pattern::Array | Pattern::CompatibleArray => elements.push(ty.element()?),
         }
     }
@@ -113,7 +116,7 @@ fn instantiate(pattern: Pattern, given: Type, element: Type) -> Result<Type> {
             SqlState::DATATYPE_MISMATCH,
             "could not determine polymorphic type because input has type unknown",
         )),
-        Pattern::Element | Pattern::NonArray | Pattern::Compatible => Ok(element),
+        Pattern::Element | Pattern::Enum | Pattern::NonArray | Pattern::Compatible => Ok(element),
         Pattern::Array if given != Type::Unknown => Ok(given),
         _ if element.is_array() => Err(Error::unsupported("an array of more than one dimension")),
         Pattern::Array | Pattern::CompatibleArray => element.array().ok_or_else(|| {

@@ -32,8 +32,9 @@ pub(crate) enum Pattern {
     Exactly(Type),
     /// Any type, whatever the other arguments are.
     Any,
-    /// These three agree exactly on one element type.
+    /// These four agree exactly on one element type.
     Element,
+    Enum,
     NonArray,
     Array,
     /// These two are cast to a common element type.
@@ -125,6 +126,7 @@ impl Pattern {
         match name {
             "any" => Pattern::Any,
             "anyelement" => Pattern::Element,
+            "anyenum" => Pattern::Enum,
             "anynonarray" => Pattern::NonArray,
             "anyarray" => Pattern::Array,
             "anycompatible" => Pattern::Compatible,

@@ -41,16 +41,6 @@ fn every_call_answers_as_postgresql_does() {
     assert!(checked > 0);
 }
 
-#[test]
-fn a_row_becomes_an_object_with_its_columns_as_keys() {
-    let mut call = resolve_named("row_to_json", &[Type::Record], &[]).unwrap();
-    let row = [Value::record([(Type::Int4, 7.into()), (Type::Text, Value::Null)]).unwrap()];
-    let json = |call: &Call| call.evaluate(&row, &mut Session::default()).unwrap();
-    assert_eq!(json(&call), r#"{"f1":7,"f2":null}"#.into());
-    call.name_fields(0, vec!["id".into(), "note".into()]);
-    assert_eq!(json(&call), r#"{"id":7,"note":null}"#.into());
-}
-
 enum Expression {
     Constant(Value),
     Row,

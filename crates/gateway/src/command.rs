@@ -37,7 +37,7 @@ impl Wanted {
 
 /// Whether the leader runs it.
 pub fn is_remote(class: &Class) -> bool {
-    matches!(class, Class::Run | Class::CopyIn | Class::CopyOut)
+    matches!(class, Class::Run | Class::CreateTemporary | Class::CopyIn | Class::CopyOut)
 }
 
 pub fn lifted<'a>(piece: &'a Piece<'_>) -> Query<'a> {
@@ -63,6 +63,7 @@ impl Session {
         last: bool,
     ) -> Result<Option<PortalId>> {
         if is_remote(class) {
+            self.provide_for(class);
             return self.run_at_leader(query, wanted, last).await;
         }
         match class {
@@ -94,7 +95,7 @@ impl Session {
         let tag = match class {
             Class::Set { setting, local } => self.set(setting, *local, last).await?,
             Class::Show(name) => self.show(name.as_deref()),
-            Class::Discard(what) => self.discard(*what)?,
+            Class::Discard(what) => self.discard(*what).await?,
             Class::Prepare { name, parameter_types, query } => {
                 self.prepare(name, parameter_types, query).await?
             }
@@ -128,7 +129,7 @@ impl Session {
         wire::preface(&mut self.client.output, wanted.preface, columns, &wanted.formats);
     }
 
-    fn discard(&mut self, what: Discard) -> Result<&'static str> {
+    async fn discard(&mut self, what: Discard) -> Result<&'static str> {
         Ok(match what {
             Discard::All if self.block.is_shared() => {
                 let message = "DISCARD ALL cannot run inside a transaction block";
@@ -138,6 +139,8 @@ impl Session {
                 self.close_cursor(None)?;
                 self.statements.deallocate(None)?;
                 self.settings.reset_all()?;
+                self.remote.unlock().await;
+                self.discard_temporary().await?;
                 self.drawn = Default::default();
                 "DISCARD ALL"
             }
@@ -145,9 +148,9 @@ impl Session {
                 self.drawn = Default::default();
                 "DISCARD SEQUENCES"
             }
-            // Plans belong to the leader and are always current, and there are no temporary tables.
+            // Plans belong to the leader and are always current.
             Discard::Plans => "DISCARD PLANS",
-            Discard::Temporary => "DISCARD TEMP",
+            Discard::Temporary => self.discard_temporary().await.map(|()| "DISCARD TEMP")?,
         })
     }
 
@@ -241,12 +244,15 @@ impl Session {
             settings: self.settings.current().borrowed(),
             in_block: self.block.is_shared(),
             drawn: self.drawn.clone(),
+            holds_locks: self.remote.holds_locks(),
+            temporary_schema: self.temporary_schema.as_deref(),
             transaction_start: self.block.start.unwrap_or(self.statement_start),
             statement_start: self.statement_start,
         };
         let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
         let watch = Watch { env, signal, deadline: self.statement_deadline };
-        let reply = self.remote.step(view, work, ending, watch, &mut self.client).await?;
+        let client = (!self.has_parted).then_some(&mut self.client);
+        let reply = self.remote.step(view, work, ending, watch, client).await?;
         let Effects { rejected, notices, settings, drawn, .. } = reply.effects;
         if let Some(parse_complete) = self.unvouched_parse.take().filter(|_| rejected) {
             self.client.output.truncate(parse_complete);

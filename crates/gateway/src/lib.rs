@@ -24,6 +24,7 @@ mod scram;
 mod session;
 mod settings;
 mod startup;
+mod temporary;
 mod watch;
 
 use std::panic::AssertUnwindSafe;
@@ -61,6 +62,8 @@ pub struct Gateway {
     roster: Arc<Roster>,
     lanes: Lanes,
     atlas: Atlas,
+    /// Tells this run of the node from the others.
+    boot: u64,
 }
 
 impl Gateway {
@@ -73,10 +76,12 @@ impl Gateway {
         let env = cluster.env().clone();
         let roster = Arc::new(Roster::new(cluster.network().me()));
         cluster.network().serve(ServiceId::Gateway, roster.clone());
+        let boot = env.random_u64();
         Arc::new(Gateway {
             tls: tls.map(TlsAcceptor::from),
             connections: Semaphore::new(CONNECTIONS_MAX),
-            lanes: Lanes::new(env.random_u64()),
+            lanes: Lanes::new(boot),
+            boot,
             atlas: Atlas::default(),
             env,
             cluster,

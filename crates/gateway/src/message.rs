@@ -86,6 +86,7 @@ fn fields(severity: &str, report: &Report) -> Vec<(u8, String)> {
         (b't', report.table.as_deref()),
         (b'c', report.column.as_deref()),
         (b'n', report.constraint.as_deref()),
+        (b'R', report.routine.as_deref()),
     ];
     let fit = |text: &str| text[..text.floor_char_boundary(FIELD_BYTES_MAX)].replace('\0', "");
     fields.into_iter().filter_map(|(code, text)| Some((code, fit(text?)))).collect()

@@ -45,6 +45,8 @@ pub struct Remote {
     generation: Option<u64>,
     /// Where the transaction runs. The next one starts there too, unless the atlas knows better.
     anchor: PartitionId,
+    /// Where the session's advisory locks are, and so where all its transactions must run.
+    locks_at: Option<PartitionId>,
     last_step: StepId,
     state: State,
     pub backlog: Backlog,
@@ -74,11 +76,34 @@ impl Remote {
     pub fn new(gateway: Arc<Gateway>, tenant: Tenant) -> Remote {
         let last_step = StepId { session: gateway.env.random_u64(), number: 0 };
         let (state, backlog) = (State::Unbegun, Backlog::default());
-        Remote { gateway, anchor: tenant.home, tenant, generation: None, last_step, state, backlog }
+        Remote {
+            gateway,
+            anchor: tenant.home,
+            locks_at: None,
+            tenant,
+            generation: None,
+            last_step,
+            state,
+            backlog,
+        }
     }
 
     pub fn is_begun(&self) -> bool {
         self.state != State::Unbegun
+    }
+
+    pub fn holds_locks(&self) -> bool {
+        self.locks_at.is_some()
+    }
+
+    /// Frees the session's advisory locks. Call it between transactions.
+    pub async fn unlock(&mut self) {
+        if let Some(partition) = self.locks_at.take() {
+            self.anchor = partition;
+            // If this fails, the link or the leader is gone, and has taken the locks along.
+            let _ = Box::pin(self.call_leader(Action::Unlock { session: self.last_step.session }))
+                .await;
+        }
     }
 
     pub fn check_not_lost(&self) -> Result<()> {
@@ -95,7 +120,7 @@ impl Remote {
         work: Work<'_>,
         ending: Ending,
         watch: Watch<'_>,
-        client: &mut Client,
+        mut client: Option<&mut Client>,
     ) -> Result<Reply> {
         let transaction = match self.state {
             State::Open { transaction, .. } => Some(transaction),
@@ -108,13 +133,13 @@ impl Remote {
         if let (None, Work::Execute(query, _)) = (transaction, &work) {
             let likely;
             (layout, likely) = self.gateway.atlas.consult(tenant, query);
-            self.anchor = likely.unwrap_or(self.anchor);
+            self.anchor = self.locks_at.or(likely).unwrap_or(self.anchor);
         }
         let id = self.last_step;
         let mut step = Step {
             id,
             transaction,
-            loose: true,
+            loose: !self.holds_locks(),
             layout,
             witness: None,
             session,
@@ -125,7 +150,7 @@ impl Remote {
         let (mut give_up, mut pause) = (None, Duration::ZERO);
         loop {
             self.follow_tenant()?;
-            let mut reply = self.attempt(&mut step, ending, watch, client).await;
+            let mut reply = self.attempt(&mut step, ending, watch, client.as_deref_mut()).await;
             if transaction.is_some() || !reply.result.as_ref().is_err_and(is_retryable) {
                 return Ok(reply);
             }
@@ -136,7 +161,8 @@ impl Remote {
                 let hint = reply.effects.hint.take().map(|it| *it);
                 self.gateway.atlas.correct(tenant, query, better, hint);
             }
-            (self.anchor, step.loose) = (better.unwrap_or(self.tenant.home), better.is_none());
+            let next = better.or(self.locks_at);
+            (self.anchor, step.loose) = (next.unwrap_or(self.tenant.home), next.is_none());
             let now = self.gateway.env.now();
             if now >= *give_up.get_or_insert(now + RETRY_LIMIT) {
                 return Ok(reply);
@@ -154,7 +180,7 @@ impl Remote {
         step: &mut Step<'_>,
         ending: Ending,
         watch: Watch<'_>,
-        client: &mut Client,
+        client: Option<&mut Client>,
     ) -> Reply {
         self.last_step.number += 1;
         step.id = self.last_step;
@@ -176,6 +202,10 @@ impl Remote {
         };
         if matches!(answer, Err(RouteError::Gone | RouteError::Unavailable)) {
             self.gateway.atlas.forget(self.tenant.account.tenant);
+        }
+        if matches!(answer, Err(RouteError::Gone)) {
+            // So have any locks, as the home will say.
+            self.locks_at = self.locks_at.map(|_| self.tenant.home);
         }
         let (node, mut reply) = match answer {
             Ok((node, bytes)) => (Some(node), Reply::decode(bytes).unwrap_or_else(|_| unknown())),
@@ -200,6 +230,9 @@ impl Remote {
             && (error.state == SqlState::QUERY_CANCELED || is_retryable(error))
         {
             *error = alarm;
+        }
+        if let Some(holds) = reply.effects.holds_locks {
+            self.locks_at = holds.then_some(self.anchor);
         }
         self.state = match (reply.fate, node) {
             (Fate::Open, Some(node)) => {

@@ -214,7 +214,10 @@ impl Session {
                 format!("Expected {} parameters but got {}.", types.len(), arguments.len());
             return Err(Error::new(SqlState::SYNTAX_ERROR, message).with_detail(detail));
         }
-        let cast = |(argument, ty): (_, &Type)| format!("CAST(({argument}) AS \"{}\")", ty.name());
+        let cast = |(argument, ty): (_, &Type)| match ty.enumeration() {
+            Some(_) => format!("CAST(({argument}) AS {ty})"),
+            None => format!("CAST(({argument}) AS \"{}\")", ty.name()),
+        };
         let casts: Vec<_> = arguments.iter().zip(types).map(cast).collect();
         let row = format!("SELECT {}", casts.join(", "));
         let query = prepared.query(Arguments::Selected(&row));

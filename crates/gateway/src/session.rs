@@ -39,6 +39,9 @@ pub struct Session {
     pub block: Block,
     pub settings: Layers,
     pub drawn: Drawn,
+    pub temporary_schema: Option<String>,
+    /// The connection is closed, and only tidying is left.
+    pub has_parted: bool,
     pub statements: Statements,
     pub portals: Portals,
     pub statement_start: UnixMicros,
@@ -57,6 +60,8 @@ impl Session {
             block: Block::default(),
             settings: Layers::new(settings),
             drawn: Drawn::default(),
+            temporary_schema: None,
+            has_parted: false,
             statements: Statements::default(),
             portals: Portals::default(),
             statement_start: UnixMicros::default(),
@@ -110,7 +115,11 @@ impl Session {
 
     pub async fn end(mut self, reason: Option<Error>) {
         self.remote.reset().await;
+        self.remote.unlock().await;
         self.client.part(&*self.gateway.env, reason).await;
+        if self.temporary_schema.is_some() {
+            Box::pin(self.clean_up()).await;
+        }
     }
 
     async fn next_frame(&mut self) -> Result<Frame> {
@@ -152,7 +161,9 @@ impl Session {
 
     /// Reports an error and fails the transaction, or passes on one that ends the connection.
     async fn fail(&mut self, error: Error) -> Result<()> {
-        if [SqlState::CONNECTION_FAILURE, SqlState::DATABASE_DROPPED].contains(&error.state) {
+        if [SqlState::CONNECTION_FAILURE, SqlState::DATABASE_DROPPED, SqlState::ADMIN_SHUTDOWN]
+            .contains(&error.state)
+        {
             return Err(error);
         }
         self.unvouched_parse = None;

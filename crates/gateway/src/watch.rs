@@ -84,7 +84,8 @@ impl Watch<'_> {
     }
 
     /// The same, while nothing else reads from `client`.
-    pub async fn alarm_or_hang_up(self, client: &mut Client) -> Error {
+    pub async fn alarm_or_hang_up(self, client: Option<&mut Client>) -> Error {
+        let Some(client) = client else { return self.alarm().await };
         let left = async {
             poll_fn(|context| client.poll_hung_up(context)).await;
             self.env.sleep(HANG_UP_GRACE).await;

@@ -7,6 +7,7 @@
 //! C3. A change to a table's indexes or foreign keys also locks the tables at the other end of
 //!     its foreign keys. So a table's own lock is enough to check its foreign keys.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, Wait};
@@ -14,10 +15,10 @@ use rookery_value::{Error, Result, SqlState};
 use smallvec::SmallVec;
 
 use crate::cache::Generation;
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Oid, is_temporary};
 use crate::error::KvResult;
 use crate::write::Duties;
-use crate::{Cache, Session};
+use crate::{AdvisoryLock, Cache, Session};
 
 /// An entry's one cell. A reader that gave way, and later writes, finds out by it what has changed.
 const DEFINITION: Access = Access::read(ColumnSet::of(ColumnId(0)));
@@ -40,6 +41,9 @@ pub struct TransactionState {
     pub(crate) duties: Duties,
     /// The tables that the parts of the present statement have begun to write.
     pub(crate) written: SmallVec<[Oid; 4]>,
+    /// Whether any statement has set out to write rows.
+    pub(crate) has_written: bool,
+    pub(crate) advisory: BTreeSet<AdvisoryLock>,
 }
 
 #[derive(Clone)]
@@ -77,10 +81,15 @@ impl Context<'_> {
 
     /// Checks the deferred constraints. The transaction may commit only if this succeeds.
     pub async fn before_commit(&mut self) -> Result<()> {
-        if self.state.duties.is_empty() {
-            return Ok(());
+        if !self.state.duties.is_empty() {
+            Box::pin(self.set_constraints(None, false)).await?;
         }
-        Box::pin(self.set_constraints(None, false)).await
+        if (self.state.has_written || self.state.private.is_some())
+            && self.search_path().iter().any(|schema| is_temporary(schema))
+        {
+            Box::pin(self.end_temporary()).await?;
+        }
+        Ok(())
     }
 
     pub(crate) fn generation(&self) -> &Arc<Generation> {

@@ -9,6 +9,7 @@
 //! After an error, roll back to a [`Savepoint`] or drop the transaction: a statement does not
 //! undo itself.
 
+mod advisory;
 mod bind;
 mod cache;
 pub mod catalog;
@@ -29,6 +30,7 @@ mod system;
 mod tree;
 mod write;
 
+pub use advisory::AdvisoryLock;
 pub use cache::Cache;
 pub use context::{Context, Savepoint, TransactionState};
 pub use copy::{CopyIn, CopyOut};

@@ -122,7 +122,7 @@ impl Context<'_> {
             return Ok(prepared);
         }
         let prepared = Arc::new(
-            self.plan(statement, declared).map_err(|error| locate(error, &statement.text))?,
+            self.plan(statement, declared).map_err(|error| self.polish(error, &statement.text))?,
         );
         if !matches!(prepared.action, Action::Utility) {
             self.generation().keep(&prepared);
@@ -156,12 +156,14 @@ impl Context<'_> {
         for (value, &ty) in parameters.iter_mut().zip(prepared.parameters()) {
             if let (true, Some(text)) = (is_named(ty), value.as_str()) {
                 *value = Box::pin(self.read_names(text, ty)).await?;
+            } else if ty.enumeration().is_some() {
+                *value = self.catalog().ranked(std::mem::take(value), ty)?;
             }
         }
         if let Action::Utility = prepared.action {
             let arguments = ddl::Arguments { types: prepared.parameters(), values: parameters };
             let done = Box::pin(ddl::run(self, &prepared.statement, arguments)).await;
-            return done.map(Outcome::Done).map_err(|error| locate(error, prepared.text()));
+            return done.map(Outcome::Done).map_err(|error| self.polish(error, prepared.text()));
         }
         let mut frame = Frame::new(&prepared.bound.shape, parameters);
         let columns = || prepared.columns.clone().unwrap_or_default();
@@ -198,6 +200,7 @@ impl Context<'_> {
             if let Some(command) = prepared.writing_command() {
                 self.refuse_if_read_only(command)?;
                 self.kv.intend_to_write().await.sql()?;
+                self.state.has_written = true;
             }
             self.rely_on(&prepared.bound.relations).await?;
             if Arc::ptr_eq(self.catalog(), &prepared.catalog)
@@ -209,6 +212,17 @@ impl Context<'_> {
             let types: Vec<_> = original.parameters().iter().copied().map(Some).collect();
             replanned = Some(Box::pin(self.prepare(&original.statement, &types)).await?);
         }
+    }
+
+    /// Makes an error fit for the client that sent `text`.
+    fn polish(&self, mut error: Error, text: &str) -> Error {
+        let (report, names) = (&mut *error, self.names());
+        for words in
+            [&mut report.message].into_iter().chain(&mut report.detail).chain(&mut report.hint)
+        {
+            *words = names.with_type_names(words);
+        }
+        locate(error, text)
     }
 
     fn plan(&self, statement: &Arc<Statement>, declared: &[Option<Type>]) -> Result<Prepared> {
@@ -237,6 +251,7 @@ impl Context<'_> {
             }
         };
         let bound = binder.finish()?;
+        catalog.require_populated(&bound.relations)?;
         let columns = match &action {
             Action::Query(query) => Some(describe(&query.outputs)),
             Action::Write(write) if !write.outputs().is_empty() => Some(describe(write.outputs())),

@@ -226,7 +226,7 @@ impl<'a> Resolver<'a> {
         for (literal, &ty) in declared.values.iter().zip(types) {
             let ty = if ty.is_integer() { Type::Int8 } else { ty };
             key::encode(
-                &text::parse(&literal.0, ty, &Settings::default())?,
+                &self.catalog.ranked(text::parse(&literal.0, ty, &Settings::default())?, ty)?,
                 Order::ASCENDING,
                 &mut family,
             );

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use rookery_value::Notice;
+use rookery_kv::Wait;
+use rookery_value::{Notice, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::AdvisoryLock;
 use crate::catalog::Oid;
 
 pub trait Session: rookery_function::Context + Send + Sync {
@@ -29,6 +31,17 @@ pub trait Session: rookery_function::Context + Send + Sync {
     fn drawn(&mut self) -> &mut Drawn;
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Takes an advisory lock that outlasts the transaction. False only under [`Wait::No`].
+    fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>>;
+
+    /// Undoes one `lock`, and says whether there was one.
+    fn unlock(&mut self, lock: AdvisoryLock) -> bool;
+
+    fn unlock_all(&mut self);
+
+    /// Whether the session has the lock. If so, it keeps it at least until the transaction ends.
+    fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool>;
 }
 
 /// What `currval` and `lastval` remember.

@@ -6,6 +6,8 @@ pub enum Class {
     Empty,
     /// Runs at the leader: queries, changes to rows or to the schema, and whatever is not below.
     Run,
+    /// Runs at the leader too, and needs the session to have a temporary schema.
+    CreateTemporary,
     /// `COPY ... FROM STDIN`
     CopyIn,
     /// `COPY ... TO STDOUT`

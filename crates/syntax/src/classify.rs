@@ -60,7 +60,24 @@ pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
         }
         NodeEnum::CopyStmt(copy) if copy.is_from => Class::CopyIn,
         NodeEnum::CopyStmt(_) => Class::CopyOut,
+        _ if created(tree)
+            .is_some_and(|name| name.relpersistence == "t" || name.schemaname == "pg_temp") =>
+        {
+            Class::CreateTemporary
+        }
         _ => Class::Run,
+    }
+}
+
+/// The relation that a statement makes, unless it is an index.
+fn created(tree: &NodeEnum) -> Option<&ast::RangeVar> {
+    match tree {
+        NodeEnum::CreateStmt(create) => create.relation.as_ref(),
+        NodeEnum::CreateTableAsStmt(create) => create.into.as_ref()?.rel.as_ref(),
+        NodeEnum::SelectStmt(select) => select.into_clause.as_ref()?.rel.as_ref(),
+        NodeEnum::ViewStmt(create) => create.view.as_ref(),
+        NodeEnum::CreateSeqStmt(create) => create.sequence.as_ref(),
+        _ => None,
     }
 }
 

@@ -4,7 +4,7 @@ use crate::datetime::out_of_range;
 use crate::text::{self, char_byte, char_value};
 use crate::types::oid_alias;
 use crate::{Array, Date, Error, Interval, MICROS_PER_DAY, Numeric, Result, Settings, SqlState};
-use crate::{Time, Timestamp, Type, Value};
+use crate::{Category, Network, Time, Timestamp, Type, Value};
 
 const JSONB_VERSION: u8 = 1;
 const NULL_LENGTH: i32 = -1;
@@ -37,7 +37,12 @@ pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
         Value::Float(float) => out.extend(float.to_be_bytes()),
         Value::Numeric(numeric) => write_numeric(numeric, out),
         Value::Text(text) if ty == Type::Char => out.push(char_byte(text)),
-        Value::Text(text) | Value::Bpchar(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Text(text) | Value::Bpchar(text) | Value::Enum(_, text) => {
+            out.extend_from_slice(text.as_bytes())
+        }
+        Value::Bytea(_) if ty.category() == Category::Network => {
+            out.extend(Network::of(value).into_iter().flat_map(|network| network.to_wire(ty)))
+        }
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
         Value::Uuid(bytes) => out.extend(bytes),
         Value::Xid8(id) => out.extend(id.to_be_bytes()),
@@ -55,7 +60,7 @@ pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
             json.write(out);
         }
         Value::Array(array) => write_array(array, ty.element().unwrap_or(array.element), out),
-        Value::Record(fields) => {
+        Value::Record(fields, _) => {
             out.extend((fields.len() as i32).to_be_bytes());
             for (ty, value) in fields.iter() {
                 out.extend(ty.oid().to_be_bytes());
@@ -125,6 +130,8 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
         Type::Numeric => take_numeric(bytes)?.into(),
         Type::Char => char_value(u8::from_be_bytes(take(bytes)?)),
         Type::Bytea => std::mem::take(bytes).into(),
+        Type::Inet | Type::Cidr => Network::from_wire(std::mem::take(bytes), ty)
+            .ok_or_else(|| invalid(format!("invalid external \"{ty}\" value")))?,
         Type::Uuid => Value::Uuid(take(bytes)?),
         Type::Date => match Date(take_i32(bytes)?) {
             date if date.is_finite() => Date::checked(date.0.into())?.into(),
@@ -146,6 +153,7 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
         Type::Unknown | Type::Text | Type::Varchar | Type::Bpchar | Type::Name | Type::Json => {
             take_text(bytes)?
         }
+        Type::Enum(_) => take_text(bytes)?,
         Type::Void => Value::Void,
         Type::Record => return Err(Error::unsupported("input of anonymous composite types")),
         Type::Array(element) => take_array(bytes, element.ty())?,

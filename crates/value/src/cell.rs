@@ -36,6 +36,10 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         },
         Value::Text(text) | Value::Bpchar(text) => out.extend_from_slice(text.as_bytes()),
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
+        Value::Enum(rank, label) => {
+            out.extend(rank.to_be_bytes());
+            out.extend_from_slice(label.as_bytes());
+        }
         Value::Uuid(_) => binary::write(value, Type::Uuid, out),
         Value::Xid8(_) => binary::write(value, Type::Xid8, out),
         Value::Interval(_) => binary::write(value, Type::Interval, out),
@@ -46,7 +50,7 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
                 write_framed(item, out, |out| encode(item, out));
             }
         }
-        Value::Record(fields) => {
+        Value::Record(fields, _) => {
             for (ty, field) in fields.iter() {
                 out.extend(ty.oid().to_be_bytes());
                 write_framed(field, out, |out| encode(field, out));
@@ -85,7 +89,12 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
             Value::text(str::from_utf8(bytes).ok()?)
         }
         Type::Bpchar => Value::Bpchar(str::from_utf8(bytes).ok()?.into()),
-        Type::Bytea | Type::Uuid | Type::Xid8 | Type::Interval | Type::Jsonb | Type::Void => {
+        Type::Enum(_) => Value::Enum(
+            u32::from_be_bytes(take(&mut bytes).ok()?),
+            str::from_utf8(bytes).ok()?.into(),
+        ),
+        Type::Bytea | Type::Inet | Type::Cidr => bytes.into(),
+        Type::Uuid | Type::Xid8 | Type::Interval | Type::Jsonb | Type::Void => {
             binary::parse(bytes, ty).ok()?
         }
         Type::Array(_) | Type::Int2Vector | Type::OidVector => {
@@ -102,7 +111,7 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
                 let ty = Type::from_oid(u32::from_be_bytes(take(&mut bytes).ok()?))?;
                 fields.push((ty, take_framed(&mut bytes, |field| decode(field, ty)).ok()?));
             }
-            Value::Record(fields.into())
+            Value::Record(fields.into(), None)
         }
     })
 }

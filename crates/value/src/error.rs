@@ -28,6 +28,8 @@ pub struct Report {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    /// The function that PostgreSQL would have failed in. Drivers tell one error by it.
+    pub routine: Option<String>,
 }
 
 macro_rules! builders {
@@ -54,6 +56,7 @@ impl Error {
             table: None,
             column: None,
             constraint: None,
+            routine: None,
         }))
     }
 
@@ -90,6 +93,7 @@ impl Error {
         with_table sets table,
         with_column sets column,
         with_constraint sets constraint,
+        with_routine sets routine,
     }
 }
 

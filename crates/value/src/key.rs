@@ -71,7 +71,7 @@ pub fn skip(bytes: &mut &[u8], ty: Type, order: Order) -> Result<()> {
 pub fn is_lossless(ty: Type) -> bool {
     use Type::*;
     let ty = ty.element().unwrap_or(ty);
-    !matches!(ty, Float4 | Float8 | Numeric | Bpchar | Interval | Jsonb | Record)
+    !matches!(ty, Float4 | Float8 | Numeric | Bpchar | Interval | Jsonb | Record | Enum(_))
 }
 
 fn inverted_if(invert: bool, out: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
@@ -92,6 +92,7 @@ fn push_value(value: &Value, out: &mut Vec<u8>) {
         }
         Value::Date(Date(days)) => push_int((*days).into(), out),
         Value::Xid8(id) => push_unsigned(*id, out),
+        Value::Enum(rank, _) => push_unsigned((*rank).into(), out),
         Value::Float(float) => push_unsigned(ordered_bits(*float), out),
         Value::Numeric(numeric) => push_numeric(numeric, out),
         Value::Text(text) => push_text(text, out),
@@ -119,7 +120,7 @@ fn push_value(value: &Value, out: &mut Vec<u8>) {
             push_sequence(array.items.iter(), out);
             push_int(array.lower_bound.into(), out);
         }
-        Value::Record(fields) => push_sequence(fields.iter().map(|field| &field.1), out),
+        Value::Record(fields, _) => push_sequence(fields.iter().map(|field| &field.1), out),
     }
 }
 
@@ -224,6 +225,7 @@ impl<'b> Reader<'_, 'b> {
             Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => Value::Int(self.int()?),
             oid_alias!() => Value::Int(self.int()?),
             Type::Xid8 => Value::Xid8(self.int()? as u64),
+            Type::Enum(_) => Value::Enum(self.int()? as u32, Text::default()),
             Type::Date => Date(self.int()?.try_into().ok()?).into(),
             Type::Time => Time(self.int()?).into(),
             Type::Timestamp | Type::Timestamptz => Timestamp(self.int()?).into(),
@@ -240,7 +242,7 @@ impl<'b> Reader<'_, 'b> {
                 let (bytes, mask) = (self.bytes.split_off(..17)?, self.mask);
                 Value::Uuid(bytes.last_chunk()?.map(|byte| byte ^ mask))
             }
-            Type::Bytea => self.bytea()?.into(),
+            Type::Bytea | Type::Inet | Type::Cidr => self.bytea()?.into(),
             Type::Interval => self.interval()?.into(),
             Type::Jsonb if self.eat(END) => Value::Jsonb(Json::Array(Vec::new()).into()),
             Type::Jsonb => Value::Jsonb(self.json()?.into()),

@@ -1,7 +1,7 @@
 //! The table of types. A new type is a line here, and an arm in each format that it differs in.
 //!
-//! A type is serialized as its OID, so the order of the table is free to change, and types that a
-//! tenant defines can later join as one more variant that carries its OID.
+//! A type is serialized as its OID, so the order of the table is free to change. A tenant's enum is
+//! known here by its OID alone, which is even; the next one is that of its arrays.
 
 use std::fmt;
 
@@ -14,6 +14,8 @@ pub enum Category {
     Array = b'A',
     Boolean = b'B',
     DateTime = b'D',
+    Enum = b'E',
+    Network = b'I',
     Numeric = b'N',
     Pseudo = b'P',
     String = b'S',
@@ -41,6 +43,17 @@ struct Entry {
     sql_name: &'static str,
 }
 
+const FIRST_ENUM: u32 = 16384;
+const ENUM: Entry = Entry {
+    oid: 3500,
+    array_oid: 2277,
+    length: 4,
+    category: Category::Enum,
+    name: "anyenum",
+    array_name: "anyarray",
+    sql_name: "anyenum",
+};
+
 macro_rules! types {
     ($($ty:ident $oid:literal $array_oid:literal, $length:literal $category:ident
        $name:literal $sql_name:literal;)*) => {
@@ -48,6 +61,7 @@ macro_rules! types {
         #[serde(into = "u32", try_from = "u32")]
         pub enum Type {
             $($ty,)*
+            Enum(u32),
             Array(Element),
         }
 
@@ -55,12 +69,26 @@ macro_rules! types {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
         pub enum Element {
             $($ty,)*
+            Enum(u32),
+        }
+
+        /// The places in `ENTRIES`.
+        enum Place {
+            $($ty,)*
         }
 
         impl Element {
             pub const fn ty(self) -> Type {
                 match self {
                     $(Element::$ty => Type::$ty,)*
+                    Element::Enum(oid) => Type::Enum(oid),
+                }
+            }
+
+            const fn entry(self) -> &'static Entry {
+                match self {
+                    $(Element::$ty => &ENTRIES[Place::$ty as usize],)*
+                    Element::Enum(_) => &ENUM,
                 }
             }
         }
@@ -71,6 +99,7 @@ macro_rules! types {
             const fn base(self) -> Element {
                 match self {
                     $(Type::$ty => Element::$ty,)*
+                    Type::Enum(oid) => Element::Enum(oid),
                     Type::Array(element) => element,
                 }
             }
@@ -79,6 +108,8 @@ macro_rules! types {
                 match oid {
                     $($oid => Some(Type::$ty),)*
                     $(_ if oid == $array_oid && oid != 0 => Some(Type::Array(Element::$ty)),)*
+                    FIRST_ENUM.. if oid % 2 == 0 => Some(Type::Enum(oid)),
+                    FIRST_ENUM.. => Some(Type::Array(Element::Enum(oid - 1))),
                     _ => None,
                 }
             }
@@ -121,6 +152,8 @@ types! {
     Xid8         5069   271,   8 User     "xid8"         "xid8";
     Bytea          17  1001,  -1 User     "bytea"        "bytea";
     Uuid         2950  2951,  16 User     "uuid"         "uuid";
+    Inet          869  1041,  -1 Network  "inet"         "inet";
+    Cidr          650   651,  -1 Network  "cidr"         "cidr";
     Date         1082  1182,   4 DateTime "date"         "date";
     Time         1083  1183,   8 DateTime "time"         "time without time zone";
     Timestamp    1114  1115,   8 DateTime "timestamp"    "timestamp without time zone";
@@ -156,11 +189,14 @@ const ALIASES: &[(&str, Type)] = &[
 ];
 
 impl Type {
+    /// An enum is displayed as its OID within this schema, a name that no renaming changes.
+    pub const ENUM_SCHEMA: &str = "pg_enum";
+
     const fn entry(self) -> &'static Entry {
-        &ENTRIES[self.base() as usize]
+        self.base().entry()
     }
 
-    /// Every type, arrays included.
+    /// Every built-in type, arrays included.
     pub fn all() -> impl Iterator<Item = Type> {
         Type::SCALARS.iter().flat_map(|&ty| [Some(ty), ty.array()]).flatten()
     }
@@ -183,7 +219,16 @@ impl Type {
     }
 
     pub const fn oid(self) -> u32 {
-        if self.is_array() { self.entry().array_oid } else { self.entry().oid }
+        match self.enumeration() {
+            Some(oid) => oid + self.is_array() as u32,
+            None if self.is_array() => self.entry().array_oid,
+            None => self.entry().oid,
+        }
+    }
+
+    /// The enum that it is, or is an array of.
+    pub const fn enumeration(self) -> Option<u32> {
+        if let Element::Enum(oid) = self.base() { Some(oid) } else { None }
     }
 
     /// `pg_type.typname`, such as `int4`. `Display` gives the name in SQL, such as `integer`.
@@ -203,7 +248,7 @@ impl Type {
     /// Whether the others of its category give way to it when nothing else decides.
     pub const fn is_preferred(self) -> bool {
         use Type::*;
-        matches!(self, Bool | Float8 | Oid | Text | Timestamptz | Interval)
+        matches!(self, Bool | Float8 | Oid | Text | Timestamptz | Interval | Inet)
     }
 
     /// The type of arrays of this one.
@@ -253,7 +298,10 @@ impl Type {
 
 impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.entry().sql_name)?;
+        match self.enumeration() {
+            Some(oid) => write!(f, "{}.\"{oid}\"", Type::ENUM_SCHEMA)?,
+            None => f.write_str(self.entry().sql_name)?,
+        }
         if self.is_array() { f.write_str("[]") } else { Ok(()) }
     }
 }

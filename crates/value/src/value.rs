@@ -18,6 +18,9 @@ const RECORD_DEPTH_MAX: usize = 6;
 /// A string that is held inline up to 23 bytes, and shared beyond that.
 pub type Text = smol_str::SmolStr;
 
+/// What a record's fields are called. Only JSON shows it, and no comparison looks at it.
+pub type FieldNames = Arc<Vec<Text>>;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Value {
     Bool(bool),
@@ -30,6 +33,7 @@ pub enum Value {
     Text(Text),
     /// char(n), with the trailing blanks that comparison ignores.
     Bpchar(Text),
+    /// bytea, and inet and cidr as a [`crate::Network`] packs them.
     Bytea(Arc<[u8]>),
     Uuid([u8; 16]),
     Xid8(u64),
@@ -41,10 +45,12 @@ pub enum Value {
     Jsonb(Arc<Json>),
     /// Arrays, int2vector and oidvector.
     Array(Arc<Array>),
-    Record(Arc<[(Type, Value)]>),
+    Record(Arc<[(Type, Value)]>, Option<FieldNames>),
     Void,
     #[default]
     Null,
+    /// An enum's rank, which alone is compared, and its label.
+    Enum(u32, Text),
 }
 
 const _: () = assert!(size_of::<Value>() <= 32);
@@ -110,7 +116,14 @@ impl Value {
 
     /// The way to make a record of values that may be records themselves.
     pub fn record(fields: impl IntoIterator<Item = (Type, Value)>) -> Result<Value> {
-        let record = Value::Record(fields.into_iter().collect());
+        Value::named_record(fields, None)
+    }
+
+    pub fn named_record(
+        fields: impl IntoIterator<Item = (Type, Value)>,
+        names: Option<FieldNames>,
+    ) -> Result<Value> {
+        let record = Value::Record(fields.into_iter().collect(), names);
         if record.depth() > RECORD_DEPTH_MAX {
             let message = format!("rows and arrays may be nested at most {RECORD_DEPTH_MAX} deep");
             return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message));
@@ -121,7 +134,7 @@ impl Value {
     fn depth(&self) -> usize {
         match self {
             Value::Array(array) => 1 + array.items.iter().map(Value::depth).max().unwrap_or(0),
-            Value::Record(fields) => 1 + fields.iter().map(|f| f.1.depth()).max().unwrap_or(0),
+            Value::Record(fields, _) => 1 + fields.iter().map(|f| f.1.depth()).max().unwrap_or(0),
             _ => 0,
         }
     }
@@ -159,7 +172,7 @@ impl Value {
                 Value::Numeric(numeric) => numeric.extra_bytes(),
                 Value::Jsonb(json) => json.memory_bytes(),
                 Value::Array(array) => array.items.iter().map(Value::memory_bytes).sum(),
-                Value::Record(fields) => fields.iter().map(|field| field.1.memory_bytes()).sum(),
+                Value::Record(fields, _) => fields.iter().map(|field| field.1.memory_bytes()).sum(),
                 _ => 0,
             }
     }
@@ -181,9 +194,10 @@ impl Value {
             Value::Interval(_) => 12,
             Value::Jsonb(_) => 13,
             Value::Array(_) => 14,
-            Value::Record(_) => 15,
-            Value::Void => 16,
-            Value::Null => 17,
+            Value::Record(..) => 15,
+            Value::Enum(..) => 16,
+            Value::Void => 17,
+            Value::Null => 18,
         }
     }
 }
@@ -212,6 +226,7 @@ impl Ord for Value {
             (Value::Bytea(a), Value::Bytea(b)) => a.cmp(b),
             (Value::Uuid(a), Value::Uuid(b)) => a.cmp(b),
             (Value::Xid8(a), Value::Xid8(b)) => a.cmp(b),
+            (Value::Enum(a, _), Value::Enum(b, _)) => a.cmp(b),
             (Value::Date(a), Value::Date(b)) => a.cmp(b),
             (Value::Time(a), Value::Time(b)) => a.cmp(b),
             (Value::Timestamp(a), Value::Timestamp(b)) => a.cmp(b),
@@ -220,7 +235,7 @@ impl Ord for Value {
             (Value::Array(a), Value::Array(b)) => {
                 (&a.items, a.lower_bound).cmp(&(&b.items, b.lower_bound))
             }
-            (Value::Record(a), Value::Record(b)) => {
+            (Value::Record(a, _), Value::Record(b, _)) => {
                 a.iter().map(|field| &field.1).cmp(b.iter().map(|field| &field.1))
             }
             _ => self.rank().cmp(&other.rank()),
@@ -256,13 +271,14 @@ impl Hash for Value {
             Value::Bytea(bytes) => bytes.hash(state),
             Value::Uuid(bytes) => bytes.hash(state),
             Value::Xid8(id) => id.hash(state),
+            Value::Enum(rank, _) => rank.hash(state),
             Value::Date(date) => date.hash(state),
             Value::Time(time) => time.hash(state),
             Value::Timestamp(timestamp) => timestamp.hash(state),
             Value::Interval(interval) => interval.hash(state),
             Value::Jsonb(json) => json.hash(state),
             Value::Array(array) => array.items.hash(state),
-            Value::Record(fields) => fields.iter().for_each(|field| field.1.hash(state)),
+            Value::Record(fields, _) => fields.iter().for_each(|field| field.1.hash(state)),
             Value::Void | Value::Null => self.rank().hash(state),
         }
     }

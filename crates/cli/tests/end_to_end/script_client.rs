@@ -109,7 +109,7 @@ impl DB for Client {
 }
 
 fn spell(oid: u32) -> String {
-    let Some(ty) = Type::from_oid(oid) else { return format!("<{oid}>") };
+    let Some(ty) = Type::from_oid(oid) else { return "<own>".into() };
     match (LETTERS.iter().find(|(lettered, _)| *lettered == ty), ty.kind()) {
         (Some((_, letter)), _) => letter.to_string(),
         (None, Kind::Array(element)) if ty.name().starts_with('_') => {

@@ -17,8 +17,8 @@ const OPERATORS: [(&str, Comparison); 6] = [
 ];
 
 /// The other types compare as one of these: varchar as text, regclass as oid.
-const TYPES: &str = "bool numeric text bpchar name char oid xid8 bytea uuid date time timestamp \
-                     timestamptz interval jsonb record anyarray";
+const TYPES: &str = "bool numeric text bpchar name char oid xid8 bytea uuid inet date time timestamp \
+                     timestamptz interval jsonb record anyarray anyenum";
 
 pub fn register(r: &mut Registry) {
     // Widths mix without a cast, so that an index on the narrower side stays usable.

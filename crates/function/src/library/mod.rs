@@ -5,6 +5,7 @@ mod array;
 mod catalog;
 mod comparison;
 mod json;
+mod network;
 mod number;
 mod series;
 mod session;
@@ -16,6 +17,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 use crate::Rows;
 use crate::registry::Registry;
 
+pub use aggregate::is_ordered_set;
 pub use string::quote_identifier;
 
 pub fn register(r: &mut Registry) {
@@ -24,6 +26,7 @@ pub fn register(r: &mut Registry) {
     catalog::register(r);
     comparison::register(r);
     json::register(r);
+    network::register(r);
     number::register(r);
     series::register(r);
     session::register(r);

@@ -16,8 +16,7 @@ pub fn register(r: &mut Registry) {
     r.function("pg_backend_pid() -> int4", |_, _, context| Ok(context.backend_pid().into()))
         .stable();
     r.function("pg_is_in_recovery() -> bool", |_, _, _| Ok(false.into())).stable();
-    // Pools call it on every connection that is handed back. No advisory lock can be taken.
-    r.function("pg_advisory_unlock_all() -> void", |_, _, _| Ok(Value::Void)).stable();
+
     r.function("pg_client_encoding() -> name", |_, _, _| Ok("UTF8".into())).stable();
     r.function("getdatabaseencoding() -> name", |_, _, _| Ok("UTF8".into())).stable();
     r.function(

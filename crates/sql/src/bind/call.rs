@@ -1,7 +1,7 @@
 //! Calls of functions. Aggregates and set-returning functions are computed by a stage of their own,
 //! so they are noted in the scope and stand in the expression as the slot that the stage fills.
 
-use rookery_function::{Call, Kind, Volatility, choose, resolve_named};
+use rookery_function::{Call, Kind, Volatility, choose, is_ordered_set, resolve_named};
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, SqlValueFunction, SqlValueFunctionOp};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
@@ -16,9 +16,15 @@ use crate::tree::{self, each};
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, node: &FuncCall) -> Result<Expr> {
+        if node.func_variadic {
+            return self.call(&spread(node)?);
+        }
         let name = function_name(node)?;
         if let Some(window) = &node.over {
             return self.window_call(name, node, window);
+        }
+        if node.agg_within_group && !rookery_function::is_aggregate(name) {
+            return Err(Error::unsupported(format!("{name}() WITHIN GROUP")));
         }
         super::window::refuse_without_window(name)?;
         if rookery_function::is_aggregate(name) {
@@ -40,7 +46,10 @@ impl Binder<'_> {
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         if Effect::named(name).next().is_some() && names.is_empty() {
             let choice = choose(name, Effect::named(name), &types)?;
-            let arguments = self.convert_all(arguments, &choice.arguments)?;
+            let mut arguments = self.convert_all(arguments, &choice.arguments)?;
+            // A NULL does not know its enum, and `enum_range(NULL::mood)` needs to.
+            let enumeration = choice.arguments.first().and_then(|ty| ty.enumeration());
+            arguments.extend(enumeration.map(|oid| Expr::constant(oid.into(), Type::Oid)));
             self.rely_on_catalog_if(choice.overload.depends_on_catalog);
             self.effects |= !choice.overload.is_pure();
             self.volatiles += usize::from(!choice.overload.is_pure());
@@ -74,13 +83,8 @@ impl Binder<'_> {
         self.fitted(function, arguments)
     }
 
-    /// Casts the arguments for the function, and tells it what the fields of rows among them are called.
+    /// Casts the arguments for the function.
     fn fitted(&mut self, mut function: Call, arguments: Vec<Expr>) -> Result<(Call, Vec<Expr>)> {
-        for (position, argument) in arguments.iter().enumerate() {
-            if let Some((Op::Row { names, .. }, _)) = argument.as_apply() {
-                function.name_fields(position, names.clone());
-            }
-        }
         let arguments = self.convert_for(&mut function, arguments)?;
         Ok((function, arguments))
     }
@@ -189,7 +193,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn aggregate_call(&mut self, node: &FuncCall) -> Result<AggregateCall> {
-        let (aggregate, arguments) = self.resolve(node, &node.args)?;
+        let (aggregate, arguments) = self.resolve(node, &aggregated(node)?)?;
         if arguments.is_empty() && !node.agg_star {
             let message = format!(
                 "{}(*) must be used to call a parameterless aggregate function",
@@ -218,13 +222,34 @@ impl Binder<'_> {
     }
 }
 
+/// `f(VARIADIC ARRAY[a, b])`, which is how pg_dump writes `f(a, b)`.
+fn spread(node: &FuncCall) -> Result<FuncCall> {
+    let mut call = FuncCall { func_variadic: false, ..node.clone() };
+    match call.args.pop().and_then(|last| last.node) {
+        Some(NodeEnum::AArrayExpr(array)) => call.args.extend(array.elements),
+        _ => return Err(Error::unsupported("VARIADIC of anything but ARRAY[...]")),
+    }
+    Ok(call)
+}
+
+/// An ordered-set aggregate takes what it is ordered by as its first argument.
+fn aggregated(node: &FuncCall) -> Result<Vec<Node>> {
+    let name = function_name(node)?;
+    let message = match (is_ordered_set(name), node.agg_within_group) {
+        (false, false) => return Ok(node.args.clone()),
+        (true, true) => {
+            let ordered = each!(SortBy in node.agg_order).filter_map(|sort| sort.node.as_deref());
+            return Ok(ordered.chain(&node.args).cloned().collect());
+        }
+        (true, false) => format!("WITHIN GROUP is required for ordered-set aggregate {name}"),
+        (false, true) => {
+            format!("{name} is not an ordered-set aggregate, so it cannot have WITHIN GROUP")
+        }
+    };
+    Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
+}
+
 fn function_name(node: &FuncCall) -> Result<&str> {
-    if node.func_variadic {
-        return Err(Error::unsupported("VARIADIC"));
-    }
-    if node.agg_within_group {
-        return Err(Error::unsupported("WITHIN GROUP"));
-    }
     match tree::names(&node.funcname)[..] {
         [name] | ["pg_catalog", name] => Ok(name),
         ["information_schema", name] if name.starts_with("_pg_") => Ok(name),

@@ -8,13 +8,13 @@ use rookery_value::{
 };
 
 use super::{Binder, Located, fault};
-use crate::catalog::Column;
+use crate::catalog::{Column, Oid};
 use crate::expr::{Expr, Kind, Op};
 use crate::system::{self, Names, is_named};
 use crate::tree;
 
 /// PostgreSQL has these types, and we do not.
-const MISSING_TYPES: &str = "timetz money bit varbit inet cidr macaddr macaddr8 xml point line \
+const MISSING_TYPES: &str = "timetz money bit varbit macaddr macaddr8 xml point line \
     lseg box path polygon circle tsvector tsquery jsonpath pg_lsn tid xid int4range int8range \
     numrange tsrange tstzrange daterange regoper regoperator regconfig regdictionary \
     regcollation aclitem pg_node_tree";
@@ -23,7 +23,7 @@ impl Binder<'_> {
     pub fn type_name(&mut self, name: &TypeName) -> Result<(Type, Typmod)> {
         let names = tree::names(&name.names);
         let own = if let [own] | ["pg_catalog", own] = names[..] { own } else { "" };
-        let ty = match Type::from_name(own) {
+        let ty = match Type::from_name(own).or_else(|| self.own_type(&names, name.location)) {
             _ if name.setof || name.pct_type => return Err(Error::unsupported("SETOF or %TYPE")),
             Some(ty) if name.array_bounds.is_empty() || ty.is_array() => ty,
             Some(ty) => array_of(ty).at(name.location)?,
@@ -43,6 +43,24 @@ impl Binder<'_> {
         };
         let arguments = name.typmods.iter().map(argument).collect::<Result<Vec<_>>>()?;
         Ok((ty, Typmod::new(ty, &arguments).at(name.location)?))
+    }
+
+    /// An enum, or an array of one.
+    fn own_type(&mut self, path: &[&str], location: i32) -> Option<Type> {
+        let ty = Names { catalog: self.catalog, ..self.names() }.type_at(path)?;
+        self.rely_on_type(ty);
+        self.note_relative(location, Expr::null(ty));
+        Some(ty)
+    }
+
+    pub(super) fn rely_on_type(&mut self, ty: Type) {
+        self.relations.extend(ty.enumeration().map(Oid));
+    }
+
+    fn note_relative(&mut self, location: i32, literal: Expr) {
+        if self.view.is_none() {
+            self.relative_literals.push((location, literal));
+        }
     }
 
     pub(super) fn type_cast(&mut self, cast: &TypeCast) -> Result<Expr> {
@@ -148,13 +166,16 @@ impl Binder<'_> {
             Kind::Constant(Value::Null) => Expr::null(to),
             Kind::Constant(Value::Text(text)) if from == Type::Unknown => {
                 let literal = self.literal(text, to).at(location)?;
-                let is_relative = to == Type::Regclass || literal.as_apply().is_some();
-                if is_relative && self.view.is_none() {
-                    self.relative_literals.push((location, literal.clone()));
+                if to == Type::Regclass
+                    || to.enumeration().is_some()
+                    || literal.as_apply().is_some()
+                {
+                    self.note_relative(location, literal.clone());
                 }
                 literal
             }
             _ if cast::is_relabel(from, to) => Expr::new(expr.kind, to),
+            _ if to.enumeration().is_some() => self.cast_names(expr, to),
             _ if is_named(from) && is_textual(to) || is_textual(from) && is_named(to) => {
                 self.cast_names(expr, to)
             }
@@ -176,6 +197,10 @@ impl Binder<'_> {
             return self.named_literal(literal, to);
         }
         let value = text::parse(literal, to, &Settings::default())?;
+        if to.enumeration().is_some() {
+            self.rely_on_type(to);
+            return Ok(Expr::constant(self.catalog.ranked(value, to)?, to));
+        }
         if !cast::is_immutable(Type::Unknown, to) {
             let (zone, now) = (TimeZone::fixed(3600), Timestamp(1_234_567_890_123_456));
             let elsewhere =
@@ -207,6 +232,7 @@ impl Binder<'_> {
 
     fn cast_names(&mut self, expr: Expr, to: Type) -> Expr {
         let from = expr.ty;
+        self.rely_on_type(to);
         self.rely_on_catalog_if([from, to].into_iter().any(system::depends_on_catalog));
         Expr::apply(Op::CastNames { from, to }, vec![expr], to)
     }

@@ -12,6 +12,7 @@ use super::scope::is_star;
 use super::select::comparable;
 use super::{Binder, Clause, Located, PARAMETERS_MAX, WORK_MAX, fault, too_complex};
 use crate::expr::{Comparison, Expr, Kind, Op};
+use crate::plan::Output;
 use crate::tree::{self, each};
 
 impl Binder<'_> {
@@ -105,7 +106,7 @@ impl Binder<'_> {
                     "DEFAULT is not allowed in this context",
                 );
             }
-            NodeEnum::GroupingFunc(_) => return Err(Error::unsupported("GROUPING")),
+            NodeEnum::GroupingFunc(node) => (self.grouping_call(&node.args), node.location),
             NodeEnum::CurrentOfExpr(_) => return Err(Error::unsupported("WHERE CURRENT OF")),
             NodeEnum::XmlExpr(_) | NodeEnum::XmlSerialize(_) => {
                 return Err(Error::unsupported("XML"));
@@ -284,28 +285,41 @@ impl Binder<'_> {
         Ok(expr)
     }
 
-    /// A field of a table's whole row, or of what a set-returning function gave.
     fn field(&self, row: Expr, name: &str) -> Result<Expr> {
-        let fields = row.as_slot().and_then(|slot| self.fields.get(&slot));
-        let found = match (row.as_apply(), fields) {
+        let found = self.fields_of(&row, name)?.into_iter().find(|field| field.name == name);
+        let message = format!("could not identify column \"{name}\" in record data type");
+        found.map_or_else(
+            || fault(SqlState::UNDEFINED_COLUMN, row.location, message),
+            |field| Ok(field.expr),
+        )
+    }
+
+    /// The fields of a table's whole row, or of what a set-returning function gave, for `.asked`.
+    pub(super) fn fields_of(&self, row: &Expr, asked: &str) -> Result<Vec<Output>> {
+        let field = |name: &str, expr| Output { name: name.to_owned(), expr, origin: None };
+        match (row.as_apply(), row.as_slot().and_then(|slot| self.fields.get(&slot))) {
             _ if row.ty != Type::Record => {
                 let message = format!(
-                    "column notation .{name} applied to type {}, which is not a composite type",
+                    "column notation .{asked} applied to type {}, which is not a composite type",
                     row.ty
                 );
-                return fault(SqlState::WRONG_OBJECT_TYPE, row.location, message);
+                fault(SqlState::WRONG_OBJECT_TYPE, row.location, message)
             }
-            (Some((Op::Row { names, .. }, operands)), _) if !names.is_empty() => {
-                names.iter().position(|own| own == name).map(|position| operands[position].clone())
-            }
+            (Some((Op::Row { names: Some(names), .. }, operands)), _) => Ok(names
+                .iter()
+                .zip(operands)
+                .map(|(name, expr)| field(name, expr.clone()))
+                .collect()),
             (_, Some(fields)) if !fields.is_empty() => {
-                let position = fields.iter().position(|field| field.0 == name);
-                position.map(|at| Expr::apply(Op::Field(at), vec![row.clone()], fields[at].1))
+                let of_row = |at, ty| Expr::apply(Op::Field(at), vec![row.clone()], ty);
+                Ok(fields
+                    .iter()
+                    .enumerate()
+                    .map(|(at, &(name, ty))| field(name, of_row(at, ty)))
+                    .collect())
             }
-            _ => return Err(Error::unsupported("selecting a field of this row")),
-        };
-        let message = format!("could not identify column \"{name}\" in record data type");
-        found.map_or_else(|| fault(SqlState::UNDEFINED_COLUMN, row.location, message), Ok)
+            _ => Err(Error::unsupported("selecting a field of this row")),
+        }
     }
 
     fn subscript(&mut self, container: Expr, indices: &ast::AIndices) -> Result<Expr> {

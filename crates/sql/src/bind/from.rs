@@ -5,6 +5,7 @@ use rookery_syntax::ast::{self, Alias, JoinExpr, JoinType, Node, NodeEnum, Range
 use rookery_value::{Error, Result, SqlState, Type};
 
 use super::output::name_of;
+use super::record::makes_records;
 use super::scope::{Item, Lockable, only};
 use super::select::Select;
 use super::{Binder, Clause, fault};
@@ -163,6 +164,11 @@ impl Binder<'_> {
     fn functions(&mut self, range: &RangeFunction) -> Result<(Relation, Item)> {
         let nodes: Vec<_> =
             each!(List in range.functions).filter_map(|list| list.items.first()).collect();
+        if let [node @ Node { node: Some(NodeEnum::FuncCall(call)) }] = nodes[..]
+            && makes_records(name_of(node))
+        {
+            return self.records(name_of(node), call, range);
+        }
         let declares_columns = |list: &ast::List| each!(List in list.items).next().is_some();
         if !range.coldeflist.is_empty() || each!(List in range.functions).any(declares_columns) {
             return Err(Error::unsupported("a column definition list"));

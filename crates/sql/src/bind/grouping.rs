@@ -1,9 +1,10 @@
 //! GROUP BY, and the rule that what comes after it may use only what a group has one of.
 
 use rookery_syntax::ast::{CoercionForm, Node, NodeEnum};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Result, SqlState};
 
 use super::call::expand;
+use super::grouping_sets::GroupBy;
 use super::scope::{Item, Scope};
 use super::select::{Projection, comparable};
 use super::{Binder, Clause, fault};
@@ -19,9 +20,6 @@ impl Binder<'_> {
         let mut keys = Vec::new();
         for node in nodes {
             match &node.node {
-                Some(NodeEnum::GroupingSet(_)) => {
-                    return Err(Error::unsupported("GROUPING SETS, ROLLUP or CUBE"));
-                }
                 Some(NodeEnum::RowExpr(row))
                     if row.row_format() == CoercionForm::CoerceImplicitCast =>
                 {
@@ -47,10 +45,13 @@ impl Binder<'_> {
     pub(super) fn group(
         &mut self,
         input: Relation,
-        mut keys: Vec<Expr>,
-        having: Option<Expr>,
+        mut clause: GroupBy,
+        mut having: Option<Expr>,
         projection: &mut Projection,
     ) -> Result<Relation> {
+        let (groupings, is_plain) = (self.grouping_values(&clause)?, clause.is_plain());
+        let keys = &mut clause.keys;
+
         // The set-returning functions that the keys read must run before the grouping.
         let mut read: SlotSet = keys.iter().flat_map(Expr::slots).collect();
         let mut early = Vec::new();
@@ -62,10 +63,10 @@ impl Binder<'_> {
         let input = expand(input, early);
 
         let mut ungrouped = input.defines();
-        let pinned = self.pin(&mut keys, projection);
+        let pinned = self.pin(keys, projection);
         let scope = self.scope();
         let is_key = |slot: Slot| keys.iter().any(|key| key.as_slot() == Some(slot));
-        for row in scope.items.iter().filter_map(|item| item.table.as_ref()) {
+        for row in scope.items.iter().filter_map(|item| item.table.as_ref()).filter(|_| is_plain) {
             let key = row.table.clustered().and_then(|index| index.plain_columns());
             if key.is_some_and(|key| key.iter().all(|&id| is_key(row.slot(row.table.position(id)))))
             {
@@ -73,14 +74,23 @@ impl Binder<'_> {
             }
         }
         ungrouped.retain(|&slot| !is_key(slot));
-        let check = Check { scope, keys: &keys, ungrouped };
+        let check = Check { scope, keys, ungrouped };
         projection.exprs_mut().try_for_each(|expr| check.expr(expr))?;
         let windows = scope.windows.iter().flat_map(Window::exprs);
         let sets = scope.sets.iter().flat_map(|set| &set.arguments);
         having.iter().chain(windows).chain(sets).try_for_each(|expr| check.expr(expr))?;
 
+        let input = input.compute(pinned);
+        if !is_plain {
+            let groups = self.group_by_sets(input, &clause, groupings, &mut having, projection)?;
+            return Ok(groups.filter(having));
+        }
         let calls = std::mem::take(&mut self.scope_mut().aggregates);
-        Ok(input.compute(pinned).then(Stage::Group(Grouping { keys, calls })).filter(having))
+        let zeros = groupings.into_iter().map(|(slot, mut values)| (slot, values.remove(0)));
+        Ok(input
+            .then(Stage::Group(Grouping { keys: clause.keys, calls }))
+            .compute(zeros.collect())
+            .filter(having))
     }
 }
 

@@ -8,7 +8,7 @@
 //!
 //! The `position` of an error from here counts bytes, from one.
 //!
-//! Left out: grouping sets, ordered-set aggregates, frame exclusion, collations other than "C",
+//! Left out: frame exclusion, collations other than "C",
 //! arrays of several dimensions, and system columns but a system table's `tableoid`.
 
 mod call;
@@ -17,8 +17,10 @@ mod compare;
 mod expression;
 mod from;
 mod grouping;
+mod grouping_sets;
 mod locking;
 mod output;
+mod record;
 mod scope;
 mod select;
 mod set;
@@ -92,6 +94,7 @@ pub struct Bound {
     /// The columns that its own text names. Those of a view are numbered from one.
     pub columns: Vec<(Oid, ColumnId)>,
     /// The quoted literals whose meaning depends on the session or the catalog, by location.
+    /// A NULL among them stands for the name of an enum.
     pub relative_literals: Vec<(i32, Expr)>,
     /// Whether a query in it takes write locks, or writes.
     pub writes: bool,
@@ -181,13 +184,15 @@ impl<'a> Binder<'a> {
         let target = tree::given(tree::each!(ResTarget in select.target_list).next())?;
         let outer = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
         let named = std::mem::take(&mut self.columns);
+        let literals = std::mem::take(&mut self.relative_literals);
         self.show_table(row, None);
         let expr = self.expr(tree::given(target.val.as_deref())?, clause);
-        (self.scopes, self.columns) = (outer, named);
+        (self.scopes, self.columns, self.relative_literals) = (outer, named, literals);
         Ok(expr.map_err(unplaced)?.at(-1))
     }
 
-    pub fn finish(self) -> Result<Bound> {
+    pub fn finish(mut self) -> Result<Bound> {
+        self.parameters.clone().into_iter().flatten().for_each(|ty| self.rely_on_type(ty));
         let typed = |(position, ty): (usize, &Option<Type>)| {
             ty.ok_or_else(|| {
                 let message =

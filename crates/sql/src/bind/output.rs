@@ -38,6 +38,12 @@ impl Binder<'_> {
                 Some(NodeEnum::ColumnRef(reference)) => {
                     outputs.push(Output { name, ..self.column(reference)? });
                 }
+                Some(NodeEnum::AIndirection(path))
+                    if let [Node { node: Some(NodeEnum::AStar(_)) }] = path.indirection[..] =>
+                {
+                    let row = self.child(&path.arg)?;
+                    outputs.extend(self.fields_of(&row, "*")?);
+                }
                 _ => outputs.push(Output { name, expr: self.bind(node)?, origin: None }),
             }
             refuse_if_too_wide(outputs.len())?;
@@ -100,6 +106,7 @@ fn own_name(node: &Node) -> Option<&str> {
         NodeEnum::AExpr(expr) if expr.kind() == AExprKind::AexprNullif => "nullif",
         NodeEnum::AArrayExpr(_) => "array",
         NodeEnum::RowExpr(_) => "row",
+        NodeEnum::GroupingFunc(_) => "grouping",
         NodeEnum::CoalesceExpr(_) => "coalesce",
         NodeEnum::MinMaxExpr(expr) if expr.op() == MinMaxOp::IsGreatest => "greatest",
         NodeEnum::MinMaxExpr(_) => "least",

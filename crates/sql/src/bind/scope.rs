@@ -1,5 +1,7 @@
 //! What names mean at each level of a query.
 
+use std::sync::Arc;
+
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{ColumnRef, NodeEnum, WindowDef};
 use rookery_value::{Error, Result, SqlState};
@@ -46,6 +48,8 @@ pub(super) struct Scope {
     pub ctes: Vec<Cte>,
     pub clause: Clause,
     pub aggregates: Vec<(Slot, AggregateCall)>,
+    /// The calls of GROUPING.
+    pub groupings: Vec<(Slot, Vec<Expr>)>,
     pub named_windows: Vec<WindowDef>,
     pub windows: Vec<Window>,
     pub sets: Vec<SetCall>,
@@ -245,7 +249,7 @@ impl Binder<'_> {
         let columns = self.star(qualifier)?.into_iter();
         let (fields, names) = columns.map(|column| (column.expr, column.name.into())).unzip();
         let name = qualifier.last().copied().unwrap_or_default().to_owned();
-        Ok(Output { name, expr: Expr::named_row(fields, names), origin: None })
+        Ok(Output { name, expr: Expr::named_row(fields, Some(Arc::new(names))), origin: None })
     }
 
     pub(super) fn note_use(&mut self, origin: Option<(Oid, ColumnId)>) {

@@ -99,16 +99,19 @@ impl Binder<'_> {
             let expr = self.key(node, Clause::OrderBy, "ORDER BY", &mut projection.outputs)?;
             projection.order.push(sort_key(expr, sort)?);
         }
-        let keys = self.group_keys(&select.group_clause, &mut projection.outputs)?;
+        let group_by =
+            self.group_by(&select.group_clause, select.group_distinct, &mut projection.outputs)?;
         let is_distinct = !select.distinct_clause.is_empty();
         self.distinct(&select.distinct_clause, &mut projection)?;
 
-        let is_grouped =
-            !keys.is_empty() || having.is_some() || !self.scope().aggregates.is_empty();
+        let is_grouped = !select.group_clause.is_empty()
+            || having.is_some()
+            || !self.scope().groupings.is_empty()
+            || !self.scope().aggregates.is_empty();
         let refusal = self.locking_refusal(select, is_grouped);
         let mut relation = from.filter(filter);
         if is_grouped {
-            relation = self.group(relation, keys, having, &mut projection)?;
+            relation = self.group(relation, group_by, having, &mut projection)?;
         }
         relation = self.apply_windows(relation);
         let sets = std::mem::take(&mut self.scope_mut().sets);

@@ -14,7 +14,9 @@ use crate::catalog::{self, Catalog, Entry, Index, PartSource, Sequence, Table, V
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::expr::Expr;
-use crate::plan::{Computed, IndexShape, Output, Relation, Rows, Step, TableRow, TableSource};
+use crate::plan::{
+    Computed, IndexShape, Output, Query, Relation, Rows, Step, TableRow, TableSource,
+};
 use crate::system::{self, Class, Names, SystemTable};
 use crate::tree;
 
@@ -29,6 +31,10 @@ impl Binder<'_> {
             return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         }
         match self.entry(name)? {
+            Entry::Table(table) if table.materialized.is_some() => {
+                let message = format!("cannot change materialized view \"{}\"", table.name);
+                Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
+            }
             Entry::Table(table) => Ok(table),
             Entry::View(view) => {
                 Err(Error::unsupported(format!("writing to view \"{}\"", view.name)))
@@ -80,7 +86,7 @@ impl Binder<'_> {
                 let select = self.computed(sequence, &columns);
                 self.derived(select)
             }
-            Entry::Schema(_) => tree::given(None),
+            Entry::Schema(_) | Entry::Enumeration(_) => tree::given(None),
         }
     }
 
@@ -136,7 +142,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn table_relation(&mut self, row: &TableRow) -> Result<Relation> {
-        let indexes = row.table.indexes.iter().enumerate();
+        let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.method.has_entries());
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
         let indexes = shapes.collect::<Result<_>>()?;
         Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))
@@ -173,6 +179,13 @@ impl Binder<'_> {
         let select = self.select(query);
         (self.view, self.scopes) = (outer_names, outer_scopes);
         select
+    }
+
+    /// Binds and plans the query of a view.
+    pub fn view_query(&mut self, view: &View) -> Result<Query> {
+        let mut select = self.view(view).map_err(unplaced)?;
+        self.resolve_outputs(&mut select.outputs, &[])?;
+        Ok(self.plan_select(select).0)
     }
 
     fn view(&mut self, view: &View) -> Result<Select> {

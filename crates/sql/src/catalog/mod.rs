@@ -1,12 +1,13 @@
 //! A tenant's schema: what exists, what it is called, and how rows are laid out.
 //!
-//! Each schema, table, sequence and view is one [`Entry`], kept as one row of
+//! Each schema, table, sequence, view and enum is one [`Entry`], kept as one row of
 //! [`IndexId::CATALOG`] under its oid, so a statement locks exactly what it uses. One more row,
 //! the *head*, holds the next free id. Every change of the schema write-locks the head, which
 //! puts them in one order and lets a transaction work on a private copy that cannot go stale.
 //!
 //! A [`Catalog`] is all of that decoded. It is plain data: locking is in `crate::context`.
 
+mod enumeration;
 mod relation;
 pub mod row;
 mod table;
@@ -20,10 +21,11 @@ use rookery_runtime::format;
 use rookery_value::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
+pub use enumeration::Enumeration;
 pub use relation::{Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
 pub use table::{
     Action, Check, Column, ColumnDefault, Constraint, ForeignKey, Formula, Index, IndexPart,
-    KeyConstraint, PartSource, Table, Timing,
+    KeyConstraint, Materialized, Method, OnCommit, PartSource, Table, Timing,
 };
 
 /// Names an object for as long as it lives, through renames and rewrites.
@@ -48,6 +50,8 @@ pub struct Catalog {
     schemas: BTreeMap<String, Oid>,
     /// For each schema, the entry that holds each relation.
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
+    /// The enums, by schema and name.
+    types: BTreeMap<(Oid, String), Oid>,
     /// The table that holds each index and each constraint.
     holders: BTreeMap<Oid, Oid>,
     /// Oids and index ids are drawn from this one counter.
@@ -87,8 +91,16 @@ impl Catalog {
     }
 
     pub(crate) fn empty() -> Catalog {
-        let (entries, schemas, names, holders) = Default::default();
-        Catalog { entries, schemas, names, holders, next_id: Oid::FIRST_USER.0, stored_bytes: 0 }
+        let (entries, schemas, names, types, holders) = Default::default();
+        Catalog {
+            entries,
+            schemas,
+            names,
+            types,
+            holders,
+            next_id: Oid::FIRST_USER.0,
+            stored_bytes: 0,
+        }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
@@ -118,11 +130,24 @@ impl Catalog {
         })
     }
 
+    /// Materialized ones too.
     pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
-        self.entries().filter_map(|entry| match entry {
-            Entry::View(view) => Some(view),
-            _ => None,
-        })
+        self.entries().filter_map(|entry| entry.relations().next()?.view())
+    }
+
+    /// Fails if one of these entries is a materialized view that has yet to be filled.
+    pub fn require_populated(&self, entries: &[Oid]) -> Result<()> {
+        for &oid in entries {
+            if let Some(Entry::Table(table)) = self.entry(oid)
+                && table.materialized.as_ref().is_some_and(|own| !own.is_populated)
+            {
+                let message =
+                    format!("materialized view \"{}\" has not been populated", table.name);
+                return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                    .with_hint("Use the REFRESH MATERIALIZED VIEW command."));
+            }
+        }
+        Ok(())
     }
 
     pub fn sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
@@ -186,7 +211,7 @@ impl Catalog {
         let find_in = |schema: &str| self.relation_in(self.schema_named(schema)?, name);
         match schema {
             "" => search_path.iter().find_map(|schema| find_in(schema)),
-            _ => find_in(schema),
+            _ => find_in(unaliased(search_path, schema)),
         }
     }
 
@@ -249,6 +274,15 @@ impl Catalog {
         Ok(Oid(id))
     }
 
+    /// An even one, with the next left free for the type's arrays.
+    pub(crate) fn new_type_oid(&mut self) -> Result<Oid> {
+        if self.next_id % 2 == 1 {
+            self.new_oid()?;
+        }
+        let oid = self.new_oid()?;
+        self.new_oid().map(|_| oid)
+    }
+
     pub(crate) fn new_index_id(&mut self) -> Result<IndexId> {
         Ok(IndexId(self.new_oid()?.0))
     }
@@ -259,6 +293,9 @@ impl Catalog {
         self.remove(oid);
         if let Entry::Schema(schema) = &entry {
             self.schemas.insert(schema.name.clone(), oid);
+        }
+        if let Entry::Enumeration(own) = &entry {
+            self.types.insert((own.schema, own.name.clone()), oid);
         }
         for relation in entry.relations() {
             self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
@@ -274,6 +311,9 @@ impl Catalog {
         if let Entry::Schema(schema) = &entry {
             self.schemas.remove(&schema.name);
         }
+        if let Entry::Enumeration(own) = &entry {
+            self.types.remove(&(own.schema, own.name.clone()));
+        }
         if let Entry::Table(table) = &entry {
             table.part_oids().for_each(|part| _ = self.holders.remove(&part));
         }
@@ -281,4 +321,17 @@ impl Catalog {
             self.names.entry(relation.schema()).or_default().remove(relation.name());
         }
     }
+}
+
+/// A session's temporary relations are in a schema of its own, whose name starts so.
+const TEMPORARY_PREFIX: &str = "pg_temp_";
+
+pub fn is_temporary(schema: &str) -> bool {
+    schema.starts_with(TEMPORARY_PREFIX)
+}
+
+/// `pg_temp` stands for the session's temporary schema, which is on its search path if it has one.
+pub fn unaliased<'a>(search_path: &'a [String], schema: &'a str) -> &'a str {
+    let own = || search_path.iter().find(|name| is_temporary(name));
+    if schema == "pg_temp" { own().map_or(schema, String::as_str) } else { schema }
 }

@@ -6,7 +6,7 @@ use rookery_kv::{ColumnId, SequenceId, SequenceRule};
 use rookery_value::{Error, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
-use super::{Index, Oid, Table};
+use super::{Enumeration, Index, Oid, Table};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
@@ -69,6 +69,7 @@ pub enum Entry {
     Table(Arc<Table>),
     Sequence(Arc<Sequence>),
     View(Arc<View>),
+    Enumeration(Arc<Enumeration>),
 }
 
 /// Whatever has a name within a schema.
@@ -111,7 +112,7 @@ impl ViewSource {
             Entry::Sequence(sequence) => {
                 Entry::Sequence(Arc::new(Sequence { schema, name, ..Sequence::clone(sequence) }))
             }
-            Entry::Schema(_) => entry.clone(),
+            Entry::Schema(_) | Entry::Enumeration(_) => entry.clone(),
         }
     }
 }
@@ -123,13 +124,14 @@ impl Entry {
             Entry::Table(table) => table.oid,
             Entry::Sequence(sequence) => sequence.oid,
             Entry::View(view) => view.oid,
+            Entry::Enumeration(enumeration) => enumeration.oid,
         }
     }
 
     /// The relation that it is, if any, and then its indexes.
     pub fn relations(&self) -> impl Iterator<Item = Relation<'_>> {
         let (own, table) = match self {
-            Entry::Schema(_) => (None, None),
+            Entry::Schema(_) | Entry::Enumeration(_) => (None, None),
             Entry::Table(table) => (Some(Relation::Table(table)), Some(table)),
             Entry::Sequence(sequence) => (Some(Relation::Sequence(sequence)), None),
             Entry::View(view) => (Some(Relation::View(view)), None),
@@ -175,6 +177,15 @@ impl<'a> Relation<'a> {
         }
     }
 
+    /// The query that defines it, if it is a view or a materialized one.
+    pub fn view(self) -> Option<&'a Arc<View>> {
+        match self {
+            Relation::View(view) => Some(view),
+            Relation::Table(table) => table.materialized.as_ref().map(|own| &own.view),
+            _ => None,
+        }
+    }
+
     /// The error for using it where `wanted`, such as "a table", is needed.
     pub fn is_not(self, wanted: &str) -> Error {
         Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not {wanted}", self.name()))
@@ -183,6 +194,7 @@ impl<'a> Relation<'a> {
     /// The word for it in messages.
     pub fn kind(self) -> &'static str {
         match self {
+            Relation::Table(table) if table.materialized.is_some() => "materialized view",
             Relation::Table(_) => "table",
             Relation::Index(..) => "index",
             Relation::Sequence(_) => "sequence",

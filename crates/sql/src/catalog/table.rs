@@ -1,10 +1,12 @@
 //! A table, with its columns, indexes and constraints. All of it is one catalog entry.
 
+use std::sync::Arc;
+
 use rookery_kv::{ColumnId, IndexId};
 use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
-use super::Oid;
+use super::{Oid, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
@@ -22,6 +24,24 @@ pub struct Table {
     pub checks: Vec<Check>,
     pub foreign_keys: Vec<ForeignKey>,
     pub comment: Option<String>,
+    pub on_commit: OnCommit,
+    /// Only a materialized view has this.
+    pub materialized: Option<Materialized>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Materialized {
+    /// What the rows are a copy of. It has the table's oid.
+    pub view: Arc<View>,
+    pub is_populated: bool,
+}
+
+/// What becomes of a temporary table when a transaction commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnCommit {
+    PreserveRows,
+    DeleteRows,
+    Drop,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +55,8 @@ pub struct Column {
     /// The cell of the rows that are older than the column. `None` is NULL.
     pub missing: Option<Vec<u8>>,
     pub comment: Option<String>,
+    /// The one that was named. They all order text by its bytes.
+    pub collation: Option<String>,
 }
 
 /// Where a column's value comes from when a statement gives none.
@@ -75,6 +97,40 @@ pub struct Index {
     /// The constraint of the same name that it enforces.
     pub constraint: Option<KeyConstraint>,
     pub comment: Option<String>,
+    pub method: Method,
+}
+
+/// What USING asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Method {
+    Btree,
+    /// Ordered all the same.
+    Hash,
+    /// These two can only make a query faster, so they are kept in the schema and get no entries.
+    Gin,
+    Brin,
+}
+
+impl Method {
+    /// Each with its oid in `pg_am`, and its name.
+    pub const ALL: [(Method, u32, &str); 4] = [
+        (Method::Btree, 403, "btree"),
+        (Method::Hash, 405, "hash"),
+        (Method::Gin, 2742, "gin"),
+        (Method::Brin, 3580, "brin"),
+    ];
+
+    pub fn oid(self) -> Oid {
+        Oid(Method::ALL[self as usize].1)
+    }
+
+    pub fn name(self) -> &'static str {
+        Method::ALL[self as usize].2
+    }
+
+    pub fn has_entries(self) -> bool {
+        matches!(self, Method::Btree | Method::Hash)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +138,9 @@ pub struct IndexPart {
     pub source: PartSource,
     pub descending: bool,
     pub nulls_first: bool,
+    /// These are kept only to be shown again.
+    pub collation: Option<String>,
+    pub class: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,7 +258,7 @@ impl Table {
 
     /// The indexes whose entries point to rows.
     pub fn secondary(&self) -> impl Iterator<Item = &Index> {
-        self.indexes.iter().filter(|index| index.entries != self.rows)
+        self.indexes.iter().filter(|index| index.entries != self.rows && index.method.has_entries())
     }
 
     pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
@@ -310,6 +369,7 @@ impl Index {
             nulls_distinct: true,
             constraint: None,
             comment: None,
+            method: Method::Btree,
         }
     }
 
@@ -359,6 +419,10 @@ impl Formula {
 }
 
 impl IndexPart {
+    pub(crate) fn ascending(source: PartSource) -> IndexPart {
+        IndexPart { source, descending: false, nulls_first: false, collation: None, class: None }
+    }
+
     pub fn column(&self) -> Option<ColumnId> {
         match self.source {
             PartSource::Column(column) => Some(column),

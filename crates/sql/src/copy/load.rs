@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_syntax::ast;
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, Settings, Value, binary, text};
+use rookery_value::{Error, Result, Value, binary, text};
 
 use super::format::{Format, Header, Kind};
 use super::reader::{Reader, malformed};
@@ -137,10 +137,8 @@ impl CopyIn {
         {
             values[position] = match field {
                 None => Value::Null,
-                Some(field) => {
-                    parse(load.format.kind, field, column, context.session.settings())
-                        .map_err(|error| in_column(error, load.format.kind, column, field))?
-                }
+                Some(field) => parse(load.format.kind, field, column, context)
+                    .map_err(|error| in_column(error, load.format.kind, column, field))?,
             };
         }
         for (position, default) in &load.defaults {
@@ -197,11 +195,13 @@ impl CopyIn {
     }
 }
 
-fn parse(kind: Kind, field: &[u8], column: &Column, settings: &Settings) -> Result<Value> {
+fn parse(kind: Kind, field: &[u8], column: &Column, context: &Context<'_>) -> Result<Value> {
+    let settings = context.session.settings();
     let value = match kind {
         Kind::Binary => binary::parse(field, column.ty)?,
         Kind::Text | Kind::Csv => text::parse(text::utf8(field)?, column.ty, settings)?,
     };
+    let value = context.catalog().ranked(value, column.ty)?;
     cast::apply_typmod(value, column.ty, column.typmod, CastContext::Assignment)
 }
 

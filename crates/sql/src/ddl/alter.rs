@@ -4,7 +4,7 @@ use rookery_function::Volatility;
 use rookery_syntax::ast::{self, AlterTableType as Kind, DropBehavior, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type, Typmod, cell};
 
-use super::column::{admit_column_name, admit_column_type, require_identity_type};
+use super::column::{admit_column_name, admit_column_type, collation_of, require_identity_type};
 use super::constraint::{admit_types, no_such_constraint};
 use super::dependency::Object;
 use super::editor::Editor;
@@ -28,7 +28,9 @@ impl Editor<'_, '_> {
                 continue;
             }
             match self.relation(oid) {
-                Relation::Table(_) => self.alter_once(oid, command).await?,
+                Relation::Table(table) if table.materialized.is_none() => {
+                    self.alter_once(oid, command).await?
+                }
                 other => return Err(other.is_not("a table")),
             }
             self.save().await?;
@@ -49,7 +51,17 @@ impl Editor<'_, '_> {
                 Kind::AtResetRelOptions
                 | Kind::AtSetLogged
                 | Kind::AtSetUnLogged
-                | Kind::AtDropOids,
+                | Kind::AtDropOids
+                | Kind::AtReplicaIdentity
+                | Kind::AtClusterOn
+                | Kind::AtDropCluster
+                | Kind::AtSetOptions
+                | Kind::AtResetOptions
+                | Kind::AtEnableTrigAll
+                | Kind::AtEnableTrigUser
+                | Kind::AtDisableTrigUser
+                | Kind::AtDisableRowSecurity
+                | Kind::AtNoForceRowSecurity,
                 _,
             ) => {}
             _ => return Ok(false),
@@ -153,7 +165,8 @@ impl Editor<'_, '_> {
         let old = &table.columns[position];
         let (ty, typmod) = self.column_type(definition)?;
         self.admit_retyping(&table, old, ty)?;
-        let mut new = Column { ty, typmod, ..old.clone() };
+        let mut new =
+            Column { ty, typmod, collation: collation_of(definition, ty)?, ..old.clone() };
         let fill = {
             let mut binder = self.binder();
             let row = binder.add_table(&table, None);
@@ -194,7 +207,7 @@ impl Editor<'_, '_> {
         }
         for (dependent, _) in Object::Column(table.oid, column.id).dependents(&self.catalog) {
             let user = match dependent {
-                Object::View(_) => "a view or rule",
+                Object::View(_) | Object::Table(_) => "a view or rule",
                 Object::Column(..) => "a generated column",
                 _ => continue,
             };

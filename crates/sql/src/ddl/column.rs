@@ -11,6 +11,7 @@ use super::formula::require_immutable;
 use crate::bind::Clause;
 use crate::catalog::{Column, ColumnDefault, Formula, Oid, Table};
 use crate::expr::Expr;
+use crate::system::collation_named;
 use crate::tree::{self, each};
 
 const COLUMNS_MAX: u16 = 1600;
@@ -68,12 +69,15 @@ impl Editor<'_, '_> {
         if null && not_null {
             return Err(conflict("conflicting NULL/NOT NULL declarations"));
         }
-        self.change_table(table, |table| table.columns[position].not_null = not_null);
+        let collation = collation_of(definition, ty)?;
+        self.change_table(table, |table| {
+            let column = &mut table.columns[position];
+            (column.not_null, column.collation) = (not_null, collation);
+        });
         Ok(rest)
     }
 
     pub fn column_type(&self, definition: &ast::ColumnDef) -> Result<(Type, Typmod)> {
-        definition.coll_clause.iter().try_for_each(|clause| admit_collation(&clause.collname))?;
         self.binder().type_name(tree::given(definition.type_name.as_ref())?)
     }
 
@@ -169,8 +173,18 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
         return Err(Error::new(SqlState::TOO_MANY_COLUMNS, message));
     }
     table.next_column = ColumnId(id.0 + 1);
-    let (name, default, missing, comment) = (name.to_owned(), None, None, None);
-    table.columns.push(Column { id, name, ty, typmod, not_null: false, default, missing, comment });
+    let (name, (default, missing, comment, collation)) = (name.to_owned(), Default::default());
+    table.columns.push(Column {
+        id,
+        name,
+        ty,
+        typmod,
+        not_null: false,
+        default,
+        missing,
+        comment,
+        collation,
+    });
     Ok(table.columns.len() - 1)
 }
 
@@ -194,11 +208,23 @@ pub fn admit_column_type(name: &str, ty: Type) -> Result<()> {
 }
 
 /// Text is ordered by its bytes, so only the collations that say so are true.
-pub fn admit_collation(name: &[Node]) -> Result<()> {
-    match tree::names(name).last() {
-        None | Some(&("default" | "C" | "POSIX" | "ucs_basic")) => Ok(()),
+pub fn admit_collation(name: &[Node]) -> Result<Option<String>> {
+    match tree::names(name).pop() {
+        None | Some("default") => Ok(None),
+        Some(name) if collation_named(name).is_some() => Ok(Some(name.to_owned())),
         Some(other) => Err(Error::unsupported(format!("collation \"{other}\""))),
     }
+}
+
+pub fn collation_of(definition: &ast::ColumnDef, ty: Type) -> Result<Option<String>> {
+    let Some(clause) = &definition.coll_clause else { return Ok(None) };
+    if !ty.element().unwrap_or(ty).is_string() {
+        return Err(Error::new(
+            SqlState::DATATYPE_MISMATCH,
+            format!("collations are not supported by type {ty}"),
+        ));
+    }
+    admit_collation(&clause.collname)
 }
 
 pub fn require_identity_type(ty: Type) -> Result<()> {

@@ -7,7 +7,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::drop::require_kind;
 use super::editor::Editor;
-use crate::catalog::{Entry, Relation, Schema, Table};
+use crate::catalog::{Entry, Enumeration, Relation, Schema, Table};
 use crate::tree;
 
 impl Editor<'_, '_> {
@@ -21,6 +21,12 @@ impl Editor<'_, '_> {
                 let schema = Schema { comment, ..Schema::clone(schema) };
                 self.catalog.put(Entry::Schema(Arc::new(schema)));
             }
+            (ObjectType, _)
+                if let Some(ast::NodeEnum::TypeName(name)) = tree::inner(&statement.object) =>
+            {
+                let own = self.names().require_enumeration(&tree::names(&name.names))?.clone();
+                self.put_enum(Enumeration { comment, ..own });
+            }
             (ObjectColumn, [_]) => {
                 return Err(Error::new(SqlState::SYNTAX_ERROR, "column name must be qualified"));
             }
@@ -33,7 +39,10 @@ impl Editor<'_, '_> {
                     constraint_comment(table, name).map(|old| *old = comment)
                 })?;
             }
-            (kind @ (ObjectTable | ObjectIndex | ObjectSequence | ObjectView), path) => {
+            (
+                kind @ (ObjectTable | ObjectIndex | ObjectSequence | ObjectView | ObjectMatview),
+                path,
+            ) => {
                 let relation = self.find(&tree::range_var(path)?)?;
                 require_kind(relation, kind)?;
                 let (oid, entry) = (relation.oid(), relation.entry());

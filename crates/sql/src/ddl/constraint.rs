@@ -78,11 +78,7 @@ impl Editor<'_, '_> {
             let message = format!("column \"{name}\" appears twice in {kind} constraint");
             return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
         }
-        let part = |id| IndexPart {
-            source: PartSource::Column(id),
-            descending: false,
-            nulls_first: false,
-        };
+        let part = |id| IndexPart::ascending(PartSource::Column(id));
         let index = Index {
             include: columns_named(&table, &constraint.including, "named in key")?,
             unique: true,
@@ -120,6 +116,11 @@ impl Editor<'_, '_> {
         const ROLE: &str = "referenced in foreign key constraint";
         let table = self.table(oid);
         let parent = self.find_table(tree::given(constraint.pktable.as_ref())?)?;
+        if self.is_temporary(table.schema) != self.is_temporary(parent.schema) {
+            let kind = if self.is_temporary(table.schema) { "temporary" } else { "permanent" };
+            let message = format!("constraints on {kind} tables may reference only {kind} tables");
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
         let columns = columns_named(&table, &constraint.fk_attrs, ROLE)?;
         let (parent_index, parent_columns) =
             referenced_key(&parent, columns_named(&parent, &constraint.pk_attrs, ROLE)?)?;

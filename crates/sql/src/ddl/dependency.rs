@@ -2,9 +2,13 @@
 
 use rookery_function::quote_identifier;
 use rookery_kv::ColumnId;
+use rookery_value::Type;
 
 use super::editor::Editor;
-use crate::catalog::{Catalog, Oid, Relation, Table};
+use super::formula::mentions;
+use crate::catalog::{
+    Catalog, ColumnDefault, Formula, IndexPart, Oid, PartSource, Relation, Table,
+};
 
 /// Something that can be dropped. The parts of a table come with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,6 +17,7 @@ pub enum Object {
     Table(Oid),
     View(Oid),
     Sequence(Oid),
+    Enumeration(Oid),
     Column(Oid, ColumnId),
     Default(Oid, ColumnId),
     Index(Oid, Oid),
@@ -53,6 +58,8 @@ impl Object {
             Object::Schema(oid) => {
                 let within = catalog.entries().filter_map(|entry| entry.relations().next());
                 users.extend(within.filter(|relation| relation.schema() == oid).map(Object::of));
+                let types = catalog.enumerations().filter(|own| own.schema == oid);
+                users.extend(types.map(|own| Object::Enumeration(own.oid)));
             }
             Object::Table(oid) => {
                 parts = parts_of(catalog, oid, None);
@@ -70,6 +77,7 @@ impl Object {
                 users.extend(views_on(catalog, oid, Some(id)));
             }
             Object::View(oid) => users.extend(views_on(catalog, oid, None)),
+            Object::Enumeration(oid) => users = users_of_type(catalog, Type::Enum(oid.0)),
             Object::Sequence(oid) => {
                 users.extend(views_on(catalog, oid, None));
                 for table in catalog.tables() {
@@ -111,12 +119,41 @@ fn parts_of(catalog: &Catalog, oid: Oid, only: Option<ColumnId>) -> Vec<Object> 
         .collect()
 }
 
+fn users_of_type(catalog: &Catalog, ty: Type) -> Vec<Object> {
+    let is_it = |other: Type| other.enumeration() == ty.enumeration();
+    let uses = |formula: &Formula| mentions(&formula.sql, ty);
+    let mut users = Vec::new();
+    for table in catalog.tables() {
+        for column in &table.columns {
+            match &column.default {
+                _ if is_it(column.ty) || column.generation().is_some_and(uses) => {
+                    users.push(Object::Column(table.oid, column.id))
+                }
+                Some(ColumnDefault::Expression(formula)) if uses(formula) => {
+                    users.push(Object::Default(table.oid, column.id))
+                }
+                _ => {}
+            }
+        }
+        let checks = table.checks.iter().filter(|check| uses(&check.condition));
+        users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
+        let computes = |part: &IndexPart| matches!(&part.source, PartSource::Expression(formula) if uses(formula));
+        let indexes = table.indexes.iter().filter(|index| {
+            index.predicate.as_ref().is_some_and(uses) || index.parts.iter().any(computes)
+        });
+        users.extend(indexes.map(|index| Object::Index(table.oid, index.oid)));
+    }
+    let views = catalog.views().filter(|view| mentions(&view.sql, ty));
+    users.extend(views.filter_map(|view| catalog.relation(view.oid)).map(Object::of));
+    users
+}
+
 fn views_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> impl Iterator<Item = Object> {
     let views = catalog.views().filter(move |view| {
         let mut sources = view.sources.iter().filter(|source| source.oid == oid);
         sources.any(|source| column.is_none_or(|id| source.used.contains(&id)))
     });
-    views.map(|view| Object::View(view.oid))
+    views.filter_map(|view| catalog.relation(view.oid)).map(Object::of)
 }
 
 impl Editor<'_, '_> {
@@ -133,6 +170,9 @@ impl Editor<'_, '_> {
             Object::Schema(oid) => format!("schema {}", self.catalog.schema(oid).name),
             Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) => {
                 self.describe_relation(oid)
+            }
+            Object::Enumeration(oid) => {
+                self.names().with_type_names(&format!("type {}", Type::Enum(oid.0)))
             }
             Object::Column(table, id) => {
                 let name = &self.catalog.table(table).column(id).name;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rookery_syntax::ast::{self, DropBehavior, Node, ObjectType};
+use rookery_syntax::ast::{self, DropBehavior, Node, NodeEnum, ObjectType};
 use rookery_value::{Error, Notice, Result, SqlState};
 
 use super::dependency::{Bond, Object};
@@ -30,6 +30,11 @@ impl Editor<'_, '_> {
     }
 
     fn find_to_drop(&self, kind: ObjectType, name: &Node) -> Result<Object> {
+        if let Some(NodeEnum::TypeName(name)) = &name.node {
+            return Ok(Object::Enumeration(
+                self.names().require_enumeration(&tree::names(&name.names))?.oid,
+            ));
+        }
         let name = tree::range_var(&tree::dotted(name))?;
         if kind == ObjectType::ObjectSchema {
             return self.catalog.require_schema(&name.relname).map(Object::Schema);
@@ -73,10 +78,11 @@ impl Editor<'_, '_> {
         }
     }
 
-    pub fn remove(&mut self, targets: &[Object], cascade: bool) -> Result<()> {
+    /// All that goes with `targets`, and the users among it, each with the first thing that it was
+    /// found to use.
+    pub fn with_dependents(&self, targets: &[Object]) -> (BTreeSet<Object>, Vec<(Object, Object)>) {
         let mut doomed: BTreeSet<Object> = targets.iter().copied().collect();
         let mut unremarkable = doomed.clone();
-        // Each user that must go, with the first thing that it was found to use.
         let mut users = Vec::new();
         let mut unexplored: Vec<Object> = doomed.iter().rev().copied().collect();
         while let Some(object) = unexplored.pop() {
@@ -91,6 +97,11 @@ impl Editor<'_, '_> {
             }
         }
         users.retain(|(user, _)| !unremarkable.contains(user));
+        (doomed, users)
+    }
+
+    pub fn remove(&mut self, targets: &[Object], cascade: bool) -> Result<()> {
+        let (doomed, users) = self.with_dependents(targets);
         if !cascade && !users.is_empty() {
             return Err(self.obstructed(targets, &users));
         }
@@ -130,11 +141,12 @@ impl Editor<'_, '_> {
         }
     }
 
-    fn erase(&mut self, doomed: &BTreeSet<Object>) -> Result<()> {
+    pub fn erase(&mut self, doomed: &BTreeSet<Object>) -> Result<()> {
         let mut tables = BTreeSet::<Oid>::new();
         for &object in doomed {
             match object {
                 Object::Schema(oid)
+                | Object::Enumeration(oid)
                 | Object::Table(oid)
                 | Object::View(oid)
                 | Object::Sequence(oid) => {
@@ -175,6 +187,7 @@ fn noun(kind: ObjectType) -> &'static str {
         ObjectType::ObjectIndex => "index",
         ObjectType::ObjectSequence => "sequence",
         ObjectType::ObjectView => "view",
+        ObjectType::ObjectMatview => "materialized view",
         _ => "table",
     }
 }

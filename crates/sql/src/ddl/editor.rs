@@ -113,6 +113,10 @@ impl<'a, 'c> Editor<'a, 'c> {
         Binder::new(&self.catalog, self.context.search_path(), &[])
     }
 
+    pub fn names(&self) -> Names<'_, '_> {
+        Names { catalog: &self.catalog, search_path: self.context.search_path() }
+    }
+
     pub fn table(&self, oid: Oid) -> Arc<Table> {
         self.catalog.table(oid).clone()
     }
@@ -146,7 +150,7 @@ impl<'a, 'c> Editor<'a, 'c> {
 
     pub fn find_table(&self, name: &ast::RangeVar) -> Result<Arc<Table>> {
         match self.find(name)? {
-            Relation::Table(table) => Ok(table.clone()),
+            Relation::Table(table) if table.materialized.is_none() => Ok(table.clone()),
             other => Err(other.is_not("a table")),
         }
     }

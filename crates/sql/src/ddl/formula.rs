@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rookery_function::{Volatility, quote_identifier};
 use rookery_syntax::Statement;
 use rookery_syntax::ast::{self, Node, NodeEnum};
-use rookery_value::{Error, Result, Settings, SqlState, text};
+use rookery_value::{Error, Result, Settings, SqlState, Type, Value, text};
 use serde_json::Value as Json;
 
 use super::editor::Editor;
@@ -61,17 +61,57 @@ impl Editor<'_, '_> {
     }
 
     /// Respells literals so that they mean for ever what they mean now: a time with its zone, and
-    /// a relation by its oid. Gives those oids.
+    /// a relation or an enum by its oid. Gives those of the relations.
     fn pin(&mut self, text: &mut String, literals: Vec<(i32, Expr)>) -> Result<Vec<Oid>> {
         let mut relations = Vec::new();
         for (location, literal) in literals.into_iter().collect::<BTreeMap<_, _>>().iter().rev() {
-            let Some(place) = literal_at(text, *location) else { continue };
             let value = literal.eval_row(self.context, &[])?;
+            if let (true, Ok(start)) = (value.is_null(), usize::try_from(*location)) {
+                text.replace_range(dotted_name_at(text, start), &literal.ty.to_string());
+                continue;
+            }
+            let Some(place) = literal_at(text, *location) else { continue };
+            if literal.ty.enumeration().is_some() && !text[place.end..].starts_with("::") {
+                text.insert_str(place.end, &format!("::{}", literal.ty));
+            }
             relations.extend(value.as_int().map(|oid| Oid(oid as u32)));
             let spelled = text::to_string(&value, literal.ty, &Settings::default());
-            text.replace_range(place, &format!("'{}'", spelled.replace('\'', "''")));
+            text.replace_range(place, &quoted(&spelled));
         }
         Ok(relations)
+    }
+}
+
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// Whether stored SQL uses an enum.
+pub fn mentions(sql: &str, enumeration: Type) -> bool {
+    sql.contains(&enumeration.to_string())
+}
+
+/// Renames a label in stored SQL, where every literal of an enum is followed by its type.
+pub fn relabel(sql: &mut String, enumeration: Type, old: &str, new: &str) {
+    let (cast, settings) = (format!("::{enumeration}"), Settings::default());
+    let rename =
+        |label: &Value| if label.as_str() == Some(old) { new.into() } else { label.clone() };
+    for token in pg_query::scan_tokens(sql).unwrap_or_default().iter().rev() {
+        let Some(place) = literal_at(sql, token.start) else { continue };
+        let Some(rest) = sql[place.end..].strip_prefix(&cast) else { continue };
+        let ty = enumeration.array().filter(|_| rest.starts_with('[')).unwrap_or(enumeration);
+        let written =
+            sql.get(place.start + 1..place.end - 1).unwrap_or_default().replace("''", "'");
+        let renamed = match text::parse(&written, ty, &settings) {
+            Ok(Value::Array(array)) => Value::array_from(
+                array.lower_bound,
+                enumeration,
+                array.items.iter().map(rename).collect(),
+            ),
+            Ok(label) => rename(&label),
+            Err(_) => continue,
+        };
+        sql.replace_range(place, &quoted(&text::to_string(&renamed, ty, &settings)));
     }
 }
 

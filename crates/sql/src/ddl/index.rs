@@ -15,7 +15,8 @@ use super::maintenance::refuse_in_block;
 use super::naming::admit_constraint_name;
 use super::table::admit_storage_options;
 use crate::bind::Clause;
-use crate::catalog::{Index, IndexPart, Oid, PartSource, Relation, Table, Timing};
+use crate::catalog::{Index, IndexPart, Method, Oid, PartSource, Relation, Table, Timing};
+use crate::system::other_class_named;
 use crate::tree::{self, each};
 
 const PARTS_MAX: usize = 32;
@@ -25,16 +26,23 @@ impl Editor<'_, '_> {
         if create.concurrent {
             refuse_in_block(self.context, "CREATE INDEX CONCURRENTLY")?;
         }
-        // An ordered index answers all that a hash index does.
-        if !matches!(&*create.access_method, "btree" | "hash") {
-            return Err(Error::unsupported(format!("index method \"{}\"", create.access_method)));
+        let name = &create.access_method;
+        let Some((method, ..)) = Method::ALL.into_iter().find(|method| method.2 == name) else {
+            return Err(Error::unsupported(format!("index method \"{name}\"")));
+        };
+        if create.unique && method != Method::Btree {
+            return Err(Error::unsupported(format!("a unique index of method \"{name}\"")));
         }
         admit_storage_options(&create.options)?;
-        let table = self.find_table(tree::given(create.relation.as_ref())?)?;
+        let table = match self.find(tree::given(create.relation.as_ref())?)? {
+            Relation::Table(table) => table.clone(),
+            other => return Err(other.is_not("a table or materialized view")),
+        };
         let parts =
             each!(IndexElem in create.index_params).map(|element| self.part(&table, element));
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
+        index.method = method;
         for element in each!(IndexElem in create.index_including_params) {
             if element.expr.is_some() {
                 return Err(Error::unsupported("an expression in INCLUDE"));
@@ -54,10 +62,11 @@ impl Editor<'_, '_> {
     }
 
     fn part(&mut self, table: &Arc<Table>, element: &ast::IndexElem) -> Result<IndexPart> {
-        admit_collation(&element.collation)?;
+        let collation = admit_collation(&element.collation)?;
+        let named = tree::names(&element.opclass).pop();
+        let class = named.filter(|class| other_class_named(class).is_some()).map(String::from);
         // Text is compared by its bytes, which is all that the pattern classes ask for.
-        if let Some(class) = tree::names(&element.opclass).last()
-            && !class.ends_with("_pattern_ops")
+        if let Some(class) = named.filter(|_| class.is_none())
             && class.strip_suffix("_ops").and_then(Type::from_name).is_none()
         {
             return Err(Error::unsupported(format!("operator class \"{class}\"")));
@@ -81,7 +90,7 @@ impl Editor<'_, '_> {
             SortByNulls::SortbyNullsLast => false,
             _ => descending,
         };
-        Ok(IndexPart { source, descending, nulls_first })
+        Ok(IndexPart { source, descending, nulls_first, collation, class })
     }
 
     /// Gives an index its ids, and a name if it has none, and has it built.

@@ -4,8 +4,9 @@
 //! that the change calls for, such as building an index. The editor works out from the copy what
 //! to lock, write and discard, so no statement has to.
 //!
-//! Left out: temporary, inherited and partitioned tables, materialized views, exclusion
-//! constraints, indexes other than ordered ones, triggers, functions, types and privileges.
+//! Left out: inherited and partitioned tables, exclusion
+//! constraints, indexes other than ordered ones, triggers, functions, privileges, and types other
+//! than enums.
 
 mod alter;
 mod column;
@@ -14,6 +15,7 @@ mod constraint;
 mod dependency;
 mod drop;
 mod editor;
+mod enumeration;
 pub mod formula;
 mod index;
 mod job;
@@ -22,6 +24,7 @@ mod naming;
 mod rename;
 mod sequence;
 mod table;
+mod temporary;
 mod view;
 
 use rookery_syntax::Statement;
@@ -92,6 +95,9 @@ async fn edit(
         NodeEnum::CreateTableAsStmt(create) => {
             let (into, query) =
                 (tree::given(create.into.as_deref())?, tree::select(&create.query)?);
+            if create.objtype() == ObjectType::ObjectMatview {
+                return editor.create_materialized(into, query, create.if_not_exists).await;
+            }
             return editor.create_table_as(into, query, create.if_not_exists, arguments).await;
         }
         NodeEnum::SelectStmt(select) => {
@@ -105,12 +111,17 @@ async fn edit(
         NodeEnum::ReindexStmt(reindex) => editor.reindex(reindex)?,
         NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create).await?,
         NodeEnum::AlterSeqStmt(alter) => editor.alter_sequence(alter).await?,
+        NodeEnum::RefreshMatViewStmt(refresh) => editor.refresh(refresh).await?,
         NodeEnum::ViewStmt(create) => editor.create_view(create)?,
         NodeEnum::CreateSchemaStmt(create) => editor.create_schema(create)?,
         NodeEnum::DropStmt(statement) => editor.drop_named(statement)?,
         NodeEnum::RenameStmt(rename) => editor.rename(rename)?,
         NodeEnum::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
-        NodeEnum::AlterOwnerStmt(alter) => editor.set_schema_owner(alter)?,
+        NodeEnum::AlterOwnerStmt(alter) => editor.set_owner(alter)?,
+        NodeEnum::CreateEnumStmt(create) => editor.create_enum(create)?,
+        NodeEnum::AlterEnumStmt(alter) => editor.alter_enum(alter).await?,
+        NodeEnum::DiscardStmt(_) => editor.discard_temporary()?,
+        NodeEnum::GrantStmt(grant) => editor.grant(grant)?,
         NodeEnum::CommentStmt(comment) => editor.comment(comment)?,
         _ => return Err(Error::internal("a statement has a tag and no meaning")),
     }
@@ -124,7 +135,9 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         ObjectType::ObjectIndex => Some("ALTER INDEX"),
         ObjectType::ObjectSequence => Some("ALTER SEQUENCE"),
         ObjectType::ObjectView => Some("ALTER VIEW"),
+        ObjectType::ObjectMatview => Some("ALTER MATERIALIZED VIEW"),
         ObjectType::ObjectSchema => Some("ALTER SCHEMA"),
+        ObjectType::ObjectType => Some("ALTER TYPE"),
         _ => None,
     };
     Some(match statement {
@@ -132,11 +145,16 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::CreateTableAsStmt(create) if create.objtype() == ObjectType::ObjectTable => {
             "CREATE TABLE AS"
         }
+        NodeEnum::CreateTableAsStmt(_) => "CREATE MATERIALIZED VIEW",
+        NodeEnum::RefreshMatViewStmt(_) => "REFRESH MATERIALIZED VIEW",
         NodeEnum::SelectStmt(_) => "SELECT INTO",
         NodeEnum::IndexStmt(_) => "CREATE INDEX",
         NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
         NodeEnum::ViewStmt(_) => "CREATE VIEW",
         NodeEnum::CreateSchemaStmt(_) => "CREATE SCHEMA",
+        NodeEnum::CreateEnumStmt(_) => "CREATE TYPE",
+        NodeEnum::AlterEnumStmt(_) => "ALTER TYPE",
+        NodeEnum::DiscardStmt(_) => "DISCARD TEMP",
         NodeEnum::AlterSeqStmt(_) => "ALTER SEQUENCE",
         NodeEnum::AlterTableStmt(statement) => alter(statement.objtype())?,
         NodeEnum::AlterObjectSchemaStmt(statement) => alter(statement.object_type())?,
@@ -150,12 +168,21 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
             ObjectType::ObjectIndex => "DROP INDEX",
             ObjectType::ObjectSequence => "DROP SEQUENCE",
             ObjectType::ObjectView => "DROP VIEW",
+            ObjectType::ObjectMatview => "DROP MATERIALIZED VIEW",
             ObjectType::ObjectSchema => "DROP SCHEMA",
+            ObjectType::ObjectType => "DROP TYPE",
             _ => return None,
         },
         NodeEnum::TruncateStmt(_) => "TRUNCATE TABLE",
         NodeEnum::ReindexStmt(_) => "REINDEX",
         NodeEnum::CommentStmt(_) => "COMMENT",
+        NodeEnum::GrantStmt(grant) => {
+            if grant.is_grant {
+                "GRANT"
+            } else {
+                "REVOKE"
+            }
+        }
         NodeEnum::LockStmt(_) => "LOCK TABLE",
         NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => "VACUUM",
         NodeEnum::VacuumStmt(_) => "ANALYZE",
@@ -165,21 +192,10 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
     })
 }
 
-/// What to call a statement that is not supported, such as `CREATE MATERIALIZED VIEW`.
+/// What to call a statement that is not supported, such as `CREATE EVENT TRIGGER`.
 fn leading_words(text: &str) -> String {
-    const LEAD_ON: &[&str] = &[
-        "ALTER",
-        "CONSTRAINT",
-        "CREATE",
-        "DEFAULT",
-        "DROP",
-        "EVENT",
-        "FOREIGN",
-        "MATERIALIZED",
-        "OR",
-        "REFRESH",
-        "REPLACE",
-    ];
+    const LEAD_ON: &[&str] =
+        &["ALTER", "CONSTRAINT", "CREATE", "DEFAULT", "DROP", "EVENT", "FOREIGN", "OR", "REPLACE"];
     let tokens = pg_query::scan_tokens(text).unwrap_or_default();
     let keywords = tokens.iter().filter(|token| token.keyword_kind != 0);
     let mut words = Vec::new();

@@ -7,7 +7,7 @@ use rookery_syntax::ast::{self, RoleSpecType};
 use rookery_value::{Error, Result, SqlState};
 
 use super::editor::{Editor, refuse_other_database};
-use crate::catalog::{Entry, Oid, Schema, Table};
+use crate::catalog::{Entry, Oid, Schema, Table, is_temporary};
 use crate::tree;
 
 const NAME_BYTES_MAX: usize = 63;
@@ -31,10 +31,25 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    pub fn set_schema_owner(&self, alter: &ast::AlterOwnerStmt) -> Result<()> {
+    pub fn set_owner(&self, alter: &ast::AlterOwnerStmt) -> Result<()> {
         let path = tree::dotted(tree::given(alter.object.as_deref())?);
-        self.catalog.require_schema(tree::given(path.first())?)?;
+        match alter.object_type() {
+            ast::ObjectType::ObjectType => _ = self.names().require_enumeration(&path)?,
+            _ => _ = self.catalog.require_schema(tree::given(path.first())?)?,
+        }
         self.admit_owner(tree::given(alter.newowner.as_ref())?)
+    }
+
+    /// The one user has every privilege for good. So what is granted to anyone changes nothing, and
+    /// nor does what is revoked from everyone else.
+    pub fn grant(&self, grant: &ast::GrantStmt) -> Result<()> {
+        for role in tree::each!(RoleSpec in grant.grantees) {
+            self.admit_owner(role)?;
+            if !grant.is_grant && role.roletype() != RoleSpecType::RolespecPublic {
+                return Err(Error::unsupported("revoking a privilege from the owner"));
+            }
+        }
+        tree::each!(RangeVar in grant.objects).try_for_each(|name| self.find(name).map(drop))
     }
 
     /// A database has one user, who owns everything in it.
@@ -61,10 +76,10 @@ impl Editor<'_, '_> {
     }
 
     /// The schema that a new relation belongs in.
-    pub fn home_of(&self, name: &ast::RangeVar) -> Result<Oid> {
+    pub fn home_of(&mut self, name: &ast::RangeVar) -> Result<Oid> {
         refuse_other_database(self.context, name)?;
         if name.relpersistence == "t" || name.schemaname == "pg_temp" {
-            return Err(Error::unsupported("a temporary relation"));
+            return self.temporary_schema(&name.schemaname);
         }
         if matches!(&*name.schemaname, "pg_catalog" | "information_schema") {
             let message = format!("permission denied for schema {}", name.schemaname);
@@ -73,7 +88,7 @@ impl Editor<'_, '_> {
         if !name.schemaname.is_empty() {
             return self.catalog.require_schema(&name.schemaname);
         }
-        let mut path = self.context.search_path().iter();
+        let mut path = self.context.search_path().iter().filter(|schema| !is_temporary(schema));
         path.find_map(|schema| self.catalog.schema_named(schema)).ok_or_else(|| {
             Error::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })

@@ -11,12 +11,15 @@ use super::drop::require_kind;
 use super::editor::Editor;
 use super::formula::rename_column;
 use super::naming::admit_constraint_name;
-use crate::catalog::{Entry, Oid, Relation, Schema};
+use crate::catalog::{Entry, Oid, Relation, Schema, is_temporary};
 use crate::tree;
 
 impl Editor<'_, '_> {
     pub fn rename(&mut self, rename: &ast::RenameStmt) -> Result<()> {
         let (old, new) = (&rename.subname, &rename.newname);
+        if rename.rename_type() == ObjectType::ObjectType {
+            return self.move_enum(rename.object.as_deref(), None, Some(new));
+        }
         if rename.rename_type() == ObjectType::ObjectSchema {
             let schema = self.catalog.schema(self.catalog.require_schema(old)?);
             self.admit_schema_name(new)?;
@@ -60,6 +63,9 @@ impl Editor<'_, '_> {
         let missing =
             || Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{old}\" does not exist"));
         match self.relation(oid) {
+            Relation::Table(table) if table.materialized.is_some() => {
+                Err(Error::unsupported("renaming a column of a materialized view"))
+            }
             Relation::Table(table) => {
                 let position = table.position_of(old).ok_or_else(missing)?;
                 admit_column_name(table, new)?;
@@ -102,6 +108,13 @@ impl Editor<'_, '_> {
 
     /// A table takes its indexes and its own sequences with it.
     pub fn set_schema(&mut self, alter: &ast::AlterObjectSchemaStmt) -> Result<()> {
+        if is_temporary(&alter.newschema) {
+            return Err(Error::unsupported("moving an object into a temporary schema"));
+        }
+        if alter.object_type() == ObjectType::ObjectType {
+            let schema = self.catalog.require_schema(&alter.newschema)?;
+            return self.move_enum(alter.object.as_deref(), Some(schema), None);
+        }
         let name = tree::given(alter.relation.as_ref())?;
         let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
         let schema = self.catalog.require_schema(&alter.newschema)?;

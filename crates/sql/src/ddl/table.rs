@@ -5,15 +5,18 @@ use std::sync::Arc;
 
 use rookery_kv::{ColumnId, SequenceId};
 use rookery_syntax::ast::{self, ConstrType, DropBehavior, NodeEnum, OnCommitAction};
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::constraint::{RULES_MAX, admit_one_more, too_many_rules};
 use super::editor::Editor;
 use super::{Arguments, column, formula};
-use crate::bind::Binder;
-use crate::catalog::{Check, ColumnDefault, Entry, Index, Oid, PartSource, Sequence, Table};
+use crate::bind::{Binder, Bound};
+use crate::catalog::{
+    Check, ColumnDefault, Entry, Index, Oid, OnCommit, PartSource, Sequence, Table,
+};
 use crate::error::KvResult;
 use crate::execute::Frame;
+use crate::plan::Query;
 use crate::tree::{self, each};
 use crate::write::{Buffers, ROWS_BETWEEN_YIELDS};
 
@@ -30,7 +33,9 @@ impl Editor<'_, '_> {
         refuse_variants(create)?;
         admit_storage_options(&create.options)?;
         let name = tree::given(create.relation.as_ref())?;
-        let Some(oid) = self.new_table(name, create.if_not_exists)? else { return Ok(()) };
+        let Some(oid) = self.new_table(name, create.if_not_exists, create.oncommit())? else {
+            return Ok(());
+        };
         let (mut columns, mut constraints) = (Vec::new(), Vec::new());
         for element in &create.table_elts {
             match tree::given(element.node.as_ref())? {
@@ -57,8 +62,24 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn new_table(&mut self, name: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
+    pub fn new_table(
+        &mut self,
+        name: &ast::RangeVar,
+        if_not_exists: bool,
+        on_commit: OnCommitAction,
+    ) -> Result<Option<Oid>> {
         let Some(schema) = self.place(name, if_not_exists)? else { return Ok(None) };
+        self.admit_type_name(schema, &name.relname)?;
+        let on_commit = match on_commit {
+            OnCommitAction::Undefined | OnCommitAction::OncommitNoop => OnCommit::PreserveRows,
+            _ if !self.is_temporary(schema) => {
+                let message = "ON COMMIT can only be used on temporary tables";
+                return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+            }
+            OnCommitAction::OncommitPreserveRows => OnCommit::PreserveRows,
+            OnCommitAction::OncommitDeleteRows => OnCommit::DeleteRows,
+            OnCommitAction::OncommitDrop => OnCommit::Drop,
+        };
         let oid = self.catalog.new_oid()?;
         let table = Table {
             oid,
@@ -71,6 +92,8 @@ impl Editor<'_, '_> {
             checks: Vec::new(),
             foreign_keys: Vec::new(),
             comment: None,
+            on_commit,
+            materialized: None,
         };
         self.catalog.put(Entry::Table(Arc::new(table)));
         Ok(Some(oid))
@@ -105,6 +128,7 @@ impl Editor<'_, '_> {
             self.change_table(oid, |table| {
                 let column = &mut table.columns[position];
                 (column.not_null, column.default) = (original.not_null, default);
+                column.collation = original.collation;
                 column.comment = original.comment.filter(|_| includes(LIKE_COMMENTS));
             });
         }
@@ -142,7 +166,9 @@ impl Editor<'_, '_> {
             (binder.query(select, &[])?, binder.finish()?)
         };
         let name = tree::given(into.rel.as_ref())?;
-        let Some(oid) = self.new_table(name, if_not_exists)? else { return Ok(None) };
+        let Some(oid) = self.new_table(name, if_not_exists, into.on_commit())? else {
+            return Ok(None);
+        };
         let names = tree::names(&into.col_names);
         if names.len() > query.outputs.len() {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
@@ -156,12 +182,23 @@ impl Editor<'_, '_> {
         if into.skip_data {
             return Ok(None);
         }
+        self.fill(oid, &query, &bound, arguments.values).await.map(Some)
+    }
+
+    /// Puts a query's rows in a table that is empty, and gives their number.
+    pub async fn fill(
+        &mut self,
+        oid: Oid,
+        query: &Query,
+        bound: &Bound,
+        parameters: Vec<Value>,
+    ) -> Result<u64> {
+        self.catalog.require_populated(&bound.relations)?;
         self.save().await?;
         let context = &mut *self.context;
         context.rely_on(&bound.relations).await?;
         let writer = context.generation().writer(oid)?;
-        let (mut cursor, mut frame) =
-            (query.plan.open(), Frame::new(&bound.shape, arguments.values));
+        let (mut cursor, mut frame) = (query.plan.open(), Frame::new(&bound.shape, parameters));
         bound.shape.begin(context, &mut frame).await?;
         let (mut row, mut buffers, mut count) = (Vec::new(), Buffers::default(), 0_u64);
         while cursor.next(context, &mut frame).await? {
@@ -174,7 +211,7 @@ impl Editor<'_, '_> {
             }
         }
         context.settle().await?;
-        Ok(Some(count))
+        Ok(count)
     }
 
     pub fn truncate(&mut self, truncate: &ast::TruncateStmt) -> Result<()> {
@@ -252,8 +289,6 @@ fn refuse_variants(create: &ast::CreateStmt) -> Result<()> {
         Error::unsupported("a table access method")
     } else if !matches!(&*create.tablespacename, "" | "pg_default") {
         Error::unsupported("a tablespace")
-    } else if create.oncommit() != OnCommitAction::OncommitNoop {
-        Error::unsupported("ON COMMIT")
     } else {
         return Ok(());
     })
@@ -261,8 +296,17 @@ fn refuse_variants(create: &ast::CreateStmt) -> Result<()> {
 
 /// These tune PostgreSQL's storage and change no answer, so they are accepted and not kept.
 pub fn admit_storage_options(options: &[ast::Node]) -> Result<()> {
-    const KNOWN: &[&str] =
-        &["deduplicate_items", "fillfactor", "parallel_workers", "toast_tuple_target", "vacuum_"];
+    const KNOWN: &[&str] = &[
+        "autosummarize",
+        "deduplicate_items",
+        "fastupdate",
+        "fillfactor",
+        "gin_pending_list_limit",
+        "pages_per_range",
+        "parallel_workers",
+        "toast_tuple_target",
+        "vacuum_",
+    ];
     for option in each!(DefElem in options) {
         let name = option.defname.as_str();
         let is_known = KNOWN.iter().any(|known| name.starts_with(known))

@@ -1,4 +1,4 @@
-//! CREATE VIEW.
+//! Views. A materialized one is a table that only REFRESH writes, and that remembers its query.
 
 use std::sync::Arc;
 
@@ -6,12 +6,14 @@ use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, ViewCheckOption};
 use rookery_value::{Error, Result, SqlState};
 
-use super::column::admit_column_type;
+use super::column::{admit_column_type, append};
+use super::drop::require_kind;
 use super::editor::Editor;
+use super::table::admit_storage_options;
 use super::{destination, formula};
 use crate::bind::Bound;
-use crate::catalog::{Entry, Oid, Relation, View, ViewColumn, ViewSource};
-use crate::plan::Output;
+use crate::catalog::{Entry, Materialized, Oid, Relation, View, ViewColumn, ViewSource};
+use crate::plan::{Output, Query};
 use crate::tree;
 
 impl Editor<'_, '_> {
@@ -22,13 +24,12 @@ impl Editor<'_, '_> {
             return Err(Error::unsupported("a view with options"));
         }
         let (name, select) = (tree::given(create.view.as_ref())?, tree::select(&create.query)?);
-        let mut binder = self.binder();
-        let (query, bound) = (binder.query(select, &[])?, binder.finish()?);
-        if bound.writes || destination(select).is_some() {
-            return Err(Error::unsupported("a view that writes or locks rows"));
-        }
-        formula::refuse_parameters(&bound)?;
-        let schema = self.home_of(name)?;
+        let (query, bound) = self.bind_view(select)?;
+        let mut sources = bound.relations.iter().filter_map(|&oid| self.catalog.relation(oid));
+        let schema = match sources.any(|source| self.is_temporary(source.schema())) {
+            true => self.temporary_schema(&name.schemaname)?,
+            false => self.home_of(name)?,
+        };
         let mut columns = columns_of(&query.outputs, &tree::names(&create.aliases))?;
         let (oid, comment) = match self.catalog.relation_in(schema, &name.relname) {
             Some(Relation::View(old)) if create.replace => {
@@ -42,26 +43,102 @@ impl Editor<'_, '_> {
             }
         };
         let view = View {
-            oid,
-            schema,
-            name: name.relname.clone(),
-            sql: self.query_text(select)?,
-            search_path: self.context.search_path().to_vec(),
-            columns,
-            sources: self.sources_of(select, &bound)?,
             comment,
+            ..self.define_view(oid, schema, &name.relname, select, columns, &bound)?
         };
         self.catalog.put(Entry::View(Arc::new(view)));
         Ok(())
     }
 
-    pub fn change_view(&mut self, oid: Oid, change: impl FnOnce(&mut View)) {
-        let Relation::View(view) = self.relation(oid) else {
-            unreachable!("it was found as a view")
+    fn bind_view(&self, select: &ast::SelectStmt) -> Result<(Query, Bound)> {
+        let mut binder = self.binder();
+        let (query, bound) = (binder.query(select, &[])?, binder.finish()?);
+        if bound.writes || destination(select).is_some() {
+            return Err(Error::unsupported("a view that writes or locks rows"));
+        }
+        formula::refuse_parameters(&bound).map(|()| (query, bound))
+    }
+
+    fn define_view(
+        &mut self,
+        oid: Oid,
+        schema: Oid,
+        name: &str,
+        select: &ast::SelectStmt,
+        columns: Vec<ViewColumn>,
+        bound: &Bound,
+    ) -> Result<View> {
+        let (sql, sources) = (self.query_text(select)?, self.sources_of(select, bound)?);
+        let (name, search_path) = (name.to_owned(), self.context.search_path().to_vec());
+        Ok(View { oid, schema, name, sql, search_path, columns, sources, comment: None })
+    }
+
+    /// Gives the number of rows, unless it was asked for none.
+    pub async fn create_materialized(
+        &mut self,
+        into: &ast::IntoClause,
+        select: &ast::SelectStmt,
+        if_not_exists: bool,
+    ) -> Result<Option<u64>> {
+        admit_storage_options(&into.options)?;
+        let ((query, bound), name) = (self.bind_view(select)?, tree::given(into.rel.as_ref())?);
+        let columns = columns_of(&query.outputs, &tree::names(&into.col_names))?;
+        let Some(oid) = self.new_table(name, if_not_exists, into.on_commit())? else {
+            return Ok(None);
         };
-        let mut view = View::clone(view);
-        change(&mut view);
-        self.catalog.put(Entry::View(Arc::new(view)));
+        for column in &columns {
+            self.change_table(oid, |table| append(table, &column.name, column.ty, column.typmod))?;
+        }
+        let view = Arc::new(self.define_view(
+            oid,
+            self.table(oid).schema,
+            &name.relname,
+            select,
+            columns,
+            &bound,
+        )?);
+        self.change_table(oid, |table| {
+            table.materialized = Some(Materialized { view, is_populated: false })
+        });
+        self.materialize(oid, !into.skip_data).await
+    }
+
+    pub async fn refresh(&mut self, refresh: &ast::RefreshMatViewStmt) -> Result<()> {
+        let relation = self.find(tree::given(refresh.relation.as_ref())?)?;
+        require_kind(relation, ast::ObjectType::ObjectMatview)?;
+        let oid = relation.oid();
+        self.renew_storage(oid)?;
+        self.materialize(oid, !refresh.skip_data).await.map(drop)
+    }
+
+    async fn materialize(&mut self, oid: Oid, with_data: bool) -> Result<Option<u64>> {
+        let view = self.change_table(oid, |table| {
+            let own = table.materialized.as_mut()?;
+            own.is_populated = with_data;
+            with_data.then(|| own.view.clone())
+        });
+        let Some(view) = view else { return Ok(None) };
+        let (query, bound) = {
+            let mut binder = self.binder().with_sizes(&*self.context.kv);
+            (binder.view_query(&view)?, binder.finish()?)
+        };
+        self.fill(oid, &query, &bound, Vec::new()).await.map(Some)
+    }
+
+    pub fn change_view(&mut self, oid: Oid, change: impl FnOnce(&mut View)) {
+        let mut entry = self.catalog.entry(oid).expect("it was found as a view").clone();
+        match &mut entry {
+            Entry::View(view) => change(Arc::make_mut(view)),
+            Entry::Table(table) => change(Arc::make_mut(
+                &mut Arc::make_mut(table)
+                    .materialized
+                    .as_mut()
+                    .expect("it was found as a view")
+                    .view,
+            )),
+            _ => unreachable!("it was found as a view"),
+        }
+        self.catalog.put(entry);
     }
 
     /// The relations that a query names itself, and not through another view.

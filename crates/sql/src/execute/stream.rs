@@ -84,8 +84,14 @@ impl Operator for Expanding {
                 let item = set.next().transpose()?;
                 any |= item.is_some();
                 match (item, &call.slots[..]) {
+                    (Some(Value::Record(fields, None)), &[slot])
+                        if !call.function.columns().is_empty() =>
+                    {
+                        let names = call.function.columns().iter().map(|column| column.0.into());
+                        frame[slot] = Value::Record(fields, Some(Arc::new(names.collect())));
+                    }
                     (Some(value), &[slot]) => frame[slot] = value,
-                    (Some(Value::Record(fields)), slots) => {
+                    (Some(Value::Record(fields, _)), slots) => {
                         frame.fill(slots, fields.iter().map(|(_, field)| field.clone()));
                     }
                     (_, slots) => frame.clear(slots),

@@ -14,13 +14,14 @@ use super::{Expr, Op, Volatility};
 use crate::catalog::Oid;
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::system;
+use crate::{advisory, system};
 
 /// Timers cannot be set arbitrarily far ahead, and nobody will be there to tell the difference.
 const SLEEP_SECONDS_MAX: f64 = 1e7;
 
-static TABLE: LazyLock<Vec<Effect>> =
-    LazyLock::new(|| table().into_iter().chain(system::functions()).collect());
+static TABLE: LazyLock<Vec<Effect>> = LazyLock::new(|| {
+    [table(), advisory::functions(), system::functions()].into_iter().flatten().collect()
+});
 
 pub struct Effect {
     signature: Signature,
@@ -33,21 +34,17 @@ pub struct Effect {
 
 pub type LookUp = fn(&[Value], &Context<'_>) -> Result<Value>;
 
+pub type Act = for<'a> fn(&'a [Value], &'a mut Context<'_>) -> BoxFuture<'a, Result<Value>>;
+
 enum Body {
     Lookup(LookUp),
-    Action(for<'a> fn(&'a [Value], &'a mut Context<'_>) -> BoxFuture<'a, Result<Value>>),
+    Action(Act),
 }
 
-/// A function that may wait, and may change something.
+/// [`Effect::action`], from an expression that may await.
 macro_rules! action {
     ($line:literal, |$arguments:pat_param, $context:ident| $body:expr) => {
-        Effect {
-            signature: Signature::parse($line),
-            volatility: Volatility::Volatile,
-            depends_on_catalog: false,
-            is_strict: true,
-            body: Body::Action(|$arguments, $context| Box::pin(async move { Ok($body.into()) })),
-        }
+        Effect::action($line, |$arguments, $context| Box::pin(async move { Ok($body.into()) }))
     };
 }
 
@@ -79,6 +76,13 @@ fn table() -> Vec<Effect> {
 }
 
 impl Effect {
+    /// A function that may wait, and may change something.
+    pub fn action(line: &'static str, body: Act) -> Effect {
+        let (signature, body) = (Signature::parse(line), Body::Action(body));
+        let volatility = Volatility::Volatile;
+        Effect { signature, volatility, depends_on_catalog: false, is_strict: true, body }
+    }
+
     /// A function that looks something up without waiting, and gives one answer in a statement.
     pub fn lookup(line: &'static str, body: LookUp) -> Effect {
         let (signature, body) = (Signature::parse(line), Body::Lookup(body));

@@ -136,7 +136,7 @@ impl Op {
             (Op::Effect(effect), _) => context.look_up(effect, values)?,
             (Op::IsNull, [value]) => value.is_null().into(),
             (Op::IsNotNull, [value]) => (!value.is_null()).into(),
-            (Op::FieldsAre { null }, [Value::Record(fields)]) => {
+            (Op::FieldsAre { null }, [Value::Record(fields, _)]) => {
                 fields.iter().all(|(_, field)| field.is_null() == *null).into()
             }
             (Op::FieldsAre { null }, _) => (*null).into(),
@@ -151,9 +151,10 @@ impl Op {
             (Op::Greatest, _) => present().rev().max().cloned().unwrap_or_default(),
             (Op::Least, _) => present().min().cloned().unwrap_or_default(),
             (Op::Array(element), _) => Value::array(*element, bounded(values)?.to_vec()),
-            (Op::Row { types, .. }, _) => {
-                Value::record(types.iter().copied().zip(bounded(values)?.iter().cloned()))?
-            }
+            (Op::Row { types, names }, _) => Value::named_record(
+                types.iter().copied().zip(bounded(values)?.iter().cloned()),
+                names.clone(),
+            )?,
             (Op::In, [tested, list @ ..]) => decide(
                 true,
                 list.iter().map(|item| Ok(both(tested, item).map(|()| tested == item))),
@@ -190,7 +191,7 @@ impl Op {
             (Op::Slice, [Value::Array(array), Value::Int(lower), Value::Int(upper)]) => {
                 slice(array, *lower, *upper)
             }
-            (Op::Field(position), [Value::Record(fields)]) => {
+            (Op::Field(position), [Value::Record(fields, _)]) => {
                 fields.get(*position).map(|(_, field)| field.clone()).unwrap_or_default()
             }
             _ => return Err(Error::internal("an operator was given values of the wrong type")),
@@ -241,7 +242,7 @@ fn contains(set: &[Value], value: &Value, row: bool) -> Value {
         false => &set[complete..],
     };
     let could_equal = |item: &Value| match (value, item) {
-        (Value::Record(a), Value::Record(b)) if row => {
+        (Value::Record(a, _), Value::Record(b, _)) if row => {
             a.iter().zip(b.iter()).all(|((_, a), (_, b))| both(a, b).is_none() || a == b)
         }
         _ => true,
@@ -251,7 +252,7 @@ fn contains(set: &[Value], value: &Value, row: bool) -> Value {
 
 pub fn holds_null(value: &Value, row: bool) -> bool {
     match value {
-        Value::Record(fields) if row => fields.iter().any(|(_, field)| field.is_null()),
+        Value::Record(fields, _) if row => fields.iter().any(|(_, field)| field.is_null()),
         _ => value.is_null(),
     }
 }

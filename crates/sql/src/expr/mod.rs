@@ -17,9 +17,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use rookery_function::{Comparison, Volatility};
-use rookery_value::{Text, Type, Typmod, Value};
+use rookery_value::{FieldNames, Type, Typmod, Value};
 
-pub use effect::{Effect, LookUp};
+pub use effect::{Act, Effect, LookUp};
 pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
 pub use portable::{Portable, by_name};
@@ -88,10 +88,10 @@ impl Expr {
     }
 
     pub fn row(fields: Vec<Expr>) -> Expr {
-        Expr::named_row(fields, Vec::new())
+        Expr::named_row(fields, None)
     }
 
-    pub fn named_row(fields: Vec<Expr>, names: Vec<Text>) -> Expr {
+    pub fn named_row(fields: Vec<Expr>, names: Option<FieldNames>) -> Expr {
         let types = fields.iter().map(|field| field.ty).collect();
         Expr::apply(Op::Row { types, names }, fields, Type::Record)
     }
@@ -166,6 +166,18 @@ impl Expr {
         match self.as_apply() {
             Some((Op::And, terms)) => terms.iter().flat_map(Expr::conjuncts).collect(),
             _ => vec![self.clone()],
+        }
+    }
+
+    /// Itself, with the second of a pair wherever it computes the first. Subqueries stay as they are.
+    pub fn replacing(&self, pairs: &[(Expr, Expr)]) -> Expr {
+        match (pairs.iter().find(|pair| pair.0 == *self), self.as_apply()) {
+            (Some((_, new)), _) => Expr { kind: new.kind.clone(), ..*self },
+            (None, Some((op, operands))) => {
+                let operands = operands.iter().map(|operand| operand.replacing(pairs)).collect();
+                Expr { kind: Expr::apply(op.clone(), operands, self.ty).kind, ..*self }
+            }
+            (None, None) => self.clone(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_function::Call;
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Text, Type, Typmod};
+use rookery_value::{FieldNames, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
 use super::{Comparison, Effect, Expr, Slot, Volatility};
@@ -72,7 +72,7 @@ pub enum Op {
     /// The whole row of something in FROM has its columns' names. `ROW(...)` has none.
     Row {
         types: Vec<Type>,
-        names: Vec<Text>,
+        names: Option<FieldNames>,
     },
     Field(usize),
     // Ops travel between nodes by their place in this list. So add new ones here, and keep those

@@ -156,6 +156,19 @@ impl FrameEdge {
 }
 
 impl Window {
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let edges = [&mut self.start, &mut self.end].into_iter().filter_map(|edge| {
+            if let FrameEdge::Key { edge, .. } = edge { Some(edge) } else { None }
+        });
+        (self.partition.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.expr)))
+            .chain(edges)
+            .chain(
+                self.calls
+                    .iter_mut()
+                    .flat_map(|call| call.arguments.iter_mut().chain(&mut call.filter)),
+            )
+    }
+
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         (self.partition.iter().chain(self.order.iter().map(|key| &key.expr)))
             .chain(self.start.exprs())

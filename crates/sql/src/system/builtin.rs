@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 use rookery_function::{is_aggregate, is_set_returning, signatures};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
-use super::{Sheet, SystemTable, fixed, query, values};
+use super::{Sheet, SystemTable, fixed, query, values, whole};
 use crate::Context;
-use crate::catalog::Oid;
+use crate::catalog::{Method, Oid};
 use crate::expr::Effect;
 
 /// The role that owns what is built in. Nobody logs in as it.
@@ -17,7 +17,17 @@ pub const DATABASE_OWNER: Oid = Oid(6171);
 pub const TENANT: Oid = Oid(16383);
 pub const DATABASE: Oid = Oid(16382);
 pub const HEAP: Oid = Oid(2);
-pub const BTREE: Oid = Oid(403);
+
+/// Each with its oid. They all order text by its bytes.
+const COLLATIONS: [(u32, &str); 5] =
+    [(950, "C"), (951, "POSIX"), (12340, "ucs_basic"), (12341, "C.utf8"), (12342, "C.UTF-8")];
+/// The operator classes that are no type's default, each with its oid.
+const OTHER_CLASSES: [(u32, &str, Type); 4] = [
+    (4091, "jsonb_path_ops", Type::Jsonb),
+    (4217, "text_pattern_ops", Type::Text),
+    (4218, "varchar_pattern_ops", Type::Text),
+    (4219, "bpchar_pattern_ops", Type::Bpchar),
+];
 const ANY: u32 = 2276;
 const FIRST_PROCEDURE: u32 = 7000;
 const FIRST_OPERATOR_CLASS: u32 = 10000;
@@ -25,10 +35,10 @@ const CODECS: [&str; 4] = ["in", "out", "recv", "send"];
 
 pub fn tables() -> Vec<SystemTable> {
     vec![
-        fixed(
+        whole(
             1247,
             "pg_type",
-            "oid oid, typname name, typnamespace oid = 11, typowner oid = 10, typlen int2,
+            "oid oid, typname name, typnamespace oid, typowner oid, typlen int2,
              typbyval bool, typtype char, typcategory char, typispreferred bool,
              typisdefined bool = t, typdelim char, typrelid oid = 0, typsubscript regproc,
              typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc,
@@ -65,14 +75,16 @@ pub fn tables() -> Vec<SystemTable> {
             "oid oid, amname name, amhandler regproc = 0, amtype char",
             |_, sheet| {
                 sheet.push(values![HEAP, "heap", "t"]);
-                sheet.push(values![BTREE, "btree", "i"]);
+                for (_, oid, name) in Method::ALL {
+                    sheet.push(values![oid, name, "i"]);
+                }
             },
         ),
         fixed(
             2616,
             "pg_opclass",
             "oid oid, opcmethod oid = 403, opcname name, opcnamespace oid = 11, opcowner oid = 10,
-             opcfamily oid = 0, opcintype oid, opcdefault bool = t, opckeytype oid = 0",
+             opcfamily oid = 0, opcintype oid, opcdefault bool, opckeytype oid = 0",
             pg_opclass,
         ),
         fixed(
@@ -83,8 +95,9 @@ pub fn tables() -> Vec<SystemTable> {
              colliculocale text = null, collversion text = null",
             |_, sheet| {
                 sheet.push(values![100, "default", "d", Value::Null, Value::Null]);
-                sheet.push(values![950, "C", "c", "C", "C"]);
-                sheet.push(values![951, "POSIX", "c", "POSIX", "POSIX"]);
+                for (oid, name) in COLLATIONS {
+                    sheet.push(values![oid, name, "c", name, name]);
+                }
             },
         ),
     ]
@@ -93,8 +106,20 @@ pub fn tables() -> Vec<SystemTable> {
     .collect()
 }
 
-fn tables_of_the_session() -> [SystemTable; 5] {
+fn tables_of_the_session() -> [SystemTable; 6] {
     [
+        // The other sessions are known only to their own gateways.
+        fixed(
+            12222,
+            "pg_stat_activity",
+            "datid oid, datname name, pid int4, leader_pid int4 = null, usesysid oid, usename name,
+            application_name text, client_addr text = null, client_hostname text = null,
+            client_port int4 = null, backend_start timestamptz = null, xact_start timestamptz,
+            query_start timestamptz, state_change timestamptz = null, wait_event_type text = null,
+            wait_event text = null, state text = active, backend_xid oid = null,
+            backend_xmin oid = null, query_id int8 = null, query text = null, backend_type text",
+            pg_stat_activity,
+        ),
         fixed(
             1262,
             "pg_database",
@@ -153,6 +178,21 @@ fn tables_of_the_session() -> [SystemTable; 5] {
     ]
 }
 
+fn pg_stat_activity(context: &Context<'_>, sheet: &mut Sheet) {
+    let session = &*context.session;
+    sheet.push(values![
+        DATABASE,
+        session.database(),
+        session.backend_pid(),
+        TENANT,
+        session.user(),
+        session.setting("application_name"),
+        session.settings().now,
+        session.statement_start(),
+        "client backend",
+    ]);
+}
+
 fn roles<'a>(context: &'a Context<'_>) -> [(Oid, &'a str); 3] {
     [(OPERATOR, "rookery"), (DATABASE_OWNER, "pg_database_owner"), (TENANT, context.session.user())]
 }
@@ -168,21 +208,28 @@ pub fn role_named(context: &Context<'_>, name: &str) -> Result<Oid> {
     })
 }
 
-fn pg_type(_: &Context<'_>, sheet: &mut Sheet) {
+fn pg_type(context: &Context<'_>, sheet: &mut Sheet) {
     let oid_of =
         |name: &str| PROCEDURES.iter().find(|one| one.name == name).map_or(Oid(0), |one| one.oid);
-    for ty in Type::all() {
+    let own = context.catalog().enumerations().flat_map(|own| [Some(own.ty()), own.ty().array()]);
+    for ty in Type::all().chain(own.flatten()) {
+        let (schema, name) = context.names().type_path(ty);
         let Layout { by_value, alignment, storage, collation } = Layout::of(ty);
-        let is_pseudo =
-            matches!(ty.element().unwrap_or(ty), Type::Unknown | Type::Void | Type::Record);
+        let kind = match ty.element().unwrap_or(ty) {
+            Type::Unknown | Type::Void | Type::Record => "p",
+            Type::Enum(_) if !ty.is_array() => "e",
+            _ => "b",
+        };
         let subscript = ty.element().map_or(Oid(0), |_| oid_of("array_subscript_handler"));
         let [input, output, receive, send] = CODECS.map(|codec| oid_of(&codec_name(ty, codec)));
         sheet.push(values![
             ty.oid(),
-            ty.name(),
+            name,
+            schema,
+            if ty.enumeration().is_some() { TENANT } else { OPERATOR },
             ty.length(),
             by_value,
-            if is_pseudo { "p" } else { "b" },
+            kind,
             ty.category().code().to_string(),
             ty.is_preferred(),
             ",",
@@ -238,15 +285,24 @@ fn codec_name(ty: Type, codec: &str) -> String {
     use Type::*;
     match ty {
         Array(_) => format!("array_{codec}"),
-        Numeric | Uuid | Date | Time | Timestamp | Timestamptz | Interval | Json | Jsonb | Void
-        | Record => {
+        Enum(_) => format!("enum_{codec}"),
+        Numeric | Uuid | Inet | Cidr | Date | Time | Timestamp | Timestamptz | Interval | Json
+        | Jsonb | Void | Record => {
             format!("{}_{codec}", ty.name())
         }
         _ => format!("{}{codec}", ty.name()),
     }
 }
 
-/// The operator class of an index on a type.
+pub fn collation_named(name: &str) -> Option<u32> {
+    COLLATIONS.iter().find(|one| one.1 == name).map(|one| one.0)
+}
+
+pub fn other_class_named(name: &str) -> Option<Oid> {
+    OTHER_CLASSES.iter().find(|one| one.1 == name).map(|one| Oid(one.0))
+}
+
+/// The default operator class of a type.
 pub fn operator_class(ty: Type) -> Oid {
     let ty = if ty == Type::Varchar { Type::Text } else { ty };
     Oid(FIRST_OPERATOR_CLASS + Type::all().take_while(|&other| other != ty).count() as u32)
@@ -255,7 +311,11 @@ pub fn operator_class(ty: Type) -> Oid {
 fn pg_opclass(_: &Context<'_>, sheet: &mut Sheet) {
     for ty in Type::all().filter(|&ty| ty.is_ordered() && ty != Type::Varchar) {
         let name = format!("{}_ops", if ty.is_array() { "array" } else { ty.name() });
-        sheet.push(values![operator_class(ty), name, ty.oid()]);
+        sheet.push(values![operator_class(ty), name, ty.oid(), true]);
+    }
+    sheet.push(values![operator_class(Type::Enum(0)), "enum_ops", 3500, true]);
+    for (oid, name, ty) in OTHER_CLASSES {
+        sheet.push(values![oid, name, ty.oid(), false]);
     }
 }
 
@@ -269,8 +329,10 @@ pub struct Procedure {
 
 /// By oid, which differs from PostgreSQL's.
 pub static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
-    let mut codecs: Vec<_> =
-        Type::all().flat_map(|ty| CODECS.map(|codec| codec_name(ty, codec))).collect();
+    let mut codecs: Vec<_> = Type::all()
+        .chain([Type::Enum(0)])
+        .flat_map(|ty| CODECS.map(|codec| codec_name(ty, codec)))
+        .collect();
     codecs.push("array_subscript_handler".into());
     codecs.sort();
     codecs.dedup();

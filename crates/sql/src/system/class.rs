@@ -10,7 +10,8 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use super::{FIRST_VIEW, PG_CATALOG, SCHEMAS, SystemTable, TABLES, builtin, spelling};
 use crate::Context;
 use crate::catalog::{
-    Catalog, Column, ColumnDefault, Entry, Index, Oid, PartSource, Relation, Table,
+    Catalog, Column, ColumnDefault, Entry, Index, Oid, PartSource, Relation, Table, View,
+    is_temporary, unaliased,
 };
 
 /// What `pg_class` has a row for.
@@ -29,6 +30,7 @@ pub(super) struct Attribute<'a> {
     pub not_null: bool,
     pub default: Option<&'a ColumnDefault>,
     pub comment: Option<&'a str>,
+    pub collation: Option<&'a str>,
 }
 
 /// What names mean to a session.
@@ -67,6 +69,7 @@ impl<'a> Class<'a> {
     /// `pg_class.relkind`.
     pub(super) fn kind(self) -> &'static str {
         match self {
+            Class::Own(Relation::Table(table)) if table.materialized.is_some() => "m",
             Class::Own(Relation::Table(_)) => "r",
             Class::Own(Relation::Index(..)) => "i",
             Class::Own(Relation::Sequence(_)) => "S",
@@ -77,6 +80,10 @@ impl<'a> Class<'a> {
 
     pub(super) fn as_table(self) -> Option<&'a Table> {
         if let Class::Own(Relation::Table(table)) = self { Some(table) } else { None }
+    }
+
+    pub(super) fn as_view(self) -> Option<&'a Arc<View>> {
+        if let Class::Own(relation) = self { relation.view() } else { None }
     }
 
     pub(super) fn comment(self) -> Option<&'a str> {
@@ -128,7 +135,11 @@ fn index_attributes<'a>(
 ) -> Vec<Attribute<'a>> {
     let stored = |id: ColumnId| {
         let column = table.column(id);
-        Attribute { typmod: column.typmod, ..Attribute::plain(&*column.name, column.ty) }
+        Attribute {
+            typmod: column.typmod,
+            collation: column.collation.as_deref(),
+            ..Attribute::plain(&*column.name, column.ty)
+        }
     };
     let parts = index.parts.iter().map(|part| match &part.source {
         PartSource::Column(id) => stored(*id),
@@ -143,7 +154,16 @@ fn index_attributes<'a>(
 impl<'a> Attribute<'a> {
     pub fn plain(name: impl Into<Cow<'a, str>>, ty: Type) -> Attribute<'a> {
         let (name, typmod) = (name.into(), Typmod::NONE);
-        Attribute { number: 0, name, ty, typmod, not_null: false, default: None, comment: None }
+        Attribute {
+            number: 0,
+            name,
+            ty,
+            typmod,
+            not_null: false,
+            default: None,
+            comment: None,
+            collation: None,
+        }
     }
 
     fn of(column: &'a Column) -> Attribute<'a> {
@@ -152,9 +172,16 @@ impl<'a> Attribute<'a> {
             typmod: column.typmod,
             not_null: column.not_null,
             default: column.default.as_ref(),
+            collation: column.collation.as_deref(),
             comment: column.comment.as_deref(),
             ..Attribute::plain(&*column.name, column.ty)
         }
+    }
+
+    pub fn collation_oid(&self) -> u32 {
+        self.collation
+            .and_then(builtin::collation_named)
+            .unwrap_or(builtin::Layout::of(self.ty).collation)
     }
 
     /// Its default or its generating expression, as `pg_get_expr` takes it.
@@ -177,7 +204,7 @@ pub(super) fn number(id: ColumnId) -> i16 {
 }
 
 impl Context<'_> {
-    pub(super) fn names(&self) -> Names<'_, '_> {
+    pub(crate) fn names(&self) -> Names<'_, '_> {
         Names { catalog: self.catalog(), search_path: self.search_path() }
     }
 }
@@ -201,7 +228,9 @@ impl<'a, 'p> Names<'a, 'p> {
 
     /// Those of the search path that exist, with or without one that it only implies.
     pub(super) fn schemas_searched(self, implicit: bool) -> impl Iterator<Item = &'p str> {
-        let is_named = move |schema: &str| self.search_path.iter().any(|name| name == schema);
+        let is_named = move |schema: &str| {
+            !is_temporary(schema) && self.search_path.iter().any(|name| name == schema)
+        };
         self.searched()
             .filter(move |name| self.schema_named(name).is_some() && (implicit || is_named(name)))
     }
@@ -225,7 +254,9 @@ impl<'a, 'p> Names<'a, 'p> {
 
     pub fn schema_named(self, name: &str) -> Option<Oid> {
         let system = SCHEMAS.iter().find(|schema| schema.1 == name);
-        system.map(|schema| schema.0).or_else(|| self.catalog.schema_named(name))
+        system
+            .map(|schema| schema.0)
+            .or_else(|| self.catalog.schema_named(unaliased(self.search_path, name)))
     }
 
     pub fn require_schema(self, name: &str) -> Result<Oid> {
@@ -244,6 +275,15 @@ impl<'a, 'p> Names<'a, 'p> {
             Some(Entry::Schema(schema)) => Some(&schema.name),
             _ => SCHEMAS.iter().find(|schema| schema.0 == oid).map(|schema| schema.1),
         }
+    }
+
+    pub(super) fn is_temporary(self, schema: Oid) -> bool {
+        self.schema_name(schema).is_some_and(is_temporary)
+    }
+
+    /// Whether it holds another session's temporary relations.
+    pub(super) fn is_foreign(self, schema: Oid) -> bool {
+        self.is_temporary(schema) && self.schema_named("pg_temp") != Some(schema)
     }
 
     pub(super) fn is_visible(self, class: Class<'_>) -> bool {

@@ -29,15 +29,24 @@ pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: b
             (true, true) => " DESC",
             (true, false) => " DESC NULLS LAST",
         };
-        index_part(context, table, part, pretty) + order
+        let collation =
+            part.collation.as_ref().map(|name| format!(" COLLATE {}", quote_identifier(name)));
+        let class = part.class.as_ref().map(|name| format!(" {name}"));
+        [index_part(context, table, part, pretty)]
+            .into_iter()
+            .chain(collation)
+            .chain(class)
+            .collect::<String>()
+            + order
     });
     let predicate =
         index.predicate.as_ref().map(|predicate| spell(context, table, predicate, pretty));
     format!(
-        "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
+        "CREATE {}INDEX {} ON {} USING {} ({}){}{}{}",
         if index.unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         if pretty { names.shortest(class) } else { names.qualified(class) },
+        index.method.name(),
         parts.collect::<Vec<_>>().join(", "),
         included(table, index),
         nulls(index),
@@ -154,8 +163,9 @@ pub fn action(action: Action) -> &'static str {
 /// the same now, though it is not laid out as PostgreSQL would.
 pub fn view(context: &Context<'_>, class: Class<'_>) -> Option<String> {
     match class {
-        Class::Own(Relation::View(view)) => {
-            restated(context.names(), view).ok().map(|sql| format!(" {sql};"))
+        _ if let Some(view) = class.as_view() => {
+            let names = context.names();
+            restated(names, view).ok().map(|sql| format!(" {};", names.with_type_names(&sql)))
         }
         Class::System(table) => table.query().map(|sql| format!(" {sql};")),
         Class::Own(_) => None,

@@ -9,6 +9,7 @@ use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Table};
 pub const PG_CLASS: Oid = Oid(1259);
 pub const PG_CONSTRAINT: Oid = Oid(2606);
 pub const PG_NAMESPACE: Oid = Oid(2615);
+pub const PG_TYPE: Oid = Oid(1247);
 const PG_ATTRDEF: Oid = Oid(2604);
 const PG_REWRITE: Oid = Oid(2618);
 
@@ -37,7 +38,7 @@ pub fn tables() -> Vec<SystemTable> {
             "oid oid, rulename name = _RETURN, ev_class oid, ev_type char = 1, ev_enabled char = O,
              is_instead bool = t, ev_qual text = <>, ev_action text",
             |_, class, sheet| {
-                if let Class::Own(Relation::View(view)) = class {
+                if let Some(view) = class.as_view() {
                     sheet.push(values![view.oid, view.oid, &*view.sql]);
                 }
             },
@@ -54,6 +55,11 @@ fn pg_description(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             .names()
             .schemas()
             .for_each(|(oid, _, comment)| describe((PG_NAMESPACE, oid, 0), comment));
+    }
+    if class.oid() == PG_TYPE {
+        for own in context.catalog().enumerations() {
+            describe((PG_TYPE, own.oid, 0), own.comment.as_deref());
+        }
     }
     describe((PG_CLASS, class.oid(), 0), class.comment());
     if matches!(class, Class::Own(Relation::Table(_) | Relation::View(_))) {
@@ -88,18 +94,15 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
                 depend(own, (PG_CLASS, table, number(id)), if is_identity { "i" } else { "a" });
             }
         }
-        Relation::View(view) => {
-            let rule = (PG_REWRITE, view.oid, 0);
-            depend(rule, own, "i");
-            for source in &view.sources {
-                let columns = source
-                    .used
-                    .iter()
-                    .copied()
-                    .map(number)
-                    .chain(source.used.is_empty().then_some(0));
-                columns.for_each(|column| depend(rule, (PG_CLASS, source.oid, column), "n"));
-            }
+        Relation::View(_) => {}
+    }
+    if let Some(view) = relation.view() {
+        let rule = (PG_REWRITE, view.oid, 0);
+        depend(rule, own, "i");
+        for source in &view.sources {
+            let columns =
+                source.used.iter().copied().map(number).chain(source.used.is_empty().then_some(0));
+            columns.for_each(|column| depend(rule, (PG_CLASS, source.oid, column), "n"));
         }
     }
     depend(own, (PG_NAMESPACE, relation.schema(), 0), "n");
@@ -107,6 +110,13 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
 
 fn parts_depend(table: &Table, depend: &mut impl FnMut(Address, Address, &str)) {
     for column in &table.columns {
+        if column.ty.enumeration().is_some() {
+            depend(
+                (PG_CLASS, table.oid, number(column.id)),
+                (PG_TYPE, Oid(column.ty.oid()), 0),
+                "n",
+            );
+        }
         let kind = match column.default {
             None | Some(ColumnDefault::Identity { .. }) => continue,
             Some(ColumnDefault::Generated(_)) => "i",

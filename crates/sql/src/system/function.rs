@@ -4,8 +4,8 @@ use rookery_value::{Result, SqlState, Type, Typmod, Value};
 
 use super::builtin::{self, Procedure};
 use super::class::Class;
-use super::dependency::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE};
-use super::{definition, information_schema, privilege, relation, spelling};
+use super::dependency::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE, PG_TYPE};
+use super::{definition, information_schema, privilege, relation, spelling, types};
 use crate::Context;
 use crate::catalog::{Oid, Relation};
 use crate::expr::Effect;
@@ -40,6 +40,7 @@ pub fn functions() -> Vec<Effect> {
         of_sizes(),
         of_what_is_built_in(),
         privilege::functions(),
+        types::functions(),
         absent.into(),
     ]
     .into_iter()
@@ -62,7 +63,7 @@ fn of_names() -> Vec<Effect> {
         Effect::of_catalog("to_regnamespace(text) -> regnamespace", |a, c| {
             if_named(a, c, Type::Regnamespace)
         }),
-        Effect::lookup("to_regtype(text) -> regtype", |a, c| if_named(a, c, Type::Regtype)),
+        Effect::of_catalog("to_regtype(text) -> regtype", |a, c| if_named(a, c, Type::Regtype)),
         Effect::lookup("to_regrole(text) -> regrole", |a, c| if_named(a, c, Type::Regrole)),
         Effect::lookup("to_regproc(text) -> regproc", |a, c| if_named(a, c, Type::Regproc)),
         Effect::lookup("to_regprocedure(text) -> regprocedure", |a, c| {
@@ -70,6 +71,17 @@ fn of_names() -> Vec<Effect> {
         }),
         Effect::of_catalog("pg_table_is_visible(oid) -> bool", |a, c| {
             Ok(class(a, c).map(|class| c.names().is_visible(class)).into())
+        }),
+        Effect::of_catalog("format_type(oid, int4) -> text", |a, c| Ok(format_type(a, c).into()))
+            .taking_nulls(),
+        Effect::of_catalog("pg_type_is_visible(oid) -> bool", |a, c| {
+            Ok(c.names().type_of(oid(&a[0])).map(|ty| c.names().is_type_visible(ty)).into())
+        }),
+        Effect::of_catalog("pg_my_temp_schema() -> oid", |_, c| {
+            Ok(c.names().schema_named("pg_temp").unwrap_or(Oid(0)).into())
+        }),
+        Effect::of_catalog("pg_is_other_temp_schema(oid) -> bool", |a, c| {
+            Ok(c.names().is_foreign(oid(&a[0])).into())
         }),
         Effect::of_catalog("pg_get_serial_sequence(text, text) -> text", serial_sequence),
         Effect::of_catalog("pg_relation_is_publishable(regclass) -> bool", |a, c| {
@@ -147,11 +159,6 @@ fn of_sizes() -> Vec<Effect> {
 fn of_what_is_built_in() -> Vec<Effect> {
     use information_schema::{lengths, precision, time_precision};
     vec![
-        Effect::lookup("format_type(oid, int4) -> text", |a, _| Ok(format_type(a).into()))
-            .taking_nulls(),
-        Effect::lookup("pg_type_is_visible(oid) -> bool", |a, _| {
-            Ok(Type::from_oid(oid(&a[0]).0).map(|_| true).into())
-        }),
         Effect::lookup("pg_function_is_visible(oid) -> bool", |a, _| {
             Ok(procedure(a).map(|_| true).into())
         }),
@@ -180,8 +187,6 @@ fn of_what_is_built_in() -> Vec<Effect> {
             Ok(if text(&a[0]) == "UTF8" { 6 } else { -1 }.into())
         }),
         Effect::lookup("pg_tablespace_location(oid) -> text", |_, _| Ok("".into())),
-        Effect::lookup("pg_my_temp_schema() -> oid", |_, _| Ok(0.into())),
-        Effect::lookup("pg_is_other_temp_schema(oid) -> bool", |_, _| Ok(false.into())),
         Effect::lookup("_pg_char_max_length(oid, int4) -> int4", |a, _| Ok(measure(a, lengths, 0))),
         Effect::lookup("_pg_char_octet_length(oid, int4) -> int4", |a, _| {
             Ok(measure(a, lengths, 1))
@@ -251,6 +256,10 @@ fn description<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<&'a 
     let comments = [
         (PG_CLASS, names.class(object).and_then(Class::comment)),
         (
+            PG_TYPE,
+            names.catalog.enumeration(Type::Enum(object.0)).and_then(|own| own.comment.as_deref()),
+        ),
+        (
             PG_CONSTRAINT,
             names.catalog.constraint(object).and_then(|(_, constraint)| constraint.comment()),
         ),
@@ -276,15 +285,13 @@ fn database_bytes(arguments: &[Value], context: &Context<'_>) -> Result<Value> {
     Ok(privilege::database(&arguments[0], context)?.map(|_| sizes.sum::<i64>()).into())
 }
 
-fn format_type(arguments: &[Value]) -> Option<String> {
-    Some(match (arguments[0].as_int()? as u32, arguments[1].as_int()) {
-        (oid, Some(typmod)) if let Some(ty) = Type::from_oid(oid) => {
-            ty.format(Typmod(typmod as i32))
-        }
-        (oid, None) if let Some(ty) = Type::from_oid(oid) => ty.to_string(),
-        (0, _) => "-".into(),
-        _ => "???".into(),
-    })
+fn format_type(arguments: &[Value], context: &Context<'_>) -> Option<String> {
+    let (names, oid) = (context.names(), Oid(arguments[0].as_int()? as u32));
+    Some(names.with_type_names(&match (names.type_of(oid), arguments[1].as_int()) {
+        (Some(ty), Some(typmod)) => ty.format(Typmod(typmod as i32)),
+        (Some(ty), None) => ty.to_string(),
+        (None, _) => if oid == Oid(0) { "-" } else { "???" }.into(),
+    }))
 }
 
 fn measure<const N: usize>(

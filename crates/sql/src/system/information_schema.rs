@@ -42,9 +42,9 @@ pub fn tables() -> Vec<SystemTable> {
              interval_type varchar, interval_precision int4 = null,
              character_set_catalog name = null, character_set_schema name = null,
              character_set_name name = null, collation_catalog name = null,
-             collation_schema name = null, collation_name name = null, domain_catalog name = null,
+             collation_schema name = null, collation_name name, domain_catalog name = null,
              domain_schema name = null, domain_name name = null, udt_catalog name,
-             udt_schema name = pg_catalog, udt_name name, scope_catalog name = null,
+             udt_schema name, udt_name name, scope_catalog name = null,
              scope_schema name = null, scope_name name = null, maximum_cardinality int4 = null,
              dtd_identifier name, is_self_referencing varchar = NO, is_identity varchar,
              identity_generation varchar, identity_start varchar, identity_increment varchar,
@@ -158,6 +158,8 @@ fn schemata(context: &Context<'_>, sheet: &mut Sheet) {
 
 fn tables_and_views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let kind = match class.kind() {
+        _ if context.names().is_foreign(class.schema()) => return,
+        "r" if context.names().is_temporary(class.schema()) => "LOCAL TEMPORARY",
         "r" => "BASE TABLE",
         "v" => "VIEW",
         _ => return,
@@ -166,7 +168,7 @@ fn tables_and_views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) 
 }
 
 fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
-    if !matches!(class.kind(), "r" | "v") {
+    if !matches!(class.kind(), "r" | "v") || context.names().is_foreign(class.schema()) {
         return;
     }
     for attribute in class.attributes(context) {
@@ -186,11 +188,18 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         };
         let of_rule =
             |part: fn(SequenceRule) -> i64| identity.map(|(rule, _)| part(rule).to_string());
-        let data_type = if ty.element().is_some() { "ARRAY".into() } else { ty.to_string() };
+        let data_type = match ty {
+            Type::Enum(_) => "USER-DEFINED".into(),
+            _ if ty.element().is_some() => "ARRAY".into(),
+            _ => ty.to_string(),
+        };
+        let (type_schema, type_name) = context.names().type_path(ty);
         let named = values![&*attribute.name, number, default, yes(!attribute.not_null), data_type];
         let rest = values![
+            attribute.collation,
             context.session.database(),
-            ty.name(),
+            context.names().schema_name(type_schema),
+            type_name,
             number.to_string(),
             yes(identity.is_some()),
             identity.map(|(_, always)| if always { "ALWAYS" } else { "BY DEFAULT" }),

@@ -26,12 +26,14 @@ mod name;
 mod privilege;
 mod relation;
 mod spelling;
+mod types;
 
 use std::sync::LazyLock;
 
 use async_trait::async_trait;
 use rookery_value::{Result, Settings, Type, Value, text};
 
+pub use builtin::{collation_named, other_class_named};
 pub use class::{Class, Names};
 pub use function::functions;
 pub use name::{depends_on_catalog, is_named};
@@ -49,12 +51,18 @@ const FIRST_VIEW: Oid = Oid(12000);
 
 /// PostgreSQL has these tables, and we do not. A star stands for any ending.
 const ABSENT: &str = "\
-    pg_authid pg_available_extension* pg_cursors pg_group pg_largeobject pg_locks pg_prepared_* \
+    pg_authid pg_available_extension* pg_cursors pg_group pg_largeobject pg_locks pg_prepared_statements \
     pg_publication_tables pg_replication_* pg_rules pg_shadow pg_shseclabel pg_stat* \
     pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
 
 static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
-    let lists = [builtin::tables, relation::tables, dependency::tables, information_schema::tables];
+    let lists = [
+        builtin::tables,
+        types::tables,
+        relation::tables,
+        dependency::tables,
+        information_schema::tables,
+    ];
     let mut tables: Vec<_> = lists.iter().flat_map(|list| list()).chain(empty_tables()).collect();
     tables.sort_by_key(|table| table.oid);
     assert!(tables.is_sorted_by(|a, b| a.oid < b.oid), "two system tables have one oid");

@@ -18,7 +18,7 @@ pub fn is_named(ty: Type) -> bool {
 
 /// Whether a change of the schema can change those names.
 pub fn depends_on_catalog(ty: Type) -> bool {
-    matches!(ty.element().unwrap_or(ty), Type::Regclass | Type::Regnamespace)
+    matches!(ty.element().unwrap_or(ty), Type::Regclass | Type::Regnamespace | Type::Regtype)
 }
 
 impl Context<'_> {
@@ -56,9 +56,13 @@ impl Context<'_> {
         read(self)
     }
 
-    /// A cast between strings and a type that [`is_named`], or between arrays of them.
+    /// A cast between strings and a type that [`is_named`], or between arrays of them. Or
+    /// a cast to an enum.
     pub(crate) fn cast_names(&self, value: &Value, from: Type, to: Type) -> Result<Value> {
         let settings = self.session.settings();
+        if to.enumeration().is_some() {
+            return self.catalog().ranked(cast::cast(value.clone(), from, to, settings)?, to);
+        }
         let texts_like =
             |ty: Type| Type::Text.array().filter(|_| ty.is_array()).unwrap_or(Type::Text);
         if is_named(from) {
@@ -92,7 +96,7 @@ impl Context<'_> {
             Type::Regclass => names.shortest(names.class(oid)?),
             Type::Regnamespace => quote_identifier(names.schema_name(oid)?).into(),
             Type::Regrole => quote_identifier(builtin::role_name(self, oid)?).into(),
-            Type::Regtype => Type::from_oid(oid.0)?.to_string(),
+            Type::Regtype => names.with_type_names(&names.type_of(oid)?.to_string()),
             Type::Regproc => builtin::procedure(oid)?.name.clone(),
             _ => builtin::procedure(oid)
                 .map(|found| format!("{}({})", found.name, found.arguments(",")))?,

@@ -3,7 +3,7 @@
 use rookery_kv::{ColumnId, IndexSize};
 use rookery_value::{Type, Value};
 
-use super::builtin::{self, BTREE, DATABASE_OWNER, HEAP, Layout, OPERATOR, TENANT};
+use super::builtin::{self, DATABASE_OWNER, HEAP, Layout, OPERATOR, TENANT};
 use super::class::{Attribute, Class, is_system_schema, number};
 use super::{Sheet, SystemTable, each, query, spelling, values, whole};
 use crate::Context;
@@ -20,9 +20,9 @@ pub fn tables() -> Vec<SystemTable> {
             "oid oid, relname name, relnamespace oid, reltype oid = 0, reloftype oid = 0,
              relowner oid, relam oid, relfilenode oid = 0, reltablespace oid = 0, relpages int4,
              reltuples float4, relallvisible int4 = 0, reltoastrelid oid = 0, relhasindex bool,
-             relisshared bool = f, relpersistence char = p, relkind char, relnatts int2,
+             relisshared bool = f, relpersistence char, relkind char, relnatts int2,
              relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool = f,
-             relrowsecurity bool = f, relforcerowsecurity bool = f, relispopulated bool = t,
+             relrowsecurity bool = f, relforcerowsecurity bool = f, relispopulated bool,
              relreplident char, relispartition bool = f, relrewrite oid = 0, relfrozenxid oid = 0,
              relminmxid oid = 0, relacl _text = null, reloptions _text = null,
              relpartbound text = null",
@@ -74,8 +74,17 @@ pub fn tables() -> Vec<SystemTable> {
     tables.into_iter().chain(views()).chain(statistics()).collect()
 }
 
-fn views() -> [SystemTable; 4] {
+fn views() -> [SystemTable; 5] {
     [
+        query(
+            12038,
+            "pg_matviews",
+            "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool,
+            ispopulated bool, definition text",
+            "SELECT nspname, relname, pg_get_userbyid(relowner), NULL::name, relhasindex,
+                relispopulated, pg_get_viewdef(c.oid)
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm'",
+        ),
         query(
             12028,
             "pg_views",
@@ -177,9 +186,9 @@ pub fn size(context: &Context<'_>, class: Class<'_>) -> IndexSize {
 
 fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let (table, kind, size) = (class.as_table(), class.kind(), size(context, class));
-    let method = match kind {
-        "r" => HEAP,
-        "i" => BTREE,
+    let method = match class {
+        Class::Own(Relation::Index(_, index)) => index.method.oid(),
+        _ if matches!(kind, "r" | "m") => HEAP,
         _ => Oid(0),
     };
     let width = match class {
@@ -201,11 +210,13 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         (size.bytes / PAGE_BYTES).min(i32::MAX.into()),
         size.rows as f32,
         table.is_some_and(|table| !table.indexes.is_empty()),
+        if context.names().is_temporary(class.schema()) { "t" } else { "p" },
         kind,
         width as i64,
         table.map_or(0, |table| table.checks.len()) as i64,
-        kind == "v",
+        matches!(kind, "v" | "m"),
         is_linked,
+        table.and_then(|table| table.materialized.as_ref()).is_none_or(|own| own.is_populated),
         if table.is_some() { "d" } else { "n" },
     ]);
 }
@@ -218,7 +229,9 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         let is_dropped = found.is_none();
         let dropped =
             || Attribute::plain(format!("........pg.dropped.{number}........"), Type::Void);
-        let Attribute { name, ty, typmod, not_null, default, .. } = found.unwrap_or_else(dropped);
+        let attribute = found.unwrap_or_else(dropped);
+        let collation = attribute.collation_oid();
+        let Attribute { name, ty, typmod, not_null, default, .. } = attribute;
         let (has_default, identity, generated) = match default {
             None => (false, "", ""),
             Some(ColumnDefault::Identity { always, .. }) => {
@@ -227,7 +240,7 @@ fn pg_attribute(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             Some(ColumnDefault::Generated(_)) => (true, "", "s"),
             Some(_) => (true, "", ""),
         };
-        let Layout { by_value, alignment, storage, collation } = Layout::of(ty);
+        let Layout { by_value, alignment, storage, .. } = Layout::of(ty);
         sheet.push(values![
             class.oid(),
             &*name,
@@ -274,9 +287,13 @@ fn pg_index(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let keys =
         index.parts.iter().map(|part| part.column()).chain(index.include.iter().copied().map(Some));
     let keys = keys.map(|id| id.map_or(0, number).into()).collect();
-    let types = || attributes[..index.parts.len()].iter().map(|attribute| attribute.ty);
-    let collations = types().map(|ty| Layout::of(ty).collation.into()).collect();
-    let classes = types().map(|ty| builtin::operator_class(ty).into()).collect();
+    let (mut collations, mut classes) = (Vec::new(), Vec::new());
+    for (part, attribute) in index.parts.iter().zip(&attributes) {
+        let collation = part.collation.as_deref().and_then(builtin::collation_named);
+        collations.push(collation.unwrap_or(attribute.collation_oid()).into());
+        let class = part.class.as_deref().and_then(builtin::other_class_named);
+        classes.push(class.unwrap_or(builtin::operator_class(attribute.ty)).into());
+    }
     let options = index
         .parts
         .iter()

@@ -38,7 +38,8 @@ pub fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: bool) -
         binder.add_table(table, None);
     }
     let mut speller = Speller { context, binder, pretty, nodes_bound: 0 };
-    ty.and_then(|ty| speller.list(sql, ty).ok()).unwrap_or_else(|| sql.to_owned())
+    let spelled = ty.and_then(|ty| speller.list(sql, ty).ok());
+    context.names().with_type_names(spelled.as_deref().unwrap_or(sql))
 }
 
 /// What an index calls the column that holds a formula, and its type.

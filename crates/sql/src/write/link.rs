@@ -93,7 +93,10 @@ impl Link {
                     && are_alike(child.column(own).ty, parent.column(theirs).ty)
             })
         };
-        let whole = child.indexes.iter().filter(|index| index.predicate.is_none());
+        let whole = child
+            .indexes
+            .iter()
+            .filter(|index| index.predicate.is_none() && index.method.has_entries());
         let to_children = (whole.map(|index| Route::through(index, place_in_child)))
             .chain([Route { entries: child.rows, parts: Vec::new() }])
             .max_by_key(|route| (route.parts.len(), route.entries == child.rows))

@@ -3,7 +3,7 @@
 use super::{context, is_oid, is_relabel};
 use crate::text::{self, char_byte, char_value};
 use crate::value::unpadded;
-use crate::{Array, Timestamp, Type, Value};
+use crate::{Array, Network, Timestamp, Type, Value};
 use crate::{Error, Interval, Json, MICROS_PER_DAY, Numeric, Result, Settings, SqlState, Time};
 
 pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<Value> {
@@ -35,6 +35,15 @@ pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<V
             Type::Timestamptz => from_local(settings.zone.to_local(*timestamp)?, to, settings),
             _ => from_local(*timestamp, to, settings),
         },
+        (Value::Bytea(_), _)
+            if from.category() == crate::Category::Network
+                && let Some(own) = Network::of(&value) =>
+        {
+            match to {
+                Type::Cidr => Ok(own.network().into()),
+                _ => text::parse(&own.to_string(), to, settings),
+            }
+        }
         (Value::Time(time), Type::Interval) => {
             Ok(Interval { micros: time.0, ..Interval::default() }.into())
         }

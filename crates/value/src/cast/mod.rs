@@ -47,7 +47,8 @@ pub fn context(from: Type, to: Type) -> Option<CastContext> {
         (Name, Varchar | Bpchar) | (Text | Varchar | Bpchar, Char) => Assignment,
         (Date, Timestamp | Timestamptz) | (Timestamp, Timestamptz) | (Time, Interval) => Implicit,
         (Timestamp | Timestamptz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
-        (Json, Jsonb) | (Jsonb, Json) => Assignment,
+        (Cidr, Inet) => Implicit,
+        (Json, Jsonb) | (Jsonb, Json) | (Inet, Cidr) => Assignment,
         (Int4, Bool | Char) | (Bool | Char, Int4) | (Jsonb, Bool) => Explicit,
         (Jsonb, _) if rung(to).is_some() => Explicit,
         (Array(_) | Int2Vector | OidVector, Array(to)) => context(from.element()?, to.ty())?,
@@ -72,6 +73,7 @@ pub fn is_relabel(from: Type, to: Type) -> bool {
             (Int2, Int4 | Int8)
                 | (Int4, Int8)
                 | (Float4, Float8)
+                | (Cidr, Inet)
                 | (Unknown | Text | Varchar | Name, Text | Varchar)
         )
 }
@@ -82,7 +84,10 @@ pub fn is_immutable(from: Type, to: Type) -> bool {
     let is_text = |ty: Type| ty.is_string() || ty == Unknown;
     let has_varying_text = |ty: Type| {
         let ty = ty.element().unwrap_or(ty);
-        ty.category() == Category::DateTime || ty.is_oid_alias() || ty == Record
+        ty.category() == Category::DateTime
+            || ty.is_oid_alias()
+            || ty == Record
+            || ty.enumeration().is_some()
     };
     match (from, to) {
         _ if from == to => true,

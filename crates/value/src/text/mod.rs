@@ -9,6 +9,7 @@ mod moment;
 
 use crate::scan::{Scanner, trim};
 use crate::types::oid_alias;
+use crate::{Category, Network};
 use crate::{Error, Interval, Json, Result, Settings, SqlState, Text, Type, Typmod, Value, cast};
 
 const NAME_BYTES_MAX: usize = 63;
@@ -31,9 +32,10 @@ pub fn utf8(bytes: &[u8]) -> Result<&str> {
 }
 
 /// The aliases of oid are read as numbers alone; whoever has the catalog resolves names first.
+/// An enum is read as the text of its label, which whoever has the catalog must then rank.
 pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
     Ok(match ty {
-        Type::Unknown | Type::Text | Type::Varchar => Value::text(text),
+        Type::Unknown | Type::Text | Type::Varchar | Type::Enum(_) => Value::text(text),
         Type::Bpchar => Value::Bpchar(text.into()),
         Type::Name => Value::text(&text[..text.floor_char_boundary(NAME_BYTES_MAX)]),
         Type::Char => char_value(parse_char(text)),
@@ -46,6 +48,7 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
         Type::Xid8 => parse_integer(text, ty, |int| int.try_into().ok().map(Value::Xid8))?,
         Type::Float4 | Type::Float8 => Value::Float(float::parse(text, ty)?),
         Type::Numeric => Value::Numeric(text.parse()?),
+        Type::Inet | Type::Cidr => Network::parse(text, ty)?,
         Type::Bytea => bytes::parse_bytea(text)?.into(),
         Type::Uuid => Value::Uuid(bytes::parse_uuid(text).ok_or_else(|| invalid(ty, text))?),
         Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz => {
@@ -76,7 +79,12 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
             let byte = char_byte(text);
             out.extend([b'\\', b'0' + (byte >> 6), b'0' + (byte >> 3 & 7), b'0' + (byte & 7)]);
         }
-        Value::Text(text) | Value::Bpchar(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Text(text) | Value::Bpchar(text) | Value::Enum(_, text) => {
+            out.extend_from_slice(text.as_bytes())
+        }
+        Value::Bytea(_) if ty.category() == Category::Network => out.extend(
+            Network::of(value).into_iter().flat_map(|network| network.show(ty).into_bytes()),
+        ),
         Value::Bytea(bytes) => bytes::write_bytea(bytes, out),
         Value::Uuid(bytes) => bytes::write_uuid(bytes, out),
         Value::Date(date) => datetime::write_date(*date, out),
@@ -91,7 +99,7 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
             composite::write_vector(array, settings, out);
         }
         Value::Array(array) => composite::write_array(array, settings, out),
-        Value::Record(fields) => composite::write_record(fields, settings, out),
+        Value::Record(fields, _) => composite::write_record(fields, settings, out),
     }
 }
 

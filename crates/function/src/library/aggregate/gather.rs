@@ -39,7 +39,7 @@ struct Gather {
     finish: Finish,
 }
 
-fn gather(call: &Call, keep: Keep, finish: Finish) -> Box<dyn Accumulator> {
+pub fn gather(call: &Call, keep: Keep, finish: Finish) -> Box<dyn Accumulator> {
     Box::new(Gather { call: call.clone(), items: Vec::new(), bytes: 0, keep, finish })
 }
 

@@ -2,6 +2,8 @@
 
 mod fold;
 mod gather;
+mod ordered;
+mod regression;
 mod statistics;
 
 use rookery_value::{Result, Type, Value};
@@ -9,18 +11,22 @@ use rookery_value::{Result, Type, Value};
 use crate::argument::{Argument, mistyped, take};
 use crate::registry::Registry;
 
+pub use ordered::is_ordered_set;
+
 pub fn register(r: &mut Registry) {
     fold::register(r);
     gather::register(r);
+    ordered::register(r);
+    regression::register(r);
     statistics::register(r);
 }
 
 /// A partial state of several parts.
 fn pack<const N: usize>(parts: [(Type, Value); N]) -> Value {
-    Value::Record(parts.into())
+    Value::Record(parts.into(), None)
 }
 
 fn unpack<'a, T: Argument<'a>>(partial: &'a Value, index: usize) -> Result<T> {
-    let Value::Record(parts) = partial else { return Err(mistyped()) };
+    let Value::Record(parts, _) = partial else { return Err(mistyped()) };
     take(parts.get(index).map(|part| &part.1))
 }

@@ -93,7 +93,10 @@ fn each(call: &Call, values: &[Value], _: &mut dyn Context) -> Result<Rows> {
     let row = |pair: Result<_>| {
         let (key, value) = pair?;
         let &[_, (_, ty)] = call.columns() else { return Ok(Value::Text(key)) };
-        Ok(Value::Record([(Type::Text, Value::Text(key)), (ty, part(Some(value), ty)?)].into()))
+        Ok(Value::Record(
+            [(Type::Text, Value::Text(key)), (ty, part(Some(value), ty)?)].into(),
+            None,
+        ))
     };
     Ok(rows(limit::collect(pairs.map(row))?))
 }

@@ -48,8 +48,8 @@ fn quote(text: &str) -> String {
     Json::String(text.into()).to_string()
 }
 
-/// A record's fields are called f1, f2 and so on, unless they have `names`.
-fn to_text(value: &Value, ty: Type, names: &[Text], settings: &Settings) -> Result<String> {
+/// A record's fields are called f1, f2 and so on, unless they have names.
+fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
     let shown = || text::to_string(value, ty, settings);
     Ok(match value {
         Value::Null => "null".to_owned(),
@@ -59,15 +59,16 @@ fn to_text(value: &Value, ty: Type, names: &[Text], settings: &Settings) -> Resu
         Value::Numeric(numeric) if numeric.is_finite() => shown(),
         Value::Timestamp(instant) if instant.is_finite() => quote(&iso_8601(&shown(), ty)),
         Value::Array(array) => {
-            let items =
-                array.items.iter().map(|item| to_text(item, array.element, names, settings));
+            let items = array.items.iter().map(|item| to_text(item, array.element, settings));
             format!("[{}]", limit::join(items, ",")?)
         }
-        Value::Record(fields) => {
+        Value::Record(fields, names) => {
             let pair = |(index, (ty, field)): (usize, &(Type, Value))| {
-                let name =
-                    names.get(index).map_or_else(|| format!("f{}", index + 1), Text::to_string);
-                Ok(format!("{}:{}", quote(&name), to_text(field, *ty, &[], settings)?))
+                let name = names
+                    .as_ref()
+                    .and_then(|names| names.get(index))
+                    .map_or_else(|| format!("f{}", index + 1), Text::to_string);
+                Ok(format!("{}:{}", quote(&name), to_text(field, *ty, settings)?))
             };
             format!("{{{}}}", limit::join(fields.iter().enumerate().map(pair), ",")?)
         }
@@ -90,7 +91,7 @@ fn key_text(key: &Value, ty: Type, settings: &Settings) -> Result<String> {
     if ty.is_array() || matches!(ty, Type::Json | Type::Jsonb | Type::Record) {
         return Err(invalid_parameter("key value must be scalar, not array, composite, or json"));
     }
-    let text = to_text(key, ty, &[], settings)?;
+    let text = to_text(key, ty, settings)?;
     Ok(if text.starts_with('"') { text } else { quote(&text) })
 }
 
@@ -101,7 +102,7 @@ pub fn argument_text(
     index: usize,
     settings: &Settings,
 ) -> Result<String> {
-    to_text(take(values.get(index))?, call.arguments[index], call.field_names(index), settings)
+    to_text(take(values.get(index))?, call.arguments[index], settings)
 }
 
 /// Argument number `index` as a key, and the next as its value.

@@ -4,6 +4,7 @@ mod access;
 mod build;
 mod edit;
 mod node;
+mod record;
 
 use crate::registry::Registry;
 
@@ -13,6 +14,7 @@ pub fn register(r: &mut Registry) {
     access::register(r);
     build::register(r);
     edit::register(r);
+    record::register(r);
 }
 
 /// The index that a subscript means among `count` items. A negative one counts from the end.

@@ -3,6 +3,7 @@
 mod bytes;
 mod edit;
 mod format;
+mod hash;
 mod like;
 mod pattern;
 mod regexp;
@@ -19,6 +20,7 @@ pub fn register(r: &mut Registry) {
     bytes::register(r);
     edit::register(r);
     format::register(r);
+    hash::register(r);
     like::register(r);
     regexp::register(r);
 }

@@ -1,0 +1,233 @@
+//! A session's advisory locks, which are the one thing that a leader keeps between transactions.
+//!
+//! Each key is locked by a transaction of its own that does nothing else, and waits on the shelf.
+//! It is lost as any transaction is: with the leader, with the gateway, or to a change of layout.
+//!
+//! A1. A session that holds locks sends every step to the partition where it took them.
+//! A2. Its locks are confirmed after each step's work. If one is lost, the step fails with an
+//!     error that ends the connection, so nothing is read or committed under a lock that is gone.
+//! A3. What a step does to them counts only if its reply says so. The gateway repeats other steps.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rookery_coordinator::{Begun, TenantTransaction};
+use rookery_kv::{self as kv, Wait};
+use rookery_layout::{Account, TenantId};
+use rookery_runtime::{Caller, Link};
+use rookery_sql::{AdvisoryLock, kv_error};
+use rookery_transaction::Leader;
+use rookery_value::{Error, Result, SqlState};
+
+use crate::Backend;
+
+const KEYS_PER_SESSION_MAX: usize = 1024;
+
+/// The locks of one session.
+pub(crate) struct Holdings {
+    leader: Arc<Leader>,
+    link: Link,
+    keys: BTreeMap<(bool, i64), Holding>,
+}
+
+struct Holding {
+    /// Shared with the session's own transaction, if that has asked for the same key.
+    transaction: Holder,
+    is_shared: bool,
+    /// How often it was taken in each mode, exclusive first,
+    counts: [u64; 2],
+    /// and what the gateway was last told.
+    told: [u64; 2],
+}
+
+/// Keeps a lock for as long as it lives.
+pub(crate) type Holder = Arc<tokio::sync::Mutex<TenantTransaction>>;
+
+/// The sessions on this node that wait for a lock: which, and what they hold meanwhile.
+pub(crate) type Waiters = Mutex<BTreeMap<(TenantId, u64), (AdvisoryLock, Vec<AdvisoryLock>)>>;
+
+/// A session's locks during one step.
+pub(crate) struct Keeper<'a> {
+    pub backend: &'a Backend,
+    pub leader: &'a Arc<Leader>,
+    pub caller: &'a Caller,
+    pub account: Account,
+    pub session: u64,
+    pub holdings: Option<Box<Holdings>>,
+    pub prolonged: Vec<Holder>,
+}
+
+impl Holdings {
+    pub fn is_orphan(&self) -> bool {
+        self.link.is_broken() || self.leader.deposed().now_or_never().is_some()
+    }
+
+    /// A3. Nothing is left if it holds no more.
+    pub fn settle(mut self: Box<Self>, is_told: bool) -> Option<Box<Holdings>> {
+        self.keys.retain(|_, holding| {
+            holding.counts = if is_told { holding.counts } else { holding.told };
+            holding.told = holding.counts;
+            holding.is_held()
+        });
+        (!self.keys.is_empty()).then_some(self)
+    }
+}
+
+impl Holding {
+    fn is_held(&self) -> bool {
+        self.counts != [0; 2]
+    }
+}
+
+impl Keeper<'_> {
+    /// For the gateway. `None` if the session has had nothing to do with locks.
+    pub fn holds_any(&self) -> Option<bool> {
+        Some(self.holdings.as_ref()?.keys.values().any(Holding::is_held))
+    }
+
+    /// For a session whose gateway believes that it holds some.
+    pub fn require(&self) -> Result<&Holdings> {
+        self.holdings.as_deref().filter(|holdings| !holdings.is_orphan()).ok_or_else(lost)
+    }
+
+    /// A2.
+    pub async fn confirm(&self) -> Result<()> {
+        let holdings = self.require()?;
+        let confirmations = holdings
+            .keys
+            .values()
+            .map(|holding| async { holding.transaction.lock().await.reconfirm().await });
+        try_join_all(confirmations).await.map(drop).map_err(|_| lost())
+    }
+
+    pub async fn lock(
+        &mut self,
+        lock: AdvisoryLock,
+        wait: Wait,
+        limit: Option<Duration>,
+    ) -> Result<bool> {
+        let transaction = match self.holding(lock) {
+            Some(holding) if lock.is_shared || !holding.is_shared => {
+                holding.counts[usize::from(lock.is_shared)] += 1;
+                return Ok(true);
+            }
+            Some(holding) => holding.transaction.clone(),
+            None => self.begin().await?,
+        };
+        {
+            let _waiting = (wait == Wait::Yes).then(|| self.wait_for(lock)).transpose()?;
+            let mut transaction = transaction.lock().await;
+            transaction.set_lock_timeout(limit);
+            let is_taken = lock.take(transaction.kv(), wait).await?;
+            transaction.confirm().await.map_err(kv_error)?;
+            if !is_taken {
+                return Ok(false);
+            }
+        }
+        let (leader, link) = (self.leader.clone(), self.caller.link.clone());
+        let holdings = self
+            .holdings
+            .get_or_insert_with(|| Box::new(Holdings { leader, link, keys: BTreeMap::new() }));
+        let new = Holding { transaction, is_shared: true, counts: [0; 2], told: [0; 2] };
+        let holding = holdings.keys.entry(lock.key).or_insert(new);
+        holding.is_shared = lock.is_shared;
+        holding.counts[usize::from(lock.is_shared)] += 1;
+        Ok(true)
+    }
+
+    pub fn unlock(&mut self, lock: AdvisoryLock) -> bool {
+        let count =
+            self.holding(lock).map(|holding| &mut holding.counts[usize::from(lock.is_shared)]);
+        count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    }
+
+    pub fn unlock_all(&mut self) {
+        let all = self.holdings.iter_mut().flat_map(|holdings| holdings.keys.values_mut());
+        all.for_each(|holding| holding.counts = [0; 2]);
+    }
+
+    pub fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
+        let holder = match self.holding(lock) {
+            None => return Ok(false),
+            Some(holding) if lock.is_shared || !holding.is_shared => holding.transaction.clone(),
+            Some(_) => {
+                return Err(Error::unsupported(
+                    "locking for the transaction a key that its session shares",
+                ));
+            }
+        };
+        self.prolonged.push(holder);
+        Ok(true)
+    }
+
+    fn holding(&mut self, lock: AdvisoryLock) -> Option<&mut Holding> {
+        self.holdings.as_mut()?.keys.get_mut(&lock.key)
+    }
+
+    async fn begin(&self) -> Result<Holder> {
+        if self
+            .holdings
+            .as_ref()
+            .is_some_and(|holdings| holdings.keys.len() >= KEYS_PER_SESSION_MAX)
+        {
+            let message =
+                format!("a session can hold at most {KEYS_PER_SESSION_MAX} advisory locks");
+            return Err(Error::new(SqlState::OUT_OF_MEMORY, message));
+        }
+        match self
+            .backend
+            .coordinator
+            .begin(self.leader, self.account, false)
+            .await
+            .map_err(kv_error)?
+        {
+            Begun::Here(transaction) => Ok(Arc::new(transaction.into())),
+            Begun::Elsewhere(_) => Err(kv_error(kv::Error::StaleLayout)),
+        }
+    }
+
+    /// The lock table cannot tell that a session's idle transactions wait when the session does. So
+    /// sessions that wait for each other are found here.
+    fn wait_for(&self, lock: AdvisoryLock) -> Result<Waiting<'_>> {
+        let keys = self.holdings.iter().flat_map(|holdings| &holdings.keys);
+        let held: Vec<_> = keys
+            .map(|(&key, holding)| AdvisoryLock { key, is_shared: holding.is_shared })
+            .collect();
+        let blocks =
+            |held: &[AdvisoryLock], wanted| held.iter().any(|one| one.conflicts_with(wanted));
+        let (tenant, mut waiters) = (self.account.tenant, self.backend.waiters.lock());
+        let mut others: Vec<_> =
+            waiters.range((tenant, 0)..=(tenant, u64::MAX)).map(|(_, waiter)| waiter).collect();
+        let mut unexplored = vec![lock];
+        while let Some(wanted) = unexplored.pop() {
+            for (next, _) in others.extract_if(.., |(_, theirs)| blocks(theirs, wanted)) {
+                if blocks(&held, *next) {
+                    return Err(kv_error(kv::Error::Deadlock { among_writers: true }));
+                }
+                unexplored.push(*next);
+            }
+        }
+        if !held.is_empty() {
+            waiters.insert((tenant, self.session), (lock, held));
+        }
+        Ok(Waiting(&self.backend.waiters, (tenant, self.session)))
+    }
+}
+
+struct Waiting<'a>(&'a Waiters, (TenantId, u64));
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
+}
+
+fn lost() -> Error {
+    let message =
+        "terminating connection because its advisory locks were lost in a failover or a move";
+    Error::new(SqlState::ADMIN_SHUTDOWN, message)
+}

@@ -1,0 +1,59 @@
+//! The schema of a session's temporary relations: its name, and its end.
+
+use std::time::Duration;
+
+use rookery_backend::protocol::{Arguments, Query, Work};
+use rookery_backend::wire::{Formats, Preface};
+use rookery_syntax::Class;
+use rookery_value::{Result, SqlState};
+
+use crate::command::Wanted;
+use crate::outcome::Ending;
+use crate::session::Session;
+use crate::settings::Layers;
+
+/// How long a session that is over keeps trying to drop them.
+const CLEANING_LIMIT: Duration = Duration::from_secs(60);
+const CLEANING_PAUSE: Duration = Duration::from_millis(100);
+
+impl Session {
+    /// Call it before a statement of this class goes to the leader.
+    pub fn provide_for(&mut self, class: &Class) {
+        if matches!(class, Class::CreateTemporary) && self.temporary_schema.is_none() {
+            let (node, boot) = (self.gateway.cluster.network().me().0, self.gateway.boot);
+            let serial = self.gateway.env.random_u64();
+            self.temporary_schema = Some(format!("pg_temp_{node:x}_{boot:x}_{serial:x}"));
+        }
+    }
+
+    pub async fn discard_temporary(&mut self) -> Result<()> {
+        if self.temporary_schema.is_none() {
+            return Ok(());
+        }
+        let arguments = Arguments::Bound(Vec::new(), Formats::default());
+        let query =
+            Query { text: "DISCARD TEMP", declared: Default::default(), arguments, shape: None };
+        let wanted = Wanted { formats: Formats::default(), preface: Preface::Nothing, limit: None };
+        let work = Work::Execute(query, wanted.of(self.portals.new_id()));
+        let is_alone = !self.block.is_shared() && !self.remote.is_begun();
+        self.step(work, if is_alone { Ending::Commit } else { Ending::Stay }).await?;
+        self.temporary_schema.take_if(|_| is_alone);
+        Ok(())
+    }
+
+    /// Once the client has gone, and its transaction with it.
+    pub async fn clean_up(&mut self) {
+        (self.has_parted, self.block) = (true, Default::default());
+        self.settings = Layers::new(Default::default());
+        self.seat.signal.forget_cancel();
+        self.statement_deadline = Some(self.gateway.env.now() + CLEANING_LIMIT);
+        while self
+            .discard_temporary()
+            .await
+            .is_err_and(|error| error.state != SqlState::DATABASE_DROPPED)
+            && self.watch().check().is_ok()
+        {
+            self.gateway.env.sleep(CLEANING_PAUSE).await;
+        }
+    }
+}

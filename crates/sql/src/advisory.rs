@@ -1,0 +1,113 @@
+//! Advisory locks: ordinary locks on keys of an index that never has a row.
+//!
+//! One for a transaction is taken by that transaction, so it ends with it, and a deadlock through
+//! it is found like any other. One for a session is the [`crate::Session`]'s business.
+
+use rookery_kv::{Access, IndexId, Transaction, Wait};
+use rookery_value::{Error, Notice, Result, SqlState, Value};
+
+use crate::Context;
+use crate::error::KvResult;
+use crate::expr::{Act, Effect};
+
+/// No table has this id, since the catalog's start higher.
+const LOCKS: IndexId = IndexId(IndexId::FIRST_USER.0 + 1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AdvisoryLock {
+    /// A pair of integers names another lock than the `bigint` of the same bits.
+    pub key: (bool, i64),
+    pub is_shared: bool,
+}
+
+impl AdvisoryLock {
+    /// False only under [`Wait::No`].
+    pub async fn take(self, kv: &mut dyn Transaction, wait: Wait) -> Result<bool> {
+        let key = [&[self.key.0.into()][..], &self.key.1.to_be_bytes()].concat();
+        let access = if self.is_shared { Access::EXISTS } else { Access::EXCLUSIVE };
+        // Or it would give way.
+        kv.intend_to_write().await.sql()?;
+        kv.lock(LOCKS, &key, access, wait).await.sql()
+    }
+
+    pub fn conflicts_with(self, other: AdvisoryLock) -> bool {
+        self.key == other.key && !(self.is_shared && other.is_shared)
+    }
+
+    fn of(arguments: &[Value], is_shared: bool) -> AdvisoryLock {
+        let int = |at: usize| arguments[at].as_int().unwrap_or_default();
+        let key = match arguments.len() {
+            1 => (false, int(0)),
+            _ => (true, int(0) << 32 | int(1) & 0xffff_ffff),
+        };
+        AdvisoryLock { key, is_shared }
+    }
+}
+
+pub fn functions() -> Vec<Effect> {
+    let unlock_all = Effect::action("pg_advisory_unlock_all() -> void", |_, c| {
+        c.session.unlock_all();
+        Box::pin(async { Ok(Value::Void) })
+    });
+    [overloads::<false>(""), overloads::<true>("_shared"), vec![unlock_all]]
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+fn overloads<const SHARED: bool>(ending: &str) -> Vec<Effect> {
+    let functions: [(&str, &str, Act); 5] = [
+        ("pg_advisory_lock", "void", |a, c| {
+            Box::pin(c.lock_for_session(AdvisoryLock::of(a, SHARED), Wait::Yes))
+        }),
+        ("pg_try_advisory_lock", "bool", |a, c| {
+            Box::pin(c.lock_for_session(AdvisoryLock::of(a, SHARED), Wait::No))
+        }),
+        ("pg_advisory_xact_lock", "void", |a, c| {
+            Box::pin(c.lock_for_transaction(AdvisoryLock::of(a, SHARED), Wait::Yes))
+        }),
+        ("pg_try_advisory_xact_lock", "bool", |a, c| {
+            Box::pin(c.lock_for_transaction(AdvisoryLock::of(a, SHARED), Wait::No))
+        }),
+        ("pg_advisory_unlock", "bool", |a, c| Box::pin(c.unlock(AdvisoryLock::of(a, SHARED)))),
+    ];
+    let both = |(name, result, body): (&str, &str, Act)| {
+        ["int8", "int4, int4"]
+            .map(|key| Effect::action(format!("{name}{ending}({key}) -> {result}").leak(), body))
+    };
+    functions.into_iter().flat_map(both).collect()
+}
+
+impl Context<'_> {
+    async fn lock_for_session(&mut self, lock: AdvisoryLock, wait: Wait) -> Result<Value> {
+        if self.state.advisory.iter().any(|held| held.conflicts_with(lock)) {
+            return Err(Error::unsupported(
+                "locking for the session a key that its transaction holds",
+            ));
+        }
+        Ok(answer(self.session.lock(lock, wait).await?, wait))
+    }
+
+    async fn lock_for_transaction(&mut self, lock: AdvisoryLock, wait: Wait) -> Result<Value> {
+        if self.session.prolong(lock)? {
+            return Ok(answer(true, wait));
+        }
+        let is_taken = lock.take(self.kv, wait).await?;
+        self.state.advisory.extend(is_taken.then_some(lock));
+        Ok(answer(is_taken, wait))
+    }
+
+    async fn unlock(&mut self, lock: AdvisoryLock) -> Result<Value> {
+        let was_held = self.session.unlock(lock);
+        if !was_held {
+            let kind = if lock.is_shared { "ShareLock" } else { "ExclusiveLock" };
+            let message = format!("you don't own a lock of type {kind}");
+            self.session.notify(Notice::warning(SqlState::WARNING, message));
+        }
+        Ok(was_held.into())
+    }
+}
+
+fn answer(is_taken: bool, wait: Wait) -> Value {
+    if wait == Wait::Yes { Value::Void } else { is_taken.into() }
+}

@@ -1,0 +1,132 @@
+//! Types by name, and what describes a tenant's enums.
+//!
+//! Stored SQL and the messages of lower crates speak of an enum by its oid, as [`Type`] displays it.
+//! Its name is put in only on the way to a client.
+
+use rookery_function::quote_identifier;
+use rookery_value::{Error, Result, SqlState, Type, Value};
+
+use super::class::Names;
+use super::relation::default_oid;
+use super::{PG_CATALOG, Sheet, SystemTable, values, whole};
+use crate::Context;
+use crate::catalog::{Enumeration, Oid};
+use crate::expr::Effect;
+
+pub fn tables() -> Vec<SystemTable> {
+    let columns = "oid oid, enumtypid oid, enumsortorder float4, enumlabel name";
+    vec![whole(3501, "pg_enum", columns, pg_enum)]
+}
+
+fn pg_enum(context: &Context<'_>, sheet: &mut Sheet) {
+    for Enumeration { oid, labels, .. } in context.catalog().enumerations() {
+        for ((_, label), number) in labels.iter().zip(1_u16..) {
+            let own = default_oid(*oid, number.cast_signed());
+            sheet.push(values![own, *oid, f32::from(number), label.clone()]);
+        }
+    }
+}
+
+/// The binder gives each the oid of its first argument's type as one more, last argument.
+pub fn functions() -> Vec<Effect> {
+    let functions = [
+        Effect::of_catalog("enum_first(anyenum) -> anyenum", |a, c| {
+            Ok(of(a, c)?.values().next().into())
+        }),
+        Effect::of_catalog("enum_last(anyenum) -> anyenum", |a, c| {
+            Ok(of(a, c)?.values().next_back().into())
+        }),
+        Effect::of_catalog("enum_range(anyenum) -> anyarray", |a, c| {
+            Ok(range(of(a, c)?, &Value::Null, &Value::Null))
+        }),
+        Effect::of_catalog("enum_range(anyenum, anyenum) -> anyarray", |a, c| {
+            Ok(range(of(a, c)?, &a[0], &a[1]))
+        }),
+    ];
+    functions.map(Effect::taking_nulls).into()
+}
+
+fn of<'a>(arguments: &[Value], context: &'a Context<'_>) -> Result<&'a Enumeration> {
+    let oid = arguments.last().and_then(Value::as_int).unwrap_or_default();
+    context.catalog().require_enumeration(Type::Enum(oid as u32))
+}
+
+fn range(enumeration: &Enumeration, first: &Value, last: &Value) -> Value {
+    // NULL is greater than any value.
+    let within =
+        enumeration.values().filter(|value| (first.is_null() || value >= first) && value <= last);
+    Value::array(enumeration.ty(), within.collect())
+}
+
+impl<'a> Names<'a, '_> {
+    /// The enum, or the array of one, that a dotted name stands for.
+    pub fn type_at(self, path: &[&str]) -> Option<Type> {
+        let find_in = |schema: &str, name: &str| {
+            let schema = self.schema_named(schema)?;
+            let array = || self.catalog.type_in(schema, name.strip_prefix('_')?)?.array();
+            self.catalog.type_in(schema, name).or_else(array)
+        };
+        match *path {
+            [Type::ENUM_SCHEMA, oid] => self.type_of(Oid(oid.parse().ok()?)),
+            [name] => self.search_path.iter().find_map(|schema| find_in(schema, name)),
+            [schema, name] | [_, schema, name] => find_in(schema, name),
+            _ => None,
+        }
+    }
+
+    /// [`Names::type_at`], for a statement that alters or drops it.
+    pub fn require_enumeration(self, path: &[&str]) -> Result<&'a Enumeration> {
+        let found = self.type_at(path).filter(|ty| !ty.is_array());
+        found.and_then(|ty| self.catalog.enumeration(ty)).ok_or_else(|| match path {
+            [name] | ["pg_catalog", name] if let Some(ty) = Type::from_name(name) => {
+                Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("must be owner of type {ty}"))
+            }
+            _ => Error::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type \"{}\" does not exist", path.join(".")),
+            ),
+        })
+    }
+
+    /// Any type that exists.
+    pub(super) fn type_of(self, oid: Oid) -> Option<Type> {
+        let exists =
+            |ty: &Type| ty.enumeration().is_none() || self.catalog.enumeration(*ty).is_some();
+        Type::from_oid(oid.0).filter(exists)
+    }
+
+    /// A type's schema and `typname`.
+    pub(super) fn type_path(self, ty: Type) -> (Oid, String) {
+        match self.catalog.enumeration(ty) {
+            Some(own) if ty.is_array() => (own.schema, format!("_{}", own.name)),
+            Some(own) => (own.schema, own.name.clone()),
+            None => (PG_CATALOG, ty.name().to_owned()),
+        }
+    }
+
+    pub(super) fn is_type_visible(self, ty: Type) -> bool {
+        let name = self.type_path(ty).1;
+        Type::from_name(&name).or_else(|| self.type_at(&[&name])) == Some(ty)
+    }
+
+    /// `text`, with the shortest name that finds each enum in place of its oid.
+    pub fn with_type_names(self, text: &str) -> String {
+        let opening = format!("{}.\"", Type::ENUM_SCHEMA);
+        let mut pieces = text.split(&opening);
+        let mut named = pieces.next().unwrap_or_default().to_owned();
+        for piece in pieces {
+            let found = piece.split_once('"').and_then(|(oid, rest)| {
+                Some((self.catalog.enumeration(Type::Enum(oid.parse().ok()?))?, rest))
+            });
+            let Some((own, rest)) = found else {
+                named.extend([&*opening, piece]);
+                continue;
+            };
+            if !self.is_type_visible(own.ty()) {
+                named.extend([&*quote_identifier(&self.catalog.schema(own.schema).name), "."]);
+            }
+            named.extend([&*quote_identifier(&own.name), rest]);
+        }
+        named
+    }
+}

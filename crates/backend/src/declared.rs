@@ -6,7 +6,6 @@ use std::time::Duration;
 use rookery_cluster::Cluster;
 use rookery_layout::{Account, Declaration, PartitionId, Scheme};
 use rookery_runtime::{NodeId, ServiceId, format};
-use rookery_sql::kv_error;
 use rookery_transaction::Leader;
 
 use crate::protocol::{Action, Request};
@@ -14,6 +13,7 @@ use crate::protocol::{Action, Request};
 const SEARCH_MAX: Duration = Duration::from_secs(10);
 
 /// From any node. An error is one line for the operator, and nothing has changed.
+/// `None` means that the home could not be asked just now.
 pub async fn resolve_layout(
     cluster: &Cluster,
     account: Account,
@@ -21,12 +21,11 @@ pub async fn resolve_layout(
     hints: &[NodeId],
     declaration: &Declaration,
     partitions: Vec<PartitionId>,
-) -> Result<Scheme, String> {
+) -> Option<Result<Scheme, String>> {
     let action = Action::<()>::ResolveLayout(declaration.clone(), partitions);
     let request = format::encode(&Request { account, action }).into();
     let reply = cluster.call(home, hints, ServiceId::Backend, request, SEARCH_MAX).await;
-    let (_, reply) = reply.map_err(|_| "the database is not answering; try again".to_owned())?;
-    format::decode(&reply).map_err(|error| error.to_string())?
+    format::decode(&reply.ok()?.1).ok()?
 }
 
 pub(crate) async fn answer(
@@ -34,13 +33,10 @@ pub(crate) async fn answer(
     account: Account,
     declaration: &Declaration,
     partitions: Vec<PartitionId>,
-) -> Result<Scheme, String> {
-    let resolved = async {
-        let mut transaction = leader.begin(Some(account)).map_err(kv_error)?;
-        let scheme = rookery_sql::resolve_layout(&mut transaction, declaration, partitions).await;
-        // A deposed leader's catalog could lack a table that the operator has just made.
-        transaction.confirm().await.map_err(kv_error)?;
-        scheme
-    };
-    resolved.await.map_err(|error| error.message.clone())
+) -> Option<Result<Scheme, String>> {
+    let mut transaction = leader.begin(Some(account)).ok()?;
+    let scheme = rookery_sql::resolve_layout(&mut transaction, declaration, partitions).await;
+    // A deposed leader's catalog could lack a table that the operator has just made.
+    transaction.confirm().await.ok()?;
+    Some(scheme.map_err(|error| error.message.clone()))
 }

@@ -27,7 +27,9 @@ impl Control {
                 let account = record.account();
                 let resolved =
                     resolve_layout(&self.cluster, account, home, &hints, &declaration, partitions);
-                (resolved.await.map_err(Error::Invalid)?, None)
+                let silent =
+                    || Error::Unavailable("the database is not answering; try again".into());
+                (resolved.await.ok_or_else(silent)?.map_err(Error::Invalid)?, None)
             }
             Cut::Workload if record.splitting => return Err(Error::busy(name)),
             Cut::Workload if count > 1 => {

@@ -69,11 +69,6 @@ impl Member {
         self.queue_bytes > 0 || self.wrote && self.queue.iter().any(undoes)
     }
 
-    /// Whether it holds writes that the transaction has rolled back, and has yet to be told.
-    pub fn has_queued_rollback(&self) -> bool {
-        self.wrote && self.queue.iter().any(|op| matches!(op, Op::Mark(Mark::RollbackTo(_))))
-    }
-
     pub fn note(&mut self, op: &Op) {
         self.touched |= op.locks();
         self.wrote |= op.writes();

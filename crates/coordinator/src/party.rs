@@ -235,10 +235,11 @@ impl Party {
         self.members.iter().filter(|&(&it, member)| test(it, member)).map(|(&it, _)| it).collect()
     }
 
-    /// Sends what is queued, so that all locks are held, and each member has just what it is to commit.
+    /// Sends the queued writes, so that all locks are held.
     pub async fn flush(&mut self) -> kv::Result<()> {
-        let behind = self.members_that(|_, it| it.has_queued_writes() || it.has_queued_rollback());
-        self.broadcast(&behind, Op::Flush).await.map(drop)
+        self.broadcast(&self.members_that(|_, it| it.has_queued_writes()), Op::Flush)
+            .await
+            .map(drop)
     }
 
     /// Drops the queued writes of a statement that has failed, which could only wait or fail too.

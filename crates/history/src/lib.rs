@@ -63,7 +63,7 @@ pub enum Step {
         limit: Option<usize>,
         lists: [bool; LISTS],
     },
-    /// Answers with the row as it then is, if there is one.
+    /// Answers with the row as it then is, if there is one, or blindly with [`Answer::Done`].
     Append {
         key: Key,
         list: usize,

@@ -38,7 +38,7 @@ pub(super) fn replay(id: AttemptId, attempt: &Attempt) -> Result<Effects, Anomal
             (Step::Savepoint, Some(_)) => saved = effects.writes.clone(),
             (Step::RollBack, Some(_)) => effects.writes = saved.clone(),
             // A statement that commits by itself may have done so with its answer lost.
-            (&Step::Append { key, list, mark }, None) => {
+            (&Step::Append { key, list, mark }, None | Some((_, Answer::Done))) => {
                 effects.change(key).appended[list].push(mark)
             }
             (step, Some((_, Answer::Rows(rows)))) => {

@@ -10,7 +10,7 @@ use tracing::debug;
 
 use crate::fleet::Fleet;
 use crate::scenario::Scenario;
-use crate::stack::Session;
+use crate::stack::{Manner, Session};
 
 /// A client that has waited this long for an answer hangs up.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -21,6 +21,8 @@ const IDLING: std::ops::Range<Duration> = Duration::from_millis(2)..Duration::fr
 const RECENT: usize = 4;
 /// Rows, and bytes in each, of a transaction that must spill.
 const BULK: (usize, usize) = (144, 64 << 10);
+/// Clients, and transactions for each.
+const STAMPEDE: (usize, usize) = (6, 4);
 
 /// What the clients of one run share.
 pub struct Crowd {
@@ -114,6 +116,18 @@ impl Crowd {
         join_all(reads.collect::<Vec<_>>()).await;
     }
 
+    /// Clients that go for one row without a pause, so that each commit has others queued behind it.
+    pub async fn stampede(self: &Arc<Self>, tenant: usize) {
+        let key = self.any_key();
+        let clients = (0..STAMPEDE.0).map(async |_| {
+            let mut client = Client::new(self, tenant);
+            for _ in 0..STAMPEDE.1 {
+                drop(client.jostle(key).await);
+            }
+        });
+        join_all(clients.collect::<Vec<_>>()).await;
+    }
+
     fn any_key(&self) -> Key {
         self.fleet.dice().below(self.scenario.keys.into()) as Key
     }
@@ -174,12 +188,44 @@ pub struct Client {
     tenant: usize,
     pub session: Box<dyn Session>,
     attempt: AttemptId,
+    /// How it puts its steps. None is any way.
+    pub manner: Option<Manner>,
 }
 
 impl Client {
     pub fn new(crowd: &Arc<Crowd>, tenant: usize) -> Client {
         let session = crowd.fleet.stack.session(&crowd.fleet, tenant);
-        Client { crowd: crowd.clone(), tenant, session, attempt: 0 }
+        Client { crowd: crowd.clone(), tenant, session, attempt: 0, manner: None }
+    }
+
+    fn manner(&self) -> Manner {
+        use Manner::*;
+        let any = || self.crowd.fleet.dice().pick(&[Plain, Plain, Blind, Vetoed, Sideways, Joined]);
+        self.manner.unwrap_or_else(any)
+    }
+
+    /// One short transaction on a row that everybody wants.
+    async fn jostle(&mut self, key: Key) -> Result<(), Failure> {
+        let crowd = self.crowd.clone();
+        let dice = crowd.fleet.dice();
+        self.manner =
+            Some(dice.pick(&[Manner::Plain, Manner::Blind, Manner::Blind, Manner::Vetoed]));
+        let (append, get) = (
+            Step::Append { key, list: 0, mark: crowd.mark() },
+            Step::Get { key, lists: [true, false] },
+        );
+        let steps = match dice.below(12) {
+            0..4 => return self.alone(append).await.map(drop),
+            4..6 => return self.alone(get).await.map(drop),
+            6 => vec![Step::Insert { key, birth: crowd.mark() }, append],
+            7 => vec![crowd.any_step(&[]), append],
+            8 => vec![append, crowd.any_step(&[])],
+            9 => vec![append, get],
+            _ => vec![append],
+        };
+        self.begin(false);
+        self.write(steps).await?;
+        self.end(if dice.one_in(8) { Ending::RollBack } else { Ending::Commit }).await
     }
 
     async fn improvise(&mut self) -> Result<(), Failure> {
@@ -241,7 +287,9 @@ impl Client {
 
     pub async fn step(&mut self, step: Step) -> Result<Answer, Failure> {
         self.crowd.ledger().history.send(self.attempt, step.clone());
-        let answer = self.crowd.fleet.outside.timeout(PATIENCE, self.session.step(&step)).await;
+        let manner = self.manner();
+        let answer =
+            self.crowd.fleet.outside.timeout(PATIENCE, self.session.step(&step, manner)).await;
         match answer.unwrap_or(Err(Failure::Unknown)) {
             Ok(answer) => Ok(self.note(step, answer)),
             // No commit was sent, so nothing is in doubt.
@@ -255,7 +303,9 @@ impl Client {
         self.attempt = crowd.ledger().history.begin(self.tenant);
         crowd.ledger().history.send(self.attempt, step.clone());
         crowd.ledger().history.send_commit(self.attempt);
-        let answer = crowd.fleet.outside.timeout(PATIENCE, self.session.step_alone(&step)).await;
+        let manner = self.manner();
+        let answer =
+            crowd.fleet.outside.timeout(PATIENCE, self.session.step_alone(&step, manner)).await;
         let answer = answer.unwrap_or(Err(Failure::Unknown)).map(|answer| self.note(step, answer));
         self.conclude(answer).await
     }

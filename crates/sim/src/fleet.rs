@@ -1,12 +1,15 @@
 //! The machines: their disks, and the nodes that run on them.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rookery_cluster::Cluster;
+use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, NodeInfo, SharedEnv};
-use rookery_storage::{MemoryLog, MemoryStore};
+use rookery_storage::{MemoryLog, MemoryStore, Order, Reach, Store};
+use rookery_transaction::Leader;
 use tracing::info;
 
 use crate::stack::{Hardware, Stack};
@@ -113,6 +116,12 @@ impl Fleet {
         self.machines[machine].lock().node.clone()
     }
 
+    /// Of the leaders that are awake, the latest, and its machine.
+    pub fn leader_of(&self, partition: PartitionId) -> Option<(usize, Arc<Leader>)> {
+        let leads = |machine| Some((machine, self.node(machine)?.cluster.leader(partition)?));
+        self.machines().filter_map(leads).max_by_key(|(_, leader)| leader.term())
+    }
+
     /// Runs `work` as a task of the node on `machine`. None if that is down, or dies meanwhile.
     pub async fn on<T, F>(&self, machine: usize, work: impl FnOnce(Node) -> F) -> Option<T>
     where
@@ -121,6 +130,22 @@ impl Fleet {
     {
         let node = self.node(machine)?;
         node.process.clone().run(work(node)).await.ok()
+    }
+
+    pub async fn hosted(&self, machine: usize) -> Option<Vec<PartitionId>> {
+        self.on(machine, |node| async move { node.cluster.hosted().await }).await
+    }
+
+    /// Whether the store has any key between the directory's and the control plane's own.
+    pub fn stores_tenants(&self, machine: usize) -> bool {
+        let (store, mut any) = (self.machines[machine].lock().disk.store.snapshot(), false);
+        let keys = &1_u64.to_be_bytes()[..]..&[0xff][..];
+        let scanned = store.scan(keys, Order::Ascending, Reach::Disk, &mut |_, _| {
+            any = true;
+            ControlFlow::Break(())
+        });
+        scanned.expect("memory does not fail");
+        any
     }
 
     /// Does nothing if the node is running.

@@ -12,6 +12,7 @@
 mod client;
 mod fleet;
 mod nemesis;
+mod remains;
 mod run;
 mod scenario;
 mod stack;

@@ -26,6 +26,9 @@ struct Options {
     /// Stop after this many seeds have failed.
     #[arg(long, default_value_t = 1)]
     failures_max: usize,
+    /// Start no more seeds after this many seconds.
+    #[arg(long)]
+    seconds_max: Option<u64>,
     /// Run this seed alone, and print all that happens.
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -74,10 +77,14 @@ fn sweep(options: &Options) -> bool {
     let work = || {
         while let done = next.fetch_add(1, Ordering::Relaxed)
             && done < options.seeds
+            && options.seconds_max.is_none_or(|limit| started.elapsed().as_secs() < limit)
             && totals.lock().failures.len() < options.failures_max
         {
             let seed = options.from.wrapping_add(done);
             let report = run(options.workload, seed, false);
+            if let Some(failure) = &report.failure {
+                eprintln!("seed {seed} failed: {}", failure.lines().next().unwrap_or_default());
+            }
             totals.lock().add(seed, report);
         }
     };

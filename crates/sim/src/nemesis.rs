@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use parking_lot::Mutex;
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
@@ -20,6 +20,8 @@ use crate::stack::Cut;
 use crate::world::{Dice, Process, Weather};
 
 const SPELL: Range<Duration> = Duration::from_millis(20)..Duration::from_secs(12);
+/// About as long as a few commits take, or a move of a few rows.
+const MOMENT: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(300);
 /// A replica leaves memory after a minute idle.
 const LULL: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(120);
 /// A silent peer's log is kept for five minutes.
@@ -56,12 +58,17 @@ pub enum Fault {
     LongOutage,
     /// A leader is cut off and stops, steady clock and all. It wakes up believing that it leads.
     FrozenLeader,
+    /// Clients crowd one row, and a leader is lost or slowed in their midst.
+    Stampede,
+    /// Only whole nodes have these two.
+    SchemaChange,
+    Drain,
     /// Rows move to another layout. Only runs with split tenants have it.
     Relayout,
 }
 
 impl Fault {
-    pub const ALL: [Fault; 20] = {
+    pub const ALL: [Fault; 21] = {
         use Fault::*;
         [
             Storm,
@@ -84,6 +91,7 @@ impl Fault {
             Lull,
             LongOutage,
             FrozenLeader,
+            Stampede,
         ]
     };
 }
@@ -102,6 +110,8 @@ struct State {
     unforgotten: Vec<NodeId>,
     backups: Vec<Disk>,
     moving: BTreeSet<PartitionId>,
+    /// The machines that were told to drain since the last full recovery.
+    drained: BTreeSet<usize>,
 }
 
 impl Nemesis {
@@ -140,12 +150,11 @@ impl Nemesis {
         for node in unforgotten {
             fleet.insist("forget a node", || fleet.stack.forget(fleet, node)).await;
         }
+        self.end_drains().await;
         for tenant in 0..self.crowd.scenario.tenants {
-            for partition in fleet.stack.partitions(tenant) {
-                fleet
-                    .insist(&format!("repair {partition}"), || fleet.stack.repair(fleet, partition))
-                    .await;
-            }
+            fleet
+                .insist(&format!("repair tenant {tenant}"), || fleet.stack.repair(fleet, tenant))
+                .await;
             fleet
                 .insist(&format!("split tenant {tenant}"), || {
                     fleet.stack.pursue_split(fleet, tenant)
@@ -161,6 +170,22 @@ impl Nemesis {
             fleet.insist(&format!("catch up on machine {machine}"), ready).await;
         }
         self.state.lock().damaged.clear();
+    }
+
+    /// One drain is seen through, if there is room for what the machine holds.
+    async fn end_drains(&self) -> Option<()> {
+        let (fleet, operator) = (&*self.fleet, self.fleet.stack.operator()?);
+        let set =
+            |machine, on| fleet.insist("drain", move || operator.set_draining(fleet, machine, on));
+        let drained = std::mem::take(&mut self.state.lock().drained);
+        join_all(drained.iter().map(|&machine| set(machine, false))).await;
+        let &machine =
+            drained.first().filter(|_| fleet.machines().len() > self.crowd.scenario.replicas)?;
+        set(machine, true).await;
+        let empty = || async move { fleet.hosted(machine).await?.is_empty().then_some(()) };
+        fleet.insist(&format!("empty machine {machine}"), empty).await;
+        set(machine, false).await;
+        Some(())
     }
 
     pub fn back_up(&self, machine: usize) -> Disk {
@@ -212,6 +237,11 @@ impl Nemesis {
             }
             Fault::FrozenLeader => drop(self.freeze_leader(partition).await),
             Fault::Relayout => self.relayout(tenant).await,
+            Fault::Stampede => {
+                join(self.crowd.stampede(tenant), self.strike_leader(partition)).await.0
+            }
+            Fault::SchemaChange => drop(self.change_schema(tenant).await),
+            Fault::Drain => drop(self.drain(machine).await),
             Fault::Lull => self.lull(dice.spread(LULL)).await,
             Fault::LongOutage => {
                 fleet.crash(machine);
@@ -260,17 +290,84 @@ impl Nemesis {
 
     async fn freeze_leader(&self, partition: PartitionId) -> Option<()> {
         let fleet = &self.fleet;
-        let leads = |machine| {
-            Some((
-                machine,
-                fleet.node(machine).filter(|it| it.cluster.leader(partition).is_some())?,
-            ))
-        };
-        let (machine, node) = fleet.machines().find_map(leads)?;
+        let (machine, _) = fleet.leader_of(partition)?;
+        let node = fleet.node(machine)?;
         let wires = self.around(&[machine]);
         wires.iter().for_each(|&(from, to)| fleet.wires.cut(from, to));
         node.process.freeze(self.dice().spread(SPELL.end / 8..SPELL.end / 2)).await;
         join(self.crowd.glance(machine), self.cut(wires)).await;
+        Some(())
+    }
+
+    async fn strike_leader(&self, partition: PartitionId) -> Option<()> {
+        self.wait(MOMENT).await;
+        let (machine, _) = self.fleet.leader_of(partition)?;
+        match self.dice().below(4) {
+            0 => self.cut_power(vec![machine]).await,
+            1 => self.cut(self.around(&[machine])).await,
+            2 => self.cut_power(self.fleet.machines().collect()).await,
+            _ => self.reshape(partition, false).await,
+        }
+        Some(())
+    }
+
+    /// In a run that splits, it often meets a move, whose steps take only moments.
+    async fn change_schema(&self, tenant: usize) -> Option<()> {
+        let operator = self.fleet.stack.operator()?;
+        let change = async {
+            self.wait(MOMENT).await;
+            self.fleet.outside.timeout(SPELL.end, operator.change_schema(&self.fleet, tenant)).await
+        };
+        let splits = self.crowd.scenario.partitions > 1 && self.dice().one_in(2);
+        join(change, OptionFuture::from(splits.then(|| self.relayout(tenant)))).await.0.ok()?
+    }
+
+    async fn drain(&self, machine: usize) -> Option<()> {
+        let operator = self.fleet.stack.operator()?;
+        self.state.lock().drained.insert(machine);
+        operator.set_draining(&self.fleet, machine, true).await?;
+        self.wait(SPELL).await;
+        operator.set_draining(&self.fleet, machine, false).await
+    }
+
+    /// Drops every tenant in the middle of a move and of some fault, which must leave nothing behind.
+    pub async fn drop_tenants(&self) -> Option<()> {
+        let (fleet, operator) = (&*self.fleet, self.fleet.stack.operator()?);
+        info!("the tenants are dropped");
+        let drops = (0..self.crowd.scenario.tenants).map(async |tenant| {
+            let moving = async {
+                match self.dice().one_in(3) {
+                    true => {
+                        self.reshape(self.dice().pick(&fleet.stack.partitions(tenant)), true).await
+                    }
+                    false => {
+                        fleet.stack.order_split(tenant, Cut::draw(self.dice()));
+                        fleet.stack.pursue_split(fleet, tenant).await;
+                    }
+                }
+            };
+            let dropping = async {
+                self.wait(MOMENT).await;
+                fleet.insist("drop a tenant", || operator.drop_tenant(fleet, tenant)).await;
+            };
+            join(moving, dropping).await
+        });
+        let fault = async {
+            self.wait(MOMENT).await;
+            let fault =
+                self.dice().pick(&[Fault::Crash, Fault::CrashMany, Fault::Split, Fault::Pause]);
+            self.inflict(fault, fleet.any_machine()).await;
+        };
+        join(join_all(drops.collect::<Vec<_>>()), fault).await;
+        for machine in fleet.machines() {
+            let clean = || async move {
+                let hosted = fleet.hosted(machine).await?;
+                (hosted.iter().all(|&it| it == PartitionId::DIRECTORY)
+                    && !fleet.stores_tenants(machine))
+                .then_some(())
+            };
+            fleet.insist(&format!("erase the tenants from machine {machine}"), clean).await;
+        }
         Some(())
     }
 

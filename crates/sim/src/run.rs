@@ -15,7 +15,7 @@ use crate::fleet::{Fleet, PROGRESS_MAX};
 use crate::nemesis::Nemesis;
 use crate::scenario::{Scenario, Workload};
 use crate::world::{Process, Weather, World};
-use crate::{stack, trace};
+use crate::{remains, stack, trace};
 
 /// Nodes need a moment to find each other.
 const SETTLING: Duration = Duration::from_secs(2);
@@ -93,7 +93,7 @@ async fn live(crowd: Arc<Crowd>) {
     fleet.stack.found(fleet).await;
     fleet.wires.set_weather(Weather::default());
     let faults = async {
-        if crowd.scenario.workload == Workload::Split {
+        if crowd.scenario.partitions > 1 {
             join_all((0..crowd.scenario.tenants).map(|tenant| nemesis.relayout(tenant))).await;
         }
         for _ in 0..crowd.scenario.rounds {
@@ -107,6 +107,7 @@ async fn live(crowd: Arc<Crowd>) {
     };
     join(faults, join_all((0..crowd.scenario.clients).map(|_| crowd.clone().work()))).await;
     audit(&crowd).await;
+    nemesis.drop_tenants().await;
 }
 
 /// Shows that each tenant still works, and reads the truth from every one of its replicas.
@@ -126,9 +127,11 @@ pub(crate) async fn audit(crowd: &Arc<Crowd>) {
             };
             fleet.insist(&format!("learn the outcome of #{attempt}"), settled).await;
         }
-        let counts = compare_replicas(crowd, tenant).await;
-        let at_rest = || fleet.stack.check_remains(fleet, tenant, counts);
-        fleet.insist(&format!("end every transaction of tenant {tenant}"), at_rest).await;
+        let [rows, witnesses] = compare_replicas(crowd, tenant).await;
+        let at_rest = || remains::count(fleet, tenant);
+        let sizes =
+            fleet.insist(&format!("end every transaction of tenant {tenant}"), at_rest).await;
+        fleet.stack.check_sizes(&sizes, rows, witnesses);
         for partition in fleet.stack.partitions(tenant) {
             fleet
                 .insist(&format!("erase what {partition} left behind"), || tidy(fleet, partition))
@@ -163,14 +166,14 @@ async fn compare_replicas(crowd: &Arc<Crowd>, tenant: usize) -> [usize; 2] {
 async fn tidy(fleet: &Fleet, partition: PartitionId) -> Option<()> {
     let voters = fleet.stack.voters(fleet, partition).await?;
     for machine in fleet.machines() {
-        let hosted = fleet.on(machine, |node| async move { node.cluster.hosted().await }).await?;
+        let hosted = fleet.hosted(machine).await?;
         (hosted.contains(&partition) == voters.contains(&fleet.id(machine))).then_some(())?;
     }
     Some(())
 }
 
 /// It needs every lock, so it would find one that was never released.
-async fn write_all(crowd: &Arc<Crowd>, tenant: usize) -> Option<()> {
+pub(crate) async fn write_all(crowd: &Arc<Crowd>, tenant: usize) -> Option<()> {
     let mut client = Client::new(crowd, tenant);
     let attempt = client.begin(false);
     for key in 0..crowd.scenario.keys {

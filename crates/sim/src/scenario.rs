@@ -17,7 +17,7 @@ pub enum Workload {
     Kv,
     /// The same, on tenants that are split, split again and merged.
     Split,
-    /// At the PostgreSQL protocol, on whole nodes, whose control plane moves the replicas.
+    /// At the PostgreSQL protocol, on whole nodes, whose control plane moves rows and replicas.
     Sql,
 }
 
@@ -51,8 +51,12 @@ pub struct Scenario {
 impl Scenario {
     pub fn draw(workload: Workload, dice: &Dice) -> Scenario {
         let (machines, replicas) = dice.pick(&[(3, 3), (3, 3), (4, 3), (4, 3), (5, 3), (6, 5)]);
-        let splits = workload == Workload::Split;
+        let splits = workload == Workload::Split || workload == Workload::Sql && !dice.one_in(3);
         let mut faults = dice.several(1 + dice.below(Fault::ALL.len()), Fault::ALL);
+        if workload == Workload::Sql {
+            faults.extend(vec![Fault::SchemaChange; dice.below(2 + faults.len() / 4)]);
+            faults.extend(dice.one_in(3).then_some(Fault::Drain));
+        }
         if splits {
             faults.extend(vec![Fault::Relayout; dice.below(2 + faults.len() / 2)]);
         }

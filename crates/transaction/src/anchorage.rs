@@ -61,6 +61,10 @@ impl Harbour {
         self.fence.take_if(|fence| *fence == owner).is_some() || self.closures.len() < closures
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.anchored.is_empty() && !self.is_watched()
+    }
+
     pub fn is_watched(&self) -> bool {
         self.fence.is_some() || !self.closures.is_empty()
     }

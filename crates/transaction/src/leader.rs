@@ -567,6 +567,14 @@ impl Leader {
         shared.open.is_empty() && shared.prepared.is_empty()
     }
 
+    /// Whether transactions have left nothing behind: no lock, and nobody at the fence or the gate.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_idle() && {
+            let shared = self.shared.lock();
+            shared.locks.is_empty() && shared.harbour.is_empty() && shared.running.is_empty()
+        }
+    }
+
     /// Whether anything here may wait for, or be waited for by, another partition.
     pub fn is_entangled(&self) -> bool {
         let shared = self.shared.lock();

@@ -1,14 +1,17 @@
 //! What runs on each node, and how clients and operators reach it.
 
+mod cut;
 mod kv;
 
 mod sql;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use rookery_cluster::Cluster;
 use rookery_history::{Answer, Failure, Step};
+use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, SharedEnv, SharedNetwork};
 use rookery_storage::{Log, Store};
@@ -16,7 +19,7 @@ use rookery_storage::{Log, Store};
 use crate::fleet::Fleet;
 use crate::scenario::{Scenario, Workload};
 
-pub use kv::Cut;
+pub use cut::{Cut, Place};
 
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
@@ -45,7 +48,7 @@ pub trait Stack: Send + Sync {
     /// Creates the tenants, on a fleet that has just started.
     async fn found(&self, fleet: &Arc<Fleet>);
 
-    /// All that exist for the tenant, whether or not they hold rows.
+    /// The tenant's, as last heard, whether or not they hold rows. The home is first.
     fn partitions(&self, tenant: usize) -> Vec<PartitionId>;
 
     fn session(&self, fleet: &Arc<Fleet>, tenant: usize) -> Box<dyn Session>;
@@ -65,26 +68,45 @@ pub trait Stack: Send + Sync {
     async fn forget(&self, fleet: &Fleet, node: NodeId) -> Option<()>;
 
     /// Replaces the replicas on disks that are gone. Succeeds once there are none.
-    async fn repair(&self, fleet: &Fleet, partition: PartitionId) -> Option<()>;
+    async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
 
-    /// Ignored while another split is under way, and by a stack whose tenants stay whole.
-    fn order_split(&self, _tenant: usize, _cut: Cut) {}
+    /// Ignored while another split is under way.
+    fn order_split(&self, tenant: usize, cut: Cut);
 
     /// Succeeds once the last split that was ordered is done.
-    async fn pursue_split(&self, _fleet: &Fleet, _tenant: usize) -> Option<()> {
-        Some(())
-    }
+    async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
 
-    /// Succeeds once nothing is open or prepared, and asserts that the partitions then hold these
-    /// many rows and witnesses and no strays. It is for a stack that can see inside them.
-    async fn check_remains(
-        &self,
-        _fleet: &Fleet,
-        _tenant: usize,
-        _counts: [usize; 2],
-    ) -> Option<()> {
-        Some(())
+    /// Asserts that a tenant with these many rows and witnesses can have indexes of these sizes.
+    fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: usize, witnesses: usize);
+
+    /// What only whole nodes can be asked.
+    fn operator(&self) -> Option<&dyn Operator> {
+        None
     }
+}
+
+#[async_trait]
+pub trait Operator: Send + Sync {
+    /// Makes some change that no client's statement minds.
+    async fn change_schema(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()>;
+
+    async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()>;
+
+    async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
+}
+
+/// One of the ways to put a step, which all mean the same. A session ignores one that does not fit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    Plain,
+    /// An append that does not ask for the row.
+    Blind,
+    /// A row is read from the error of an update that fails its CHECK.
+    Vetoed,
+    /// Rows are found by a column that may have an index.
+    Sideways,
+    /// Rows are joined to their parents.
+    Joined,
 }
 
 /// One client's way to one tenant. After a failure, or a call that was dropped, comes `abandon`.
@@ -95,12 +117,12 @@ pub trait Session: Send + Sync {
 
     fn begin(&mut self, read_only: bool);
 
-    async fn step(&mut self, step: &Step) -> Result<Answer, Failure>;
+    async fn step(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure>;
 
     async fn commit(&mut self) -> Result<(), Failure>;
 
     /// One statement that commits by itself.
-    async fn step_alone(&mut self, step: &Step) -> Result<Answer, Failure>;
+    async fn step_alone(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure>;
 
     /// Rolls back whatever is open, or hangs up.
     async fn abandon(&mut self);

@@ -5,9 +5,11 @@
 //! and 2, and 0 leads. After a fault it waits two seconds before it expects an answer, since a request
 //! sent down a link that is not yet known to be dead is rightly refused.
 //!
-//! Run with `UPDATE_GOLDENFILES=1` to rewrite a script, and review the difference.
+//! Run with `UPDATE_GOLDENFILES=1` to rewrite a script, and review the difference. With `TRACE=1`,
+//! a story that fails tells all that happened.
 
 mod crash_points;
+mod founding;
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -23,7 +25,7 @@ use crate::client::{Client, Crowd};
 use crate::fleet::{Disk, Fleet};
 use crate::run;
 use crate::scenario::{Scenario, Workload};
-use crate::stack::Cut;
+use crate::stack::{Cut, Manner, Place};
 use crate::trace::{self, Trace};
 use crate::world::{Process, World};
 
@@ -33,6 +35,8 @@ const PLACES: [[usize; 3]; 3] = [[0, 1, 2], [1, 2, 0], [2, 0, 1]];
 const SCHEDULES: u64 = 8;
 /// Above the marks that scripts use.
 const BIRTH: Mark = 1000;
+
+type Schedule = (Workload, u64);
 
 #[derive(Clone, goldenscript::Command)]
 enum Command {
@@ -64,6 +68,8 @@ enum Command {
     Move(Vec<usize>),
     /// Gives row `n` a partition of its own, led by machine `n`.
     Split,
+    /// Gives each of three partitions, led likewise, a copy of every row.
+    Copy,
     Merge,
     AwaitSplit,
     Cut(usize, usize),
@@ -98,11 +104,22 @@ fn tell(outcome: Result<Answer, Failure>) -> String {
     }
 }
 
+fn tell_outcome(outcome: Result<(), Failure>) -> String {
+    tell(outcome.map(|()| Answer::Done))
+}
+
 async fn reshape(fleet: &Fleet, partition: PartitionId, machines: &[usize]) {
     let voters: Vec<NodeId> = machines.iter().map(|&machine| fleet.id(machine)).collect();
     fleet
         .insist("move", || fleet.stack.reshape(fleet, partition, voters.clone(), Some(voters[0])))
         .await;
+}
+
+/// Of whole nodes, only the leaders can be chosen.
+async fn place(fleet: &Fleet) {
+    for (partition, machines) in fleet.stack.partitions(0).into_iter().zip(PLACES) {
+        reshape(fleet, partition, &machines).await;
+    }
 }
 
 async fn split(fleet: &Fleet, slots: Vec<u8>) {
@@ -115,9 +132,11 @@ impl Stage {
         let fleet = &crowd.fleet;
         run::start(fleet).await;
         fleet.stack.found(fleet).await;
-        for (partition, machines) in fleet.stack.partitions(0).into_iter().zip(PLACES) {
-            reshape(fleet, partition, &machines).await;
-        }
+        place(fleet).await;
+        Stage::fill(outside, crowd).await
+    }
+
+    async fn fill(outside: Arc<Process>, crowd: Arc<Crowd>) -> Stage {
         let mut client = Client::new(&crowd, 0);
         let attempt = client.begin(false);
         for key in [0, 1, 2] {
@@ -132,6 +151,7 @@ impl Stage {
     fn client(&self, via: usize) -> Client {
         let mut client = Client::new(&self.crowd, 0);
         client.session.enter_by(via);
+        client.manner = Some(Manner::Plain);
         client
     }
 
@@ -181,7 +201,7 @@ impl Stage {
                 String::new()
             }
             Command::Outcome(name) => {
-                tell(self.committing.remove(&name).unwrap().await.unwrap().map(|()| Answer::Done))
+                tell_outcome(self.committing.remove(&name).unwrap().await.unwrap())
             }
             Command::Status => self.status().await,
             command => {
@@ -208,12 +228,22 @@ impl Stage {
             Command::Wipe(machine) => self.wiped = Some(fleet.wipe(machine)),
             Command::Repair => {
                 fleet.stack.forget(fleet, self.wiped.unwrap()).await.unwrap();
-                for partition in fleet.stack.partitions(0) {
-                    fleet.insist("repair", || fleet.stack.repair(fleet, partition)).await;
-                }
+                fleet.insist("repair", || fleet.stack.repair(fleet, 0)).await;
             }
-            Command::Move(machines) => reshape(fleet, HOME, &machines).await,
-            Command::Split => split(fleet, vec![0, 1, 2]).await,
+            Command::Move(machines) => {
+                reshape(fleet, fleet.stack.partitions(0)[0], &machines).await
+            }
+            Command::Split => {
+                split(fleet, vec![0, 1, 2]).await;
+                place(fleet).await;
+            }
+            Command::Copy => {
+                fleet
+                    .stack
+                    .order_split(0, Cut { rows: Place::Copied, ..Cut::by_row(vec![0, 1, 2]) });
+                fleet.insist("split", || fleet.stack.pursue_split(fleet, 0)).await;
+                place(fleet).await;
+            }
             Command::Merge => split(fleet, vec![0]).await,
             Command::AwaitSplit => {
                 fleet.insist("split", || fleet.stack.pursue_split(fleet, 0)).await
@@ -239,10 +269,7 @@ impl Stage {
         let (fleet, mut lines) = (&self.crowd.fleet, String::new());
         for machine in fleet.machines() {
             let status = fleet.on(machine, |node| async move { node.cluster.status().await }).await;
-            let hosted = fleet
-                .on(machine, |node| async move { node.cluster.hosted().await })
-                .await
-                .unwrap_or_default();
+            let hosted = fleet.hosted(machine).await.unwrap_or_default();
             let awaited = status.iter().flat_map(|it| &it.awaited).map(|&id| fleet.machine_of(id));
             let mut awaited: Vec<_> =
                 awaited.map(|it| it.map_or("a lost disk".into(), |it| it.to_string())).collect();
@@ -297,24 +324,26 @@ impl Drop for TellOnFailure {
     }
 }
 
-/// Sets a stage, lets `act` play on it, and then audits and checks all that happened.
-fn perform<T>(seed: u64, act: impl FnOnce(&mut Runner) -> T) -> T {
+/// Lets `act` have a fleet that has not started, and then audits and checks all that happened.
+fn with_crowd<T>(
+    (workload, seed): Schedule,
+    act: impl FnOnce(&Arc<Process>, &Arc<Crowd>) -> T,
+) -> T {
     let world = World::new(seed);
-    let (trace, _recording) = trace::record(&world, true);
+    let (trace, _recording) = trace::record(&world, std::env::var_os("TRACE").is_some());
     let _told = TellOnFailure(trace);
-    let drawn = Scenario::draw(Workload::Kv, &world.dice);
     let scenario = Scenario {
+        workload,
         machines: 4,
         replicas: 3,
         tenants: 1,
         partitions: 3,
         keys: 3,
         hasty_odds: 0,
-        ..drawn
+        ..Scenario::draw(Workload::Kv, &world.dice)
     };
     let (outside, crowd) = run::populate(&world, scenario);
-    let stage = world.block_on(&outside, Stage::set(outside.clone(), crowd.clone()));
-    let result = act(&mut Runner { outside: outside.clone(), stage: Arc::new(Mutex::new(stage)) });
+    let result = act(&outside, &crowd);
     let audited = crowd.clone();
     world.block_on(&outside, async move { run::audit(&audited).await });
     let verdict = crowd.ledger().history.check();
@@ -323,22 +352,32 @@ fn perform<T>(seed: u64, act: impl FnOnce(&mut Runner) -> T) -> T {
     result
 }
 
-fn story(name: &str) {
+/// The same, on a stage that is set.
+fn perform<T>(schedule: Schedule, act: impl FnOnce(&mut Runner) -> T) -> T {
+    with_crowd(schedule, |outside, crowd| {
+        let stage = outside.world.block_on(outside, Stage::set(outside.clone(), crowd.clone()));
+        act(&mut Runner { outside: outside.clone(), stage: Arc::new(Mutex::new(stage)) })
+    })
+}
+
+fn story(workload: Workload, name: &str) {
     for seed in 0..SCHEDULES {
-        perform(seed, |runner| goldenscript::run(runner, format!("stories/{name}")).unwrap());
+        let script = format!("stories/{name}");
+        perform((workload, seed), |runner| goldenscript::run(runner, script).unwrap());
     }
 }
 
 macro_rules! stories {
-    ($($name:ident)*) => {$(
+    ($workload:ident: $($name:ident)*) => {$(
         #[test]
         fn $name() {
-            story(stringify!($name));
+            story(Workload::$workload, stringify!($name));
         }
     )*};
 }
 
 stories! {
+    Kv:
     old_disk_meets_laggard
     leader_dies_mid_commit
     paused_leader

@@ -13,12 +13,13 @@ mod process;
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, Wake, Waker};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use futures::task::ArcWake;
 use parking_lot::Mutex;
 
 pub use dice::Dice;
@@ -26,54 +27,73 @@ pub use network::{Weather, Wires};
 pub use process::Process;
 
 /// What one poll costs, so that a task which only yields cannot stop the clock.
-const POLL_TIME: Duration = Duration::from_micros(1);
+const POLL_MICROS: u64 = 1;
 const PREEMPTION_ODDS: u32 = 200;
-const PREEMPTION_MAX: Duration = Duration::from_millis(20);
+const PREEMPTION: std::ops::Range<Duration> = Duration::from_micros(1)..Duration::from_millis(20);
+/// Ten times as many as the busiest runs take. More is a task that spins.
+const POLLS_MAX: u64 = 40_000_000;
 
 pub struct World {
     pub dice: Dice,
+    now_micros: AtomicU64,
+    /// Numbers tasks and timers.
+    serial: AtomicU64,
     schedule: Mutex<Schedule>,
 }
 
+/// When it is due, and its serial number.
+type TimerKey = (u64, u64);
+
 #[derive(Default)]
 struct Schedule {
-    now: Duration,
-    /// Numbers tasks and timers.
-    serial: u64,
     tasks: BTreeMap<u64, Arc<Task>>,
     ready: Vec<Arc<Task>>,
     /// Ready, but their process is paused.
     parked: Vec<Arc<Task>>,
-    timers: BTreeMap<(Duration, u64), Waker>,
-    running: Option<Arc<Process>>,
+    timers: BTreeMap<TimerKey, Timer>,
+    /// The serial number of the task that is being polled.
+    running: u64,
+    polls: u64,
     fingerprint: u64,
+}
+
+enum Timer {
+    Wake(Waker),
+    Call(Box<dyn FnOnce() + Send>),
+}
+
+enum Turn {
+    Timer(Timer),
+    Task(Arc<Task>),
+    Passed,
 }
 
 struct Task {
     serial: u64,
-    world: Weak<World>,
+
     process: Arc<Process>,
     queued: AtomicBool,
     future: Mutex<Option<BoxFuture<'static, ()>>>,
 }
 
-impl Wake for Task {
-    fn wake(self: Arc<Self>) {
-        if !self.queued.swap(true, Ordering::Relaxed)
-            && let Some(world) = self.world.upgrade()
-        {
-            world.schedule.lock().ready.push(self);
+impl ArcWake for Task {
+    fn wake_by_ref(task: &Arc<Self>) {
+        if !task.queued.load(Relaxed) {
+            task.queued.store(true, Relaxed);
+            let world = &task.process.world;
+            world.schedule.lock().ready.push(task.clone());
         }
     }
 }
 
 impl World {
     pub fn new(seed: u64) -> Arc<World> {
-        Arc::new(World { dice: Dice::new(seed), schedule: Mutex::default() })
+        let (now_micros, serial, schedule) = Default::default();
+        Arc::new(World { dice: Dice::new(seed), now_micros, serial, schedule })
     }
 
     pub fn now(&self) -> Duration {
-        self.schedule.lock().now
+        Duration::from_micros(self.now_micros.load(Relaxed))
     }
 
     /// A digest of which task ran when. Two runs that differ at all differ in it.
@@ -83,13 +103,18 @@ impl World {
 
     /// The process whose task is being polled.
     pub fn running(&self) -> Option<Arc<Process>> {
-        self.schedule.lock().running.clone()
+        let schedule = self.schedule.lock();
+        Some(schedule.tasks.get(&schedule.running)?.process.clone())
     }
 
     pub fn sleep(self: &Arc<Self>, duration: Duration) -> Sleep {
-        let mut schedule = self.schedule.lock();
-        schedule.serial += 1;
-        Sleep { world: self.clone(), key: (schedule.now.saturating_add(duration), schedule.serial) }
+        Sleep { world: self.clone(), key: self.timer_key(duration), set: false }
+    }
+
+    /// Like a task that sleeps and then calls `act`, for a fraction of the cost.
+    fn after(&self, duration: Duration, act: impl FnOnce() + Send + 'static) {
+        let key = self.timer_key(duration + self.preemption().unwrap_or_default());
+        self.schedule.lock().timers.insert(key, Timer::Call(Box::new(act)));
     }
 
     /// Runs the world until `main`, a task of `process`, is done.
@@ -99,12 +124,10 @@ impl World {
         main: impl Future<Output = T> + Send + 'static,
     ) -> T {
         let mut result = process.run(main);
-        loop {
-            self.step();
-            if let Ok(result) = result.try_recv() {
-                return result;
-            }
+        while result.is_empty() {
+            self.step(|_| ());
         }
+        result.try_recv().expect("it is not empty")
     }
 
     /// Drops every task. They hold the world, so nothing is freed until this is called.
@@ -118,63 +141,80 @@ impl World {
         drop(schedule);
     }
 
-    fn step(&self) {
-        while let Some(waker) = self.next_due() {
-            waker.wake();
+    /// Polls at most one task, and then shows its process to `look`.
+    pub fn step<T>(&self, look: impl FnOnce(&Arc<Process>) -> T) -> Option<T> {
+        match self.next_turn() {
+            Turn::Timer(Timer::Wake(waker)) => waker.wake(),
+            Turn::Timer(Timer::Call(act)) => act(),
+            Turn::Passed => {}
+            Turn::Task(task) => {
+                let mut future = task.future.lock().take()?;
+                let waker = futures::task::waker_ref(&task);
+                if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+                    *task.future.lock() = Some(future);
+                } else {
+                    task.queued.store(true, Relaxed);
+                    self.schedule.lock().tasks.remove(&task.serial);
+                }
+                return Some(look(&task.process));
+            }
         }
-        let Some(task) = self.next_ready() else { return };
-        let Some(mut future) = task.future.lock().take() else { return };
-        let waker = Waker::from(task.clone());
-        if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
-            *task.future.lock() = Some(future);
-        } else {
-            self.schedule.lock().tasks.remove(&task.serial);
-        }
+        None
     }
 
-    /// A timer that has run out, after waiting for one if there is nothing else to do.
-    fn next_due(&self) -> Option<Waker> {
-        let schedule = &mut *self.schedule.lock();
-        let timer = schedule.timers.first_entry()?;
-        if schedule.ready.is_empty() {
-            schedule.now = schedule.now.max(timer.key().0);
+    /// A timer that has run out, or else a task. If there is neither, time passes until there is.
+    fn next_turn(&self) -> Turn {
+        let (schedule, now) = (&mut *self.schedule.lock(), self.now_micros.load(Relaxed));
+        if let Some(timer) = schedule.timers.first_entry()
+            && (timer.key().0 <= now || schedule.ready.is_empty())
+        {
+            self.now_micros.store(now.max(timer.key().0), Relaxed);
+            return Turn::Timer(timer.remove());
         }
-        (timer.key().0 <= schedule.now).then(|| timer.remove())
-    }
-
-    fn next_ready(&self) -> Option<Arc<Task>> {
-        let schedule = &mut *self.schedule.lock();
         assert!(!schedule.ready.is_empty(), "every task waits, and no timer is set");
         let task = schedule.ready.swap_remove(self.dice.below(schedule.ready.len()));
         if task.process.is_paused() {
             schedule.parked.push(task);
-            return None;
+            return Turn::Passed;
         }
-        task.queued.store(false, Ordering::Relaxed);
-        if self.dice.one_in(PREEMPTION_ODDS) {
-            schedule.serial += 1;
-            let until = schedule.now + self.dice.spread(POLL_TIME..PREEMPTION_MAX);
-            schedule.timers.insert((until, schedule.serial), task.into());
-            return None;
+        task.queued.store(false, Relaxed);
+        if let Some(delay) = self.preemption() {
+            schedule.timers.insert(self.timer_key(delay), Timer::Wake(futures::task::waker(task)));
+            return Turn::Passed;
         }
-        schedule.now += POLL_TIME;
-        schedule.running = Some(task.process.clone());
-        let event = task.serial ^ (schedule.now.as_micros() as u64).rotate_left(32);
+        self.now_micros.store(now + POLL_MICROS, Relaxed);
+        (schedule.running, schedule.polls) = (task.serial, schedule.polls + 1);
+        assert!(schedule.polls < POLLS_MAX, "no progress: tasks spin");
+        let event = task.serial ^ now.rotate_left(32);
         schedule.fingerprint =
             (schedule.fingerprint.rotate_left(5) ^ event).wrapping_mul(0x0100_0000_01b3);
-        Some(task)
+        Turn::Task(task)
     }
 
-    fn spawn(self: &Arc<Self>, process: Arc<Process>, future: BoxFuture<'static, ()>) {
-        let mut schedule = self.schedule.lock();
-        schedule.serial += 1;
+    fn preemption(&self) -> Option<Duration> {
+        self.dice.one_in(PREEMPTION_ODDS).then(|| self.dice.spread(PREEMPTION))
+    }
+
+    fn next_serial(&self) -> u64 {
+        let serial = self.serial.load(Relaxed) + 1;
+        self.serial.store(serial, Relaxed);
+        serial
+    }
+
+    fn timer_key(&self, duration: Duration) -> TimerKey {
+        let micros = u64::try_from(duration.as_nanos().div_ceil(1000)).unwrap_or(u64::MAX);
+        (self.now_micros.load(Relaxed).saturating_add(micros), self.next_serial())
+    }
+
+    fn spawn(&self, process: Arc<Process>, future: BoxFuture<'static, ()>) {
         let task = Arc::new(Task {
-            serial: schedule.serial,
-            world: Arc::downgrade(self),
+            serial: self.next_serial(),
+
             process,
             queued: AtomicBool::new(true),
             future: Mutex::new(Some(future)),
         });
+        let mut schedule = self.schedule.lock();
         schedule.tasks.insert(task.serial, task.clone());
         schedule.ready.push(task);
     }
@@ -189,6 +229,8 @@ impl World {
         let tasks: Vec<_> = self.schedule.lock().tasks.extract_if(.., doomed).collect();
         // Outside the lock, since destructors wake tasks and cancel timers.
         for (_, task) in tasks {
+            // It is never queued again, or it would keep the world that it was queued in.
+            task.queued.store(true, Relaxed);
             let future = task.future.lock().take();
             drop(future);
         }
@@ -197,25 +239,27 @@ impl World {
 
 pub struct Sleep {
     world: Arc<World>,
-    key: (Duration, u64),
+    key: TimerKey,
+    /// Its timer may be in the schedule.
+    set: bool,
 }
 
 impl Future for Sleep {
     type Output = ();
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let mut schedule = self.world.schedule.lock();
-        if schedule.now >= self.key.0 {
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        if self.world.now_micros.load(Relaxed) >= self.key.0 {
             return Poll::Ready(());
         }
-        schedule.timers.insert(self.key, context.waker().clone());
+        self.set = true;
+        self.world.schedule.lock().timers.insert(self.key, Timer::Wake(context.waker().clone()));
         Poll::Pending
     }
 }
 
 impl Drop for Sleep {
     fn drop(&mut self) {
-        let waker = self.world.schedule.lock().timers.remove(&self.key);
-        drop(waker);
+        let timer = self.set.then(|| self.world.schedule.lock().timers.remove(&self.key));
+        drop(timer);
     }
 }

@@ -37,8 +37,6 @@ pub struct Weather {
 /// All that lies between the machines, which are known by their index.
 pub struct Wires {
     world: Arc<World>,
-    /// Holds the messages that are under way.
-    outside: Arc<Process>,
     state: Mutex<State>,
 }
 
@@ -73,16 +71,13 @@ struct End {
 impl Wires {
     /// `outside` is a process that is never paused or killed.
     pub fn new(outside: &Arc<Process>) -> Arc<Wires> {
-        let wires = Arc::new(Wires {
-            world: outside.world.clone(),
-            outside: outside.clone(),
-            state: Mutex::default(),
-        });
+        let wires = Arc::new(Wires { world: outside.world.clone(), state: Mutex::default() });
         let kept = wires.clone();
         outside.run(async move {
             loop {
                 kept.world.sleep(UPKEEP_INTERVAL).await;
-                kept.ports().iter().for_each(Port::keep_connections);
+                let ports = kept.ports();
+                ports.iter().for_each(|port| port.keep_connections(&ports));
             }
         });
         wires
@@ -177,6 +172,10 @@ impl Port {
         self.connections.lock().get(&node).filter(|end| !end.near.is_broken()).cloned()
     }
 
+    fn is_connected_to(&self, node: NodeId) -> bool {
+        self.connections.lock().get(&node).is_some_and(|end| !end.near.is_broken())
+    }
+
     fn connect(self: &Arc<Self>, peer: &Arc<Port>) {
         let (mine, theirs, heard) = (Link::default(), Link::default(), peer.process.now());
         let end = End { peer: self.clone(), near: theirs.clone(), far: mine.clone(), heard };
@@ -197,7 +196,7 @@ impl Port {
     }
 
     /// Gives up on silent peers, and dials those that can be reached.
-    fn keep_connections(self: &Arc<Self>) {
+    fn keep_connections(self: &Arc<Self>, all: &[Arc<Port>]) {
         if self.process.is_paused() {
             return;
         }
@@ -210,13 +209,13 @@ impl Port {
                 end.near.sever();
             }
         }
-        for peer in self.wires.ports() {
-            if self.end_toward(peer.info.id).is_none()
-                && self.is_heard_by(&peer)
+        for peer in all {
+            if !self.is_connected_to(peer.info.id)
+                && self.is_heard_by(peer)
                 && peer.is_heard_by(self)
                 && !self.wires.world.dice.one_in(2)
             {
-                self.connect(&peer);
+                self.connect(peer);
             }
         }
     }
@@ -228,13 +227,15 @@ impl Port {
     /// Hands `message` over after `delay`, to whichever process then has the identity `to`.
     fn post(&self, to: NodeId, service: ServiceId, message: Bytes, delay: Duration) {
         let (wires, from, origin) = (self.wires.clone(), self.info.id, self.machine);
-        self.wires.outside.run(async move {
-            wires.world.sleep(delay).await;
-            let Some(port) = wires.port_of(to) else { return };
-            if wires.is_open(origin, port.machine) {
-                port.process.clone().spawn_boxed(Box::pin(async move {
-                    port.service(service).inspect(|service| service.receive(from, message));
-                }));
+        self.wires.world.after(delay, move || {
+            let port = wires.port_of(to).filter(|port| wires.is_open(origin, port.machine));
+            let Some(port) = port else { return };
+            let receive = move |port: &Port| {
+                port.service(service).inspect(|service| service.receive(from, message));
+            };
+            match port.process.is_paused() {
+                true => port.process.clone().spawn_boxed(Box::pin(async move { receive(&port) })),
+                false => receive(&port),
             }
         });
     }

@@ -1,5 +1,6 @@
 //! One run of one program: the simulator's [`Env`].
 
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,17 +23,19 @@ pub struct Process {
     steady_start: Duration,
     steady_percent: u32,
     job_finished: Notify,
+    alive: AtomicBool,
+    paused: AtomicBool,
+    frozen: AtomicBool,
+    /// How long the steady clock has stood still.
+    frozen_micros: AtomicU64,
     state: Mutex<State>,
 }
 
 struct State {
-    alive: bool,
-    paused: bool,
-    frozen: bool,
     job_time_max: Duration,
     wall_clock_error_micros: i64,
-    /// How long the steady clock has stood still.
-    frozen_for: Duration,
+
+    jobs_finished: u64,
 }
 
 impl Process {
@@ -40,14 +43,7 @@ impl Process {
 
     pub fn new(world: &Arc<World>, name: String) -> Arc<Process> {
         let job_time_max = Process::JOB_TIME_USUAL;
-        let state = State {
-            alive: true,
-            paused: false,
-            frozen: false,
-            job_time_max,
-            wall_clock_error_micros: 0,
-            frozen_for: Duration::ZERO,
-        };
+        let state = State { job_time_max, wall_clock_error_micros: 0, jobs_finished: 0 };
         Arc::new_cyclic(|me| Process {
             name,
             world: world.clone(),
@@ -55,6 +51,10 @@ impl Process {
             steady_start: world.dice.spread(Duration::from_micros(1)..Duration::from_secs(1000)),
             steady_percent: 95 + world.dice.below(11) as u32,
             job_finished: Notify::new(),
+            alive: true.into(),
+            paused: false.into(),
+            frozen: false.into(),
+            frozen_micros: 0.into(),
             state: Mutex::new(state),
         })
     }
@@ -70,32 +70,31 @@ impl Process {
     }
 
     pub fn is_alive(&self) -> bool {
-        self.state.lock().alive
+        self.alive.load(Relaxed)
     }
 
     pub fn is_paused(&self) -> bool {
-        let state = self.state.lock();
-        state.paused || state.frozen
+        self.paused.load(Relaxed) || self.frozen.load(Relaxed)
     }
 
     pub fn set_paused(&self, paused: bool) {
-        self.state.lock().paused = paused;
+        self.paused.store(paused, Relaxed);
         self.world.unpark();
     }
 
     /// A pause that the process cannot notice, as when its virtual machine is suspended.
     pub async fn freeze(&self, duration: Duration) {
-        if !std::mem::replace(&mut self.state.lock().frozen, true) {
+        if !self.frozen.swap(true, Relaxed) {
             self.world.sleep(duration).await;
-            let mut state = self.state.lock();
-            (state.frozen, state.frozen_for) = (false, state.frozen_for + duration);
+            self.frozen_micros.fetch_add(duration.as_micros() as u64, Relaxed);
+            self.frozen.store(false, Relaxed);
         }
         self.world.unpark();
     }
 
     /// Ends its tasks, and the disk jobs that have not yet run.
     pub fn kill(self: &Arc<Self>) {
-        self.state.lock().alive = false;
+        self.alive.store(false, Relaxed);
         self.world.drop_tasks_of(self);
     }
 
@@ -105,6 +104,11 @@ impl Process {
 
     pub fn set_wall_clock_error(&self, micros: i64) {
         self.state.lock().wall_clock_error_micros = micros;
+    }
+
+    #[cfg(test)]
+    pub fn jobs_finished(&self) -> u64 {
+        self.state.lock().jobs_finished
     }
 
     /// Resolves when a disk job has just run, which is when a crash is most telling.
@@ -119,9 +123,9 @@ impl Process {
 
 impl Env for Process {
     fn now(&self) -> Moment {
+        let micros = self.world.now_micros.load(Relaxed) - self.frozen_micros.load(Relaxed);
         Moment(
-            self.steady_start
-                + (self.world.now() - self.state.lock().frozen_for) * self.steady_percent / 100,
+            self.steady_start + Duration::from_nanos(micros * 10 * u64::from(self.steady_percent)),
         )
     }
 
@@ -147,6 +151,7 @@ impl Env for Process {
         self.spawn_boxed(Box::pin(async move {
             delay.await;
             job();
+            process.state.lock().jobs_finished += 1;
             process.job_finished.notify_waiters();
         }));
     }

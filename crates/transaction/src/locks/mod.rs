@@ -352,6 +352,10 @@ impl LockTable {
         self.conflicting(owner, claim).map(|it| (it.owner, self.is_writer(it.owner)))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.holdings.is_empty() && self.waiters.is_empty()
+    }
+
     pub fn shrink(&mut self) {
         self.indexes.retain(|_, locks| !locks.keys.is_empty() || !locks.ranges.is_empty());
         self.indexes.shrink_to_fit();

@@ -2,7 +2,7 @@
 //! The stack does the control plane's work itself: it places replicas, and remembers where a split
 //! is going.
 
-mod cut;
+mod scheme;
 mod service;
 mod session;
 mod steps;
@@ -16,15 +16,15 @@ use parking_lot::Mutex;
 use rookery_cluster::{Cluster, RouteError};
 use rookery_coordinator::Coordinator;
 use rookery_kv as kv;
-use rookery_layout::{PartitionId, Placement, Scheme};
+use rookery_layout::{PartitionId, Scheme};
 use rookery_runtime::{NodeId, ServiceId, format};
 use tracing::info;
 
-use super::{Hardware, Session, Stack};
+use super::{Cut, Hardware, Session, Stack};
 use crate::fleet::{Fleet, Node};
 use crate::scenario::Scenario;
-pub use cut::Cut;
-use service::{Inspection, KvService, Reply, Request};
+
+use service::{KvService, Reply, Request};
 use session::KvSession;
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -68,13 +68,6 @@ async fn call(
     });
     let (leader, reply) = called.await.ok_or(RouteError::Lost)??;
     Ok((leader, format::decode(&reply).expect("the service encoded it")))
-}
-
-async fn inspect(fleet: &Fleet, partition: PartitionId) -> Option<Inspection> {
-    match call(fleet, fleet.any_machine(), partition, None, &Request::Inspect).await {
-        Ok((_, Ok(Reply::Inspection(inspection)))) => Some(inspection),
-        _ => None,
-    }
 }
 
 /// The home first.
@@ -132,7 +125,10 @@ impl Stack for KvStack {
     }
 
     async fn voters(&self, fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>> {
-        Some(inspect(fleet, partition).await?.voters)
+        match call(fleet, fleet.any_machine(), partition, None, &Request::Voters).await {
+            Ok((_, Ok(Reply::Voters(voters)))) => Some(voters),
+            _ => None,
+        }
     }
 
     async fn reshape(
@@ -154,12 +150,16 @@ impl Stack for KvStack {
         Some(())
     }
 
-    async fn repair(&self, fleet: &Fleet, partition: PartitionId) -> Option<()> {
-        let present = self.voters(fleet, partition).await?;
-        let mut voters: Vec<NodeId> = fleet.machines().map(|machine| fleet.id(machine)).collect();
-        voters.sort_by_key(|node| !present.contains(node));
-        voters.truncate(self.scenario.replicas);
-        self.reshape(fleet, partition, voters, None).await
+    async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
+        for partition in self.partitions(tenant) {
+            let present = self.voters(fleet, partition).await?;
+            let mut voters: Vec<NodeId> =
+                fleet.machines().map(|machine| fleet.id(machine)).collect();
+            voters.sort_by_key(|node| !present.contains(node));
+            voters.truncate(self.scenario.replicas);
+            self.reshape(fleet, partition, voters, None).await?;
+        }
+        Some(())
     }
 
     fn order_split(&self, tenant: usize, cut: Cut) {
@@ -168,7 +168,7 @@ impl Stack for KvStack {
             let mut partitions = scheme.partitions.clone();
             partitions.truncate(cut.kept.min(cut.partitions));
             partitions.extend(spare.drain(..spare.len().min(cut.partitions - partitions.len())));
-            (*scheme, *order) = (cut.over(partitions), *order + 1);
+            (*scheme, *order) = (scheme::of(&cut, partitions), *order + 1);
             info!(tenant, ?scheme, "a split is ordered");
         }
     }
@@ -189,16 +189,7 @@ impl Stack for KvStack {
         Some(())
     }
 
-    async fn check_remains(&self, fleet: &Fleet, tenant: usize, counts: [usize; 2]) -> Option<()> {
-        let mut held = [0; 2];
-        for partition in self.partitions(tenant) {
-            let counts = inspect(fleet, partition).await.filter(|it| it.at_rest)?.counts;
-            held = [held[0] + counts[0] as usize, held[1] + counts[1] as usize];
-        }
-        let scheme = self.tenants[tenant].lock().scheme.clone();
-        let copied = *scheme.placement(steps::ROWS) == Placement::Copied;
-        let copies = if copied { scheme.partitions.len() } else { 1 };
-        assert_eq!(held, [counts[0] * copies, counts[1]], "rows and witnesses in all partitions");
-        Some(())
+    fn check_sizes(&self, sizes: &BTreeMap<kv::IndexId, usize>, rows: usize, witnesses: usize) {
+        assert_eq!(*sizes, [(steps::ROWS, rows), (steps::WITNESSES, witnesses)].into());
     }
 }

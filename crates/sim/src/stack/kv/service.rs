@@ -17,7 +17,7 @@ use rookery_transaction::{Leader, Receipt, Resolution, Ticket};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use super::steps::{ROWS, Running, WITNESSES};
+use super::steps::Running;
 
 /// Ends a transaction whose rollback overtook its first step.
 const IDLE_MAX: Duration = Duration::from_secs(20);
@@ -35,7 +35,7 @@ pub enum Request {
         handle: u64,
     },
     Resolve(Ticket),
-    Inspect,
+    Voters,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -58,16 +58,7 @@ pub enum Reply {
     Elsewhere(PartitionId),
     Aborted,
     Expired,
-    Inspection(Inspection),
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Inspection {
-    pub voters: Vec<NodeId>,
-    /// How many rows, and how many witnesses, the partition holds.
-    pub counts: [i64; 2],
-    /// No transaction is open or prepared.
-    pub at_rest: bool,
+    Voters(Vec<NodeId>),
 }
 
 type Orders = mpsc::UnboundedReceiver<(Order, oneshot::Sender<kv::Result<Reply>>)>;
@@ -105,18 +96,9 @@ impl LeaderService for KvService {
                 Resolution::Aborted => Reply::Aborted,
                 Resolution::Expired => Reply::Expired,
             }),
-            Request::Inspect => Ok(Reply::Inspection(inspect(&leader))),
+            Request::Voters => Ok(Reply::Voters(leader.voters())),
         };
         format::encode(&reply).into()
-    }
-}
-
-fn inspect(leader: &Leader) -> Inspection {
-    let state = leader.state();
-    Inspection {
-        voters: leader.voters(),
-        counts: [ROWS, WITNESSES].map(|index| state.sizes.get(&index).map_or(0, |size| size.rows)),
-        at_rest: leader.is_idle() && leader.unfinished(Duration::ZERO).is_empty(),
     }
 }
 

@@ -17,7 +17,7 @@ use super::service::{Opening, Order, Reply, Request};
 use super::{PATIENCE, call};
 use crate::fleet::Fleet;
 use crate::scenario::Scenario;
-use crate::stack::Session;
+use crate::stack::{Manner, Session};
 
 const RESOLVE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -144,7 +144,7 @@ impl Session for KvSession {
         self.open(Opening { read_only, loose: self.fleet.dice().one_in(2) });
     }
 
-    async fn step(&mut self, step: &Step) -> Result<Answer, Failure> {
+    async fn step(&mut self, step: &Step, _: Manner) -> Result<Answer, Failure> {
         self.order(Some(step), None).await
     }
 
@@ -152,7 +152,7 @@ impl Session for KvSession {
         self.finish(None).await.map(drop)
     }
 
-    async fn step_alone(&mut self, step: &Step) -> Result<Answer, Failure> {
+    async fn step_alone(&mut self, step: &Step, _: Manner) -> Result<Answer, Failure> {
         self.begin(step.only_reads());
         self.finish(Some(step)).await
     }

@@ -2,7 +2,9 @@
 //! and the operator uses the control plane's own calls.
 
 mod machine;
+mod schema;
 mod session;
+mod steps;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,32 +12,42 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use rookery_cluster::Cluster;
-use rookery_control::api::{CreateDatabase, MovePartition, NodeName};
+use rookery_control::api::{CreateDatabase, MovePartition, NodeName, PartitionDetail};
 use rookery_control::{Control, Error, Settings};
+use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_node::Parts;
 use rookery_runtime::NodeId;
 use tokio::io::DuplexStream;
 use tokio_postgres::Config;
+use tracing::info;
 
-use super::{Hardware, Session, Stack};
+use super::{Cut, Hardware, Operator, Session, Stack};
 use crate::fleet::Fleet;
 use machine::SimulatedMachine;
-use session::{SCHEMA, SqlSession};
+use session::SqlSession;
 
 /// Larger than any message, so that no schedule depends on how long the driver's own names are.
 const STREAM_BYTES: usize = 1 << 20;
+const REPLICAS: usize = 3;
 
 /// The latest node on each machine, and each tenant's credentials.
 #[derive(Default)]
 pub struct Listing {
     nodes: Mutex<BTreeMap<usize, Arc<rookery_node::Node>>>,
-    tenants: Mutex<Vec<(Config, PartitionId)>>,
+    tenants: Mutex<Vec<Tenant>>,
+}
+
+struct Tenant {
+    credentials: Config,
+    partitions: Vec<PartitionId>,
+    /// The cut that it is to get, and whether the directory has taken the order.
+    split: Option<(Cut, bool)>,
 }
 
 impl Listing {
     pub fn credentials(&self, tenant: usize) -> Config {
-        self.tenants.lock()[tenant].0.clone()
+        self.tenants.lock()[tenant].credentials.clone()
     }
 
     pub fn dial(&self, fleet: &Fleet, machine: usize) -> Option<DuplexStream> {
@@ -60,8 +72,8 @@ impl SqlStack {
         SqlStack { tenants, listing: Arc::default() }
     }
 
-    fn tenant_of(&self, partition: PartitionId) -> usize {
-        self.listing.tenants.lock().iter().position(|it| it.1 == partition).expect("we listed it")
+    fn tenant_of(&self, partition: PartitionId) -> Option<usize> {
+        self.listing.tenants.lock().iter().position(|it| it.partitions.contains(&partition))
     }
 
     /// Makes a call of the control plane on some node.
@@ -74,19 +86,20 @@ impl SqlStack {
         fleet.on(machine, |_| call(self.listing.nodes.lock()[&machine].control.clone())).await
     }
 
-    /// Wakes the tenant, and returns its partition and its leader's name if no move is running.
-    async fn settled(&self, fleet: &Fleet, tenant: usize) -> Option<(PartitionId, NodeName)> {
+    /// Wakes the tenant, and returns its partitions if all have leaders and no move is running.
+    async fn settled(&self, fleet: &Fleet, tenant: usize) -> Option<Vec<PartitionDetail>> {
         let shown = self.control(fleet, |it| async move { it.show_database(&name(tenant)).await });
-        let mut shown = shown.await?.ok().filter(|it| it.database.moves_running == 0)?;
-        let home = shown.partitions.pop()?;
-        Some((PartitionId(home.id), home.leader?))
+        let shown = shown.await?.ok()?;
+        let ids = shown.partitions.iter().map(|it| PartitionId(it.id));
+        self.listing.tenants.lock()[tenant].partitions = ids.collect();
+        let led = shown.partitions.iter().all(|it| it.leader.is_some());
+        (led && shown.database.moves_running == 0).then_some(shown.partitions)
     }
 }
 
 /// Asks the partition's leader itself, since the control plane names machines and not disks.
 async fn voters_of(fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>> {
-    let leads = |machine| Some((machine, fleet.node(machine)?.cluster.leader(partition)?));
-    let (machine, leader) = fleet.machines().find_map(leads)?;
+    let (machine, leader) = fleet.leader_of(partition)?;
     fleet
         .on(machine, |_| async move { leader.settled_state().await.ok().map(|_| leader.voters()) })
         .await?
@@ -123,19 +136,20 @@ impl Stack for SqlStack {
             let created =
                 self.control(fleet, |it| async move { it.create_database(order, None).await });
             let created = created.await.expect("every node runs").expect("a tenant can be created");
-            let (partition, _) =
-                fleet.insist("find a new tenant", || self.settled(fleet, tenant)).await;
-            self.listing
-                .tenants
-                .lock()
-                .push((created.url.parse().expect("it is a URL"), partition));
+            let credentials = created.url.parse().expect("it is a URL");
+            let listed = Tenant { credentials, partitions: Vec::new(), split: None };
+            self.listing.tenants.lock().push(listed);
+            fleet.insist("find a new tenant", || self.settled(fleet, tenant)).await;
             let mut session = SqlSession::new(fleet, &self.listing, tenant);
-            session.run_script(SCHEMA).await.expect("a new tenant takes its schema");
+            let changes = fleet.dice().several(fleet.dice().below(6), schema::CHANGES);
+            for script in [schema::TABLES].into_iter().chain(changes) {
+                session.run_script(script).await.expect("a new tenant takes its schema");
+            }
         }
     }
 
     fn partitions(&self, tenant: usize) -> Vec<PartitionId> {
-        vec![self.listing.tenants.lock()[tenant].1]
+        self.listing.tenants.lock()[tenant].partitions.clone()
     }
 
     fn session(&self, fleet: &Arc<Fleet>, tenant: usize) -> Box<dyn Session> {
@@ -143,7 +157,8 @@ impl Stack for SqlStack {
     }
 
     async fn voters(&self, fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>> {
-        voters_of(fleet, self.settled(fleet, self.tenant_of(partition)).await?.0).await
+        self.settled(fleet, self.tenant_of(partition)?).await?;
+        voters_of(fleet, partition).await
     }
 
     /// An operator names only the leader, and the control plane chooses the rest.
@@ -155,9 +170,9 @@ impl Stack for SqlStack {
         lead: Option<NodeId>,
     ) -> Option<()> {
         let to = NodeName::Index(fleet.machine_of(lead.unwrap_or(voters[0]))? as u32);
-        let tenant = self.tenant_of(partition);
-        let (_, leader) = self.settled(fleet, tenant).await?;
-        if leader == to {
+        let tenant = self.tenant_of(partition)?;
+        let shown = self.settled(fleet, tenant).await?;
+        if shown.iter().any(|it| it.id == partition.0 && it.leader.as_ref() == Some(&to)) {
             return Some(());
         }
         let order = MovePartition { partition: partition.0, to };
@@ -183,9 +198,70 @@ impl Stack for SqlStack {
     }
 
     /// The control plane repairs by itself, and its own partition too.
-    async fn repair(&self, fleet: &Fleet, partition: PartitionId) -> Option<()> {
-        let mut voters = self.voters(fleet, partition).await?;
-        voters.extend(voters_of(fleet, PartitionId::DIRECTORY).await?);
-        voters.iter().all(|&voter| fleet.machine_of(voter).is_some()).then_some(())
+    async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
+        let partitions =
+            self.settled(fleet, tenant).await?.into_iter().map(|it| PartitionId(it.id));
+        for partition in partitions.chain([PartitionId::DIRECTORY]) {
+            let voters = voters_of(fleet, partition).await?;
+            let sound = voters.iter().all(|&voter| fleet.machine_of(voter).is_some());
+            (sound && voters.len() >= REPLICAS).then_some(())?;
+        }
+        Some(())
+    }
+
+    fn order_split(&self, tenant: usize, cut: Cut) {
+        self.listing.tenants.lock()[tenant].split.get_or_insert((cut, false));
+    }
+
+    async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
+        let split = self.listing.tenants.lock()[tenant].split.clone();
+        let Some((cut, ordered)) = split else { return Some(()) };
+        if !ordered {
+            let order = schema::order(&cut);
+            let ordering =
+                |it: Arc<Control>| async move { it.split_database(&name(tenant), order).await };
+            let answer = self.control(fleet, ordering).await?;
+            assert!(!matches!(answer, Err(Error::Invalid(_))), "{cut:?} was refused: {answer:?}");
+            answer.ok()?;
+            info!(tenant, ?cut, "a split is ordered");
+            self.listing.tenants.lock()[tenant].split = Some((cut.clone(), true));
+        }
+        let done = self.settled(fleet, tenant).await?.len() == cut.partitions;
+        // If it is not, an order that was held up on its way has come after this one.
+        self.listing.tenants.lock()[tenant].split = (!done).then_some((cut, false));
+        done.then(|| info!("a split is done"))
+    }
+
+    fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: usize, witnesses: usize) {
+        let tables = [rows, witnesses, schema::FAMILIES];
+        let fits = tables.iter().all(|table| sizes.values().any(|size| size == table))
+            && sizes.values().all(|size| tables.contains(size));
+        assert!(fits, "the tables have {tables:?} rows, and the indexes {sizes:?}");
+    }
+
+    fn operator(&self) -> Option<&dyn Operator> {
+        Some(self)
+    }
+}
+
+#[async_trait]
+impl Operator for SqlStack {
+    async fn change_schema(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()> {
+        let change = fleet.dice().pick(&schema::CHANGES);
+        info!(tenant, change, "a change of schema begins");
+        SqlSession::new(fleet, &self.listing, tenant).run_script(change).await.ok()?;
+        info!(tenant, "a schema has changed");
+        Some(())
+    }
+
+    async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()> {
+        let name = machine.to_string();
+        self.control(fleet, |it| async move { it.set_draining(&name, draining).await }).await?.ok()
+    }
+
+    async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
+        let dropped =
+            self.control(fleet, |it| async move { it.drop_database(&name(tenant)).await });
+        matches!(dropped.await?, Ok(_) | Err(Error::NotFound(_))).then_some(())
     }
 }

@@ -1,32 +1,20 @@
-//! Steps as SQL, and SQLSTATEs as what INTERFACE.md says that they mean.
+//! A PostgreSQL driver, which takes SQLSTATEs to mean what `docs/promises.md` says.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use rookery_history::{Answer, Counter, Failure, LISTS, Row, Status, Step};
+use rookery_history::{Answer, Failure, Step};
 use tokio::sync::oneshot;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use super::Listing;
+use super::steps::{self, Table};
 use crate::fleet::Fleet;
-use crate::stack::Session;
-
-/// A list is text: each item, followed by a space.
-pub const SCHEMA: &str = "
-    CREATE TABLE items (
-        id int PRIMARY KEY,
-        birth bigint NOT NULL,
-        list0 text NOT NULL DEFAULT '',
-        list1 text NOT NULL DEFAULT ''
-    );
-    CREATE TABLE witnesses (attempt int, n int, filler text, PRIMARY KEY (attempt, n));
-    CREATE SEQUENCE numbers;
-    CREATE SEQUENCE ids";
+use crate::stack::{Manner, Session};
 
 const ROLLBACK_PATIENCE: Duration = Duration::from_secs(3);
-
-type Table = Vec<Vec<Option<String>>>;
 
 pub struct SqlSession {
     fleet: Arc<Fleet>,
@@ -39,6 +27,7 @@ pub struct SqlSession {
     connection: Option<Connection>,
     /// Sent ahead of a transaction's first statement.
     begin: Option<&'static str>,
+    read_only: bool,
 }
 
 struct Connection {
@@ -51,7 +40,16 @@ impl SqlSession {
     pub fn new(fleet: &Arc<Fleet>, listing: &Arc<Listing>, tenant: usize) -> SqlSession {
         let (machine, extended) = (fleet.any_machine(), fleet.dice().one_in(2));
         let (fleet, listing) = (fleet.clone(), listing.clone());
-        SqlSession { fleet, listing, tenant, machine, extended, connection: None, begin: None }
+        SqlSession {
+            fleet,
+            listing,
+            tenant,
+            machine,
+            extended,
+            connection: None,
+            begin: None,
+            read_only: false,
+        }
     }
 
     /// Only between transactions.
@@ -84,15 +82,21 @@ impl SqlSession {
         self.query(script, false).await.map(drop)
     }
 
-    async fn query(&mut self, sql: &str, extended: bool) -> Result<Table, Failure> {
+    async fn send<T>(
+        &mut self,
+        request: impl AsyncFnOnce(&Client) -> Result<T, tokio_postgres::Error>,
+    ) -> Result<Result<T, tokio_postgres::Error>, Failure> {
         let connection = self.connection.take().ok_or(Failure::Refused("not connected".into()))?;
+        let answer = request(&connection.client).await;
+        self.connection = Some(connection);
+        Ok(answer)
+    }
+
+    async fn query(&mut self, sql: &str, extended: bool) -> Result<Table, Failure> {
         let table = if extended {
             let cells = |row: &tokio_postgres::Row| (0..row.len()).map(|at| row.get(at)).collect();
-            connection
-                .client
-                .query_typed(sql, &[])
-                .await
-                .map(|rows| rows.iter().map(cells).collect())
+            let rows = self.send(async |client| client.query_typed(sql, &[]).await).await?;
+            rows.map(|rows| rows.iter().map(cells).collect())
         } else {
             let cells = |message: &SimpleQueryMessage| match message {
                 SimpleQueryMessage::Row(row) => {
@@ -100,14 +104,40 @@ impl SqlSession {
                 }
                 _ => None,
             };
-            connection
-                .client
-                .simple_query(sql)
-                .await
-                .map(|it| it.iter().filter_map(cells).collect())
+            let messages = self.send(async |client| client.simple_query(sql).await).await?;
+            messages.map(|it| it.iter().filter_map(cells).collect())
         };
-        self.connection = Some(connection);
         table.map_err(|error| failure(&error, sql))
+    }
+
+    /// Answers as the row count does, or as the error of a failed CHECK.
+    async fn update(&mut self, sql: &str, step: &Step) -> Result<Answer, Failure> {
+        match self.send(async |client| client.simple_query(sql).await).await? {
+            Ok(messages) => match messages[..] {
+                [SimpleQueryMessage::CommandComplete(0)] => Ok(Answer::Rows(Vec::new())),
+                [SimpleQueryMessage::CommandComplete(1)] if !step.only_reads() => Ok(Answer::Done),
+                _ => panic!("{sql} was answered with {messages:?}"),
+            },
+            Err(error) if error.code() == Some(&SqlState::CHECK_VIOLATION) && step.only_reads() => {
+                let detail = error.as_db_error().and_then(|error| error.detail());
+                Ok(steps::failing_row(step, detail.expect("the error shows the row")))
+            }
+            Err(error) => Err(failure(&error, sql)),
+        }
+    }
+
+    async fn take(&mut self, step: &Step, manner: Manner, alone: bool) -> Result<Answer, Failure> {
+        let sql = steps::statement(step, manner);
+        match (step, manner) {
+            (Step::Append { .. }, Manner::Blind) => self.update(&sql, step).await,
+            (Step::Get { .. }, Manner::Vetoed) if alone => self.update(&sql, step).await,
+            (Step::Get { .. }, Manner::Vetoed) => {
+                self.query("SAVEPOINT veto", false).await?;
+                let answer = self.update(&sql, step).await?;
+                self.query("ROLLBACK TO veto", false).await.map(|_| answer)
+            }
+            _ => self.query(&sql, self.extended).await.map(|table| steps::answer(step, &table)),
+        }
     }
 }
 
@@ -118,23 +148,25 @@ impl Session for SqlSession {
     }
 
     fn begin(&mut self, read_only: bool) {
+        self.read_only = read_only;
         self.begin = Some(if read_only { "BEGIN READ ONLY" } else { "BEGIN" });
     }
 
-    async fn step(&mut self, step: &Step) -> Result<Answer, Failure> {
+    async fn step(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure> {
         if let Some(begin) = self.begin.take() {
             self.run_script(begin).await?;
         }
-        self.query(&statement(step), self.extended).await.map(|table| answer(step, &table))
+        let fits = manner != Manner::Vetoed || !self.read_only;
+        self.take(step, if fits { manner } else { Manner::Plain }, false).await
     }
 
     async fn commit(&mut self) -> Result<(), Failure> {
         self.query("COMMIT", self.extended).await.map(drop)
     }
 
-    async fn step_alone(&mut self, step: &Step) -> Result<Answer, Failure> {
+    async fn step_alone(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure> {
         self.connect().await?;
-        self.step(step).await
+        self.take(step, manner, true).await
     }
 
     async fn abandon(&mut self) {
@@ -155,78 +187,5 @@ fn failure(error: &tokio_postgres::Error, doing: &str) -> Failure {
             Failure::Unknown
         }
         code => panic!("{doing}: {code}: {}", error.message()),
-    }
-}
-
-fn columns(lists: [bool; LISTS]) -> String {
-    let list = |list: usize| if lists[list] { format!("list{list}") } else { "NULL::text".into() };
-    format!("id::text AS key, birth::text, {}", (0..LISTS).map(list).collect::<Vec<_>>().join(", "))
-}
-
-fn statement(step: &Step) -> String {
-    match *step {
-        Step::Get { key, lists } => format!("SELECT {} FROM items WHERE id = {key}", columns(lists)),
-        Step::Scan { first, last, backward, limit, lists } => format!(
-            "SELECT {} FROM items WHERE id BETWEEN {first} AND {last} ORDER BY id {} LIMIT {}",
-            columns(lists),
-            if backward { "DESC" } else { "ASC" },
-            limit.map_or("ALL".into(), |limit| limit.to_string()),
-        ),
-        Step::Append { key, list, mark } => format!(
-            "UPDATE items SET list{list} = list{list} || '{mark} ' WHERE id = {key} RETURNING {}",
-            columns(std::array::from_fn(|other| other == list)),
-        ),
-        Step::Insert { key, birth } => format!(
-            "INSERT INTO items (id, birth) VALUES ({key}, {birth}) \
-             ON CONFLICT (id) DO UPDATE SET birth = items.birth RETURNING {}",
-            columns([false; LISTS]),
-        ),
-        Step::Delete { key } => {
-            format!("DELETE FROM items WHERE id = {key} RETURNING {}", columns([true; LISTS]))
-        }
-        Step::Savepoint => "SAVEPOINT s".into(),
-        Step::RollBack => "ROLLBACK TO s".into(),
-        Step::Witness { attempt, rows, row_bytes } => format!(
-            "INSERT INTO witnesses SELECT {attempt}, n, repeat('w', {row_bytes}) \
-             FROM generate_series(1, {rows}) AS n"
-        ),
-        Step::CountWitnesses => {
-            "SELECT attempt::text AS owner, count(*)::text FROM witnesses GROUP BY attempt ORDER BY attempt".into()
-        }
-        Step::Draw(Counter::Sequence) => "SELECT nextval('numbers')::text".into(),
-        Step::Draw(Counter::UniqueId) => "SELECT nextval('ids')::text".into(),
-        Step::Draw(Counter::TransactionId) => "SELECT pg_current_xact_id()::text".into(),
-        Step::ClaimIdempotencyKey(key) => format!("SET LOCAL rookery.idempotency_key = '{key}'"),
-        Step::AskStatus { id, .. } => format!("SELECT pg_xact_status('{id}'::xid8)"),
-    }
-}
-
-fn number<T: std::str::FromStr>(text: Option<&str>) -> T {
-    text.and_then(|text| text.parse().ok()).unwrap_or_else(|| panic!("{text:?} is not a number"))
-}
-
-fn answer(step: &Step, table: &Table) -> Answer {
-    let items = |list: &str| list.split_whitespace().map(|item| number(Some(item))).collect();
-    let row = |cells: &Vec<Option<String>>| Row {
-        key: number(cells[0].as_deref()),
-        birth: number(cells[1].as_deref()),
-        lists: std::array::from_fn(|list| cells[2 + list].as_deref().map(items)),
-    };
-    match step {
-        Step::Savepoint | Step::RollBack | Step::Witness { .. } | Step::ClaimIdempotencyKey(_) => {
-            Answer::Done
-        }
-        Step::CountWitnesses => Answer::Witnesses(
-            table.iter().map(|it| (number(it[0].as_deref()), number(it[1].as_deref()))).collect(),
-        ),
-        Step::Draw(_) => Answer::Number(number(table[0][0].as_deref())),
-        Step::AskStatus { .. } => Answer::Status(match table[0][0].as_deref() {
-            Some("in progress") => Status::InProgress,
-            Some("committed") => Status::Committed,
-            Some("aborted") => Status::Aborted,
-            None => Status::Expired,
-            Some(other) => panic!("{other:?} is not a status"),
-        }),
-        _ => Answer::Rows(table.iter().map(row).collect()),
     }
 }

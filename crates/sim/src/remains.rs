@@ -1,0 +1,72 @@
+//! What a tenant's partitions hold once nothing is going on, seen from inside them.
+//!
+//! Clients cannot see a row that is stranded where nobody asks for it, a copy that differs at a
+//! partition which they did not start at, or a lock on a key that they never use.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rookery_kv::{Access, Direction, IndexId, KeyRange, Pair, Scan, Sees, Transaction};
+use rookery_layout::{Layout, PartitionId};
+use rookery_transaction::Leader;
+
+use crate::fleet::Fleet;
+
+type Indexes = BTreeMap<IndexId, Vec<Pair>>;
+
+/// Succeeds once nothing is open, prepared or locked. It then asserts that each row is with one of
+/// its owners and nowhere else, and says how many each index has.
+pub async fn count(fleet: &Fleet, tenant: usize) -> Option<BTreeMap<IndexId, usize>> {
+    let (mut held, mut layout) = (BTreeMap::new(), None);
+    for partition in fleet.stack.partitions(tenant) {
+        fleet.stack.voters(fleet, partition).await?;
+        let (machine, leader) = fleet.leader_of(partition)?;
+        let (known, indexes) = fleet.on(machine, |_| read(leader)).await??;
+        // The autopilot may be at work.
+        let layout = layout.get_or_insert(known.clone());
+        let agrees = !layout.partitions().contains(&partition) || known == *layout;
+        (agrees && known.leaving.is_none()).then_some(())?;
+        held.insert(partition, indexes);
+    }
+    let layout = layout.expect("a tenant has a home");
+    layout.partitions().iter().all(|it| held.contains_key(it)).then_some(())?;
+    let indexes = held.values().flat_map(BTreeMap::keys);
+    Some(indexes.map(|&index| (index, check(&layout, index, &held))).collect())
+}
+
+async fn read(leader: Arc<Leader>) -> Option<(Arc<Layout>, Indexes)> {
+    leader.open().await.ok()?;
+    let (state, layout) = leader.settled_state().await.ok()?;
+    leader.is_at_rest().then_some(())?;
+    let (mut transaction, mut indexes) = (leader.begin(None).ok()?, Indexes::new());
+    transaction.declare_read_only();
+    for (&index, size) in &state.sizes {
+        let (range, direction, sees) = (KeyRange::ALL, Direction::Forward, Sees::Everything);
+        let mut scan =
+            Scan { index, range, direction, access: Access::UNLOCKED, sees, limit: None };
+        let rows = indexes.entry(index).or_default();
+        while !scan.range.is_empty() {
+            rows.extend(transaction.scan(&mut scan).await.ok()?);
+        }
+        let partition = leader.partition();
+        assert_eq!(rows.len() as i64, size.rows, "{partition} has miscounted {index:?}");
+    }
+    Some((layout, indexes))
+}
+
+fn check(layout: &Layout, index: IndexId, held: &BTreeMap<PartitionId, Indexes>) -> usize {
+    let mut holders: BTreeMap<&[u8], Vec<(PartitionId, &[u8])>> = BTreeMap::new();
+    for (&partition, indexes) in held {
+        for (key, row) in indexes.get(&index).into_iter().flatten() {
+            let is_owner = layout.owners_of_key(index, key).contains(&partition);
+            assert!(is_owner, "a row of {index:?} is stranded at {partition}");
+            holders.entry(key).or_default().push((partition, row));
+        }
+    }
+    let copies = if layout.is_copied(index) { layout.partitions().len() } else { 1 };
+    for holders in holders.values() {
+        assert_eq!(holders.len(), copies, "the partitions that hold a row of {index:?}");
+        assert!(holders.iter().all(|it| it.1 == holders[0].1), "copies of {index:?} differ");
+    }
+    holders.len()
+}

@@ -25,6 +25,10 @@ sim: build
 	target/release/rookery-sim --workload split $(SIM)
 	target/release/rookery-sim --workload sql $(SIM)
 
+# A crash after every step of a commit and of a move. `make test` tries a sample of them.
+crash-points: build
+	EVERY_STEP=1 cargo test --release --workspace --lib crash_points -- --nocapture
+
 # Real processes under load and faults. For a longer run: make chaos CHAOS="--seconds 3600"
 chaos: build
 	@scripts/chaos $(CHAOS)

@@ -109,3 +109,7 @@ a queue of its own. They now share one; see `one-port-for-all.md`.
 chaos's `cut-one-link`. Each node kept a majority and went on leading, so nothing failed over, and an anchor at
 one could not reach a partition at the other. Such nodes now link by way of a third
 (`node/src/network/detour.rs`). `cut-one-link` is in `make test`.
+
+**`db split --layout` called a layout invalid when the tenant had no leader.** Found by reading, while
+giving the simulator declared layouts. It now says that the database is unavailable, and the `sql`
+workload fails on any layout of its own that is called invalid.

@@ -12,7 +12,7 @@ use futures::future::{OptionFuture, join, join_all};
 use parking_lot::Mutex;
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
-use tracing::info;
+use tracing::{info, trace};
 
 use crate::client::{Crowd, Mood};
 use crate::fleet::{Disk, Fleet};
@@ -165,6 +165,7 @@ impl Nemesis {
             let ready = || async move {
                 let status =
                     fleet.on(machine, |node| async move { node.cluster.status().await }).await?;
+                trace!(machine, ?status, "a node is asked whether it has caught up");
                 (status.caught_up && status.alive.len() == fleet.machines().len()).then_some(())
             };
             fleet.insist(&format!("catch up on machine {machine}"), ready).await;
@@ -295,7 +296,17 @@ impl Nemesis {
         let wires = self.around(&[machine]);
         wires.iter().for_each(|&(from, to)| fleet.wires.cut(from, to));
         node.process.freeze(self.dice().spread(SPELL.end / 8..SPELL.end / 2)).await;
-        join(self.crowd.glance(machine), self.cut(wires)).await;
+        if self.dice().one_in(2) {
+            join(self.crowd.glance(machine), self.cut(wires)).await;
+            return Some(());
+        }
+        // The gateways of its followers find it again, and bring their word on who leads.
+        wires.iter().for_each(|&(from, to)| fleet.wires.mend(from, to));
+        let glances = fleet.machines().map(async |machine| {
+            self.wait(MOMENT.end / 4..MOMENT.end).await;
+            self.crowd.glance(machine).await;
+        });
+        join_all(glances).await;
         Some(())
     }
 

@@ -16,8 +16,9 @@ use super::{Command, Runner, perform, reshape, split};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::scenario::Workload;
+use crate::stack::Cut;
 
-const SAMPLED_STEPS: usize = 12;
+const SAMPLED_STEPS: usize = 20;
 /// What follows an operation's answer, such as applying it, is over by then.
 const AFTERMATH: Duration = Duration::from_millis(40);
 const DOWNTIME: Duration = Duration::from_secs(2);
@@ -111,8 +112,7 @@ fn commit(workload: Workload, layout: &Command) -> Vec<String> {
             runner.play(Command::Put("t".into(), key, key.into(), 0));
         }
         runner.play(Command::Commit("t".into()));
-        let outcome = runner.stage.blocking_lock().committing.remove("t").unwrap();
-        runner.outside.run(async { super::tell_outcome(outcome.await.unwrap()) })
+        runner.stage.blocking_lock().pending.remove("t").unwrap()
     };
     let outlast = |runner: &Runner| {
         let crowd = runner.stage.blocking_lock().crowd.clone();
@@ -126,9 +126,9 @@ fn commit(workload: Workload, layout: &Command) -> Vec<String> {
 fn move_rows(workload: Workload, from: Option<&Command>, slots: &[u8]) {
     let begin = |runner: &Runner, fleet: Arc<Fleet>| {
         from.map(|layout| runner.play(layout.clone()));
-        let slots = slots.to_vec();
+        let cut = Cut::by_row(slots.to_vec());
         runner.outside.run(async move {
-            split(&fleet, slots).await;
+            split(&fleet, cut).await;
             String::new()
         })
     };

@@ -9,7 +9,7 @@
 //! a story that fails tells all that happened.
 
 mod crash_points;
-mod founding;
+mod inside;
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -45,7 +45,7 @@ enum Command {
     Read(Key, #[arg(key = "via")] usize, #[arg(key = "list", optional)] usize),
     /// What became of a transaction that has drawn an id.
     Ask(String, #[arg(key = "via")] usize),
-    /// These nine are the steps of a named transaction.
+    /// These are the steps of a named transaction.
     Begin(String, #[arg(key = "via")] usize),
     Get(String, Key),
     Put(String, Key, Mark, #[arg(key = "list", optional)] usize),
@@ -55,6 +55,13 @@ enum Command {
     Claim(String, u32),
     /// Sends the commit, and goes on.
     Commit(String),
+    /// So do these four, which are statements by themselves unless the name is a transaction's.
+    SendGet(String, Key, #[arg(key = "via", optional)] usize),
+    SendVeto(String, Key, #[arg(key = "via", optional)] usize),
+    SendPut(String, Key, Mark, #[arg(key = "via", optional)] usize),
+    SendBlind(String, Key, Mark, #[arg(key = "via", optional)] usize),
+    /// What was sent has no answer yet.
+    Waits(String),
     Outcome(String),
     Crash(Vec<usize>),
     Start(Vec<usize>),
@@ -70,8 +77,9 @@ enum Command {
     Split,
     /// Gives each of three partitions, led likewise, a copy of every row.
     Copy,
+    /// Places rows by their family, which is `n` for row `n` until a mark below four is appended.
+    Float,
     Merge,
-    AwaitSplit,
     Cut(usize, usize),
     /// Nothing gets from the machine to any other, or from any other to it.
     Mute(usize),
@@ -83,8 +91,8 @@ enum Command {
 
 struct Stage {
     crowd: Arc<Crowd>,
-    open: BTreeMap<String, (AttemptId, Client)>,
-    committing: BTreeMap<String, oneshot::Receiver<Result<(), Failure>>>,
+    open: BTreeMap<String, (AttemptId, Arc<Mutex<Client>>)>,
+    pending: BTreeMap<String, oneshot::Receiver<String>>,
     ids: BTreeMap<String, Step>,
     outside: Arc<Process>,
     backup: Option<Disk>,
@@ -104,10 +112,6 @@ fn tell(outcome: Result<Answer, Failure>) -> String {
     }
 }
 
-fn tell_outcome(outcome: Result<(), Failure>) -> String {
-    tell(outcome.map(|()| Answer::Done))
-}
-
 async fn reshape(fleet: &Fleet, partition: PartitionId, machines: &[usize]) {
     let voters: Vec<NodeId> = machines.iter().map(|&machine| fleet.id(machine)).collect();
     fleet
@@ -122,8 +126,12 @@ async fn place(fleet: &Fleet) {
     }
 }
 
-async fn split(fleet: &Fleet, slots: Vec<u8>) {
-    fleet.stack.order_split(0, Cut::by_row(slots));
+async fn spread(fleet: &Fleet, rows: Place) {
+    split(fleet, Cut { rows, ..Cut::by_row(vec![0, 1, 2]) }).await;
+    place(fleet).await;
+}
+
+async fn split(fleet: &Fleet, cut: Cut) { fleet.stack.order_split(0, cut);
     fleet.insist("split", || fleet.stack.pursue_split(fleet, 0)).await;
 }
 
@@ -144,8 +152,8 @@ impl Stage {
         }
         client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.unwrap();
         client.commit().await.unwrap();
-        let (open, committing, ids) = Default::default();
-        Stage { crowd, open, committing, ids, outside, backup: None, wiped: None }
+        let (open, pending, ids) = Default::default();
+        Stage { crowd, open, pending, ids, outside, backup: None, wiped: None }
     }
 
     fn client(&self, via: usize) -> Client {
@@ -155,10 +163,29 @@ impl Stage {
         client
     }
 
+    async fn step(&self, name: &str, step: Step) -> Result<Answer, Failure> {
+        self.open[name].1.lock().await.step(step).await
+    }
+
     /// Takes a step whose answer says nothing, unless it fails.
     async fn quietly(&mut self, name: &str, step: Step) -> String {
-        let answer = self.open.get_mut(name).unwrap().1.step(step).await;
+        let answer = self.step(name, step).await;
         answer.map_or_else(|failure| tell(Err(failure)), |_| String::new())
+    }
+
+    /// Sends a step, in the transaction of that name or else alone, and goes on.
+    fn send(&mut self, name: String, step: Step, manner: Manner, via: usize) {
+        let (open, mut alone) = (self.open.get(&name).map(|it| it.1.clone()), self.client(via));
+        alone.manner = Some(manner);
+        let answer = self.outside.run(async move {
+            let Some(open) = open else { return tell(alone.alone(step).await) };
+            let mut client = open.lock().await;
+            let plain = client.manner.replace(manner);
+            let answer = client.step(step).await;
+            client.manner = plain;
+            if answer == Ok(Answer::Done) { "done\n".into() } else { tell(answer) }
+        });
+        self.pending.insert(name, answer);
     }
 
     async fn play(&mut self, command: Command) -> String {
@@ -166,49 +193,46 @@ impl Stage {
         let append = |key, list, mark| Step::Append { key, list, mark };
         match command {
             Command::Append(key, mark, via) => {
-                tell(self.client(via).alone(append(key, 0, mark)).await)
+                return tell(self.client(via).alone(append(key, 0, mark)).await);
             }
-            Command::Read(key, via, list) => tell(self.client(via).alone(get(key, list)).await),
-            Command::Ask(name, via) => tell(self.client(via).alone(self.ids[&name].clone()).await),
+            Command::Read(key, via, list) => return tell(self.client(via).alone(get(key, list)).await),
+            Command::Ask(name, via) => return tell(self.client(via).alone(self.ids[&name].clone()).await),
+            Command::Claim(name, key) => return self.quietly(&name, Step::ClaimIdempotencyKey(key)).await,
+            Command::Savepoint(name) => return self.quietly(&name, Step::Savepoint).await,
+            Command::RollBack(name) => return self.quietly(&name, Step::RollBack).await,
+            Command::Get(name, key) => return tell(self.step(&name, get(key, 0)).await),
+            Command::Put(name, key, mark, list) => return tell(self.step(&name, append(key, list, mark)).await),
+            Command::Outcome(name) => return self.pending.remove(&name).unwrap().await.unwrap(),
+            Command::Status => return self.status().await,
+            Command::Waits(name) => assert!(self.pending[&name].is_empty(), "{name} has its answer"),
+            Command::SendGet(name, key, via) => self.send(name, get(key, 0), Manner::Plain, via),
+            Command::SendVeto(name, key, via) => self.send(name, get(key, 0), Manner::Vetoed, via),
+            Command::SendPut(name, key, mark, via) => self.send(name, append(key, 0, mark), Manner::Plain, via),
+            Command::SendBlind(name, key, mark, via) => self.send(name, append(key, 0, mark), Manner::Blind, via),
             Command::DrawId(name) => {
-                let (attempt, client) = self.open.get_mut(&name).unwrap();
-                let Ok(Answer::Number(id)) = client.step(Step::Draw(Counter::TransactionId)).await
-                else {
-                    panic!("no id")
-                };
-                self.ids.insert(name, Step::AskStatus { attempt: *attempt, id });
-                String::new()
-            }
-            Command::Claim(name, key) => self.quietly(&name, Step::ClaimIdempotencyKey(key)).await,
-            Command::Savepoint(name) => self.quietly(&name, Step::Savepoint).await,
-            Command::RollBack(name) => self.quietly(&name, Step::RollBack).await,
-            Command::Get(name, key) => {
-                tell(self.open.get_mut(&name).unwrap().1.step(get(key, 0)).await)
-            }
-            Command::Put(name, key, mark, list) => {
-                tell(self.open.get_mut(&name).unwrap().1.step(append(key, list, mark)).await)
+                let drawn = self.step(&name, Step::Draw(Counter::TransactionId)).await;
+                let Ok(Answer::Number(id)) = drawn else { panic!("no id") };
+                self.ids.insert(name.clone(), Step::AskStatus { attempt: self.open[&name].0, id });
             }
             Command::Begin(name, via) => {
                 let mut client = self.client(via);
-                self.open.insert(name, (client.begin(false), client));
-                String::new()
+                self.open.insert(name, (client.begin(false), Arc::new(client.into())));
             }
             Command::Commit(name) => {
-                let (attempt, mut client) = self.open.remove(&name).unwrap();
-                client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.unwrap();
-                self.committing
-                    .insert(name, self.outside.run(async move { client.commit().await }));
-                String::new()
+                let (attempt, client) = self.open.remove(&name).unwrap();
+                let mut client = client.lock_owned().await;
+                let witnessed = client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await;
+                let outcome = self.outside.run(async move {
+                    tell(match witnessed {
+                        Ok(done) => client.commit().await.map(|()| done),
+                        refused => refused,
+                    })
+                });
+                self.pending.insert(name, outcome);
             }
-            Command::Outcome(name) => {
-                tell_outcome(self.committing.remove(&name).unwrap().await.unwrap())
-            }
-            Command::Status => self.status().await,
-            command => {
-                self.meddle(command).await;
-                String::new()
-            }
+            command => self.meddle(command).await,
         }
+        String::new()
     }
 
     async fn meddle(&mut self, command: Command) {
@@ -233,21 +257,11 @@ impl Stage {
             Command::Move(machines) => {
                 reshape(fleet, fleet.stack.partitions(0)[0], &machines).await
             }
-            Command::Split => {
-                split(fleet, vec![0, 1, 2]).await;
-                place(fleet).await;
-            }
-            Command::Copy => {
-                fleet
-                    .stack
-                    .order_split(0, Cut { rows: Place::Copied, ..Cut::by_row(vec![0, 1, 2]) });
-                fleet.insist("split", || fleet.stack.pursue_split(fleet, 0)).await;
-                place(fleet).await;
-            }
-            Command::Merge => split(fleet, vec![0]).await,
-            Command::AwaitSplit => {
-                fleet.insist("split", || fleet.stack.pursue_split(fleet, 0)).await
-            }
+            Command::Split => spread(fleet, Place::ByKey).await,
+ Command::Copy => spread(fleet, Place::Copied).await,
+ Command::Float => spread(fleet, Place::ByColumn { changes: true }).await,
+            Command::Merge => split(fleet, Cut::by_row(vec![0])).await,
+            
             Command::Cut(from, to) => fleet.wires.cut(from, to),
             Command::Mute(machine) => {
                 others(machine).for_each(|other| fleet.wires.cut(machine, other))
@@ -394,4 +408,11 @@ stories! {
     two_columns_of_one_row
     outcomes_survive_moves
     rollback_reaches_every_partition
+    copies_commit_together
+}
+
+stories! {
+    Sql:
+    borrowed_row
+    row_dodges_a_lookup
 }

@@ -1,0 +1,138 @@
+//! Stories that reach inside a leader or begin before a stage is set, for which scripts have no words.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_kv::{Access, IndexId, Transaction, cells};
+use rookery_layout::PartitionId;
+use rookery_transaction::{Leader, Tally};
+
+use super::{HOME, SCHEDULES, Stage, perform, with_crowd};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::scenario::Workload;
+
+async fn create(fleet: &Fleet, partition: PartitionId) {
+    let voters = [0, 1, 2].map(|machine| fleet.id(machine));
+    let created = fleet.on(0, |node| async move {
+        node.cluster.create(partition, &voters, Duration::from_secs(1)).await
+    });
+    assert_eq!(created.await, Some(Ok(())));
+}
+
+/// Machine 2 hears nothing of a new partition, and the founder's disk is lost before it does.
+#[test]
+fn founder_is_lost() {
+    with_crowd((Workload::Kv, 0), |outside, crowd| {
+        let (stagehand, crowd) = (outside.clone(), crowd.clone());
+        outside.world.block_on(outside, async move {
+            let fleet = &crowd.fleet;
+            run::start(fleet).await;
+            for partition in fleet.stack.partitions(0) {
+                fleet.wires.cut(0, 2);
+                create(fleet, partition).await;
+            }
+            let gone = fleet.wipe(0);
+            fleet.wires.mend(0, 2);
+            fleet.start(0);
+            fleet.stack.forget(fleet, gone).await;
+            fleet.insist("find a leader", || fleet.stack.voters(fleet, HOME)).await;
+            fleet.insist("repair", || fleet.stack.repair(fleet, 0)).await;
+            Stage::fill(stagehand, crowd).await;
+        });
+    });
+}
+
+
+fn on_stage<F: Future<Output = ()> + Send + 'static>(act: impl Fn(Arc<Fleet>) -> F) {
+    for seed in 0..SCHEDULES {
+        perform((Workload::Kv, seed), |runner| {
+            let fleet = runner.stage.blocking_lock().crowd.fleet.clone();
+            runner.outside.world.block_on(&runner.outside, act(fleet));
+        });
+    }
+}
+
+/// The home's leader, elected now if need be.
+async fn leader(fleet: &Fleet) -> Arc<Leader> {
+    fleet.insist("find a leader", || fleet.stack.voters(fleet, HOME)).await;
+    fleet.leader_of(HOME).unwrap().1
+}
+
+fn mute(fleet: &Fleet, machine: usize) {
+    fleet.machines().for_each(|other| fleet.wires.cut(machine, other));
+}
+
+fn mend(fleet: &Fleet, machine: usize) {
+    fleet.machines().for_each(|other| fleet.wires.mend(machine, other));
+}
+
+/// H4. The commit's other writer cannot be reached, so it stays in doubt for as long as we like.
+#[test]
+fn a_new_leader_starts_with_unfinished_commits_inside_its_gate() {
+    on_stage(async |fleet| {
+        let (index, key) = (IndexId(99), b"key");
+        let mut writer = leader(&fleet).await.begin(None).unwrap();
+        let owner = writer.owner();
+        writer.insert(index, key, cells::single(b"row")).await.unwrap();
+        writer.prepare(vec![HOME, PartitionId(99)], Tally::default(), None).await.unwrap();
+        fleet.crash(0);
+
+        let heir = leader(&fleet).await;
+        let mut reader = heir.begin(None).unwrap();
+        assert_eq!(reader.close_gate().await, Ok(false), "a snapshot opened over a prepare");
+        assert_eq!(reader.try_lock(index, key, Access::EXISTS).await, Ok(false));
+        heir.decide(owner, false).await.unwrap();
+        assert_eq!(reader.close_gate().await, Ok(true));
+        fleet.start(0);
+    });
+}
+
+/// H4.
+#[test]
+fn a_snapshot_is_void_if_a_gate_gave_way_or_its_leader_may_have_been_replaced() {
+    on_stage(async |fleet| {
+        let leader = leader(&fleet).await;
+        let mut reader = leader.begin(None).unwrap();
+        assert_eq!(reader.close_gate().await, Ok(true));
+        assert_eq!(reader.reopen_gate().await, Ok(true));
+
+        assert_eq!(reader.close_gate().await, Ok(true));
+        let (_, committing) = leader.anchor(None).await.unwrap();
+        committing.pass_gate().await.unwrap();
+        drop(committing);
+        assert_eq!(reader.reopen_gate().await, Ok(false));
+
+        assert_eq!(reader.close_gate().await, Ok(true));
+        mute(&fleet, 0);
+        assert!(reader.reopen_gate().await.is_err());
+        mend(&fleet, 0);
+    });
+}
+
+/// R1. A leader that nobody hears can confirm a read only on the word that came with it.
+#[test]
+fn only_a_voter_that_has_seen_no_later_term_is_a_witness() {
+    on_stage(async |fleet| {
+        let leader = leader(&fleet).await;
+        let sworn = |machine| fleet.node(machine).unwrap().cluster.witness(HOME);
+        let term = leader.term();
+        fleet.outside.sleep(Duration::from_millis(200)).await;
+        assert_eq!([sworn(1), sworn(3)], [Some(term), None]);
+        mute(&fleet, 0);
+        let cases = [(1, term, true), (1, term + 1, false), (0, term, false), (3, term, false)];
+        for (machine, term, suffices) in cases {
+            let mut reader = leader.begin(None).unwrap();
+            reader.hear_witness(fleet.id(machine), term);
+            let confirmed = fleet.outside.timeout(Duration::from_millis(50), reader.confirm());
+            assert_eq!(confirmed.await.is_ok(), suffices, "machine {machine} in term {term}");
+        }
+
+        // A follower that restarts swears nothing until it knows what it has voted for.
+        fleet.crash(1);
+        fleet.start(1);
+        fleet.outside.sleep(Duration::from_secs(3)).await;
+        assert_eq!(sworn(1), None);
+        mend(&fleet, 0);
+    });
+}

@@ -85,7 +85,7 @@ impl Host {
     pub(super) fn ask_recall(&mut self) {
         self.due.recall = self.out.now + RECALL_INTERVAL;
         for (node, partitions) in self.recall.questions() {
- tracing::trace!(%node, ?partitions, "a question is open");
+            tracing::trace!(%node, ?partitions, "a question is open");
             if self.out.peers.is_alive(node) {
                 let inventory = self.recall.inventories.contains(&node);
                 self.out.send(node, Message::Recall { partitions, inventory });

@@ -112,7 +112,9 @@ fn commit(workload: Workload, layout: &Command) -> Vec<String> {
             runner.play(Command::Put("t".into(), key, key.into(), 0));
         }
         runner.play(Command::Commit("t".into()));
-        runner.stage.blocking_lock().pending.remove("t").unwrap()
+        let mut stage = runner.stage.blocking_lock();
+        stage.held.clear();
+        stage.pending.remove("t").unwrap()
     };
     let outlast = |runner: &Runner| {
         let crowd = runner.stage.blocking_lock().crowd.clone();

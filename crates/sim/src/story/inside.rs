@@ -43,7 +43,6 @@ fn founder_is_lost() {
     });
 }
 
-
 fn on_stage<F: Future<Output = ()> + Send + 'static>(act: impl Fn(Arc<Fleet>) -> F) {
     for seed in 0..SCHEDULES {
         perform((Workload::Kv, seed), |runner| {

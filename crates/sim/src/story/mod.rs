@@ -53,7 +53,7 @@ enum Command {
     RollBack(String),
     DrawId(String),
     Claim(String, u32),
-    /// Sends the commit, and goes on.
+    /// Sends the commit, and goes on. Wires that the next commands cut are cut before it leaves.
     Commit(String),
     /// So do these four, which are statements by themselves unless the name is a transaction's.
     SendGet(String, Key, #[arg(key = "via", optional)] usize),
@@ -93,6 +93,8 @@ struct Stage {
     crowd: Arc<Crowd>,
     open: BTreeMap<String, (AttemptId, Arc<Mutex<Client>>)>,
     pending: BTreeMap<String, oneshot::Receiver<String>>,
+    /// Dropping these lets the commits go.
+    held: Vec<oneshot::Sender<()>>,
     ids: BTreeMap<String, Step>,
     outside: Arc<Process>,
     backup: Option<Disk>,
@@ -131,7 +133,8 @@ async fn spread(fleet: &Fleet, rows: Place) {
     place(fleet).await;
 }
 
-async fn split(fleet: &Fleet, cut: Cut) { fleet.stack.order_split(0, cut);
+async fn split(fleet: &Fleet, cut: Cut) {
+    fleet.stack.order_split(0, cut);
     fleet.insist("split", || fleet.stack.pursue_split(fleet, 0)).await;
 }
 
@@ -152,8 +155,8 @@ impl Stage {
         }
         client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.unwrap();
         client.commit().await.unwrap();
-        let (open, pending, ids) = Default::default();
-        Stage { crowd, open, pending, ids, outside, backup: None, wiped: None }
+        let (open, pending, held, ids) = Default::default();
+        Stage { crowd, open, pending, held, ids, outside, backup: None, wiped: None }
     }
 
     fn client(&self, via: usize) -> Client {
@@ -191,24 +194,41 @@ impl Stage {
     async fn play(&mut self, command: Command) -> String {
         let get = |key, list| Step::Get { key, lists: [list == 0, list == 1] };
         let append = |key, list, mark| Step::Append { key, list, mark };
+        if !matches!(command, Command::Cut(..) | Command::Mute(_) | Command::Deafen(_)) {
+            self.held.clear();
+        }
         match command {
             Command::Append(key, mark, via) => {
                 return tell(self.client(via).alone(append(key, 0, mark)).await);
             }
-            Command::Read(key, via, list) => return tell(self.client(via).alone(get(key, list)).await),
-            Command::Ask(name, via) => return tell(self.client(via).alone(self.ids[&name].clone()).await),
-            Command::Claim(name, key) => return self.quietly(&name, Step::ClaimIdempotencyKey(key)).await,
+            Command::Read(key, via, list) => {
+                return tell(self.client(via).alone(get(key, list)).await);
+            }
+            Command::Ask(name, via) => {
+                return tell(self.client(via).alone(self.ids[&name].clone()).await);
+            }
+            Command::Claim(name, key) => {
+                return self.quietly(&name, Step::ClaimIdempotencyKey(key)).await;
+            }
             Command::Savepoint(name) => return self.quietly(&name, Step::Savepoint).await,
             Command::RollBack(name) => return self.quietly(&name, Step::RollBack).await,
             Command::Get(name, key) => return tell(self.step(&name, get(key, 0)).await),
-            Command::Put(name, key, mark, list) => return tell(self.step(&name, append(key, list, mark)).await),
+            Command::Put(name, key, mark, list) => {
+                return tell(self.step(&name, append(key, list, mark)).await);
+            }
             Command::Outcome(name) => return self.pending.remove(&name).unwrap().await.unwrap(),
             Command::Status => return self.status().await,
-            Command::Waits(name) => assert!(self.pending[&name].is_empty(), "{name} has its answer"),
+            Command::Waits(name) => {
+                assert!(self.pending[&name].is_empty(), "{name} has its answer")
+            }
             Command::SendGet(name, key, via) => self.send(name, get(key, 0), Manner::Plain, via),
             Command::SendVeto(name, key, via) => self.send(name, get(key, 0), Manner::Vetoed, via),
-            Command::SendPut(name, key, mark, via) => self.send(name, append(key, 0, mark), Manner::Plain, via),
-            Command::SendBlind(name, key, mark, via) => self.send(name, append(key, 0, mark), Manner::Blind, via),
+            Command::SendPut(name, key, mark, via) => {
+                self.send(name, append(key, 0, mark), Manner::Plain, via)
+            }
+            Command::SendBlind(name, key, mark, via) => {
+                self.send(name, append(key, 0, mark), Manner::Blind, via)
+            }
             Command::DrawId(name) => {
                 let drawn = self.step(&name, Step::Draw(Counter::TransactionId)).await;
                 let Ok(Answer::Number(id)) = drawn else { panic!("no id") };
@@ -222,7 +242,10 @@ impl Stage {
                 let (attempt, client) = self.open.remove(&name).unwrap();
                 let mut client = client.lock_owned().await;
                 let witnessed = client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await;
+                let (hold, released) = oneshot::channel();
+                self.held.push(hold);
                 let outcome = self.outside.run(async move {
+                    let _ = released.await;
                     tell(match witnessed {
                         Ok(done) => client.commit().await.map(|()| done),
                         refused => refused,
@@ -258,10 +281,10 @@ impl Stage {
                 reshape(fleet, fleet.stack.partitions(0)[0], &machines).await
             }
             Command::Split => spread(fleet, Place::ByKey).await,
- Command::Copy => spread(fleet, Place::Copied).await,
- Command::Float => spread(fleet, Place::ByColumn { changes: true }).await,
+            Command::Copy => spread(fleet, Place::Copied).await,
+            Command::Float => spread(fleet, Place::ByColumn { changes: true }).await,
             Command::Merge => split(fleet, Cut::by_row(vec![0])).await,
-            
+
             Command::Cut(from, to) => fleet.wires.cut(from, to),
             Command::Mute(machine) => {
                 others(machine).for_each(|other| fleet.wires.cut(machine, other))

@@ -25,7 +25,7 @@ use tracing::info;
 use super::{Cut, Hardware, Operator, Session, Stack};
 use crate::fleet::Fleet;
 use machine::SimulatedMachine;
-use session::SqlSession;
+use session::{Connection, SqlSession};
 
 /// Larger than any message, so that no schedule depends on how long the driver's own names are.
 const STREAM_BYTES: usize = 1 << 20;
@@ -36,6 +36,9 @@ const REPLICAS: usize = 3;
 pub struct Listing {
     nodes: Mutex<BTreeMap<usize, Arc<rookery_node::Node>>>,
     tenants: Mutex<Vec<Tenant>>,
+    /// Connections that are between transactions, by tenant and machine. A new one costs more than
+    /// many statements, for the hashing of its password.
+    pool: Mutex<BTreeMap<(usize, usize), Vec<Connection>>>,
 }
 
 struct Tenant {

@@ -28,9 +28,16 @@ pub struct SqlSession {
     /// Sent ahead of a transaction's first statement.
     begin: Option<&'static str>,
     read_only: bool,
+    in_transaction: bool,
 }
 
-struct Connection {
+impl Drop for SqlSession {
+    fn drop(&mut self) {
+        self.leave();
+    }
+}
+
+pub struct Connection {
     client: Client,
     /// The stream closes when this is dropped.
     _open: oneshot::Sender<()>,
@@ -49,12 +56,32 @@ impl SqlSession {
             connection: None,
             begin: None,
             read_only: false,
+            in_transaction: false,
+        }
+    }
+
+    fn leave(&mut self) {
+        if let Some(connection) = self.connection.take().filter(|_| !self.in_transaction) {
+            self.listing
+                .pool
+                .lock()
+                .entry((self.tenant, self.machine))
+                .or_default()
+                .push(connection);
         }
     }
 
     /// Only between transactions.
     async fn connect(&mut self) -> Result<(), Failure> {
-        if self.connection.as_ref().is_some_and(|it| !it.client.is_closed()) {
+        let is_open = |it: &Connection| !it.client.is_closed();
+        let pooled = || {
+            let mut pool = self.listing.pool.lock();
+            let idle = pool.get_mut(&(self.tenant, self.machine))?;
+            idle.retain(is_open);
+            idle.pop()
+        };
+        self.connection = self.connection.take().filter(is_open).or_else(pooled);
+        if self.connection.is_some() {
             return Ok(());
         }
         let unreachable = || Failure::Refused("could not connect".into());
@@ -79,7 +106,8 @@ impl SqlSession {
 
     pub async fn run_script(&mut self, script: &str) -> Result<(), Failure> {
         self.connect().await?;
-        self.query(script, false).await.map(drop)
+        // A script that fails may leave its transaction open.
+        self.query(script, false).await.map(drop).inspect_err(|_| self.connection = None)
     }
 
     async fn send<T>(
@@ -144,11 +172,12 @@ impl SqlSession {
 #[async_trait]
 impl Session for SqlSession {
     fn enter_by(&mut self, machine: usize) {
-        (self.machine, self.connection) = (machine, None);
+        self.leave();
+        self.machine = machine;
     }
 
     fn begin(&mut self, read_only: bool) {
-        self.read_only = read_only;
+        (self.read_only, self.in_transaction) = (read_only, true);
         self.begin = Some(if read_only { "BEGIN READ ONLY" } else { "BEGIN" });
     }
 
@@ -161,7 +190,9 @@ impl Session for SqlSession {
     }
 
     async fn commit(&mut self) -> Result<(), Failure> {
-        self.query("COMMIT", self.extended).await.map(drop)
+        self.query("COMMIT", self.extended).await?;
+        self.in_transaction = false;
+        Ok(())
     }
 
     async fn step_alone(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure> {
@@ -175,6 +206,7 @@ impl Session for SqlSession {
         if fleet.outside.timeout(ROLLBACK_PATIENCE, rollback).await != Ok(true) {
             self.connection = None;
         }
+        self.in_transaction = false;
     }
 }
 

@@ -118,7 +118,7 @@ impl Site {
 
     pub fn unique_id(&self, home: PartitionId) -> kv::Result<u64> {
         if home == self.leader.partition() {
-            return Ok(self.leader.reserve_ids(0)?.start);
+            return Ok(self.leader.reserve_ids(1)?.start);
         }
         self.ids
             .lock()

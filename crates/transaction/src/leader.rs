@@ -4,6 +4,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use rookery_storage::Store;
 use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
 
 use crate::anchorage::Harbour;
+use crate::bulletin::Bulletin;
 use crate::loan::Lender;
 use crate::locks::{Claim, LockTable, Verdict};
 use crate::prepared::Prepared;
@@ -23,6 +25,7 @@ use crate::sequence::Sequences;
 use crate::{Anchorage, LocalTransaction, Meter, Owner, Wait};
 
 const TRANSACTIONS_MAX: usize = 4096;
+const SPINS_MAX: usize = 400;
 /// A leader without transactions for this long drops its caches (R8).
 const REST_AFTER: Duration = Duration::from_secs(3);
 /// Whoever waits for the leader's state to change looks again this often, for its own deadlines.
@@ -41,7 +44,10 @@ pub struct Leader {
     pub(crate) env: SharedEnv,
     store: Arc<dyn Store>,
     host: mpsc::UnboundedSender<Event>,
-    pub(crate) shared: Mutex<Shared>,
+    shared: Mutex<Shared>,
+    pub(crate) bulletin: Bulletin,
+    /// The source of rounds and unique ids.
+    count: AtomicU64,
     pub(crate) opened: OnceCell<()>,
     changing: Notify,
     deposing: Notify,
@@ -56,8 +62,8 @@ pub(crate) struct Kept {
 }
 
 pub(crate) struct Shared {
-    deposed: bool,
-    draining_since: Option<Moment>,
+    pub deposed: bool,
+    pub draining_since: Option<Moment>,
     pub state: Arc<State>,
     pub layout: Arc<Layout>,
     /// Always present while entries are in flight, when the store may run ahead of `state`.
@@ -80,8 +86,6 @@ pub(crate) struct Shared {
     pub forgotten: Vec<Owner>,
     in_flight: VecDeque<(Sequel, oneshot::Sender<()>)>,
     confirming: VecDeque<(u64, oneshot::Sender<()>)>,
-    /// The source of rounds and unique ids.
-    count: u64,
     /// Read-only commits that no entry has counted yet.
     pub uncounted: Tally,
     attachment: Option<Arc<dyn Any + Send + Sync>>,
@@ -98,7 +102,7 @@ pub(crate) struct Hold {
     pub id: Option<TransactionId>,
 }
 
-/// What happens in the same instant that an entry comes into view.
+/// What happens once an entry has come into view.
 pub(crate) enum Sequel {
     Nothing,
     Committed([Option<Hold>; 2], Option<Anchorage>),
@@ -134,13 +138,14 @@ impl Leader {
             forgotten: Vec::new(),
             in_flight: VecDeque::new(),
             confirming: VecDeque::new(),
-            count: 0,
             uncounted: Tally::default(),
             attachment: None,
             used: false,
             used_at: None,
             sweep_at: env.now() + crate::expiry::FIRST_SWEEP_AFTER,
         });
+        let bulletin = Bulletin::default();
+        bulletin.post(&shared.lock());
         let (opened, changing, deposing, sequences, meter) = Default::default();
         Arc::new(Leader {
             partition,
@@ -149,6 +154,8 @@ impl Leader {
             store,
             host,
             shared,
+            bulletin,
+            count: AtomicU64::new(0),
             opened,
             changing,
             deposing,
@@ -166,7 +173,7 @@ impl Leader {
     }
 
     pub fn state(&self) -> Arc<State> {
-        self.shared.lock().state.clone()
+        self.shared().state.clone()
     }
 
     pub fn meter(&self) -> &Meter {
@@ -175,14 +182,14 @@ impl Leader {
 
     /// Includes commits that are not yet counted durably, so it may fall when the leader changes.
     pub fn tally(&self) -> Tally {
-        let shared = self.shared.lock();
+        let shared = self.shared();
         let mut tally = shared.state.tally;
         tally += shared.uncounted;
         tally
     }
 
     pub fn layout(&self) -> Arc<Layout> {
-        self.shared.lock().layout.clone()
+        self.shared().layout.clone()
     }
 
     pub fn voters(&self) -> Vec<NodeId> {
@@ -226,7 +233,7 @@ impl Leader {
         }
         let owner = match owner {
             Some(owner) => owner,
-            None => Owner { id: self.unique_id(shared)?, anchor: self.partition },
+            None => Owner { id: self.unique_id()?, anchor: self.partition },
         };
         if shared.open.contains_key(&owner) {
             return Err(kv::Error::LeaderLost);
@@ -238,7 +245,7 @@ impl Leader {
 
     /// A cache that lives while this leader is busy. A leader has one, of one type.
     pub fn attachment<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
-        let mut shared = self.shared.lock();
+        let mut shared = self.shared();
         shared.used = true;
         let attachment = shared.attachment.get_or_insert_with(|| Arc::new(T::default())).clone();
         attachment.downcast().expect("one service uses a partition")
@@ -253,7 +260,7 @@ impl Leader {
     }
 
     pub fn is_deposed(&self) -> bool {
-        self.shared.lock().deposed
+        self.bulletin.is_deposed()
     }
 
     /// The partition's state and layout, with every commit so far counted. Only what is durable is
@@ -270,20 +277,18 @@ impl Leader {
 
     /// Counts a commit that logs nothing.
     pub fn count(&self, tally: Tally) {
-        self.shared.lock().uncounted += tally;
+        self.shared().uncounted += tally;
     }
 
     /// Unique ids for another partition of the tenant to give out.
     pub fn reserve_ids(&self, count: u32) -> kv::Result<Range<u64>> {
-        let mut shared = self.lock()?;
-        let first = self.unique_id(&mut shared)?;
-        shared.count += u64::from(count);
-        Ok(first..self.unique_id(&mut shared)?)
+        let last = self.draw_ids(count.into())?;
+        Ok(last + 1 - u64::from(count)..last + 1)
     }
 
     /// Who waits for whom here, if anybody has waited for `age`.
     pub fn waits(&self, age: Duration) -> Vec<Wait> {
-        let (shared, now) = (self.shared.lock(), self.env.now());
+        let (shared, now) = (self.shared(), self.env.now());
         let overdue = shared.waiting.values().any(|(since, _)| now - *since >= age);
         if overdue { shared.locks.waits().collect() } else { Vec::new() }
     }
@@ -323,8 +328,19 @@ impl Leader {
         }
     }
 
+    /// The mutex is held for a microsecond or so, and putting a thread to sleep costs far more.
+    pub(crate) fn shared(&self) -> MutexGuard<'_, Shared> {
+        for _ in 0..SPINS_MAX {
+            if let Some(shared) = self.shared.try_lock() {
+                return shared;
+            }
+            std::hint::spin_loop();
+        }
+        self.shared.lock()
+    }
+
     pub(crate) fn lock(&self) -> kv::Result<MutexGuard<'_, Shared>> {
-        Some(self.shared.lock()).filter(|shared| !shared.deposed).ok_or(kv::Error::LeaderLost)
+        Some(self.shared()).filter(|shared| !shared.deposed).ok_or(kv::Error::LeaderLost)
     }
 
     /// Calls `attempt` until it yields something.
@@ -375,16 +391,21 @@ impl Leader {
         }
     }
 
-    pub(crate) fn unique_id(&self, shared: &mut Shared) -> kv::Result<u64> {
-        shared.count += 1;
-        if shared.count >> COUNT_BITS != 0 {
+    pub(crate) fn unique_id(&self) -> kv::Result<u64> {
+        self.draw_ids(1)
+    }
+
+    /// Returns the last.
+    fn draw_ids(&self, wanted: u64) -> kv::Result<u64> {
+        let count = self.count.fetch_add(wanted, Ordering::SeqCst) + wanted;
+        if count >> COUNT_BITS != 0 {
             self.tell(Event::HandOver { partition: self.partition, heirs: Vec::new() });
             return Err(kv::Error::LeaderLost);
         }
         if self.term >> TERM_BITS != 0 {
             return Err(kv::Error::TooLarge("the database has run out of transaction ids".into()));
         }
-        Ok(self.term << COUNT_BITS | shared.count)
+        Ok(self.term << COUNT_BITS | count)
     }
 
     /// Resolves once the command is applied, and fails if the leadership ends first.
@@ -420,8 +441,7 @@ impl Leader {
         let (sender, confirmed) = oneshot::channel();
         {
             let mut shared = self.lock()?;
-            shared.count += 1;
-            let round = shared.count;
+            let round = self.count.fetch_add(1, Ordering::SeqCst) + 1;
             shared.confirming.push_back((round, sender));
             self.tell(Event::Confirm { partition: self.partition, term: self.term, round });
         }
@@ -457,54 +477,66 @@ impl Leader {
 /// What the node's driver calls, as the host reports on the partition.
 impl Leader {
     pub fn on_applied(&self, view: View, commands: usize) {
-        // These take the mutex when they are dropped, so they are declared before it is.
-        let mut anchorages = Vec::new();
-        let mut shared = self.shared.lock();
-        shared.state = view.state.clone();
-        let stale = shared.view.replace(Arc::new(view));
+        let (view, mut applied) = (Arc::new(view), Vec::with_capacity(commands));
+        let mut shared = self.shared();
+        let stale =
+            (std::mem::replace(&mut shared.state, view.state.clone()), shared.view.replace(view));
         for _ in 0..commands {
-            let (sequel, applied) =
+            let (mut sequel, waiter) =
                 shared.in_flight.pop_front().expect("only we propose in our term");
-            match sequel {
+            match &mut sequel {
                 Sequel::Nothing => {}
-                Sequel::Committed(holds, anchorage) => {
-                    holds.into_iter().flatten().for_each(|hold| self.let_go(&mut shared, hold));
-                    anchorages.extend(anchorage);
+                Sequel::Committed(holds, _) => {
+                    for id in holds.iter().flatten().filter_map(|hold| hold.id) {
+                        shared.running.remove(&id);
+                    }
                 }
-                Sequel::Prepared(owner) => self.on_prepared(&mut shared, owner),
+                Sequel::Prepared(owner) => self.on_prepared(&mut shared, *owner),
                 Sequel::Decided { owner, commits, layout } => {
-                    if let Some(layout) = layout {
+                    if let Some(layout) = layout.take() {
                         shared.layout = layout;
                     }
-                    self.on_decided(&mut shared, owner, commits);
+                    self.on_decided(&mut shared, *owner, *commits);
                 }
             }
-            let _ = applied.send(());
+            applied.push((sequel, waiter));
         }
+        self.bulletin.post(&shared);
         drop(shared);
-        self.changed();
         drop(stale);
+        // One at a time, so that a large batch does not keep every statement waiting for the mutex.
+        for (sequel, waiter) in applied {
+            if let Sequel::Committed(holds, anchorage) = sequel {
+                let mut shared = self.shared();
+                holds.into_iter().flatten().for_each(|hold| self.let_go(&mut shared, hold));
+                drop(shared);
+                drop(anchorage);
+            }
+            let _ = waiter.send(());
+        }
+        self.changed();
     }
 
     pub fn on_partners(&self, partners: Vec<NodeId>) {
-        self.shared.lock().partners = partners;
+        self.shared().partners = partners;
     }
 
     pub fn on_confirmed(&self, round: u64) {
-        let mut shared = self.shared.lock();
+        let mut shared = self.shared();
         while let Some((_, waiter)) = shared.confirming.pop_front_if(|(asked, _)| *asked <= round) {
             let _ = waiter.send(());
         }
     }
 
     pub fn on_deposed(&self) {
-        let mut shared = self.shared.lock();
+        let mut shared = self.shared();
         (shared.deposed, shared.view, shared.attachment) = (true, None, None);
         shared.open.clear();
         shared.waiting.clear();
         shared.gave_way.clear();
         shared.prepared.clear();
         shared.confirming.clear();
+        self.bulletin.post(&shared);
         let in_flight = std::mem::take(&mut shared.in_flight);
         drop(shared);
         drop(in_flight);
@@ -543,18 +575,20 @@ impl Leader {
 
     /// Asks that no new work be sent here, ahead of a handover.
     pub fn drain(&self) {
-        self.shared.lock().draining_since.get_or_insert(self.env.now());
+        let mut shared = self.shared();
+        shared.draining_since.get_or_insert(self.env.now());
+        self.bulletin.post(&shared);
     }
 
     pub fn is_draining(&self) -> bool {
-        self.shared.lock().draining_since.is_some()
+        self.bulletin.is_draining()
     }
 
     /// Waits until a transaction that began `age` ago at another partition may join this one, or
     /// the leadership has ended. A leader that drains cannot shut them all out, since its own may
     /// be waiting for their locks. It lets them in by waves, and hands over in the lull after one.
     pub async fn await_wave(&self, age: Duration) {
-        let Some(since) = self.shared.lock().draining_since else { return };
+        let Some(since) = self.shared().draining_since else { return };
         let drained_us = (self.env.now() - since).as_micros();
         let since_wave = Duration::from_micros((drained_us % WAVE_INTERVAL.as_micros()) as u64);
         if age < since_wave {
@@ -563,7 +597,7 @@ impl Leader {
     }
 
     pub fn is_idle(&self) -> bool {
-        let shared = self.shared.lock();
+        let shared = self.shared();
         shared.open.is_empty() && shared.prepared.is_empty()
     }
 
@@ -577,8 +611,7 @@ impl Leader {
 
     /// Whether anything here may wait for, or be waited for by, another partition.
     pub fn is_entangled(&self) -> bool {
-        let shared = self.shared.lock();
-        !shared.layout.is_whole() || !shared.prepared.is_empty()
+        self.bulletin.is_entangled()
     }
 }
 

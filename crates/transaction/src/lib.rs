@@ -2,7 +2,7 @@
 //!
 //! The method is strict two-phase locking, with no timestamps. A transaction locks what it reads
 //! and writes (`locks`), keeps its writes to itself (`buffer`), and commits them as one log entry.
-//! Its locks are freed in the same instant that the [`Leader`]'s view comes to include that entry.
+//! Its locks are freed only once the [`Leader`]'s view has come to include that entry.
 //! So whoever holds a lock finds the latest committed row in the current view, and every view is a
 //! durable state that a reader may keep.
 //!
@@ -21,6 +21,7 @@
 
 mod anchorage;
 mod buffer;
+mod bulletin;
 mod expiry;
 mod leader;
 mod loan;

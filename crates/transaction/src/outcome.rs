@@ -187,7 +187,7 @@ impl Leader {
         let look = |shared: &mut Shared| match shared.is_prepared(id) {
             true => (self.env.now() >= give_up).then_some(Err(kv::Error::LeaderLost)),
             false => Some(
-                self.unique_id(shared)
+                self.unique_id()
                     .map(|next_id| (shared.running.contains(&id), next_id, self.view(shared))),
             ),
         };

@@ -118,6 +118,7 @@ impl LocalTransaction {
             shared
                 .prepared
                 .insert(owner, Prepared { record, holds, changes_schema, busy: true, since });
+            leader.bulletin.post(&shared);
             leader.propose_locked(&mut shared, command, Sequel::Prepared(owner))
         };
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
@@ -151,12 +152,13 @@ impl Leader {
                 Prepared { record, holds, changes_schema, busy: false, since: None },
             );
         }
+        self.bulletin.post(&shared);
         Ok(())
     }
 
     /// The transactions that have lain here for `age` or were inherited, and their writers.
     pub fn unfinished(&self, age: Duration) -> Vec<(Owner, Vec<PartitionId>)> {
-        let (shared, now) = (self.shared.lock(), self.env.now());
+        let (shared, now) = (self.shared(), self.env.now());
         let old = shared
             .prepared
             .iter()
@@ -291,6 +293,7 @@ impl Leader {
             shared.harbour.leave(owner);
             self.changed();
         }
+        self.bulletin.post(shared);
     }
 }
 

@@ -143,7 +143,7 @@ impl LocalTransaction {
             && self.kept_view(&mut shared).is_none()
             && matches!(self.mode, Mode::Reading)
         {
-            self.mode = Mode::ReadOnly(leader.view(&mut shared));
+            self.mode = Mode::ReadOnly(self.current_view(&mut shared));
         }
         self.anchorage = None;
     }
@@ -254,7 +254,8 @@ impl LocalTransaction {
         if self.calls.is_multiple_of(CALLS_BETWEEN_YIELDS) {
             self.yield_now().await;
         }
-        if claim.access == Access::UNLOCKED {
+        let only_looks = matches!(self.mode, Mode::ReadOnly(_)) && claim.access.writes().is_empty();
+        if only_looks || claim.access == Access::UNLOCKED {
             return self.peek();
         }
         if !claim.access.writes().is_empty() {
@@ -412,6 +413,9 @@ impl LocalTransaction {
 
     /// The view that a read would use now. Without a lock, what it shows may change.
     fn peek(&mut self) -> kv::Result<Arc<View>> {
+        if let Mode::ReadOnly(view) = &self.mode {
+            return Ok(view.clone());
+        }
         let leader = self.leader.clone();
         let mut shared = leader.lock()?;
         shared.check_unwounded(self.owner)?;
@@ -508,7 +512,7 @@ impl LocalTransaction {
                 continue;
             }
             // If this is cancelled, the run holds writes that memory still holds too: no harm.
-            let run = layer.staging_run(RunId(self.leader.unique_id(&mut *self.leader.lock()?)?));
+            let run = layer.staging_run(RunId(self.leader.unique_id()?));
             let mut last = None;
             let mut rest = layer.writes().peekable();
             while rest.peek().is_some() {
@@ -734,6 +738,11 @@ impl Transaction for LocalTransaction {
     }
 
     fn schema_version(&mut self) -> kv::Result<SchemaVersion> {
+        // If the version has not changed since the last read, it is that of every view in between.
+        let locking = matches!(self.mode, Mode::Reading | Mode::Writing);
+        if locking && self.state.schema == self.leader.bulletin.schema() {
+            return Ok(self.state.schema);
+        }
         Ok(self.peek()?.state.schema)
     }
 
@@ -748,7 +757,7 @@ impl Transaction for LocalTransaction {
     }
 
     fn unique_id(&mut self) -> kv::Result<u64> {
-        self.leader.unique_id(&mut *self.leader.lock()?)
+        self.leader.unique_id()
     }
 
     async fn sequence_next(
@@ -782,7 +791,7 @@ impl Transaction for LocalTransaction {
             return Ok(id);
         }
         let mut shared = self.leader.lock()?;
-        let id = TransactionId(self.leader.unique_id(&mut shared)?);
+        let id = TransactionId(self.leader.unique_id()?);
         shared.running.insert(id);
         self.hold = Some(Hold { owner: self.owner, id: Some(id) });
         Ok(id)

@@ -7,6 +7,8 @@
 //! leaves. A deadlock is a cycle of those pointers, found at the moment that it closes. It costs an
 //! abort only if nobody in it can jump a queue and nobody in it has only read.
 
+mod holders;
+
 use std::collections::BTreeMap;
 
 use rookery_kv::{Access, ColumnSet, IndexId, KeyRange};
@@ -14,6 +16,8 @@ use rookery_layout::PartitionId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use holders::Holders;
 
 /// Each time a transaction's locks on one index come to weigh this much, they are replaced by one
 /// range that spans them, if that is free. A key weighs one.
@@ -92,7 +96,7 @@ pub(crate) struct LockTable {
 
 #[derive(Default)]
 struct IndexLocks {
-    keys: BTreeMap<Key, SmallVec<[(Owner, Access); 1]>>,
+    keys: BTreeMap<Key, Holders>,
     ranges: Vec<(Owner, Access, KeyRange)>,
 }
 
@@ -189,7 +193,7 @@ impl Claim {
 }
 
 impl IndexLocks {
-    /// Every lock on any key of `claim`.
+    /// The locks on any key of `claim`, of which those that cannot conflict may be left out.
     fn overlapping(&self, claim: &Claim) -> impl Iterator<Item = (Owner, Access)> {
         let (one, many) = match &claim.span {
             Span::Key(key) => (self.keys.get(key), None),
@@ -197,7 +201,8 @@ impl IndexLocks {
         };
         let keys = one.into_iter().chain(many.into_iter().flatten().map(|(_, holders)| holders));
         let ranges = self.ranges.iter().filter(|(_, _, range)| claim.touches(range));
-        keys.flatten().copied().chain(ranges.map(|&(owner, access, _)| (owner, access)))
+        keys.flat_map(|it| it.against(claim.access))
+            .chain(ranges.map(|&(owner, access, _)| (owner, access)))
     }
 
     fn holds(&self, owner: Owner, claim: &Claim) -> bool {
@@ -207,7 +212,7 @@ impl IndexLocks {
             Span::Range(wanted) => ranges.any(|range| range.covers(wanted)),
             Span::Key(key) => {
                 ranges.any(|range| range.contains(key))
-                    || self.keys.get(key).is_some_and(|it| it.iter().any(|it| enough(it.0, it.1)))
+                    || self.keys.get(key).is_some_and(|it| it.covers(owner, claim.access))
             }
         }
     }
@@ -221,7 +226,7 @@ impl IndexLocks {
                 else {
                     unreachable!("a claim that is held is in the table");
                 };
-                holders.get_mut().retain(|holder| *holder != it);
+                holders.get_mut().remove(owner, claim.access);
                 if holders.get().is_empty() {
                     holders.remove();
                 }
@@ -426,9 +431,7 @@ impl LockTable {
     fn record(&mut self, owner: Owner, claim: Claim) {
         let locks = self.indexes.entry(claim.index).or_default();
         match &claim.span {
-            Span::Key(key) => {
-                locks.keys.entry(key.clone()).or_default().push((owner, claim.access))
-            }
+            Span::Key(key) => locks.keys.entry(key.clone()).or_default().add(owner, claim.access),
             Span::Range(range) => locks.ranges.push((owner, claim.access, range.clone())),
         }
         let holdings = self.holdings.entry(owner).or_default();

@@ -104,6 +104,8 @@ struct IndexLocks {
 struct Holdings {
     claims: Vec<Claim>,
     weights: SmallVec<[(Class, usize); 8]>,
+    /// The classes whose locks have been replaced by a span.
+    spanned: Vec<Class>,
     role: Role,
 }
 
@@ -244,6 +246,9 @@ impl LockTable {
         if self.indexes.get(&claim.index).is_some_and(|locks| locks.holds(owner, &claim)) {
             return Ok(());
         }
+        if self.stretch(owner, &claim) {
+            return Ok(());
+        }
         let claim = match self.weight(owner, claim.class()) {
             WEIGHT_MAX.. => self.spanning(owner, claim),
             _ => claim,
@@ -267,7 +272,7 @@ impl LockTable {
         let locks = self.indexes.get(&index)?;
         let claims = |access: Access| access.writes().overlaps(ColumnSet::EXISTENCE);
         let mut keys = locks.keys.range::<[u8], _>(range.bounds());
-        let key = keys.rfind(|(_, holders)| holders.iter().any(|it| claims(it.1)));
+        let key = keys.rfind(|(_, holders)| holders.against(Access::EXISTS).any(|it| claims(it.1)));
         let ranges = locks.ranges.iter().filter(|it| claims(it.1) && it.2.overlaps(range));
         let ends = ranges.map(|it| it.2.end.clone().unwrap_or(vec![u8::MAX]));
         ends.chain(key.map(|it| it.0.to_vec())).max()
@@ -466,7 +471,38 @@ impl LockTable {
         for claim in holdings.claims.extract_if(.., |claim| claim.class() == span.class()) {
             locks.remove(owner, &claim);
         }
+        if !holdings.spanned.contains(&span.class()) {
+            holdings.spanned.push(span.class());
+        }
         self.record(owner, span);
+    }
+
+    /// A bulk load mostly goes up through the keys, so its span grows to the next if that is free.
+    fn stretch(&mut self, owner: Owner, claim: &Claim) -> bool {
+        let (Span::Key(key), Some(holdings)) = (&claim.span, self.holdings.get(&owner)) else {
+            return false;
+        };
+        if !holdings.spanned.contains(&claim.class()) {
+            return false;
+        }
+        let place = holdings.claims.iter().position(|held| held.class() == claim.class());
+        let place = place.expect("the span is the first of its class");
+        let Claim { span: Span::Range(span), access, .. } = &holdings.claims[place] else {
+            unreachable!("the span is the first of its class");
+        };
+        let Some(end) = span.end.as_ref().filter(|end| end[..] <= key[..]) else { return false };
+        let gap = KeyRange { start: end.clone(), end: Some(KeyRange::successor(key)) };
+        let (access, gap) = (*access, Claim::range(claim.index, gap, *access));
+        if !access.covers(claim.access) || self.blocker(owner, &gap, self.waiters.len()).is_some() {
+            return false;
+        }
+        let ranges = &mut self.indexes.get_mut(&claim.index).expect("it has the span").ranges;
+        let listed = ranges.iter_mut().find(|it| (it.0, it.1) == (owner, access) && it.2 == *span);
+        let listed = &mut listed.expect("a claim that is held is in the table").2;
+        listed.end = Some(KeyRange::successor(key));
+        self.holdings.get_mut(&owner).expect("it holds the span").claims[place].span =
+            Span::Range(listed.clone());
+        true
     }
 
     fn take_claims(&mut self, owner: Owner) -> Vec<Claim> {

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test clients suites sim chaos compare bench demo prerequisites
+.PHONY: build test clients suites sim chaos compare fuzz bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -40,6 +40,11 @@ compare: build
 # Rookery beside PostgreSQL, for about an hour on 16 cores. Shorter: make bench BENCH="--seconds 10"
 bench: build
 	target/release/rookery-bench race --dir /tmp/rookery-bench --chart docs/speed.svg $(BENCH)
+
+# Bad input at every door. For other seeds: make fuzz FUZZ="--seed 500 --seeds 2000"
+fuzz: build
+	@scripts/fuzz $(FUZZ)
+	target/release/rookery-sim --workload garbled
 
 demo: build
 	@scripts/demo

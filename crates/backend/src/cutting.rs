@@ -71,6 +71,7 @@ impl Backend {
 
 async fn read_schema(leader: &Arc<Leader>, account: Account) -> rookery_value::Result<Schema> {
     use rookery_kv::Transaction;
+    leader.await_schema().await.map_err(kv_error)?;
     let mut transaction = leader.begin(Some(account)).map_err(kv_error)?;
     let (_, rows) = transaction.read_catalog().await.map_err(kv_error)?;
     transaction.confirm().await.map_err(kv_error)?;

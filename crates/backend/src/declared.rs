@@ -34,6 +34,7 @@ pub(crate) async fn answer(
     declaration: &Declaration,
     partitions: Vec<PartitionId>,
 ) -> Option<Result<Scheme, String>> {
+    leader.await_schema().await.ok()?;
     let mut transaction = leader.begin(Some(account)).ok()?;
     let scheme = rookery_sql::resolve_layout(&mut transaction, declaration, partitions).await;
     // A deposed leader's catalog could lack a table that the operator has just made.

@@ -36,11 +36,10 @@ use rookery_cluster::{Cluster, LeaderService, Pace};
 use rookery_coordinator::Coordinator;
 use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
 use rookery_transaction::{Leader, Resolution};
-use rookery_value::Error;
 
 pub use cutting::{Cutter, cut_by_workload};
 pub use declared::resolve_layout;
-use protocol::{Action, Reply, Request, Step, Verdict};
+use protocol::{Action, Request, Step, Verdict};
 use shelf::Shelf;
 use trace::Traces;
 
@@ -97,7 +96,7 @@ impl LeaderService for Backend {
                     reply = format::encode(&leader.resolve(ticket).await.map(verdict));
                 }
             },
-            Err(error) => Reply::failure(Error::internal(error.to_string())).append_to(&mut reply),
+            Err(_) => self.network.sever(caller.node),
         }
         reply.into()
     }

@@ -10,7 +10,7 @@ use bytes::{BufMut, Bytes};
 use rookery_layout::{Account, Declaration, LayoutVersion, PartitionId};
 use rookery_runtime::UnixMicros;
 use rookery_runtime::format::{self, FormatError};
-pub use rookery_sql::Drawn;
+pub use rookery_sql::{Drawn, Sequel};
 use rookery_transaction::Ticket;
 use rookery_value::{Error, Notice, Result, Text, Type};
 use serde::{Deserialize, Serialize};
@@ -127,6 +127,8 @@ pub enum Work<'a> {
         last: bool,
     },
     ClaimIdempotencyKey(&'a str),
+    /// With the number of times that it has failed.
+    Sequel(Box<Sequel>, u32),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -223,6 +225,8 @@ pub struct Effects {
     pub drawn: Option<Drawn>,
     /// Whether the session now holds advisory locks, if it does or did.
     pub holds_locks: Option<bool>,
+    /// To be sent back once the transaction has committed.
+    pub sequel: Option<Box<Sequel>>,
 }
 
 /// A call of `set_config`.

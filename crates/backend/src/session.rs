@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use rookery_function::Effort;
 use rookery_kv::Wait;
 use rookery_runtime::Env;
 use rookery_sql::{AdvisoryLock, Drawn};
@@ -26,6 +27,7 @@ pub(crate) struct Session<'a, 'k> {
     changed: Option<Settings>,
     search_path: Option<Arc<[String]>>,
     drew: bool,
+    effort: Effort,
     pub for_values: value::Settings,
     /// To be claimed before the step ends.
     pub idempotency_key: Option<String>,
@@ -46,6 +48,7 @@ impl<'a, 'k> Session<'a, 'k> {
             search_path: search_path(&view),
             changed: None,
             drew: false,
+            effort: Effort::default(),
             idempotency_key: None,
             effects: Effects::default(),
             env,
@@ -115,6 +118,10 @@ impl rookery_sql::Session for Session<'_, '_> {
         &mut self.view.drawn
     }
 
+    fn leave(&mut self, sequel: rookery_sql::Sequel) {
+        self.effects.sequel = Some(Box::new(sequel));
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.env.sleep(duration)
     }
@@ -140,6 +147,10 @@ impl rookery_sql::Session for Session<'_, '_> {
 impl rookery_function::Context for Session<'_, '_> {
     fn settings(&self) -> &value::Settings {
         &self.for_values
+    }
+
+    fn effort(&mut self) -> &mut Effort {
+        &mut self.effort
     }
 
     fn statement_start(&self) -> Timestamp {

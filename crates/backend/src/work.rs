@@ -61,6 +61,9 @@ impl Worker<'_, '_, '_> {
             (Work::Copy { data, last }, Some(Stream::CopyIn(copy))) => {
                 Box::pin(self.copy(copy, data, last)).await?
             }
+            (Work::Sequel(sequel, failures), _) => {
+                Box::pin(sequel.run(&mut self.sql().0, failures)).await.map(|()| done(""))?
+            }
             (Work::ClaimIdempotencyKey(key), _) => {
                 self.session.idempotency_key = Some(key.to_owned());
                 done("")

@@ -16,6 +16,7 @@ pub mod database;
 pub mod driver;
 pub mod failover;
 pub mod fleet;
+pub mod fuzz;
 pub mod latency;
 pub mod local;
 pub mod moves;

@@ -139,8 +139,8 @@ async fn output(command: &mut Command) -> Result<Vec<u8>> {
 
 #[derive(Deserialize)]
 pub struct Status {
-    api: String,
-    token: String,
+    pub api: String,
+    pub token: String,
     pub nodes: Vec<Node>,
 }
 
@@ -165,6 +165,7 @@ pub struct Node {
     /// Where the other nodes reach it.
     pub peers: SocketAddr,
     pub zone: Option<String>,
+    pub log: PathBuf,
 }
 
 impl Node {

@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    chaos, commits, compare, cuts, failover, fleet, moves, pgbench, race, tenants, tpcc,
+    chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, tenants, tpcc,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -49,6 +49,8 @@ enum Command {
     Chaos(chaos::Options),
     /// Random SQL on whole, split and moving tenants, compared with PostgreSQL.
     Compare(Box<compare::Options>),
+    /// Bad input at every door of a local cluster, which must harm nothing.
+    Fuzz(fuzz::Options),
 }
 
 #[tokio::main]
@@ -77,6 +79,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Compare(options) => format.publish(&compare::run(*options).await?),
         Command::Outage(options) => format.publish(&outage::run(options).await?),
         Command::Cuts(options) => format.publish(&cuts::run(options).await?),
+        Command::Fuzz(options) => format.publish(&fuzz::run(options).await?),
         Command::Failover(options) => format.publish(&failover::run(options).await?),
     }
 }

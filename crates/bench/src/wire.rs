@@ -51,8 +51,7 @@ pub enum Block {
 pub struct Wire {
     stream: TcpStream,
     incoming: BytesMut,
-    /// Sent when an answer is next awaited.
-    pub outgoing: BytesMut,
+    outgoing: BytesMut,
     /// As of the last answer.
     pub block: Block,
 }
@@ -100,6 +99,10 @@ impl Wire {
                 _ => {}
             }
         }
+    }
+
+    pub fn into_stream(self) -> TcpStream {
+        self.stream
     }
 
     /// Of several statements, the last one's outcome counts. `COPY FROM` is given no rows.

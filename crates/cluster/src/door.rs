@@ -107,6 +107,7 @@ struct Door {
 impl Service for Door {
     async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
         let Some((knock, partition, request)) = Knock::unseal(request) else {
+            self.cluster.network.sever(caller.node);
             return Verdict::Elsewhere(None).seal();
         };
         if knock == Knock::Founding {

@@ -115,7 +115,9 @@ impl Cluster {
         sealed: Bytes,
     ) -> Result<Verdict, RouteError> {
         match self.network.call(node, id, sealed).await {
-            Ok(reply) => Verdict::unseal(reply).ok_or(RouteError::Lost),
+            Ok(reply) => Verdict::unseal(reply)
+                .ok_or(RouteError::Lost)
+                .inspect_err(|_| self.network.sever(node)),
             Err(CallError::NotSent) => Ok(Verdict::Elsewhere(None)),
             Err(CallError::Lost) => Err(RouteError::Lost),
         }

@@ -43,6 +43,8 @@ pub(crate) struct Member {
     flight: Option<Flight>,
     /// The transaction depends on this partition. Reading a copy at the anchor does not count.
     pub touched: bool,
+    /// The present statement has looked for rows there, or written some.
+    pub visited: bool,
     pub wrote: bool,
     /// It holds locks on something that was read. The anchor always does: on the layout.
     pub read: bool,
@@ -58,9 +60,9 @@ pub(crate) enum Place {
 
 impl Member {
     pub fn new(place: Place) -> Member {
-        let (queue, queue_bytes, flight, touched, wrote, confirmed) = Default::default();
+        let (queue, queue_bytes, flight, touched, visited, wrote, confirmed) = Default::default();
         let read = matches!(place, Place::Here(_));
-        Member { place, queue, queue_bytes, flight, touched, wrote, read, confirmed }
+        Member { place, queue, queue_bytes, flight, touched, visited, wrote, read, confirmed }
     }
 
     /// Undoing a write counts as one: the member must hear of that too before it prepares.
@@ -71,6 +73,7 @@ impl Member {
 
     pub fn note(&mut self, op: &Op) {
         self.touched |= op.locks();
+        self.visited |= op.locks() || matches!(op, Op::Find(_) | Op::Look { .. });
         self.wrote |= op.writes();
     }
 

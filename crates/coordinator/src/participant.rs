@@ -79,7 +79,10 @@ impl LeaderService for Services {
         fn reply(result: kv::Result<impl Serialize>) -> Bytes {
             format::encode(&result).into()
         }
-        let Ok(request) = format::decode(&request) else { return Bytes::new() };
+        let Ok(request) = format::decode(&request) else {
+            self.0.cluster.network().sever(caller.node);
+            return Bytes::new();
+        };
         let (coordinator, site) = (&self.0, self.0.site(&leader));
         match request {
             Request::Work { owner, join, queued, op } => {

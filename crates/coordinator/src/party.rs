@@ -108,7 +108,7 @@ impl Party {
 
     pub fn mark(&mut self, mark: Mark) {
         match mark {
-            Mark::BeginStatement => {}
+            Mark::BeginStatement => self.members.values_mut().for_each(|it| it.visited = false),
             Mark::Savepoint => self.savepoints += 1,
             Mark::RollbackTo(savepoint) => self.savepoints = savepoint.0,
             Mark::Release(savepoint) => self.savepoints = savepoint.0 - 1,

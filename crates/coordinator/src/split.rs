@@ -336,9 +336,10 @@ impl Party {
     /// Reads a copy, which makes the transaction depend on no partition in particular.
     async fn read_copy(&mut self, op: Op) -> kv::Result<Answer> {
         let anchor = self.anchor();
-        let touched = self.members.get(&anchor).is_some_and(|member| member.touched);
+        let marks =
+            self.members.get(&anchor).map(|it| (it.touched, it.visited)).unwrap_or_default();
         let answer = self.call(anchor, op).await;
-        self.members.entry(anchor).and_modify(|member| member.touched = touched);
+        self.members.entry(anchor).and_modify(|it| (it.touched, it.visited) = marks);
         answer
     }
 }
@@ -868,6 +869,25 @@ impl Spread for SplitTransaction {
         !layout.is_copied(index)
             && layout.owners_of_range(index, range)[..] != [*anchor]
             && !self.router.is_likely_here(index, range)
+    }
+
+    fn partitions_for(&self, index: IndexId, stretch: &kv::Stretch) -> Vec<u64> {
+        let layout = &self.router.layout;
+        let owners = match stretch {
+            _ if layout.is_copied(index) => Owners::new(),
+            kv::Stretch::Point(key) => layout.owners_of_key(index, key),
+            kv::Stretch::Range(range) => layout.owners_of_range(index, range),
+        };
+        owners.iter().map(|partition| partition.0).collect()
+    }
+
+    async fn partitions_touched(&mut self) -> kv::Result<Vec<u64>> {
+        let visited = self.party().await?.members_that(|_, member| member.visited);
+        Ok(visited.iter().map(|partition| partition.0).collect())
+    }
+
+    fn partition_count(&self) -> usize {
+        self.router.layout.partitions().len()
     }
 
     async fn recount(&mut self) {

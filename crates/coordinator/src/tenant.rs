@@ -83,9 +83,8 @@ impl TenantTransaction {
         }
     }
 
-    /// [`kv::Spread::is_remote`], which nothing is in a whole tenant.
-    pub fn is_remote(&self, index: kv::IndexId, range: &kv::KeyRange) -> bool {
-        matches!(&self.0, Kind::Split(split) if kv::Spread::is_remote(&**split, index, range))
+    pub fn spread_ref(&self) -> Option<&dyn kv::Spread> {
+        if let Kind::Split(split) = &self.0 { Some(&**split) } else { None }
     }
 
     /// Ties the transaction to its anchor. If it has already failed for want of a better one,

@@ -2,10 +2,14 @@
 
 use rookery_value::{Result, Settings, Timestamp};
 
+use crate::Effort;
+
 /// The session that a statement runs in. Immutable functions do not depend on it.
 pub trait Context {
     /// The time zone, and in `now` the start of the transaction.
     fn settings(&self) -> &Settings;
+
+    fn effort(&mut self) -> &mut Effort;
 
     fn statement_start(&self) -> Timestamp;
 

@@ -5,25 +5,6 @@ use rookery_value::{Error, Result, SqlState, Value};
 /// No row could store more.
 pub const RESULT_BYTES_MAX: usize = 64 << 20;
 
-/// A call cannot be cancelled midway, so one that takes quadratic time must end within seconds.
-const STEPS_MAX: usize = 1 << 29;
-
-/// Counts the steps of a search that may have to go over its input many times.
-#[derive(Default)]
-pub struct Effort(usize);
-
-impl Effort {
-    #[inline]
-    pub fn spend(&mut self, steps: usize) -> Result<()> {
-        self.0 += steps;
-        if self.0 <= STEPS_MAX {
-            return Ok(());
-        }
-        Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the search would take too long")
-            .with_hint("Search in a smaller value, or for a simpler pattern."))
-    }
-}
-
 /// Call it before allocating: `bytes` may be a saturated product of a client's numbers.
 pub fn check_bytes(bytes: usize) -> Result<()> {
     if bytes <= RESULT_BYTES_MAX {

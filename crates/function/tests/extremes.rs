@@ -5,7 +5,7 @@ mod session;
 use std::iter::{once, repeat};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use rookery_function::{Call, Kind, is_aggregate, resolve_function, signatures};
+use rookery_function::{Call, Context, Effort, Kind, is_aggregate, resolve_function, signatures};
 use rookery_value::{Result, Settings, SqlState, Type, Value, binary, text};
 use session::Session;
 
@@ -64,6 +64,21 @@ fn a_search_that_would_run_for_minutes_is_refused() {
 }
 
 #[test]
+fn a_regular_expression_pays_for_all_that_it_reads() {
+    let count = resolve_function("regexp_count", &[Type::Text; 2]).unwrap();
+    let search = |text: String, pattern: &str| {
+        let mut arguments = vec![text.into(), pattern.into()];
+        arguments.extend([Value::Int(1), "".into()].into_iter().take(count.arguments.len() - 2));
+        let mut session = Session::default();
+        // All but a little of the effort that one expression may take.
+        session.effort().spend((1 << 30) - (1 << 24)).unwrap();
+        count.evaluate(&arguments, &mut session).map_err(|error| error.state)
+    };
+    assert_eq!(search("a ".repeat(20_000), "a+"), Ok(Value::Int(20_000)));
+    assert_eq!(search("a ".repeat(20_000), "a|a.*b"), Err(SqlState::PROGRAM_LIMIT_EXCEEDED));
+}
+
+#[test]
 fn what_postgresql_has_and_we_lack_is_unsupported() {
     let absent = resolve_function("jsonb_path_query", &[]).unwrap_err();
     assert_eq!(absent.state, SqlState::FEATURE_NOT_SUPPORTED);
@@ -93,6 +108,7 @@ fn first_fault(call: &Call) -> Option<String> {
             choices[index].clone()
         };
         let values: Vec<_> = samples.iter().map(&mut pick).collect();
+        *session.effort() = Effort::default();
         let fault = match catch_unwind(AssertUnwindSafe(|| run(call, &values, &mut session))) {
             Err(_) => "a panic".to_owned(),
             Ok(Err(error)) => {

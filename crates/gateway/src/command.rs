@@ -1,5 +1,7 @@
 //! Running one statement, however it arrived: here if it is about the session, else at the leader.
 
+use std::time::Duration;
+
 use bytes::BytesMut;
 use futures::future::poll_fn;
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -19,6 +21,10 @@ use crate::watch::Watch;
 
 /// COPY data goes to the leader once this much has gathered.
 const COPY_BYTES: usize = 512 << 10;
+/// After one of these errors, the rest of a statement is tried again when others have had a while.
+const PASSING: [SqlState; 3] =
+    [SqlState::LOCK_NOT_AVAILABLE, SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED];
+const SEQUEL_PAUSE: Duration = Duration::from_millis(200);
 
 /// How the client wants a statement's rows.
 #[derive(Clone)]
@@ -177,6 +183,9 @@ impl Session {
         if matches!(progress, Progress::BatchFull | Progress::AwaitsCopyData) {
             progress = Box::pin(self.stream(progress, ending)).await?;
         }
+        if self.sequel.is_some() {
+            Box::pin(self.follow_sequels()).await?;
+        }
         // The reply was too large for a receipt.
         if commits && self.remote.is_begun() {
             Box::pin(self.step(Work::Nothing, Ending::Commit)).await?;
@@ -187,6 +196,26 @@ impl Session {
         }
         self.client.output.send(PortalSuspended::new());
         Ok(Some(portal))
+    }
+
+    /// Commits, and takes the rest of a statement that is many transactions, each until it succeeds.
+    async fn follow_sequels(&mut self) -> Result<()> {
+        loop {
+            let sequel = self.sequel.take();
+            if self.remote.is_begun() {
+                self.step(Work::Nothing, Ending::Commit).await?;
+            }
+            let Some(sequel) = sequel else { return Ok(()) };
+            for failures in 0.. {
+                self.remote.reset().await;
+                self.watch().check()?;
+                match self.step(Work::Sequel(sequel.clone(), failures), Ending::Commit).await {
+                    Ok(_) => break,
+                    Err(error) if !PASSING.contains(&error.state) => return Err(error),
+                    Err(_) => self.gateway.env.sleep(SEQUEL_PAUSE).await,
+                }
+            }
+        }
     }
 
     /// Takes the further steps of a statement that sends or receives more than one batch.
@@ -253,7 +282,8 @@ impl Session {
         let watch = Watch { env, signal, deadline: self.statement_deadline };
         let client = (!self.has_parted).then_some(&mut self.client);
         let reply = self.remote.step(view, work, ending, watch, client).await?;
-        let Effects { rejected, notices, settings, drawn, .. } = reply.effects;
+        let Effects { rejected, notices, settings, drawn, sequel, .. } = reply.effects;
+        self.sequel = sequel.filter(|_| reply.result.is_ok());
         if let Some(parse_complete) = self.unvouched_parse.take().filter(|_| rejected) {
             self.client.output.truncate(parse_complete);
             self.statements.remove("");

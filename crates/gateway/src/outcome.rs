@@ -208,7 +208,11 @@ impl Remote {
             self.locks_at = self.locks_at.map(|_| self.tenant.home);
         }
         let (node, mut reply) = match answer {
-            Ok((node, bytes)) => (Some(node), Reply::decode(bytes).unwrap_or_else(|_| unknown())),
+            Ok((node, bytes)) => {
+                let reply = Reply::decode(bytes)
+                    .inspect_err(|_| self.gateway.cluster.network().sever(node));
+                (Some(node), reply.unwrap_or_else(|_| unknown()))
+            }
             Err(RouteError::Lost) => (None, unknown()),
             Err(RouteError::Gone) if self.anchor != self.tenant.home => (None, failed_over()),
             Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),

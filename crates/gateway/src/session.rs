@@ -7,7 +7,7 @@ use futures::future::poll_fn;
 use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
 use rookery_backend::parsing;
-use rookery_backend::protocol::Drawn;
+use rookery_backend::protocol::{Drawn, Sequel};
 use rookery_backend::wire::{Formats, Preface};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_syntax::Piece;
@@ -42,6 +42,8 @@ pub struct Session {
     pub temporary_schema: Option<String>,
     /// The connection is closed, and only tidying is left.
     pub has_parted: bool,
+    /// What the last step left to be done in another transaction.
+    pub sequel: Option<Box<Sequel>>,
     pub statements: Statements,
     pub portals: Portals,
     pub statement_start: UnixMicros,
@@ -62,6 +64,7 @@ impl Session {
             drawn: Drawn::default(),
             temporary_schema: None,
             has_parted: false,
+            sequel: None,
             statements: Statements::default(),
             portals: Portals::default(),
             statement_start: UnixMicros::default(),

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use columns::{Access, ColumnId, ColumnSet};
 pub use error::{Error, Result};
 pub use range::{Direction, KeyRange};
-pub use spread::{Evaluator, Read, Spread};
+pub use spread::{Evaluator, Read, Spread, Stretch};
 pub use transaction::{
     IndexSize, Pair, Savepoint, Scan, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
     TransactionId, TransactionStatus, Wait,

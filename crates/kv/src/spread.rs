@@ -18,6 +18,21 @@ pub struct Read {
     pub expects_row: bool,
 }
 
+/// What one read of an index covers.
+pub enum Stretch {
+    /// A whole key of a unique index.
+    Point(Vec<u8>),
+    Range(KeyRange),
+}
+
+impl Stretch {
+    pub fn start(&self) -> &[u8] {
+        match self {
+            Stretch::Point(start) | Stretch::Range(KeyRange { start, .. }) => start,
+        }
+    }
+}
+
 /// Moves a scan on by a bounded amount, and answers with what the fragment makes of those rows.
 /// The answer is empty only if the scan is over.
 pub type Evaluator =
@@ -29,6 +44,14 @@ pub trait Spread: Send {
     /// Whether some of the range may be at another partition, which it never is if the index is
     /// copied. The other methods are not for such an index.
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool;
+
+    /// The partitions that a read might ask, by the numbers that operators see. A copy counts for none.
+    fn partitions_for(&self, index: IndexId, stretch: &Stretch) -> Vec<u64>;
+
+    /// Those that the statement has read or written so far.
+    async fn partitions_touched(&mut self) -> Result<Vec<u64>>;
+
+    fn partition_count(&self) -> usize;
 
     /// Brings [`Transaction::size`] up to date, as far as the partitions answer in a moment.
     async fn recount(&mut self);

@@ -15,6 +15,7 @@ const STACK_BYTES: usize = 8 << 20;
 const OFFLOAD_THREADS_MAX: usize = 512;
 
 pub fn runtime(cores: usize) -> std::io::Result<Runtime> {
+    rookery_function::step_aside_by(|work| tokio::task::block_in_place(work));
     Builder::new_multi_thread()
         .worker_threads(cores)
         .max_blocking_threads(OFFLOAD_THREADS_MAX)

@@ -139,6 +139,11 @@ impl Network for TcpNetwork {
         reply.await.unwrap_or(Err(CallError::Lost))
     }
 
+    fn sever(&self, node: NodeId) {
+        tracing::warn!(%node, "a message could not be read");
+        self.peer(node).inspect(|peer| peer.link.sever());
+    }
+
     fn serve(&self, id: ServiceId, service: Arc<dyn Service>) {
         self.services.write().insert(id, service);
     }

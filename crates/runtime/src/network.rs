@@ -93,6 +93,10 @@ pub trait Network: Send + Sync + 'static {
         request: Bytes,
     ) -> Result<Bytes, CallError>;
 
+    /// Breaks the link to a node that has sent what cannot be read. That is how both ends know to
+    /// let go of whatever the lost request or reply was about. They soon link again.
+    fn sever(&self, node: NodeId);
+
     /// Hands what arrives for `id` to `service`. Until then, calls to it are `NotSent`.
     fn serve(&self, id: ServiceId, service: Arc<dyn Service>);
 }

@@ -97,7 +97,9 @@ async fn live(crowd: Arc<Crowd>) {
             join_all((0..crowd.scenario.tenants).map(|tenant| nemesis.relayout(tenant))).await;
         }
         for _ in 0..crowd.scenario.rounds {
+            fleet.wires.set_garbling(crowd.scenario.garbling_odds);
             nemesis.round().await;
+            fleet.wires.set_garbling(0);
             // Traffic hides a replica that makes progress only when something else is written.
             let quiet = fleet.dice().one_in(4).then_some(PROGRESS_MAX);
             join(nemesis.recover(), nemesis.lull(quiet.unwrap_or_default())).await;

@@ -19,11 +19,15 @@ pub enum Workload {
     Split,
     /// At the PostgreSQL protocol, on whole nodes, whose control plane moves rows and replicas.
     Sql,
+    /// The same, while nodes send each other messages that cannot be read.
+    Garbled,
 }
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub workload: Workload,
+    /// The odds that a message, request or reply is garbled. Zero means never.
+    pub garbling_odds: u32,
     pub machines: usize,
     /// Of each tenant.
     pub replicas: usize,
@@ -50,6 +54,10 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(workload: Workload, dice: &Dice) -> Scenario {
+        if workload == Workload::Garbled {
+            let plain = Scenario::draw(Workload::Sql, dice);
+            return Scenario { garbling_odds: dice.pick(&[30, 300]), ..plain };
+        }
         let (machines, replicas) = dice.pick(&[(3, 3), (3, 3), (4, 3), (4, 3), (5, 3), (6, 5)]);
         let splits = workload == Workload::Split || workload == Workload::Sql && !dice.one_in(3);
         let mut faults = dice.several(1 + dice.below(Fault::ALL.len()), Fault::ALL);
@@ -62,6 +70,7 @@ impl Scenario {
         }
         Scenario {
             workload,
+            garbling_odds: 0,
             machines,
             // The control plane always keeps three.
             replicas: if workload == Workload::Sql { 3 } else { replicas },

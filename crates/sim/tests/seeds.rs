@@ -26,6 +26,11 @@ fn whole_nodes_survive_faults() {
 }
 
 #[test]
+fn whole_nodes_survive_messages_that_cannot_be_read() {
+    sweep(Workload::Garbled, 0..6);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for workload in [Workload::Kv, Workload::Split, Workload::Sql] {
         let [first, again, other] = [1, 1, 2].map(|seed| run(workload, seed, true));

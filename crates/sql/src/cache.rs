@@ -6,14 +6,16 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use rookery_kv::SchemaVersion;
+use rookery_kv::{IndexId, SchemaVersion};
 use rookery_value::{Result, Type};
 use rustc_hash::FxHashMap;
 
 use crate::Prepared;
 use crate::catalog::{Catalog, Oid};
+use crate::statistics::Statistics;
 use crate::write::TableWriter;
 
+const SAMPLED_TABLES_MAX: usize = 1024;
 const PLANS_MAX: usize = 1024;
 /// A plan's size goes with the length of its text.
 const PLAN_TEXT_BYTES_MAX: usize = 512 << 10;
@@ -21,6 +23,8 @@ const PLAN_TEXT_BYTES_MAX: usize = 512 << 10;
 #[derive(Default)]
 pub struct Cache {
     newest: RwLock<Option<Arc<Generation>>>,
+    /// By where each table keeps its rows. They outlive changes of the schema.
+    statistics: RwLock<FxHashMap<IndexId, Arc<Statistics>>>,
 }
 
 /// One state of the catalog, and all that was derived from it.
@@ -41,6 +45,18 @@ struct Plans {
 impl Cache {
     pub(crate) fn get(&self, version: SchemaVersion) -> Option<Arc<Generation>> {
         self.newest.read().as_ref().filter(|newest| newest.version == version).cloned()
+    }
+
+    pub(crate) fn statistics(&self, rows: IndexId) -> Option<Arc<Statistics>> {
+        self.statistics.read().get(&rows).cloned()
+    }
+
+    pub(crate) fn learn(&self, rows: IndexId, statistics: Statistics) {
+        let mut known = self.statistics.write();
+        if known.len() == SAMPLED_TABLES_MAX {
+            known.clear();
+        }
+        known.insert(rows, Arc::new(statistics));
     }
 
     /// Keeps `generation` unless it is of an old snapshot.

@@ -2,14 +2,16 @@
 //!
 //! C1. A statement relies on an entry only once it has locked it and then seen that its catalog
 //!     is still the committed one. From then on the entry cannot change under the transaction.
-//! C2. A change of the schema locks the head first. Until its transaction ends nobody else's can
-//!     commit, so its private catalog needs no refreshing.
+//! C2. A change of the schema write-locks the entries that it changes and the names that it takes,
+//!     and relies on those that they rest on. So its transaction's private catalog is any later
+//!     committed one with those entries replaced. Only its commit locks the head.
 //! C3. A change to a table's indexes or foreign keys also locks the tables at the other end of
 //!     its foreign keys. So a table's own lock is enough to check its foreign keys.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use rookery_function::Effort;
 use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, Wait};
 use rookery_value::{Error, Result, SqlState};
 use smallvec::SmallVec;
@@ -34,8 +36,7 @@ pub struct Context<'a> {
 #[derive(Default)]
 pub struct TransactionState {
     committed: Option<Arc<Generation>>,
-    /// The committed catalog with this transaction's changes, if it has made any.
-    private: Option<Arc<Generation>>,
+    private: Option<Private>,
     /// The entries that are locked, in order. Locks outlive a rollback to a savepoint.
     locked: SmallVec<[Oid; 16]>,
     pub(crate) duties: Duties,
@@ -46,10 +47,17 @@ pub struct TransactionState {
     pub(crate) advisory: BTreeSet<AdvisoryLock>,
 }
 
+/// A committed catalog with this transaction's changes.
+#[derive(Clone)]
+struct Private {
+    generation: Arc<Generation>,
+    edits: Arc<BTreeSet<Oid>>,
+}
+
 #[derive(Clone)]
 pub struct Savepoint {
     kv: kv::Savepoint,
-    private: Option<Arc<Generation>>,
+    private: Option<Private>,
     duties: Duties,
 }
 
@@ -89,11 +97,15 @@ impl Context<'_> {
         {
             Box::pin(self.end_temporary()).await?;
         }
+        if self.state.private.is_some() {
+            Box::pin(crate::ddl::write_head(self)).await?;
+        }
         Ok(())
     }
 
     pub(crate) fn generation(&self) -> &Arc<Generation> {
-        let current = self.state.private.as_ref().or(self.state.committed.as_ref());
+        let private = self.state.private.as_ref().map(|private| &private.generation);
+        let current = private.or(self.state.committed.as_ref());
         current.expect("every statement begins by refreshing the catalog")
     }
 
@@ -112,14 +124,11 @@ impl Context<'_> {
     /// Catches up with the committed catalog. It is safe in the middle of a statement, since the
     /// entries that the statement has locked are the same in every later catalog.
     pub(crate) async fn refresh(&mut self) -> Result<()> {
-        if self.state.private.is_some() {
-            return Ok(());
-        }
         let version = self.kv.schema_version().sql()?;
-        if self.state.committed.as_ref().is_some_and(|known| known.version == version) {
+        if self.state.committed.is_some() && self.generation().version == version {
             return Ok(());
         }
-        self.state.committed = Some(match self.cache.get(version) {
+        let committed = match self.cache.get(version) {
             Some(generation) => generation,
             None => {
                 let (version, rows) = self.kv.read_catalog().await.sql()?;
@@ -127,7 +136,12 @@ impl Context<'_> {
                 self.cache.offer(&generation);
                 generation
             }
-        });
+        };
+        if let Some(Private { generation, edits }) = &mut self.state.private {
+            let catalog = committed.catalog.overlaid(&generation.catalog, edits);
+            *generation = Generation::new(committed.version, catalog);
+        }
+        self.state.committed = Some(committed);
         Ok(())
     }
 
@@ -142,6 +156,17 @@ impl Context<'_> {
         self.refresh().await
     }
 
+    /// Counts some work, and lets other tasks run if the statement has had its turn. This is also
+    /// where it can be cancelled, so every loop that a client can make long must come by here.
+    #[inline]
+    pub(crate) async fn take_turns(&mut self, steps: usize) {
+        let effort = self.session.effort();
+        if effort.spend(steps).is_err() || effort.is_turn_over() {
+            *effort = Effort::default();
+            self.kv.yield_now().await;
+        }
+    }
+
     /// Announces reads, which matters only where they may be at other partitions.
     pub(crate) async fn foresee(&mut self, reads: Vec<kv::Read>) -> Result<()> {
         match self.kv.spread() {
@@ -150,9 +175,12 @@ impl Context<'_> {
         }
     }
 
-    /// C2. The caller holds the head, and has written what differs.
-    pub(crate) fn adopt(&mut self, catalog: Catalog) {
-        self.state.private = Some(Generation::new(self.generation().version, catalog));
+    /// C2. The caller holds the `changed` entries, and has written them.
+    pub(crate) fn adopt(&mut self, catalog: Catalog, changed: &BTreeSet<Oid>) {
+        let generation = Generation::new(self.generation().version, catalog);
+        let mut edits = self.state.private.take().map(|it| it.edits).unwrap_or_default();
+        Arc::make_mut(&mut edits).extend(changed);
+        self.state.private = Some(Private { generation, edits });
     }
 
     /// `action` is a command or a function, as the message names it.

@@ -1,9 +1,11 @@
 //! EXPLAIN: the plan as text, and with ANALYZE the rows that each step gave when it was run.
+//! Beneath it come the partitions that it might read, or with ANALYZE those that it touched.
 
 use rookery_syntax::ast::{ExplainStmt, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use crate::bind::Binder;
+use crate::error::KvResult;
 use crate::execute::{Frame, Shape, describe};
 use crate::expr::Expr;
 use crate::plan::{Output, Query};
@@ -80,7 +82,7 @@ impl Explain {
             self.run_subject(context, &mut frame).await?;
             context.settle().await?;
         }
-        let mut lines = match &self.subject {
+        let description = match &self.subject {
             Subject::Query(query) => {
                 describe(None, Some(&query.plan), &query.outputs, self.costs, &frame)
             }
@@ -91,7 +93,18 @@ impl Explain {
                 describe(Some(&title), plan, write.outputs(), self.costs, &frame)
             }
         };
+        let mut lines = description.lines.clone();
+        let count = context.kv.spread().map_or(1, |spread| spread.partition_count());
+        if !self.analyze && self.costs && count > 1 {
+            let read = description.partitions(context, &mut frame).await?;
+            lines.push(format!("Partitions read: at most {}", listing(&read, count)));
+        }
         if self.analyze && self.summary {
+            let touched = match context.kv.spread() {
+                Some(spread) => listing(&spread.partitions_touched().await.sql()?, count),
+                None => "1 of 1".to_owned(),
+            };
+            lines.push(format!("Partitions touched: {touched}"));
             let micros = context.functions().wall_clock().0.saturating_sub(start.0).max(0);
             lines.push(format!("Execution Time: {:.3} ms", micros as f64 / 1000.0));
         }
@@ -110,4 +123,10 @@ impl Explain {
             }
         }
     }
+}
+
+/// Such as `2 of 4 (17, 19)`.
+fn listing(partitions: &[u64], count: usize) -> String {
+    let numbers: Vec<_> = partitions.iter().map(u64::to_string).collect();
+    format!("{} of {count} ({})", numbers.len(), numbers.join(", ")).replace(" ()", "")
 }

@@ -15,6 +15,7 @@ use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
 use crate::plan::{Output, Query};
+use crate::statistics::Statistics;
 use crate::system::is_named;
 use crate::write::{self, Write};
 use crate::{Context, Outcome, Portal, Tag, copy, ddl, tree};
@@ -109,7 +110,7 @@ impl Prepared {
 }
 
 impl Context<'_> {
-    /// Plans a statement, or finds its plan. It takes no lock and reads no row. `declared` has
+    /// Plans a statement, or finds its plan. It takes no lock, and reads rows only as a sample. `declared` has
     /// the types that the client gave its parameters, and may stop short.
     pub async fn prepare(
         &mut self,
@@ -121,9 +122,20 @@ impl Context<'_> {
         if let Some(prepared) = cached.filter(|prepared| !prepared.has_drifted(self.kv)) {
             return Ok(prepared);
         }
-        let prepared = Arc::new(
-            self.plan(statement, declared).map_err(|error| self.polish(error, &statement.text))?,
-        );
+        let plan = |context: &Self| {
+            context
+                .plan(statement, declared)
+                .map_err(|error| context.polish(error, &statement.text))
+        };
+        let mut prepared = plan(self)?;
+        if !prepared.bound.unsampled.is_empty() {
+            for &oid in &prepared.bound.unsampled {
+                let table = prepared.catalog.table(oid);
+                self.cache.learn(table.rows, Box::pin(Statistics::gather(self.kv, table)).await?);
+            }
+            prepared = plan(self)?;
+        }
+        let prepared = Arc::new(prepared);
         if !matches!(prepared.action, Action::Utility) {
             self.generation().keep(&prepared);
         }
@@ -227,7 +239,7 @@ impl Context<'_> {
 
     fn plan(&self, statement: &Arc<Statement>, declared: &[Option<Type>]) -> Result<Prepared> {
         let (catalog, search_path) = (self.catalog(), self.session.search_path());
-        let mut binder = Binder::new(catalog, search_path, declared).with_sizes(&*self.kv);
+        let mut binder = Binder::new(catalog, search_path, declared).knowing(&*self.kv, self.cache);
         let action = match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 Action::Query(Arc::new(binder.query(select, &[])?))

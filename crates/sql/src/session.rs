@@ -10,8 +10,8 @@ use rookery_kv::Wait;
 use rookery_value::{Notice, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::AdvisoryLock;
 use crate::catalog::Oid;
+use crate::{AdvisoryLock, Sequel};
 
 pub trait Session: rookery_function::Context + Send + Sync {
     /// Schema names, unquoted.
@@ -29,6 +29,9 @@ pub trait Session: rookery_function::Context + Send + Sync {
 
     /// To be kept for the next request.
     fn drawn(&mut self) -> &mut Drawn;
+
+    /// Has the statement go on, in another transaction, once this one has committed.
+    fn leave(&mut self, sequel: Sequel);
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 

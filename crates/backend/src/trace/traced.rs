@@ -7,8 +7,8 @@ use rookery_coordinator::TenantTransaction;
 use rookery_cutter::trace::Act;
 use rookery_kv::{
     Access, IndexId, IndexSize, KeyRange, Pair, Result, Savepoint, Scan, SchemaVersion, Sees,
-    SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId, TransactionStatus,
-    Wait,
+    SequenceId, SequenceRule, SequenceState, Spread, Stretch, Transaction, TransactionId,
+    TransactionStatus, Wait,
 };
 use rookery_sql::TransactionState;
 use rookery_transaction::Receipt;
@@ -97,7 +97,19 @@ impl DerefMut for Traced {
 #[async_trait]
 impl Spread for Traced {
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool {
-        self.inner.is_remote(index, range)
+        self.inner.spread_ref().is_some_and(|spread| spread.is_remote(index, range))
+    }
+
+    fn partitions_for(&self, index: IndexId, stretch: &Stretch) -> Vec<u64> {
+        self.inner.spread_ref().map_or(Vec::new(), |spread| spread.partitions_for(index, stretch))
+    }
+
+    async fn partitions_touched(&mut self) -> Result<Vec<u64>> {
+        self.inner_spread().partitions_touched().await
+    }
+
+    fn partition_count(&self) -> usize {
+        self.inner.spread_ref().map_or(1, Spread::partition_count)
     }
 
     async fn recount(&mut self) {

@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -38,7 +38,7 @@ use crate::wire::{Block, Wire};
 const TENANT_BYTES: u64 = 1 << 30;
 const TENANT_TPS: u32 = 5000;
 const EPISODES_PER_LAYOUT: usize = 40;
-const ATTEMPTS_MAX: usize = 100;
+const ATTEMPTS_MAX: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -112,6 +112,7 @@ impl Run<'_> {
                 let Err(error) = self.try_on(shape, seed, &script, &mut record) else { continue };
                 std::fs::create_dir_all(&self.options.records)?;
                 std::fs::write(self.options.records.join(format!("{seed}.sql")), record)?;
+                eprintln!("seed {seed} differs");
                 self.report.lock().wrong.push(format!("seed {seed}, {shape:?}: {error:#}"));
                 break;
             }
@@ -133,17 +134,20 @@ impl Run<'_> {
             (Mutex::new(&script[0].schema), AtomicBool::new(shape != Shape::Moving));
         let mut dice = StdRng::seed_from_u64(seed);
         let mut movers_dice = StdRng::from_rng(&mut dice);
+        let stillness = Mutex::new(());
         thread::scope(|scope| {
             scope.spawn(|| {
                 while !is_over.load(Relaxed) {
+                    let moving = stillness.lock();
                     // It is refused if the schema has changed meanwhile.
                     let schema = *schema.lock();
                     _ = self.lay_out(&name, schema, &mut movers_dice);
+                    MutexGuard::unlock_fair(moving);
                 }
             });
             let mut replay = || {
                 for (position, episode) in script.iter().enumerate() {
-                    if !self.play(episode, &mut wire, record)? {
+                    if !self.play(episode, &mut wire, &stillness, record)? {
                         break;
                     }
                     *schema.lock() = &episode.schema;
@@ -179,8 +183,16 @@ impl Run<'_> {
     }
 
     /// Fails on a difference. Says whether the script can go on.
-    fn play(&self, episode: &Episode, wire: &mut Wire, record: &mut String) -> Result<bool> {
-        'attempts: for _ in 0..ATTEMPTS_MAX {
+    fn play(
+        &self,
+        episode: &Episode,
+        wire: &mut Wire,
+        stillness: &Mutex<()>,
+        record: &mut String,
+    ) -> Result<bool> {
+        'attempts: for attempt in 0..ATTEMPTS_MAX {
+            // A transaction that takes longer than a move would meet one every time.
+            let _still = (attempt > 1).then(|| stillness.lock());
             for expected in &episode.statements {
                 writeln!(record, "{};", expected.sql)?;
                 let given =

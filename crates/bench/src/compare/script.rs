@@ -150,10 +150,12 @@ impl Writer<'_> {
     }
 }
 
-/// A script leaves out what PostgreSQL cannot do or finish, and queries that fail on some row: another plan
+/// A script leaves out what PostgreSQL cannot do (or not with checks pending) or finish, and queries that fail on some row: another plan
 /// need not meet that row.
 fn is_fair(sql: &str, answer: &Answer) -> bool {
     let is_query = !["insert ", "update ", "delete ", "alter "].iter().any(|it| sql.contains(it));
-    let is_unfair = |it: &str| ["0A000", "57014"].contains(&it) || is_query && it.starts_with("22");
+    let is_unfair = |it: &str| {
+        ["0A000", "55006", "57014", "XX000"].contains(&it) || is_query && it.starts_with("22")
+    };
     !answer.state().is_some_and(is_unfair)
 }

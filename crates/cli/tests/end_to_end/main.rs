@@ -1,5 +1,6 @@
 //! The real binary, driven from outside. These are one test program so that it is linked once.
 
+mod altering;
 mod catalog;
 mod clients;
 mod commands;

@@ -17,6 +17,14 @@ fn random_sql_has_postgresqls_answers_on_whole_split_and_moving_tenants() {
     assert!(report["statements"].as_u64().unwrap() > 1000 && report["layouts"] != 0, "{report}");
 }
 
+#[test]
+fn bad_input_harms_no_node() {
+    let (cluster, scripts) =
+        (Cluster::start(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/sql"));
+    let report = bench(&cluster, &format!("fuzz --scripts {scripts} --seeds 2"));
+    assert_eq!(report["inputs"].as_object().unwrap().len(), 5, "{report}");
+}
+
 fn bench(cluster: &Cluster, words: &str) -> Value {
     let program = Path::new(env!("CARGO_BIN_EXE_rookery")).with_file_name("rookery-bench");
     let mut command = Command::new(program);

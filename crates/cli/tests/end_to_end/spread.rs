@@ -136,6 +136,18 @@ fn work_that_is_sent_to_the_partitions_gives_the_same_answers() {
         let plan = sql(&split, &format!("explain (analyze, summary off) {query}"));
         plan.rsplit("actual rows=").next().unwrap().trim_end_matches(')').parse().unwrap()
     };
+    let partitions = |statement: &str| {
+        let plan = sql(&split, &format!("explain {statement}"));
+        let line = plan.lines().find(|line| line.starts_with("Partitions")).unwrap();
+        line.split(" (").next().unwrap().to_owned()
+    };
+    assert_eq!(partitions("select * from sale where id = 5"), "Partitions read: at most 1 of 2");
+    assert_eq!(partitions("select * from sale where id > 5"), "Partitions read: at most 2 of 2");
+    assert_eq!(partitions("analyze select sum(id) from sale"), "Partitions touched: 2 of 2");
+    for id in 1..5 {
+        let update = format!("analyze update sale set tax = 1 where id = {id}");
+        assert_eq!(partitions(&update), "Partitions touched: 1 of 2");
+    }
     assert_eq!(rows_fetched("select shop, sum(price) from sale group by shop"), 0);
     assert!(rows_fetched("select id from sale order by price limit 3") < 100);
 }

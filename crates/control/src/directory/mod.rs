@@ -92,8 +92,8 @@ pub async fn ask<T: DeserializeOwned>(
                 request.clone(),
                 patience,
             );
-            if let Ok((_, reply)) = call.await {
-                match format::decode(&reply)? {
+            if let Ok(Ok(answer)) = call.await.map(|(_, reply)| format::decode(&reply)) {
+                match answer {
                     Err(error @ Error::Unavailable(_)) => last_error = error,
                     answer => return answer,
                 }
@@ -149,7 +149,7 @@ impl LeaderService for Service {
         // Every node waits here for news, so a new leader is soon asked something.
         office.ensure_steward();
         match format::decode(&request) {
-            Err(error) => reply::<()>(Err(error.into())),
+            Err(error) => reply::<()>(Err(Error::Unavailable(error.to_string()))),
 
             Ok(Request::Changes { after }) => reply(office.changes(after).await),
             Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),

@@ -2,24 +2,33 @@
 
 use std::collections::BTreeMap;
 
-use rookery_function::Context;
+use rookery_function::{Context, Effort};
 use rookery_value::{Result, Settings, TimeZone, Timestamp};
 
 pub struct Session {
     pub settings: Settings,
     changed: BTreeMap<String, String>,
+    effort: Effort,
 }
 
 impl Default for Session {
     fn default() -> Session {
         let zone = TimeZone::named("America/New_York").unwrap();
-        Session { settings: Settings { zone, ..Settings::default() }, changed: BTreeMap::new() }
+        Session {
+            settings: Settings { zone, ..Settings::default() },
+            changed: BTreeMap::new(),
+            effort: Effort::default(),
+        }
     }
 }
 
 impl Context for Session {
     fn settings(&self) -> &Settings {
         &self.settings
+    }
+
+    fn effort(&mut self) -> &mut Effort {
+        &mut self.effort
     }
 
     fn statement_start(&self) -> Timestamp {

@@ -183,6 +183,21 @@ mod tests {
     }
 
     #[test]
+    fn any_damage_to_a_stream_gives_frames_or_an_error() {
+        let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+        outbox.push(MESSAGE, vec![1; 9].into());
+        outbox.push(Kind::Request(ServiceId::Backend, CallId(300)), vec![2; 200].into());
+        outbox.push(Kind::Ping, Bytes::new());
+        outbox.take_turn(&mut wire);
+        for (at, byte) in (0..wire.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+            let (mut inbox, mut input) = (Inbox::default(), BytesMut::from(&wire[..]));
+            input[at] = byte;
+            let frames = std::iter::from_fn(|| inbox.next(&mut input).ok()?);
+            assert!(frames.map(|(_, body)| 1 + body.len()).sum::<usize>() <= wire.len());
+        }
+    }
+
+    #[test]
     fn impossible_headers_are_refused() {
         for (lane, frame_bytes, piece_bytes) in [(3, 0, 0), (0, usize::MAX, 0), (0, 1, 2)] {
             let header = Header { lane, kind: Kind::Ping, frame_bytes, piece_bytes };

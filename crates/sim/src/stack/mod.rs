@@ -24,7 +24,7 @@ pub use cut::{Cut, Place};
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
         Workload::Kv | Workload::Split => Box::new(kv::KvStack::new(scenario)),
-        Workload::Sql => Box::new(sql::SqlStack::new(scenario.tenants)),
+        Workload::Sql | Workload::Garbled => Box::new(sql::SqlStack::new(scenario.tenants)),
     }
 }
 

@@ -23,6 +23,7 @@ const LATENCY: Range<Duration> = Duration::from_micros(50)..Duration::from_milli
 const LONG_DELAY: Range<Duration> = Duration::from_millis(2)..Duration::from_secs(8);
 /// How long one end of a connection takes to notice that the other has closed it.
 const NOTICE_DELAY: Range<Duration> = Duration::from_micros(50)..Duration::from_millis(1200);
+const ROUTING_BYTES: usize = 9;
 const SILENCE_MAX: Duration = Duration::from_millis(1200);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -42,6 +43,7 @@ pub struct Wires {
 
 #[derive(Default)]
 struct State {
+    garbling_odds: u32,
     weather: Weather,
     /// Nothing gets from the first machine to the second.
     cuts: BTreeSet<(usize, usize)>,
@@ -108,6 +110,31 @@ impl Wires {
 
     pub fn set_weather(&self, weather: Weather) {
         self.state.lock().weather = weather;
+    }
+
+    pub fn set_garbling(&self, odds: u32) {
+        self.state.lock().garbling_odds = odds;
+    }
+
+    /// Now and then makes `bytes` unreadable, as a peer with a bug or a newer format would. A peer
+    /// that lies in good form is beyond what consensus can survive, so none does.
+    fn garble(&self, bytes: Bytes, is_remote: bool) -> Bytes {
+        let dice = &self.world.dice;
+        if !(is_remote && dice.one_in(self.state.lock().garbling_odds)) {
+            return bytes;
+        }
+        tracing::info!("a message is garbled");
+        // The address of a routed request, or the verdict on it, is at its end.
+        let (payload, end) = bytes.split_at(bytes.len().saturating_sub(ROUTING_BYTES));
+        let mut noise = vec![0; 1 + dice.below(200)];
+        dice.fill(&mut noise);
+        noise[0] |= 0x80;
+        match dice.below(4) {
+            0 => Bytes::new(),
+            1 => [&noise[..], end].concat().into(),
+            2 => [&payload[..payload.len().min(1)], &[0xff; 20], end].concat().into(),
+            _ => [&noise[..], &[0xff]].concat().into(),
+        }
     }
 
     pub fn cut(&self, from: usize, to: usize) {
@@ -265,7 +292,7 @@ impl Network for Handle {
         if dice.one_in(weather.repeat) {
             port.post(to, service, message.clone(), dice.spread(LONG_DELAY));
         }
-        port.post(to, service, message, port.wires.latency());
+        port.post(to, service, port.wires.garble(message, to != self.me()), port.wires.latency());
     }
 
     async fn call(&self, to: NodeId, id: ServiceId, request: Bytes) -> Result<Bytes, CallError> {
@@ -278,7 +305,10 @@ impl Network for Handle {
                 return None;
             }
             let reply = match peer.service(id) {
-                Some(service) => Ok(service.answer(caller, request).await),
+                Some(service) => {
+                    let garble = |bytes| peer.wires.garble(bytes, origin != peer.machine);
+                    Ok(garble(service.answer(caller, garble(request)).await))
+                }
                 None => Err(CallError::NotSent),
             };
             peer.wires.carry(peer.machine, origin).await;
@@ -289,6 +319,10 @@ impl Network for Handle {
             () = near.broken() => Err(CallError::Lost),
             Ok(Some(reply)) = reply => reply,
         }
+    }
+
+    fn sever(&self, node: NodeId) {
+        self.0.end_toward(node).filter(|_| node != self.me()).inspect(|end| end.near.sever());
     }
 
     fn serve(&self, id: ServiceId, service: Arc<dyn Service>) {

@@ -38,6 +38,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 
 pub use scope::Clause;
 
+use crate::Cache;
 use crate::catalog::{Catalog, Oid};
 use crate::execute::Shape;
 use crate::expr::{Expr, Slot, SlotSet};
@@ -100,6 +101,8 @@ pub struct Bound {
     pub writes: bool,
     /// Whether it calls a function that needs the transaction.
     pub effects: bool,
+    /// The tables of which a sample might lead to a better plan.
+    pub unsampled: BTreeSet<Oid>,
 }
 
 /// The FROM of an UPDATE, or the USING of a DELETE.
@@ -135,9 +138,9 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Lets the planner see how large the tables are.
-    pub fn with_sizes(self, sizes: &'a dyn Transaction) -> Binder<'a> {
-        Binder { planner: Planner::new(Some(sizes)), ..self }
+    /// Lets the planner see how large the tables are, and what is known of their values.
+    pub fn knowing(self, kv: &'a dyn Transaction, cache: &'a Cache) -> Binder<'a> {
+        Binder { planner: Planner::new(Some((kv, cache))), ..self }
     }
 
     pub fn catalog(&self) -> &'a Catalog {
@@ -208,6 +211,7 @@ impl<'a> Binder<'a> {
             relative_literals: self.relative_literals,
             writes: self.writes,
             effects: self.effects,
+            unsampled: self.planner.unsampled.into_inner(),
         })
     }
 

@@ -142,7 +142,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn table_relation(&mut self, row: &TableRow) -> Result<Relation> {
-        let indexes = row.table.indexes.iter().enumerate().filter(|it| it.1.method.has_entries());
+        let indexes = row
+            .table
+            .indexes
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.is_valid && it.1.method.has_entries());
         let shapes = indexes.map(|(position, index)| self.index_shape(row, position, index));
         let indexes = shapes.collect::<Result<_>>()?;
         Ok(Relation::Table(Arc::new(TableSource { row: row.clone(), indexes })))

@@ -2,8 +2,8 @@
 //!
 //! Each schema, table, sequence, view and enum is one [`Entry`], kept as one row of
 //! [`IndexId::CATALOG`] under its oid, so a statement locks exactly what it uses. One more row,
-//! the *head*, holds the next free id. Every change of the schema write-locks the head, which
-//! puts them in one order and lets a transaction work on a private copy that cannot go stale.
+//! the *head*, is written by every change of the schema as it commits, so whoever reads the whole
+//! catalog need only lock that.
 //!
 //! A [`Catalog`] is all of that decoded. It is plain data: locking is in `crate::context`.
 
@@ -12,7 +12,7 @@ mod relation;
 pub mod row;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -44,6 +44,18 @@ impl Oid {
     }
 }
 
+/// Ids are reserved this many at a time.
+pub(crate) const BLOCK_IDS: u32 = 16;
+/// Never reaches a client unless a statement cannot be started over.
+pub(crate) const OUT_OF_IDS: &str = "the statement creates too many objects at once";
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    changes: u64,
+    /// The schema `public` has no row until it is changed, so that no two transactions add one.
+    has_public: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct Catalog {
     entries: BTreeMap<Oid, Entry>,
@@ -54,8 +66,12 @@ pub struct Catalog {
     types: BTreeMap<(Oid, String), Oid>,
     /// The table that holds each index and each constraint.
     holders: BTreeMap<Oid, Oid>,
-    /// Oids and index ids are drawn from this one counter.
+    /// For new oids and index ids alike: the next, unless its block is used up,
     next_id: u32,
+    /// and the starts of further blocks.
+    id_blocks: VecDeque<u32>,
+    /// How many transactions have changed the schema.
+    changes: u64,
     /// The size of its rows.
     pub(crate) stored_bytes: usize,
 }
@@ -65,26 +81,31 @@ impl Catalog {
     pub fn decode(rows: &[Pair]) -> Result<Catalog> {
         let damaged = |error| Error::new(SqlState::DATA_CORRUPTED, format!("the catalog: {error}"));
         let mut catalog = Catalog::empty();
-        if rows.is_empty() {
-            let comment = Some("standard public schema".into());
-            let public = Schema { oid: Oid::PUBLIC, name: "public".into(), comment };
-            catalog.put(Entry::Schema(Arc::new(public)));
-        }
+        let mut has_public = true;
         for (key, row) in rows {
             catalog.stored_bytes += row.len();
             if *key == Oid::HEAD.key() {
-                catalog.next_id = format::decode(cells::first(row)).map_err(damaged)?;
+                let head: Head = format::decode(cells::first(row)).map_err(damaged)?;
+                (catalog.changes, has_public) = (head.changes, head.has_public);
             } else {
                 catalog.put(format::decode(cells::first(row)).map_err(damaged)?);
             }
         }
+        if has_public && catalog.entry(Oid::PUBLIC).is_none() {
+            let comment = Some("standard public schema".into());
+            let public = Schema { oid: Oid::PUBLIC, name: "public".into(), comment };
+            catalog.put(Entry::Schema(Arc::new(public)));
+        }
         Ok(catalog)
     }
 
-    /// The row to keep under `oid`, if any.
+    /// The row to keep under `oid`, if any. The head's counts one more change.
     pub fn encode(&self, oid: Oid) -> Option<Vec<u8>> {
         let bytes = match oid {
-            Oid::HEAD => format::encode(&self.next_id),
+            Oid::HEAD => format::encode(&Head {
+                changes: self.changes + 1,
+                has_public: self.entry(Oid::PUBLIC).is_some(),
+            }),
             _ => format::encode(self.entries.get(&oid)?),
         };
         Some(cells::single(&bytes))
@@ -98,7 +119,9 @@ impl Catalog {
             names,
             types,
             holders,
-            next_id: Oid::FIRST_USER.0,
+            next_id: 0,
+            id_blocks: VecDeque::new(),
+            changes: 0,
             stored_bytes: 0,
         }
     }
@@ -266,12 +289,32 @@ impl Catalog {
         seen
     }
 
+    /// This with `edits` as they are in `edited`, and with the ids that `edited` has left.
+    pub(crate) fn overlaid(&self, edited: &Catalog, edits: &BTreeSet<Oid>) -> Catalog {
+        let (next_id, id_blocks) = (edited.next_id, edited.id_blocks.clone());
+        let stored_bytes = self.stored_bytes.max(edited.stored_bytes);
+        let mut catalog = Catalog { next_id, id_blocks, stored_bytes, ..self.clone() };
+        // Two of them may have swapped names.
+        edits.iter().for_each(|&oid| catalog.remove(oid));
+        edits.iter().filter_map(|&oid| edited.entry(oid)).for_each(|it| catalog.put(it.clone()));
+        catalog
+    }
+
+    pub(crate) fn ids_left(&self) -> u32 {
+        self.next_id.wrapping_neg() % BLOCK_IDS + self.id_blocks.len() as u32 * BLOCK_IDS
+    }
+
+    pub(crate) fn add_ids(&mut self, block: u32) {
+        self.id_blocks.push_back(block);
+    }
+
     pub(crate) fn new_oid(&mut self) -> Result<Oid> {
-        let id = self.next_id;
-        self.next_id = id.checked_add(1).ok_or_else(|| {
-            Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "this database has run out of object ids")
-        })?;
-        Ok(Oid(id))
+        if self.next_id.is_multiple_of(BLOCK_IDS) {
+            let out = || Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, OUT_OF_IDS);
+            self.next_id = self.id_blocks.pop_front().ok_or_else(out)?;
+        }
+        self.next_id += 1;
+        Ok(Oid(self.next_id - 1))
     }
 
     /// An even one, with the next left free for the type's arrays.

@@ -118,6 +118,41 @@ impl ViewSource {
 }
 
 impl Entry {
+    /// The entries that must go on existing, as they are, for this one to be valid.
+    pub fn supports(&self) -> Vec<Oid> {
+        let of_view = |view: &View| {
+            let types = view.columns.iter().filter_map(|column| column.ty.enumeration()).map(Oid);
+            view.sources.iter().map(|source| source.oid).chain(types).chain([view.schema]).collect()
+        };
+        match self {
+            Entry::Schema(_) => Vec::new(),
+            Entry::Enumeration(it) => vec![it.schema],
+            Entry::Sequence(it) => {
+                it.owner.iter().map(|owner| owner.0).chain([it.schema]).collect()
+            }
+            Entry::View(view) => of_view(view),
+            Entry::Table(table) => {
+                let own = table.materialized.as_ref();
+                let mut all = own.map_or(vec![table.schema], |own| of_view(&own.view));
+                for column in &table.columns {
+                    all.extend(
+                        column.sequences().iter().copied().chain(column.ty.enumeration().map(Oid)),
+                    );
+                }
+                all
+            }
+        }
+    }
+
+    /// The names that it takes, each with the schema that it is in.
+    pub fn names(&self) -> Vec<(Oid, &str)> {
+        match self {
+            Entry::Schema(schema) => vec![(Oid::HEAD, &schema.name)],
+            Entry::Enumeration(it) => vec![(it.schema, &it.name)],
+            _ => self.relations().map(|it| (it.schema(), it.name())).collect(),
+        }
+    }
+
     pub fn oid(&self) -> Oid {
         match self {
             Entry::Schema(schema) => schema.oid,

@@ -94,6 +94,8 @@ pub struct Index {
     pub predicate: Option<Formula>,
     pub unique: bool,
     pub nulls_distinct: bool,
+    /// False until every row has its entry. Writers keep it up meanwhile, and nobody reads it.
+    pub is_valid: bool,
     /// The constraint of the same name that it enforces.
     pub constraint: Option<KeyConstraint>,
     pub comment: Option<String>,
@@ -256,6 +258,11 @@ impl Table {
         self.indexes.iter().find(|index| index.entries == self.rows)
     }
 
+    /// The indexes that hold every row that they should.
+    pub fn valid_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.indexes.iter().filter(|index| index.is_valid)
+    }
+
     /// The indexes whose entries point to rows.
     pub fn secondary(&self) -> impl Iterator<Item = &Index> {
         self.indexes.iter().filter(|index| index.entries != self.rows && index.method.has_entries())
@@ -367,6 +374,7 @@ impl Index {
             predicate: None,
             unique: false,
             nulls_distinct: true,
+            is_valid: true,
             constraint: None,
             comment: None,
             method: Method::Btree,

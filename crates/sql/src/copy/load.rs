@@ -13,8 +13,11 @@ use crate::catalog::Column;
 use crate::execute::Frame;
 use crate::expr::Expr;
 use crate::plan::TableRow;
-use crate::write::{Batch, Buffers, ROWS_BETWEEN_YIELDS, TableWriter, default_of};
+use crate::write::{Batch, Buffers, TableWriter, default_of};
 use crate::{Context, Tag, tree};
+
+/// What reading a line counts for, towards giving other tasks a turn.
+const LINE_STEPS: usize = 512;
 
 const SHOWN_BYTES_MAX: usize = 100;
 
@@ -114,9 +117,7 @@ impl CopyIn {
             }
             loaded.map_err(|error| self.load.in_line(error, line))?;
             self.lines = line;
-            if line.is_multiple_of(ROWS_BETWEEN_YIELDS) {
-                context.kv.yield_now().await;
-            }
+            context.take_turns(LINE_STEPS).await;
         }
     }
 

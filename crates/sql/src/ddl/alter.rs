@@ -33,7 +33,7 @@ impl Editor<'_, '_> {
                 }
                 other => return Err(other.is_not("a table")),
             }
-            self.save().await?;
+            self.save_and_go_on(oid).await?;
         }
         Ok(())
     }
@@ -154,7 +154,7 @@ impl Editor<'_, '_> {
             }
         }
         for constraint in &rest.constraints {
-            self.save().await?;
+            self.save_and_go_on(oid).await?;
             self.add_constraint(oid, constraint)?;
         }
         Ok(())

@@ -100,6 +100,10 @@ impl Editor<'_, '_> {
             let message = format!("index \"{name}\" is already associated with a constraint");
             return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
+        if !index.is_valid {
+            let message = format!("index \"{name}\" is not valid");
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
         if !index.unique || index.predicate.is_some() || index.plain_columns().is_none() {
             let message = format!("\"{name}\" is not a unique index of whole columns and all rows");
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
@@ -222,7 +226,7 @@ fn referenced_key(parent: &Table, columns: Vec<ColumnId>) -> Result<(Oid, Vec<Co
         Some(own) => own.len() == columns.len() && columns.iter().all(|id| own.contains(id)),
         None => false,
     };
-    let unique = parent.indexes.iter().filter(|index| index.unique && index.predicate.is_none());
+    let unique = parent.valid_indexes().filter(|index| index.unique && index.predicate.is_none());
     match unique.filter(fits).min_by_key(|index| index.timing() != Timing::NotDeferrable) {
         Some(index) if index.timing() != Timing::NotDeferrable => {
             let kind = if columns.is_empty() { "primary key" } else { "unique constraint" };

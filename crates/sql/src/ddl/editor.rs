@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rookery_kv::{Access, IndexId, Sees, Wait};
+use rookery_kv::{Access, IndexId, Sees, SequenceId, SequenceRule, Wait};
 use rookery_syntax::ast;
 use rookery_value::{Error, Notice, Result, SqlState};
 
 use super::job::Job;
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::{Catalog, Entry, Oid, Relation, Table};
+use crate::catalog::{BLOCK_IDS, Catalog, Entry, OUT_OF_IDS, Oid, Relation, Table};
 use crate::error::KvResult;
 use crate::system::{Class, Names};
 
@@ -18,27 +18,120 @@ use crate::system::{Class, Names};
 const ENTRIES_MAX: usize = 20_000;
 const CATALOG_BYTES_MAX: usize = 16 << 20;
 
+/// No sequence of a client's has so high a number.
+const ID_COUNTER: SequenceId = SequenceId(u64::MAX);
+const ID_RULE: SequenceRule = SequenceRule {
+    start: Oid::FIRST_USER.0 as i64,
+    increment: BLOCK_IDS as i64,
+    min: 0,
+    max: (u32::MAX - BLOCK_IDS) as i64,
+    cycle: false,
+};
+const OVERTAKEN: &str = "could not serialize access due to a concurrent change of the schema";
+
 pub struct Editor<'a, 'c> {
     pub context: &'a mut Context<'c>,
+    /// The catalog that the unsaved changes were made to.
+    base: Arc<Catalog>,
     pub catalog: Catalog,
+    /// The entries that it reads, besides those that the changed ones rest on.
+    pub sources: Vec<Oid>,
     /// To be done, in order, once the changes are saved.
     pub jobs: Vec<Job>,
     pub command: &'static str,
+    /// Whether it changes only names or comments, which no pending check minds.
+    pub is_cosmetic: bool,
+    has_written: bool,
 }
 
 impl<'a, 'c> Editor<'a, 'c> {
     pub async fn open(context: &'a mut Context<'c>, command: &'static str) -> Result<Self> {
         context.refuse_if_read_only(command)?;
         context.kv.intend_to_write().await.sql()?;
-        lock(context, Oid::HEAD).await?;
         context.refresh().await?;
-        let catalog = Catalog::clone(context.catalog());
-        Ok(Editor { context, catalog, jobs: Vec::new(), command })
+        let base = context.catalog().clone();
+        let (catalog, (sources, jobs, is_cosmetic, has_written)) =
+            (Catalog::clone(&base), Default::default());
+        let mut editor =
+            Editor { context, base, catalog, sources, jobs, command, is_cosmetic, has_written };
+        editor.reserve_ids(BLOCK_IDS / 2).await.map(|()| editor)
+    }
+
+    /// Passes `error` on, unless the statement can do better from the start, and then prepares that.
+    /// It keeps its locks, so the same change cannot overtake it twice.
+    pub async fn start_over(&mut self, error: Error, attempt: u32) -> Result<()> {
+        if self.has_written || ![OVERTAKEN, OUT_OF_IDS].contains(&&*error.message) {
+            return Err(error);
+        }
+        self.context.refresh().await?;
+        self.rebase();
+        (self.sources, self.jobs) = Default::default();
+        let doublings = if error.message == OUT_OF_IDS { attempt.min(16) + 1 } else { 0 };
+        self.reserve_ids(BLOCK_IDS << doublings).await
+    }
+
+    fn rebase(&mut self) {
+        self.base = self.context.catalog().clone();
+        self.catalog = self.base.overlaid(&self.catalog, &BTreeSet::new());
+    }
+
+    /// They are drawn outside the transaction, so that no other has to wait for them.
+    pub async fn reserve_ids(&mut self, count: u32) -> Result<()> {
+        while self.catalog.ids_left() < count {
+            let block = self.context.kv.sequence_next(ID_COUNTER, &ID_RULE).await.sql()?;
+            let message = "this database has run out of object ids";
+            let block =
+                block.ok_or_else(|| Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))?;
+            self.catalog.add_ids(block as u32);
+        }
+        Ok(())
+    }
+
+    /// C2. Takes the locks, and then sees that nothing that they cover changed before it had them.
+    async fn secure(&mut self, changed: &BTreeSet<Oid>) -> Result<()> {
+        let (base, edited) = (&*self.base, &self.catalog);
+        let neighbours = changed.iter().flat_map(|&oid| neighbours(base, edited, oid));
+        let mut held: BTreeSet<Oid> = neighbours.chain(changed.iter().copied()).collect();
+        let entries = || changed.iter().filter_map(|&oid| edited.entry(oid));
+        let had = |entry: &Entry| base.entry(entry.oid()).map(Entry::names).unwrap_or_default();
+        let old_names: BTreeSet<_> = entries().flat_map(had).collect();
+        let names: BTreeSet<_> = entries().flat_map(Entry::names).collect();
+        for (schema, name) in names.difference(&old_names) {
+            lock(self.context, &[&schema.key(), name.as_bytes()].concat()).await?;
+        }
+        for oid in &held {
+            lock(self.context, &oid.key()).await?;
+        }
+        let supports: Vec<_> =
+            entries().flat_map(Entry::supports).chain(self.sources.drain(..)).collect();
+        self.context.rely_on(&supports).await?;
+        held.extend(supports);
+
+        let now = self.context.catalog();
+        let interferes = |entry: &Entry| {
+            let keys = table_in(now, entry.oid()).into_iter().flat_map(|it| &it.foreign_keys);
+            keys.map(|key| key.parent).chain(entry.supports()).any(|oid| changed.contains(&oid))
+                || entry.names().iter().any(|name| names.contains(name))
+        };
+        let mut newer = now.entries().filter(|entry| base.entry(entry.oid()) != Some(entry));
+        if !Arc::ptr_eq(now, &self.base)
+            && (held.iter().any(|&oid| base.entry(oid) != now.entry(oid)) || newer.any(interferes))
+        {
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, OVERTAKEN));
+        }
+        self.catalog = now.overlaid(edited, changed);
+        Ok(())
+    }
+
+    /// Saves, and gets ready for more of the same statement.
+    pub async fn save_and_go_on(&mut self, table: Oid) -> Result<()> {
+        self.save().await?;
+        self.reserve_ids(BLOCK_IDS / 2 + self.catalog.table(table).indexes.len() as u32).await
     }
 
     /// Locks and writes what has changed since the last time, and then does the jobs.
     pub async fn save(&mut self) -> Result<()> {
-        let before = self.context.catalog().clone();
+        let before = self.base.clone();
         let everything = before.entries().chain(self.catalog.entries()).map(Entry::oid);
         let changed: BTreeSet<Oid> =
             everything.filter(|&oid| before.entry(oid) != self.catalog.entry(oid)).collect();
@@ -46,17 +139,13 @@ impl<'a, 'c> Editor<'a, 'c> {
             return Ok(());
         }
         self.admit(&before, &changed)?;
-        let neighbours = changed.iter().flat_map(|&oid| neighbours(&before, &self.catalog, oid));
-        for oid in neighbours.chain(changed.iter().copied()).collect::<BTreeSet<_>>() {
-            lock(self.context, oid).await?;
+        self.sources.extend(self.jobs.iter().map(|job| job.table));
+        self.secure(&changed).await?;
+        self.has_written = true;
+        for &oid in &changed {
+            write(self.context, &mut self.catalog, oid).await?;
         }
-        // Those who read the whole catalog rely on the head, so every change must show in it.
-        self.catalog.new_oid()?;
-        // The first rows to be written must include the schema that an empty catalog implies.
-        for oid in changed.iter().copied().chain([Oid::HEAD, Oid::PUBLIC]) {
-            self.write(oid).await?;
-        }
-        self.context.adopt(self.catalog.clone());
+        self.context.adopt(self.catalog.clone(), &changed);
         for &oid in &changed {
             if let Some(Entry::Table(_)) = self.catalog.entry(oid) {
                 // Its formulas may have stopped making sense.
@@ -70,6 +159,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         for job in std::mem::take(&mut self.jobs) {
             job.run(self.context).await?;
         }
+        self.rebase();
         Ok(())
     }
 
@@ -79,34 +169,13 @@ impl<'a, 'c> Editor<'a, 'c> {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         let waiting = changed.iter().find(|&&oid| self.context.state.duties.wait_on(oid));
-        if let Some(&oid) = waiting.filter(|_| self.command != "COMMENT") {
+        if let Some(&oid) = waiting.filter(|_| !self.is_cosmetic) {
             let (command, name) = (self.command, &before.table(oid).name);
             let message =
                 format!("cannot {command} \"{name}\" because it has pending trigger events");
             return Err(Error::new(SqlState::OBJECT_IN_USE, message));
         }
         Ok(())
-    }
-
-    async fn write(&mut self, oid: Oid) -> Result<()> {
-        let (kv, key) = (&mut *self.context.kv, oid.key());
-        let old = kv.get(IndexId::CATALOG, &key, Access::EXISTS, Sees::Everything).await.sql()?;
-        let new = self.catalog.encode(oid);
-        let [old_bytes, new_bytes] = [&old, &new].map(|row| row.as_ref().map_or(0, Vec::len));
-        self.catalog.stored_bytes = self.catalog.stored_bytes + new_bytes - old_bytes;
-        if new_bytes > old_bytes && self.catalog.stored_bytes > CATALOG_BYTES_MAX {
-            let message =
-                format!("a database's schema can take at most {} MiB", CATALOG_BYTES_MAX >> 20);
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
-        match (old, new) {
-            (None, Some(new)) => kv.insert(IndexId::CATALOG, &key, new).await.sql(),
-            (Some(old), Some(new)) if old != new => {
-                kv.update(IndexId::CATALOG, &key, &old, new).await.sql()
-            }
-            (Some(old), None) => kv.delete(IndexId::CATALOG, &key, &old).await.sql(),
-            _ => Ok(()),
-        }
     }
 
     pub fn binder(&self) -> Binder<'_> {
@@ -204,13 +273,38 @@ pub fn refuse_other_database(context: &Context<'_>, name: &ast::RangeVar) -> Res
     Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message))
 }
 
-pub async fn lock(context: &mut Context<'_>, oid: Oid) -> Result<()> {
-    context
-        .kv
-        .lock(IndexId::CATALOG, &oid.key(), Access::EXCLUSIVE, Wait::Yes)
-        .await
-        .sql()
-        .map(drop)
+/// Shows those who read the whole catalog that it has changed. Call it last before the commit.
+pub async fn write_head(context: &mut Context<'_>) -> Result<()> {
+    lock(context, &Oid::HEAD.key()).await?;
+    context.refresh().await?;
+    let mut catalog = Catalog::clone(context.catalog());
+    write(context, &mut catalog, Oid::HEAD).await
+}
+
+async fn write(context: &mut Context<'_>, catalog: &mut Catalog, oid: Oid) -> Result<()> {
+    let (kv, key) = (&mut *context.kv, oid.key());
+    let old = kv.get(IndexId::CATALOG, &key, Access::EXISTS, Sees::Everything).await.sql()?;
+    let new = catalog.encode(oid);
+    let [old_bytes, new_bytes] = [&old, &new].map(|row| row.as_ref().map_or(0, Vec::len));
+    catalog.stored_bytes = catalog.stored_bytes + new_bytes - old_bytes;
+    if new_bytes > old_bytes && catalog.stored_bytes > CATALOG_BYTES_MAX {
+        let message =
+            format!("a database's schema can take at most {} MiB", CATALOG_BYTES_MAX >> 20);
+        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    match (old, new) {
+        (None, Some(new)) => kv.insert(IndexId::CATALOG, &key, new).await.sql(),
+        (Some(old), Some(new)) if old != new => {
+            kv.update(IndexId::CATALOG, &key, &old, new).await.sql()
+        }
+        (Some(old), None) => kv.delete(IndexId::CATALOG, &key, &old).await.sql(),
+        _ => Ok(()),
+    }
+}
+
+/// An entry's key, or a name's, which is longer and has no row.
+pub async fn lock(context: &mut Context<'_>, key: &[u8]) -> Result<()> {
+    context.kv.lock(IndexId::CATALOG, key, Access::EXCLUSIVE, Wait::Yes).await.sql().map(drop)
 }
 
 fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {

@@ -104,6 +104,7 @@ impl Editor<'_, '_> {
             });
         }
         for (table, position, ty) in holders {
+            self.reserve_ids(1 + self.table(table).indexes.len() as u32).await?;
             self.relabel_column(table, position, ty)?;
             self.save().await?;
         }

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use rookery_kv::ColumnId;
+use rookery_kv::{ColumnId, KeyRange};
 use rookery_syntax::ast::{self, NodeEnum, SortByDir, SortByNulls};
 use rookery_value::{Error, Result, SqlState, Type};
 
+use super::Sequel;
 use super::column::admit_collation;
 use super::constraint::admit_one_more;
 use super::editor::Editor;
 use super::formula::require_immutable;
 use super::job::{Fill, Job, Task};
-use super::maintenance::refuse_in_block;
 use super::naming::admit_constraint_name;
 use super::table::admit_storage_options;
 use crate::bind::Clause;
@@ -23,9 +23,6 @@ const PARTS_MAX: usize = 32;
 
 impl Editor<'_, '_> {
     pub fn create_index(&mut self, create: &ast::IndexStmt) -> Result<()> {
-        if create.concurrent {
-            refuse_in_block(self.context, "CREATE INDEX CONCURRENTLY")?;
-        }
         let name = &create.access_method;
         let Some((method, ..)) = Method::ALL.into_iter().find(|method| method.2 == name) else {
             return Err(Error::unsupported(format!("index method \"{name}\"")));
@@ -43,6 +40,7 @@ impl Editor<'_, '_> {
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
         index.method = method;
+        index.is_valid = !create.concurrent || !method.has_entries();
         for element in each!(IndexElem in create.index_including_params) {
             if element.expr.is_some() {
                 return Err(Error::unsupported("an expression in INCLUDE"));
@@ -117,6 +115,11 @@ impl Editor<'_, '_> {
             admit_constraint_name(&table, &index.name)?;
             constraint.oid = self.catalog.new_oid()?;
         }
+        if !index.is_valid {
+            self.context.session.leave(Sequel::Fill { index: index.oid, rest: KeyRange::ALL });
+            self.change_table(oid, |table| table.indexes.push(index));
+            return Ok(());
+        }
         let required = if index.is_primary() { index.inputs().collect() } else { Vec::new() };
         let (clusters, task) = (clusters(&index), Task::Build(index.oid));
         self.change_table(oid, |table| table.indexes.push(index));
@@ -184,7 +187,10 @@ impl Editor<'_, '_> {
         };
         for old in table.secondary().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
             let entries = self.catalog.new_index_id()?;
-            self.change_table(table.oid, |table| table.index_mut(old.oid).entries = entries);
+            self.change_table(table.oid, |table| {
+                let index = table.index_mut(old.oid);
+                (index.entries, index.is_valid) = (entries, true);
+            });
             self.jobs.push(Job { table: table.oid, task: Task::Build(old.oid) });
         }
         Ok(())

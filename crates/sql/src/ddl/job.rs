@@ -17,7 +17,9 @@ use crate::error::KvResult;
 use crate::execute::{Frame, Shape};
 use crate::expr::Expr;
 use crate::plan::TableRow;
-use crate::write::{IndexWriter, KnownParents, TableWriter, Uniqueness, describe_key, on_table};
+use crate::write::{
+    IndexWriter, KnownParents, TableWriter, Uniqueness, WRITE_STEPS, describe_key, on_table,
+};
 
 pub struct Job {
     pub table: Oid,
@@ -116,12 +118,13 @@ impl<'a> Rows<'a> {
         context: &mut Context<'_>,
         mut read_for: impl FnMut(&mut Context<'_>, &[Value]) -> Option<Read>,
     ) -> Result<Option<Pair>> {
+        context.take_turns(WRITE_STEPS).await;
         if self.batch.len() == 0 {
-            context.kv.yield_now().await;
             self.batch = context.kv.scan(&mut self.scan).await.sql()?.into_iter();
             if context.kv.spread().is_some() {
                 let mut reads = Vec::new();
                 for (_, stored) in self.batch.as_slice() {
+                    context.take_turns(0).await;
                     row::decode(self.table, stored, self.wanted, &mut self.values)?;
                     reads.extend(read_for(context, &self.values));
                 }
@@ -268,7 +271,7 @@ fn refuse_null(
     Err(on_table(error, context, table))
 }
 
-fn duplicated(
+pub fn duplicated(
     context: &mut Context<'_>,
     table: &Table,
     index: &IndexWriter,

@@ -9,6 +9,7 @@
 //! than enums.
 
 mod alter;
+mod backfill;
 mod column;
 mod comment;
 mod constraint;
@@ -33,9 +34,12 @@ use rookery_value::{Error, Result, Type, Value};
 
 use crate::bind::Binder;
 use crate::{Context, Tag, tree};
+pub use backfill::Sequel;
 use editor::Editor;
+pub use editor::write_head;
 
 /// The parameters of CREATE TABLE AS.
+#[derive(Clone)]
 pub struct Arguments<'a> {
     pub types: &'a [Type],
     pub values: Vec<Value>,
@@ -76,13 +80,30 @@ pub async fn run(
         NodeEnum::ConstraintsSetStmt(set) => maintenance::set_constraints(context, set).await?,
         // Every commit is durable already.
         NodeEnum::CheckPointStmt(_) => {}
-        _ => {
-            let mut editor = Editor::open(context, command).await?;
-            rows = edit(&mut editor, tree, arguments).await?;
-            editor.save().await?;
-        }
+        NodeEnum::IndexStmt(create) if create.concurrent => backfill::begin(context, statement)?,
+        _ => rows = change_schema(Editor::open(context, command).await?, tree, arguments).await?,
     }
     Ok(rows.map_or(Tag { command, rows }, |rows| Tag::counted("SELECT", rows)))
+}
+
+async fn change_schema(
+    mut editor: Editor<'_, '_>,
+    statement: &NodeEnum,
+    arguments: Arguments<'_>,
+) -> Result<Option<u64>> {
+    editor.is_cosmetic = matches!(statement, NodeEnum::RenameStmt(_) | NodeEnum::CommentStmt(_));
+    let mut attempt = 0;
+    loop {
+        let saved = async {
+            let rows = edit(&mut editor, statement, arguments.clone()).await?;
+            editor.save().await.map(|()| rows)
+        };
+        match saved.await {
+            Ok(rows) => return Ok(rows),
+            Err(error) => editor.start_over(error, attempt).await?,
+        }
+        attempt += 1;
+    }
 }
 
 /// Gives a count if the statement wrote a query's rows.

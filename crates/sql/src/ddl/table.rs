@@ -18,7 +18,7 @@ use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::plan::Query;
 use crate::tree::{self, each};
-use crate::write::{Buffers, ROWS_BETWEEN_YIELDS};
+use crate::write::Buffers;
 
 // The bits of `TableLikeClause::options`, from PostgreSQL's parsenodes.h.
 const LIKE_COMMENTS: u32 = 1 << 0;
@@ -162,7 +162,7 @@ impl Editor<'_, '_> {
         let (query, bound) = {
             let declared: Vec<Option<Type>> = arguments.types.iter().copied().map(Some).collect();
             let binder = Binder::new(&self.catalog, self.context.search_path(), &declared);
-            let mut binder = binder.with_sizes(&*self.context.kv);
+            let mut binder = binder.knowing(&*self.context.kv, self.context.cache);
             (binder.query(select, &[])?, binder.finish()?)
         };
         let name = tree::given(into.rel.as_ref())?;
@@ -194,9 +194,9 @@ impl Editor<'_, '_> {
         parameters: Vec<Value>,
     ) -> Result<u64> {
         self.catalog.require_populated(&bound.relations)?;
+        self.sources.extend(&bound.relations);
         self.save().await?;
         let context = &mut *self.context;
-        context.rely_on(&bound.relations).await?;
         let writer = context.generation().writer(oid)?;
         let (mut cursor, mut frame) = (query.plan.open(), Frame::new(&bound.shape, parameters));
         bound.shape.begin(context, &mut frame).await?;
@@ -206,9 +206,6 @@ impl Editor<'_, '_> {
             query.row(context, &mut frame, &mut row).await?;
             writer.insert(context, &row, &mut buffers).await?;
             count += 1;
-            if count.is_multiple_of(ROWS_BETWEEN_YIELDS) {
-                context.kv.yield_now().await;
-            }
         }
         context.settle().await?;
         Ok(count)

@@ -119,7 +119,7 @@ impl Editor<'_, '_> {
         });
         let Some(view) = view else { return Ok(None) };
         let (query, bound) = {
-            let mut binder = self.binder().with_sizes(&*self.context.kv);
+            let mut binder = self.binder().knowing(&*self.context.kv, self.context.cache);
             (binder.view_query(&view)?, binder.finish()?)
         };
         self.fill(oid, &query, &bound, Vec::new()).await.map(Some)

@@ -1,12 +1,16 @@
 //! A plan as lines of text, for EXPLAIN.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
+use std::sync::Arc;
 
-use rookery_kv::Direction;
+use rookery_kv::{Access, Direction, KeyRange, Stretch};
+use rookery_value::Result;
 
-use super::Frame;
+use super::{Frame, range};
+use crate::Context;
 use crate::expr::{Expr, Op};
-use crate::plan::{Choice, Output, Plan, Query, Scan, Span, Step};
+use crate::plan::{Output, Plan, Query, Scan, Span, Step};
 
 /// If `frame` has counted a run, each step also shows the rows that it gave in all.
 pub fn describe(
@@ -15,16 +19,48 @@ pub fn describe(
     outputs: &[Output],
     costs: bool,
     frame: &Frame,
-) -> Vec<String> {
-    let mut printer =
-        Printer { lines: title.into_iter().map(str::to_owned).collect(), costs, frame };
+) -> Description {
+    let lines = title.into_iter().map(str::to_owned).collect();
+    let mut printer = Printer { lines, scans: Vec::new(), costs, frame };
     plan.into_iter().for_each(|plan| printer.plan(plan, usize::from(title.is_some())));
     outputs.iter().for_each(|output| printer.subqueries(&output.expr, 1));
-    printer.lines
+    Description { lines: printer.lines, scans: printer.scans }
+}
+
+pub struct Description {
+    pub lines: Vec<String>,
+    scans: Vec<Arc<Scan>>,
+}
+
+impl Description {
+    /// The partitions that its scans might read, judged by the keys that are known beforehand.
+    pub async fn partitions(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Vec<u64>> {
+        let mut partitions = BTreeSet::new();
+        for scan in &self.scans {
+            let is_known = |key: &Expr| key.is_pure() && key.slots().is_empty();
+            let stretches = match scan.path.spans.iter().flat_map(Span::exprs).all(is_known) {
+                true => range::stretches(scan, context, frame).await?,
+                false => [Stretch::Range(KeyRange::ALL)].into(),
+            };
+            let Some(spread) = context.kv.spread() else { break };
+            partitions
+                .extend(stretches.iter().flat_map(|it| spread.partitions_for(scan.index(), it)));
+            if scan.reads_entries() && scan.access != Access::EXISTS {
+                let (rows, any) = (scan.row.table.rows, Stretch::Range(KeyRange::ALL));
+                partitions.extend(spread.partitions_for(rows, &any));
+            }
+        }
+        Ok(partitions.into_iter().collect())
+    }
 }
 
 struct Printer<'a> {
     lines: Vec<String>,
+    scans: Vec<Arc<Scan>>,
     costs: bool,
     frame: &'a Frame,
 }
@@ -39,6 +75,9 @@ impl Printer<'_> {
 
     fn plan(&mut self, plan: &Plan, depth: usize) {
         let (mut title, inputs, exprs) = parts(&plan.step);
+        if let Step::Scan(scan) = &plan.step {
+            self.scans.push(scan.clone());
+        }
         if self.costs {
             let _ = write!(title, "  (rows={:.0})", plan.rows);
         }
@@ -72,11 +111,7 @@ fn parts(step: &Step) -> (String, Vec<&Plan>, Vec<&Expr>) {
     }
     let (title, inputs) = match step {
         Step::Scan(scan) => {
-            let keys = scan.path.spans.iter().flat_map(|span| &span.equal);
-            let keys = keys.filter_map(|choice| match choice {
-                Choice::One(expr) | Choice::Any(expr) => Some(expr),
-                Choice::Null => None,
-            });
+            let keys = scan.path.spans.iter().flat_map(Span::exprs);
             return (scan_title(scan), Vec::new(), keys.chain(&scan.filter).collect());
         }
         Step::Filter(over) => {

@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 use futures::future::BoxFuture;
 use rookery_function::{Accumulator, Call};
-use rookery_kv::{self as kv, ColumnId, ColumnSet, Pair, Scan, Transaction, cells};
+use rookery_kv::{self as kv, ColumnId, ColumnSet, KeyRange, Pair, Scan, Transaction, cells};
 use rookery_runtime::format;
 use rookery_value::key::Order;
 use rookery_value::{Result, Settings, Type, Value, cell};
 use serde::{Deserialize, Serialize};
 
 use super::sort::Ranked;
-use crate::expr::{Expr, Portable, by_name};
+use crate::expr::{Expr, NoSession, Portable, by_name};
 
 /// What one call reads before it answers. The transaction cannot give way to a writer meanwhile.
 const CALL_ROWS_MAX: usize = 4096;
@@ -64,7 +64,14 @@ pub fn evaluate_fragment<'a>(
         // Only a newer node could have sent what this one cannot read, and this one is next to be upgraded.
         let unknown = |_| kv::Error::Overloaded("a node is being upgraded".into());
         let Fragment { columns, filter, task } = format::decode(fragment).map_err(unknown)?;
-        let reader = Reader { columns, filter: exprs(filter), rows: 0, bytes: 0 };
+        let reader = Reader {
+            columns,
+            filter: exprs(filter),
+            rows: 0,
+            bytes: 0,
+            session: NoSession::default(),
+            range: scan.range.clone(),
+        };
         match task {
             Task::Sift(shown) => sift(reader, shown, None, kv, scan).await,
             Task::Best { shown, order, count } => {
@@ -83,9 +90,9 @@ fn exprs(portables: impl IntoIterator<Item = Portable>) -> Vec<Expr> {
     portables.into_iter().map(Expr::from).collect()
 }
 
-fn all_hold(tests: &[Expr], row: &[Value]) -> Result<bool> {
+fn all_hold(tests: &[Expr], session: &mut NoSession, row: &[Value]) -> Result<bool> {
     for test in tests {
-        if test.eval_alone(row)?.as_bool() != Some(true) {
+        if test.eval_alone(session, row)?.as_bool() != Some(true) {
             return Ok(false);
         }
     }
@@ -97,6 +104,9 @@ struct Reader {
     filter: Vec<Expr>,
     rows: usize,
     bytes: usize,
+    session: NoSession,
+    /// All that the call was asked to read.
+    range: KeyRange,
 }
 
 impl Reader {
@@ -106,7 +116,7 @@ impl Reader {
         kv: &mut dyn Transaction,
         scan: &mut Scan,
     ) -> kv::Result<Option<Vec<Pair>>> {
-        if self.rows >= CALL_ROWS_MAX || self.bytes >= CALL_BYTES_MAX {
+        if self.rows >= CALL_ROWS_MAX || self.bytes >= CALL_BYTES_MAX || self.is_tired() {
             return Ok(None);
         }
         let batch = kv.scan(scan).await?;
@@ -117,7 +127,7 @@ impl Reader {
     }
 
     /// Decodes a row into `row`, and says whether it passes the filter.
-    fn admit(&self, stored: &[u8], row: &mut Vec<Value>) -> Result<bool> {
+    fn admit(&mut self, stored: &[u8], row: &mut Vec<Value>) -> Result<bool> {
         row.clear();
         let mut cells = cells::iter(stored).peekable();
         for (id, ty, missing) in &self.columns {
@@ -126,7 +136,20 @@ impl Reader {
                 cells.next_if(|cell| cell.0 == *id).map_or(missing.as_deref(), |cell| cell.1);
             row.push(bytes.map(|bytes| cell::decode(bytes, *ty)).transpose()?.into());
         }
-        all_hold(&self.filter, row)
+        all_hold(&self.filter, &mut self.session, row)
+    }
+
+    fn is_tired(&self) -> bool {
+        self.session.effort.is_turn_over()
+    }
+
+    /// If the rows have cost a whole turn, leaves those after `key` to the next call, and says so.
+    fn stops_at(&self, key: &[u8], scan: &mut Scan) -> bool {
+        if self.is_tired() {
+            scan.range = self.range.clone();
+            scan.range.take_through(key, scan.direction);
+        }
+        self.is_tired()
     }
 }
 
@@ -138,8 +161,8 @@ async fn sift(
     scan: &mut Scan,
 ) -> kv::Result<Vec<Pair>> {
     let (order, count) = best.unwrap_or((Vec::new(), usize::MAX));
-    let rank = |row: &[Value]| -> Result<Vec<Ranked>> {
-        order.iter().map(|(key, order)| Ok(Ranked(key.eval_alone(row)?, *order))).collect()
+    let rank = |session: &mut NoSession, row: &[Value]| -> Result<Vec<Ranked>> {
+        order.iter().map(|(key, order)| Ok(Ranked(key.eval_alone(session, row)?, *order))).collect()
     };
     // A row that met an error has no rank, so it comes first, and the query meets the error too.
     let (mut kept, mut rejected, mut row) = (Vec::new(), None, Vec::new());
@@ -148,9 +171,17 @@ async fn sift(
         && let Some(batch) = reader.batch(kv, scan).await?
     {
         for pair in batch {
-            match reader.admit(&pair.1, &mut row) {
-                Ok(false) => rejected = Some(pair),
-                admitted => kept.push((admitted.and_then(|_| rank(&row)).ok(), kept.len(), pair)),
+            let ranked = match reader.admit(&pair.1, &mut row) {
+                Ok(false) => None,
+                admitted => Some(admitted.and_then(|_| rank(&mut reader.session, &row)).ok()),
+            };
+            let stops = reader.stops_at(&pair.0, scan);
+            match ranked {
+                Some(ranked) => kept.push((ranked, kept.len(), pair)),
+                None => rejected = Some(pair),
+            }
+            if stops {
+                break;
             }
         }
     }
@@ -187,12 +218,15 @@ async fn fold(
 ) -> kv::Result<Result<Vec<Partial>>> {
     let mut row = Vec::new();
     while let Some(batch) = reader.batch(kv, scan).await? {
-        for (_, stored) in batch {
+        for (key, stored) in batch {
             let admitted = reader.admit(&stored, &mut row);
-            if let Err(error) =
-                admitted.and_then(|passes| if passes { folder.add(&row) } else { Ok(()) })
-            {
+            if let Err(error) = admitted.and_then(|passes| {
+                if passes { folder.add(&mut reader.session, &row) } else { Ok(()) }
+            }) {
                 return Ok(Err(error));
+            }
+            if reader.stops_at(&key, scan) {
+                break;
             }
         }
     }
@@ -211,12 +245,14 @@ impl Folder {
         Folder { keys: exprs(keys), calls: calls.collect(), groups, scratch, settings }
     }
 
-    fn add(&mut self, row: &[Value]) -> Result<()> {
-        let refill = |values: &mut Vec<Value>, exprs: &[Expr]| {
+    fn add(&mut self, session: &mut NoSession, row: &[Value]) -> Result<()> {
+        let refill = |values: &mut Vec<Value>, exprs: &[Expr], session: &mut NoSession| {
             values.clear();
-            exprs.iter().try_for_each(|expr| expr.eval_alone(row).map(|value| values.push(value)))
+            exprs
+                .iter()
+                .try_for_each(|expr| expr.eval_alone(session, row).map(|value| values.push(value)))
         };
-        refill(&mut self.scratch, &self.keys)?;
+        refill(&mut self.scratch, &self.keys, session)?;
         let group = match self.groups.get_mut(&self.scratch) {
             Some(group) => group,
             None => {
@@ -231,8 +267,8 @@ impl Folder {
             }
         };
         for (state, (_, arguments, filter)) in group.states.iter_mut().zip(&self.calls) {
-            if all_hold(filter, row)? {
-                refill(&mut self.scratch, arguments)?;
+            if all_hold(filter, session, row)? {
+                refill(&mut self.scratch, arguments, session)?;
                 state.add(&self.scratch, &self.settings)?;
             }
         }

@@ -18,10 +18,8 @@ use crate::write::Write;
 const STATEMENT_MEMORY_BYTES_MAX: usize = 512 << 20;
 /// What the allocator and a container add to each row that is held.
 const ROW_OVERHEAD_BYTES: usize = 48;
-/// A statement gives other tasks a turn after this many rows, counted at every step,
-const ROWS_PER_TURN_MAX: usize = 2048;
-/// or after fewer, if its expressions are so large that they could come to this many nodes.
-const NODES_PER_TURN: usize = 1 << 20;
+/// The least that a row counts for, at each step of a plan. A large statement's count for more.
+const ROW_STEPS_MIN: usize = 512;
 
 /// What a statement needs of its frame.
 #[derive(Clone, Default)]
@@ -39,8 +37,7 @@ pub struct Frame {
     caches: FxHashMap<CacheId, Cached>,
     /// Made on first use, so that a statement which holds no rows back allocates nothing for it.
     held_bytes: Option<Arc<AtomicUsize>>,
-    rows_this_turn: usize,
-    rows_per_turn: usize,
+    row_steps: usize,
     /// Never repeats within a run.
     rounds: i64,
     /// For EXPLAIN ANALYZE: the rows that each step has given.
@@ -80,8 +77,7 @@ impl Frame {
             parameters,
             caches: FxHashMap::default(),
             held_bytes: None,
-            rows_this_turn: 0,
-            rows_per_turn: (NODES_PER_TURN / shape.nodes.max(1)).min(ROWS_PER_TURN_MAX),
+            row_steps: shape.nodes.max(ROW_STEPS_MIN),
             rounds: 0,
             counts: None,
         }
@@ -132,12 +128,8 @@ impl Frame {
 
     /// Counts one row's worth of work, and lets other tasks run if enough has been done.
     #[inline]
-    pub(super) async fn take_turns(&mut self, context: &mut Context<'_>) {
-        self.rows_this_turn += 1;
-        if self.rows_this_turn >= self.rows_per_turn {
-            self.rows_this_turn = 0;
-            context.kv.yield_now().await;
-        }
+    pub(super) async fn take_turns(&self, context: &mut Context<'_>) {
+        context.take_turns(self.row_steps).await;
     }
 
     pub(super) fn new_round(&mut self) -> Value {

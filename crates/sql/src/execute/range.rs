@@ -1,6 +1,6 @@
 //! Turning a path into keys, once the values that it compares with are known.
 
-use rookery_kv::{Direction, KeyRange};
+use rookery_kv::{Direction, KeyRange, Stretch};
 use rookery_value::{Result, Value};
 use smallvec::{SmallVec, smallvec};
 
@@ -13,12 +13,6 @@ use crate::plan::{Choice, Edge, Scan, Span};
 
 /// Most keys fit, so that building one allocates once.
 const KEY_BYTES_USUAL: usize = 32;
-
-pub(super) enum Stretch {
-    /// A whole key of a unique index.
-    Point(Vec<u8>),
-    Range(KeyRange),
-}
 
 pub(super) type Stretches = SmallVec<[Stretch; 1]>;
 
@@ -132,14 +126,6 @@ fn between(
     };
     let range = start.map(|start| KeyRange { start, end });
     range.filter(|range| !range.is_empty()).unwrap_or(KeyRange::EMPTY)
-}
-
-impl Stretch {
-    fn start(&self) -> &[u8] {
-        match self {
-            Stretch::Point(start) | Stretch::Range(KeyRange { start, .. }) => start,
-        }
-    }
 }
 
 /// Sorts the stretches, and joins those that overlap.

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Wait};
+use rookery_kv::{self as kv, Access, IndexId, KeyRange, Pair, Read, Sees, Stretch, Wait};
 use rookery_value::{Error, Result, SqlState, Value};
 
 use super::pushdown::Packer;
-use super::range::{self, Stretch, Stretches};
+use super::range::{self, Stretches};
 use super::{Appetite, Frame, Operator, all_hold};
 use crate::catalog::{Table, row};
 use crate::context::Context;

@@ -1,5 +1,6 @@
 //! Computing pure expressions.
 
+use rookery_function::{Effort, aside_if};
 use rookery_value::{Array, Date, Error, Result, SqlState, Timestamp, Type, Value, cast};
 use smallvec::SmallVec;
 
@@ -90,10 +91,12 @@ impl Op {
                 if let (Some(left), Some(right)) =
                     (left.at_hand(inputs), right.at_hand(inputs)) =>
             {
+                pass_over(left, context)?;
                 Ok(both(left, right).map(|()| comparison.holds(left.cmp(right))).into())
             }
             (Op::In, [tested, list @ ..]) => {
                 let tested = tested.compute(context, inputs)?;
+                spend(Effort::steps_over(&tested).saturating_mul(list.len()), context)?;
                 let equal = |item: &Value| both(&tested, item).map(|()| tested == *item);
                 let matches = list.iter().map(|item| match item.at_hand(inputs) {
                     Some(item) => Ok(equal(item)),
@@ -130,6 +133,16 @@ impl Op {
 
     /// For the ops that need all their operands.
     pub(super) fn apply(&self, values: &[Value], context: &mut impl Surroundings) -> Result<Value> {
+        let steps = match self {
+            Op::InSorted { .. } | Op::Subscript | Op::IsNull | Op::IsNotNull => 0,
+            _ => values.iter().map(Effort::steps_over).sum(),
+        };
+        spend(steps, context)?;
+        let result = aside_if(steps >= Effort::LARGE_STEPS_MIN, || self.outcome(values, context))?;
+        pass_over(&result, context).map(|()| result)
+    }
+
+    fn outcome(&self, values: &[Value], context: &mut impl Surroundings) -> Result<Value> {
         let present = || values.iter().filter(|value| !value.is_null());
         Ok(match (self, values) {
             (Op::Call(call), _) => call.evaluate(values, context.session())?,
@@ -197,6 +210,17 @@ impl Op {
             _ => return Err(Error::internal("an operator was given values of the wrong type")),
         })
     }
+}
+
+/// Counts the work of reading or making a value.
+#[inline]
+pub(super) fn pass_over(value: &Value, context: &mut impl Surroundings) -> Result<()> {
+    spend(Effort::steps_over(value), context)
+}
+
+#[inline]
+fn spend(steps: usize, context: &mut impl Surroundings) -> Result<()> {
+    if steps == 0 { Ok(()) } else { context.session().effort().spend(steps) }
 }
 
 /// Passes values that are about to become one row or array. Copies of a value share its memory

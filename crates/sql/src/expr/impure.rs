@@ -3,6 +3,7 @@
 use futures::future::BoxFuture;
 use rookery_value::{Result, Value};
 
+use super::eval::pass_over;
 use super::{Expr, Op};
 use crate::context::Context;
 use crate::execute::Frame;
@@ -10,9 +11,12 @@ use crate::execute::Frame;
 impl Expr {
     #[inline]
     pub async fn value(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Value> {
+        context.take_turns(0).await;
         match self.as_apply() {
             Some((op, operands)) if !self.is_pure() => op.perform(operands, context, frame).await,
-            _ => self.eval(context, frame),
+            Some(_) => self.eval(context, frame),
+            // Whoever asks for it may well hash, compare or copy it.
+            None => self.eval(context, frame).and_then(|it| pass_over(&it, context).map(|()| it)),
         }
     }
 

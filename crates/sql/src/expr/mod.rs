@@ -22,7 +22,7 @@ use rookery_value::{FieldNames, Type, Typmod, Value};
 pub use effect::{Act, Effect, LookUp};
 pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
-pub use portable::{Portable, by_name};
+pub use portable::{NoSession, Portable, by_name};
 
 use crate::catalog::Oid;
 

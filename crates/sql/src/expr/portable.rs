@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use rookery_function::{Call, resolve_function, resolve_operator};
+use rookery_function::{Call, Effort, resolve_function, resolve_operator};
 use rookery_value::{Error, Result, Settings, Timestamp, Type, Value};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use super::{Effect, Expr, Op, Slot, Volatility};
 use crate::context::Context;
 use crate::execute::Frame;
 
-/// Encoding and decoding recurse, and the other partition computes many rows without a pause.
+/// Encoding and decoding recurse, and the other partition counts a row as small.
 const NODES_MAX: u32 = 256;
 
 #[derive(Serialize, Deserialize)]
@@ -56,8 +56,8 @@ impl Expr {
     }
 
     /// For what was [`Portable`]: column `i` is `row[i]`.
-    pub fn eval_alone(&self, row: &[Value]) -> Result<Value> {
-        self.eval_in(&mut NoSession, row)
+    pub fn eval_alone(&self, session: &mut NoSession, row: &[Value]) -> Result<Value> {
+        self.eval_in(session, row)
     }
 }
 
@@ -117,7 +117,10 @@ pub mod by_name {
 }
 
 /// Stands where a session would, for immutable functions, whose results do not depend on it.
-struct NoSession;
+#[derive(Default)]
+pub struct NoSession {
+    pub effort: Effort,
+}
 
 static SETTINGS: LazyLock<Settings> = LazyLock::new(Settings::default);
 
@@ -138,6 +141,10 @@ impl Surroundings for NoSession {
 impl rookery_function::Context for NoSession {
     fn settings(&self) -> &Settings {
         &SETTINGS
+    }
+
+    fn effort(&mut self) -> &mut Effort {
+        &mut self.effort
     }
 
     fn statement_start(&self) -> Timestamp {

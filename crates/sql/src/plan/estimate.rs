@@ -3,9 +3,12 @@
 //! They are crude on purpose. A plan outlives the sizes that it was made for, so they lean towards
 //! indexes: a needless index lookup costs a constant factor, and a needless scan has no bound.
 
-use super::path::{self, Candidate, Wish};
+use std::sync::Arc;
+
+use super::path::{self, Candidate, Span, Wish};
 use super::{JoinKind, Planner, Relation, Stage, TableSource};
 use crate::expr::{Comparison, Expr, Op, SlotSet};
+use crate::statistics::Statistics;
 
 /// A smaller table may be one that has yet to be filled.
 const TABLE_ROWS_MIN: f64 = 1000.0;
@@ -26,20 +29,25 @@ pub(super) struct Estimate {
 }
 
 pub(super) fn filtered<'a>(rows: f64, conditions: impl IntoIterator<Item = &'a Expr>) -> f64 {
-    let share = |condition: &Expr| match condition.as_apply() {
-        Some((Op::Compare(Comparison::Equal), _)) => 0.01,
-        _ => 0.3,
-    };
-    (rows * conditions.into_iter().map(share).product::<f64>()).max(rows.min(SEVERAL))
+    filtered_by(rows, conditions, |_| None)
 }
 
-impl Candidate {
-    pub(super) fn estimate(&self, conditions: &[Expr]) -> Estimate {
-        let read = if self.pointed { self.rows } else { self.rows.max(SEVERAL) };
-        let unsettled = conditions.iter().enumerate().filter(|(at, _)| !self.settled.contains(at));
-        let rows = filtered(read, unsettled.map(|(_, condition)| condition));
-        Estimate { rows, cost: SEEK_COST + read * self.cost_per_row, ordered: self.ordered }
-    }
+/// `known` gives the share of rows in which an expression has any one value.
+fn filtered_by<'a>(
+    rows: f64,
+    conditions: impl IntoIterator<Item = &'a Expr>,
+    known: impl Fn(&Expr) -> Option<f64>,
+) -> f64 {
+    let share = |condition: &Expr| match condition.as_apply() {
+        Some((Op::Compare(Comparison::Equal), sides)) => {
+            sides.iter().find_map(&known).unwrap_or(0.01)
+        }
+        Some((Op::In, [tested, list @ ..])) if let Some(share) = known(tested) => {
+            (share * list.len() as f64).min(1.0)
+        }
+        _ => known(condition).unwrap_or(0.3),
+    };
+    (rows * conditions.into_iter().map(share).product::<f64>()).max(rows.min(SEVERAL))
 }
 
 impl Stage {
@@ -66,8 +74,52 @@ impl Planner<'_> {
     }
 
     pub(super) fn path(&self, source: &TableSource, conditions: &[Expr], wish: Wish) -> Candidate {
-        let rows = self.sizes.map_or(0, |sizes| sizes.size(source.row.table.rows).rows);
-        path::choose(source, (rows as f64).max(TABLE_ROWS_MIN), conditions, wish)
+        path::choose(source, (self.rows(source) as f64).max(TABLE_ROWS_MIN), conditions, wish)
+    }
+
+    fn rows(&self, source: &TableSource) -> i64 {
+        self.knowledge.map_or(0, |(kv, _)| kv.size(source.row.table.rows).rows)
+    }
+
+    fn statistics(&self, source: &TableSource) -> Option<Arc<Statistics>> {
+        let (table, rows) = (&source.row.table, self.rows(source));
+        let known = self.knowledge?.1.statistics(table.rows).filter(|it| it.fit(rows));
+        if known.is_none() && self.is_ordering.get() && rows >= Statistics::ROWS_MIN {
+            self.unsampled.borrow_mut().insert(table.oid);
+        }
+        known
+    }
+
+    /// A sample has no say in the choice of a path. It knows the usual value, and an index is often
+    /// there for a rare one.
+    pub(super) fn estimate_path(
+        &self,
+        source: &TableSource,
+        chosen: &Candidate,
+        conditions: &[Expr],
+    ) -> Estimate {
+        let (row, path) = (&source.row, &chosen.path);
+        let statistics = if chosen.pointed { None } else { self.statistics(source) };
+        let share = |expr: &Expr| {
+            statistics.as_ref()?.share(row.table.columns[row.position(expr.as_slot()?)?].id)
+        };
+        let shape = source.indexes.iter().find(|shape| Some(shape.position) == path.index);
+        let sampled = |span: &Span| span.share(|part| share(&shape?.parts[part]));
+        let read = match statistics {
+            _ if chosen.pointed => chosen.rows,
+            Some(_) if shape.is_none_or(|shape| shape.predicate.is_empty()) => {
+                (self.rows(source) as f64 * path.spans.iter().map(sampled).sum::<f64>())
+                    .max(SEVERAL)
+            }
+            _ => chosen.rows.max(SEVERAL),
+        };
+        let unsettled =
+            conditions.iter().enumerate().filter(|(at, _)| !chosen.settled.contains(at));
+        let rows = filtered_by(read, unsettled.map(|(_, condition)| condition), share);
+        // Reading a whole table locks it whole, however small it is.
+        let priced =
+            if path.spans.iter().any(Span::is_everything) { read.max(chosen.rows) } else { read };
+        Estimate { rows, cost: SEEK_COST + priced * chosen.cost_per_row, ordered: chosen.ordered }
     }
 
     /// One run of `relation` under `conditions`. It takes time in proportion to the relation's
@@ -83,7 +135,9 @@ impl Planner<'_> {
             _ if self.is_spent() => {
                 Estimate { rows: TABLE_ROWS_MIN, cost: TABLE_ROWS_MIN, ordered: false }
             }
-            Relation::Table(source) => self.path(source, conditions, wish).estimate(conditions),
+            Relation::Table(source) => {
+                self.estimate_path(source, &self.path(source, conditions, wish), conditions)
+            }
             Relation::Source(source) => {
                 let rows = filtered(source.plan.rows, conditions);
                 Estimate { rows, cost: source.plan.rows, ordered: wish.order.is_empty() }

@@ -75,7 +75,9 @@ impl Planner<'_> {
         let last: Vec<_> = demand.conditions.extract_if(.., |test| test.is_volatile()).collect();
         last.iter().for_each(|condition| condition.add_slots(&mut demand.needed));
         members.iter().for_each(|member| demand.needed.extend(&member.awaits));
+        self.is_ordering.set(true);
         let order = self.join_order(&members, &all, &demand);
+        self.is_ordering.set(false);
 
         let mut members: Vec<_> = members.into_iter().map(Some).collect();
         let Demand { mut conditions, needed, wish, mut repeat, .. } = demand;

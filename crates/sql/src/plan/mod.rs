@@ -11,8 +11,8 @@
 //! tested early, the slots that are needed above, and the order that would save a sort. `path`
 //! chooses among a table's indexes, `scan` decides what to lock, and `join` orders the joins.
 //!
-//! Plans are generic: no parameter's value is known here, so one plan serves every run. The only
-//! statistic is the size of each table.
+//! Plans are generic: no parameter's value is known here, so one plan serves every run. What is
+//! known is the size of each table and, if it is joined, a sample of it (`crate::statistics`).
 
 mod estimate;
 mod join;

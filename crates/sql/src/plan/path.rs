@@ -85,7 +85,15 @@ impl Span {
             && index.is_keyed_by_parts(self.equal.contains(&Choice::Null))
     }
 
-    fn is_everything(&self) -> bool {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let equal = self.equal.iter().filter_map(|choice| match choice {
+            Choice::One(expr) | Choice::Any(expr) => Some(expr),
+            Choice::Null => None,
+        });
+        equal.chain(self.lower.iter().chain(&self.upper).map(|edge| &edge.value))
+    }
+
+    pub(super) fn is_everything(&self) -> bool {
         self.equal.is_empty() && self.lower.is_none() && self.upper.is_none()
     }
 
@@ -96,9 +104,14 @@ impl Span {
 
     fn rows(&self, table_rows: f64) -> f64 {
         let ceiling = if self.equal.is_empty() { f64::MAX } else { EQUAL_ROWS_MAX / EQUAL_SHARE };
+        table_rows.min(ceiling) * self.share(|_| None)
+    }
+
+    /// The share of its index that it holds, given that of each equal part, where it is known.
+    pub(super) fn share(&self, of_part: impl Fn(usize) -> Option<f64>) -> f64 {
         let edges = usize::from(self.lower.is_some()) + usize::from(self.upper.is_some());
-        let share = EQUAL_SHARE.powi(self.equal.len() as i32) * EDGE_SHARES[edges];
-        self.keys() * table_rows.min(ceiling) * share
+        let equal = (0..self.equal.len()).map(|part| of_part(part).unwrap_or(EQUAL_SHARE));
+        self.keys() * equal.product::<f64>() * EDGE_SHARES[edges]
     }
 }
 

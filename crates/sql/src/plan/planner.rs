@@ -1,6 +1,7 @@
 //! The walk down a relation that turns it into a plan.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_kv::Transaction;
@@ -10,13 +11,19 @@ use rookery_value::key::Order;
 use super::path::Wish;
 use super::scan::OpenClaim;
 use super::{Append, CacheId, Grouping, Limit, Over, Plan, Query, Relation, SortKey, Stage, Step};
+use crate::Cache;
+use crate::catalog::Oid;
 use crate::expr::{Expr, Op, SlotSet};
 
 /// The guess at how often a correlated subquery, or the step of a recursion, will run.
 pub(super) const CORRELATED_RUNS: f64 = 100.0;
 
 pub struct Planner<'a> {
-    pub(super) sizes: Option<&'a dyn Transaction>,
+    pub(super) knowledge: Option<(&'a dyn Transaction, &'a Cache)>,
+    /// Set while it compares orders of joins, which is what a sample is worth taking for.
+    pub(super) is_ordering: Cell<bool>,
+    /// The tables of which it would have liked a sample.
+    pub unsampled: RefCell<BTreeSet<Oid>>,
     /// The claims of the lock stages that the walk is now beneath.
     pub(super) claims: Vec<OpenClaim>,
     /// The slots and conditions that estimates have looked at so far.
@@ -51,8 +58,9 @@ pub(super) struct Planned {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(sizes: Option<&'a dyn Transaction>) -> Planner<'a> {
-        Planner { sizes, claims: Vec::new(), effort: Cell::new(0), caches: 0 }
+    pub fn new(knowledge: Option<(&'a dyn Transaction, &'a Cache)>) -> Planner<'a> {
+        let (is_ordering, unsampled, claims, effort, caches) = Default::default();
+        Planner { knowledge, is_ordering, unsampled, claims, effort, caches }
     }
 
     pub fn new_cache(&mut self) -> CacheId {

@@ -35,7 +35,7 @@ pub(super) struct OpenClaim {
 impl Planner<'_> {
     pub(super) fn scan(&mut self, source: &TableSource, demand: Demand) -> Planned {
         let candidate = self.path(source, &demand.conditions, demand.wish);
-        let rows = candidate.estimate(&demand.conditions).rows;
+        let rows = self.estimate_path(source, &candidate, &demand.conditions).rows;
         let conditions = demand.conditions.into_iter().enumerate();
         let unsettled = conditions.filter(|(position, _)| !candidate.settled.contains(position));
         let filter = cheap_first(unsettled.map(|(_, condition)| condition).collect());

@@ -68,7 +68,7 @@ impl OnConflict {
                 let error = Error::new(SqlState::SYNTAX_ERROR, message);
                 return Err(error.with_hint("For example, ON CONFLICT (column_name)."));
             }
-            None => target.table.indexes.iter().filter(|index| index.unique).collect(),
+            None => target.table.valid_indexes().filter(|index| index.unique).collect(),
         };
         if arbiters.iter().any(|index| index.timing() != Timing::NotDeferrable) {
             let message = "ON CONFLICT does not support deferrable unique constraints/exclusion \
@@ -225,7 +225,7 @@ fn inferred<'a>(
         known = binder.condition(node, Clause::Index)?.conjuncts();
     }
     let mut arbiters = Vec::new();
-    for index in table.indexes.iter().filter(|index| index.unique) {
+    for index in table.valid_indexes().filter(|index| index.unique) {
         let parts = index.parts.iter().map(|part| match &part.source {
             PartSource::Column(id) => Ok(column(table.position(*id))),
             PartSource::Expression(formula) => binder.formula(&formula.sql, target, Clause::Index),

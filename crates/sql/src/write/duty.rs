@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rookery_value::{Error, Result, Value};
 use serde::{Deserialize, Serialize};
 
-use super::ROWS_BETWEEN_YIELDS;
+use super::WRITE_STEPS;
 use super::queue::Queue;
 use crate::Context;
 use crate::catalog::{Oid, Timing};
@@ -57,13 +57,9 @@ impl Context<'_> {
 
     /// Ends a statement: does the duties that are due, and those that they lead to.
     pub(crate) async fn settle(&mut self) -> Result<()> {
-        let mut count = 0_u64;
         while !self.state.duties.due.is_empty() {
             Box::pin(self.discharge_next()).await?;
-            count += 1;
-            if count.is_multiple_of(ROWS_BETWEEN_YIELDS) {
-                self.kv.yield_now().await;
-            }
+            self.take_turns(WRITE_STEPS).await;
         }
         Ok(())
     }

@@ -21,6 +21,7 @@ use crate::error::KvResult;
 use crate::execute::Frame;
 
 const CHILDREN_PER_READ: usize = 256;
+const CHILD_STEPS: usize = 512;
 const KNOWN_PARENTS_BYTES_MAX: usize = 16 << 20;
 /// What remembering a key costs beyond its bytes.
 const KNOWN_PARENT_OVERHEAD_BYTES: usize = 48;
@@ -94,8 +95,7 @@ impl Link {
             })
         };
         let whole = child
-            .indexes
-            .iter()
+            .valid_indexes()
             .filter(|index| index.predicate.is_none() && index.method.has_entries());
         let to_children = (whole.map(|index| Route::through(index, place_in_child)))
             .chain([Route { entries: child.rows, parts: Vec::new() }])
@@ -370,6 +370,7 @@ impl Link {
             return Ok(None);
         }
         let mut children = Vec::new();
+        context.take_turns(pairs.len() * CHILD_STEPS).await;
         for (mut row_key, mut stored) in pairs {
             if scan.index != self.child.rows {
                 row_key = row::pointer(&stored).to_vec();

@@ -45,7 +45,8 @@ use modify::Modify;
 
 /// RETURNING holds its rows until the statement has succeeded.
 const RETURNED_BYTES_MAX: usize = 256 << 20;
-pub const ROWS_BETWEEN_YIELDS: u64 = 512;
+/// What writing a row counts for, towards giving other tasks a turn.
+pub const WRITE_STEPS: usize = 2048;
 
 pub struct Write {
     kind: Kind,
@@ -121,9 +122,6 @@ struct Tally<'a> {
 impl Tally<'_> {
     async fn record(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
         self.count += 1;
-        if self.count.is_multiple_of(ROWS_BETWEEN_YIELDS) {
-            context.kv.yield_now().await;
-        }
         if self.outputs.is_empty() {
             return Ok(());
         }

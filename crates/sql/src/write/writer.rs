@@ -16,7 +16,7 @@ use rookery_value::{Result, Value};
 use super::duty::Duty;
 use super::entry::{Entry, IndexWriter, Uniqueness};
 use super::link::Link;
-use super::{columns_at, violation};
+use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
 use crate::catalog::{Catalog, Table, row};
@@ -174,6 +174,7 @@ impl TableWriter {
         values: &[Value],
         buffers: &mut Buffers,
     ) -> Result<()> {
+        context.take_turns(WRITE_STEPS).await;
         let Buffers { encoder, row_key, key, .. } = buffers;
         self.place(context, values, row_key)?;
         if let Some(clustered) = &self.clustered {
@@ -204,6 +205,7 @@ impl TableWriter {
         new: &mut [Value],
         buffers: &mut Buffers,
     ) -> Result<()> {
+        context.take_turns(WRITE_STEPS).await;
         for (position, derived) in &self.generated {
             if change.positions.contains(position) {
                 new[*position] = derived.expr.eval_row(context, new)?;
@@ -238,8 +240,7 @@ impl TableWriter {
                 continue;
             }
             if before.is_some() {
-                let pointer = cells::single(old.key);
-                context.kv.delete(index.index.entries, old_key, &pointer).await.sql()?;
+                index.remove(context, old_key, old.key).await?;
             }
             if let Some(entry) = after {
                 self.insert_entry(context, index, (key, entry), row_key, new).await?;
@@ -262,11 +263,11 @@ impl TableWriter {
         old: Found<'_>,
         buffers: &mut Buffers,
     ) -> Result<()> {
+        context.take_turns(WRITE_STEPS).await;
         context.kv.delete(self.table.rows, old.key, old.stored).await.sql()?;
         for index in &self.secondary {
             if index.entry(context, old.values, old.key, &mut buffers.key)?.is_some() {
-                let pointer = cells::single(old.key);
-                context.kv.delete(index.index.entries, &buffers.key, &pointer).await.sql()?;
+                index.remove(context, &buffers.key, old.key).await?;
             }
         }
         for link in &self.children {
@@ -375,6 +376,18 @@ impl TableWriter {
 }
 
 impl IndexWriter {
+    /// In an index that is being built, the row may have no entry yet, and its key be another's.
+    async fn remove(&self, context: &mut Context<'_>, key: &[u8], row_key: &[u8]) -> Result<()> {
+        let (entries, pointer) = (self.index.entries, cells::single(row_key));
+        if !self.index.is_valid {
+            let entry = context.kv.get(entries, key, Access::EXCLUSIVE, Sees::Everything).await;
+            if entry.sql()?.as_ref() != Some(&pointer) {
+                return Ok(());
+            }
+        }
+        context.kv.delete(entries, key, &pointer).await.sql()
+    }
+
     /// Locks the entries that have these parts as W1 does, and counts them until there are `enough`.
     pub async fn count(
         &self,

@@ -1,11 +1,13 @@
 //! Reading parts of documents, and asking what they contain.
 
+use std::collections::BTreeSet;
+
 use rookery_value::{Array, Json, Result, Type, Value};
 
 use super::node::Node;
+use crate::Effort;
 use crate::argument::{pure, take, with};
 use crate::library::{invalid_parameter, rows};
-use crate::limit::Effort;
 use crate::registry::Registry;
 use crate::{Call, Context, Rows, limit};
 
@@ -43,8 +45,14 @@ pub fn register(r: &mut Registry) {
             pure!(|node: Node| items(node, "get array length of")?.count() as i64),
         );
     }
-    r.function("@>(jsonb, jsonb) -> bool", pure!(|a: &Json, b: &Json| document_contains(a, b)?));
-    r.function("<@(jsonb, jsonb) -> bool", pure!(|a: &Json, b: &Json| document_contains(b, a)?));
+    r.function(
+        "@>(jsonb, jsonb) -> bool",
+        with!(_, cx, |a: &Json, b: &Json| document_contains(a, b, cx.effort())?),
+    );
+    r.function(
+        "<@(jsonb, jsonb) -> bool",
+        with!(_, cx, |a: &Json, b: &Json| document_contains(b, a, cx.effort())?),
+    );
     // The functions are for drivers that take a question mark for a parameter.
     for name in ["?", "jsonb_exists"] {
         r.function(
@@ -55,13 +63,13 @@ pub fn register(r: &mut Registry) {
     for name in ["?|", "jsonb_exists_any"] {
         r.function(
             format!("{name}(jsonb, text[]) -> bool"),
-            pure!(|a: &Json, keys: &Array| strings(keys).any(|key| has(a, key))),
+            pure!(|a: &Json, keys: &Array| has_each(a, keys).any(|has| has)),
         );
     }
     for name in ["?&", "jsonb_exists_all"] {
         r.function(
             format!("{name}(jsonb, text[]) -> bool"),
-            pure!(|a: &Json, keys: &Array| strings(keys).all(|key| has(a, key))),
+            pure!(|a: &Json, keys: &Array| has_each(a, keys).all(|has| has)),
         );
     }
 }
@@ -101,6 +109,14 @@ fn each(call: &Call, values: &[Value], _: &mut dyn Context) -> Result<Rows> {
     Ok(rows(limit::collect(pairs.map(row))?))
 }
 
+fn has_each(json: &Json, keys: &Array) -> impl Iterator<Item = bool> {
+    let items = if let Json::Array(items) = json { &items[..] } else { std::slice::from_ref(json) };
+    let texts =
+        items.iter().filter_map(|it| if let Json::String(it) = it { Some(&**it) } else { None });
+    let texts: BTreeSet<&str> = texts.collect();
+    strings(keys).map(move |key| texts.contains(key) || json.get(key).is_some())
+}
+
 fn has(json: &Json, key: &str) -> bool {
     let is_key = |item: &Json| matches!(item, Json::String(text) if text == key);
     match json {
@@ -110,16 +126,16 @@ fn has(json: &Json, key: &str) -> bool {
 }
 
 /// Only at the top does an array contain a bare scalar.
-fn document_contains(whole: &Json, part: &Json) -> Result<bool> {
+fn document_contains(whole: &Json, part: &Json, effort: &mut Effort) -> Result<bool> {
     match (whole, part) {
-        (_, Json::Array(_) | Json::Object(_)) => contains(whole, part, &mut Effort::default()),
+        (_, Json::Array(_) | Json::Object(_)) => contains(whole, part, effort),
         (Json::Array(items), _) => Ok(items.contains(part)),
         _ => Ok(whole == part),
     }
 }
 
 fn contains(whole: &Json, part: &Json, effort: &mut Effort) -> Result<bool> {
-    effort.spend(1)?;
+    effort.spend(8)?;
     match (whole, part) {
         (Json::Object(_), Json::Object(pairs)) => all(pairs, |(key, wanted)| {
             whole.get(key).map_or(Ok(false), |value| contains(value, wanted, effort))

@@ -3,16 +3,23 @@
 use rookery_value::{Error, Result, SqlState};
 
 use super::to_lower;
-use crate::argument::pure;
-use crate::limit::{Effort, check_bytes};
+use crate::Effort;
+use crate::argument::{pure, with};
+use crate::limit::check_bytes;
 use crate::registry::{Registry, ScalarBody};
 
 pub fn register(r: &mut Registry) {
     let operators: [(&str, ScalarBody); 4] = [
-        ("~~", pure!(|s: &str, pattern: &str| like(s, pattern)?)),
-        ("!~~", pure!(|s: &str, pattern: &str| !like(s, pattern)?)),
-        ("~~*", pure!(|s: &str, pattern: &str| like(&fold(s), &fold(pattern))?)),
-        ("!~~*", pure!(|s: &str, pattern: &str| !like(&fold(s), &fold(pattern))?)),
+        ("~~", with!(_, cx, |s: &str, pattern: &str| like(s, pattern, cx.effort())?)),
+        ("!~~", with!(_, cx, |s: &str, pattern: &str| !like(s, pattern, cx.effort())?)),
+        (
+            "~~*",
+            with!(_, cx, |s: &str, pattern: &str| like(&fold(s), &fold(pattern), cx.effort())?),
+        ),
+        (
+            "!~~*",
+            with!(_, cx, |s: &str, pattern: &str| !like(&fold(s), &fold(pattern), cx.effort())?),
+        ),
     ];
     for (symbol, body) in operators {
         r.function(format!("{symbol}(text, text) -> bool"), body);
@@ -20,11 +27,11 @@ pub fn register(r: &mut Registry) {
     }
     r.function(
         "~~(bytea, bytea) -> bool",
-        pure!(|s: &[u8], pattern: &[u8]| matches(s, pattern, |_| 1)?),
+        with!(_, cx, |s: &[u8], pattern: &[u8]| matches(s, pattern, |_| 1, cx.effort())?),
     );
     r.function(
         "!~~(bytea, bytea) -> bool",
-        pure!(|s: &[u8], pattern: &[u8]| !matches(s, pattern, |_| 1)?),
+        with!(_, cx, |s: &[u8], pattern: &[u8]| !matches(s, pattern, |_| 1, cx.effort())?),
     );
     r.function(
         "like_escape(text, text) -> text",
@@ -40,15 +47,25 @@ fn fold(text: &str) -> String {
     text.chars().map(to_lower).collect()
 }
 
-fn like(text: &str, pattern: &str) -> Result<bool> {
-    matches(text.as_bytes(), pattern.as_bytes(), |first| first.leading_ones().max(1) as usize)
+fn like(text: &str, pattern: &str, effort: &mut Effort) -> Result<bool> {
+    matches(
+        text.as_bytes(),
+        pattern.as_bytes(),
+        |first| first.leading_ones().max(1) as usize,
+        effort,
+    )
 }
 
 /// Only the latest `%` is ever retried, since it can absorb whatever an earlier one could. So the
 /// work is at most the product of the lengths. `width` gives a character's size by its first byte.
-fn matches(text: &[u8], pattern: &[u8], width: impl Fn(u8) -> usize) -> Result<bool> {
+fn matches(
+    text: &[u8],
+    pattern: &[u8],
+    width: impl Fn(u8) -> usize,
+    effort: &mut Effort,
+) -> Result<bool> {
     let (mut at, mut rest) = (0, pattern);
-    let (mut retry, mut effort) = (None, Effort::default());
+    let mut retry = None;
     while let Some(&byte) = text.get(at) {
         (at, rest) = match rest {
             [b'%'] => return Ok(true),

@@ -4,17 +4,20 @@
 //! match, so a second pass from the same start finds the longest. Back references and lookaround
 //! cannot run in linear time, and are refused.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::meta::Regex;
 use regex_automata::util::captures::Captures;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
+use regex_syntax::hir::{Hir, HirKind};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::library::invalid_parameter;
+use crate::{Effort, aside_if};
 
 const SOURCE_BYTES_MAX: usize = 32 << 10;
 const AUTOMATON_BYTES_MAX: usize = 8 << 20;
@@ -22,6 +25,11 @@ const SEARCH_STATE_BYTES_MAX: usize = 128 << 10;
 const NESTING_MAX: u32 = 40;
 /// A search keeps every group's bounds for every state, so their product is bounded too.
 const AUTOMATON_BYTES_TIMES_GROUPS_MAX: usize = 32 << 20;
+const SEARCH_STEPS: usize = 64;
+const INLINE_STEPS_MAX: usize = 1 << 22;
+const COMPILING_STEPS_PER_BYTE: usize = 4;
+/// In a shorter rest of a text, a search is taken to read to the end.
+const SCOUTED_BYTES_MIN: usize = 256;
 /// For each thread.
 const CACHED_PATTERNS_MAX: usize = 32;
 const CACHED_BYTES_MAX: usize = 8 << 20;
@@ -72,12 +80,63 @@ pub struct Pattern {
     source: String,
     flags: Flags,
     first: Regex,
+    first_scout: Scout,
     /// Absent if the pattern asks for the shortest match.
-    longest: Option<Regex>,
+    longest: Option<(Regex, Scout)>,
+    /// At worst, which is when every place in the pattern is in play at once.
+    steps_per_byte: usize,
+}
+
+/// Finds how far a search will read, a byte at a time, which the engine itself does not tell.
+struct Scout {
+    source: String,
+    syntax: syntax::Config,
+    kind: MatchKind,
+    /// Most patterns only ever meet short texts, and need none.
+    automaton: OnceCell<Option<(DFA, RefCell<Cache>)>>,
+}
+
+impl Scout {
+    /// Calls `step` for each byte. Says whether it could tell.
+    fn follow(&self, input: &Input, mut step: impl FnMut() -> Result<()>) -> Result<bool> {
+        let Some((automaton, cache)) = self.automaton.get_or_init(|| self.build()) else {
+            return Ok(false);
+        };
+        let cache = &mut cache.borrow_mut();
+        let mut state = automaton.start_state_forward(cache, input).ok();
+        for &byte in &input.haystack()[input.get_range()] {
+            let Some(live) = state.filter(|it| !it.is_dead() && !it.is_quit()) else { break };
+            step()?;
+            state = automaton.next_state(cache, live, byte).ok();
+        }
+        Ok(state.is_some_and(|it| !it.is_quit()))
+    }
+
+    fn build(&self) -> Option<(DFA, RefCell<Cache>)> {
+        let config = DFA::config().match_kind(self.kind).cache_capacity(SEARCH_STATE_BYTES_MAX);
+        let config = config.skip_cache_capacity_check(true).unicode_word_boundary(true);
+        let automaton =
+            DFA::builder().syntax(self.syntax).configure(config).build(&self.source).ok()?;
+        let cache = RefCell::new(automaton.create_cache());
+        Some((automaton, cache))
+    }
+}
+
+/// The places in a pattern at which a character is read, with repetitions written out.
+fn places(pattern: &Hir) -> usize {
+    let within = || pattern.kind().subs().iter().map(places).fold(0, usize::saturating_add);
+    match pattern.kind() {
+        HirKind::Literal(literal) => literal.0.len(),
+        HirKind::Class(_) => 1,
+        HirKind::Repetition(it) => {
+            within().saturating_mul(it.max.unwrap_or(it.min.max(1)) as usize)
+        }
+        _ => within(),
+    }
 }
 
 impl Pattern {
-    pub fn cached(source: &str, flags: Flags) -> Result<Rc<Pattern>> {
+    pub fn cached(source: &str, flags: Flags, effort: &mut Effort) -> Result<Rc<Pattern>> {
         CACHE.with_borrow_mut(|cache| {
             let found = cache.iter().position(|p| p.flags == flags && p.source == source);
             if let Some(pattern) = found.and_then(|index| cache.remove(index)) {
@@ -85,6 +144,7 @@ impl Pattern {
                 return Ok(pattern);
             }
             let pattern = Rc::new(Pattern::compile(source, flags)?);
+            effort.spend(pattern.memory_bytes() * COMPILING_STEPS_PER_BYTE)?;
             cache.truncate(CACHED_PATTERNS_MAX - 1);
             let mut bytes = pattern.memory_bytes();
             cache.retain(|older| {
@@ -96,8 +156,9 @@ impl Pattern {
         })
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.first.is_match(text)
+    pub fn is_match(&self, text: &str, effort: &mut Effort) -> Result<bool> {
+        effort.spend(self.steps_per_byte.saturating_mul(text.len()))?;
+        Ok(aside_if(effort.is_turn_over(), || self.first.is_match(text)))
     }
 
     pub fn groups(&self) -> usize {
@@ -105,24 +166,55 @@ impl Pattern {
     }
 
     /// The matches that start at byte `from` or later and do not overlap.
-    pub fn matches(&self, text: &str, mut from: usize) -> impl Iterator<Item = Captures> {
+    pub fn matches(
+        &self,
+        text: &str,
+        mut from: usize,
+        effort: &mut Effort,
+    ) -> impl Iterator<Item = Result<Captures>> {
         std::iter::from_fn(move || {
-            text.get(from..)?;
-            let start = self.first.search(&Input::new(text).range(from..))?.start();
-            let regex = self.longest.as_ref().unwrap_or(&self.first);
-            let mut captures = regex.create_captures();
-            let anchored = Input::new(text).range(start..).anchored(Anchored::Yes);
-            regex.search_captures(&anchored, &mut captures);
-            from = captures.get_match()?.end();
-            if from == start {
-                from += text.get(from..)?.chars().next().map_or(1, char::len_utf8);
-            }
-            Some(captures)
+            let worst = text.len().saturating_sub(from).saturating_mul(self.steps_per_byte);
+            let found = aside_if(worst > INLINE_STEPS_MAX, || self.next_match(text, from, effort));
+            let found = found.transpose()?;
+            let span = found.as_ref().ok().and_then(Captures::get_match);
+            from = span.map_or(usize::MAX, |span| match span.is_empty() {
+                true => span.end() + text[span.end()..].chars().next().map_or(1, char::len_utf8),
+                false => span.end(),
+            });
+            Some(found)
         })
     }
 
+    fn next_match(&self, text: &str, from: usize, effort: &mut Effort) -> Result<Option<Captures>> {
+        if from > text.len() {
+            return Ok(None);
+        }
+        let input = Input::new(text).range(from..);
+        self.pay_for(&self.first_scout, &input, effort)?;
+        let Some(start) = self.first.search(&input).map(|it| it.start()) else { return Ok(None) };
+        let (regex, scout) = match &self.longest {
+            Some((regex, scout)) => (regex, scout),
+            None => (&self.first, &self.first_scout),
+        };
+        let (input, mut captures) =
+            (input.range(start..).anchored(Anchored::Yes), regex.create_captures());
+        self.pay_for(scout, &input, effort)?;
+        regex.search_captures(&input, &mut captures);
+        Ok(Some(captures).filter(Captures::is_match))
+    }
+
+    /// A search may read far beyond its match, so that finding all takes quadratic time.
+    fn pay_for(&self, scout: &Scout, input: &Input, effort: &mut Effort) -> Result<()> {
+        let left = input.get_span().len();
+        effort.spend(SEARCH_STEPS)?;
+        if left > SCOUTED_BYTES_MIN && scout.follow(input, || effort.spend(self.steps_per_byte))? {
+            return Ok(());
+        }
+        effort.spend(left.saturating_mul(self.steps_per_byte))
+    }
+
     fn memory_bytes(&self) -> usize {
-        self.first.memory_usage() + self.longest.as_ref().map_or(0, Regex::memory_usage)
+        self.first.memory_usage() + self.longest.as_ref().map_or(0, |it| it.0.memory_usage())
     }
 
     fn compile(source: &str, given: Flags) -> Result<Pattern> {
@@ -132,23 +224,27 @@ impl Pattern {
         let (rest, flags) = split_embedded_flags(source, given)?;
         let mut translator = Translator { rest, flags, output: String::new(), shortest: None };
         translator.translate()?;
+        let syntax = syntax::Config::new()
+            .case_insensitive(flags.ignore_case)
+            .multi_line(flags.anchors_see_lines)
+            .dot_matches_new_line(!flags.dot_stops_at_newline)
+            .nest_limit(NESTING_MAX);
+        let tree = syntax::parse_with(&translator.output, &syntax).map_err(|error| {
+            malformed(error.to_string().rsplit("error: ").next().unwrap_or_default())
+        })?;
         let build = |kind| {
-            let syntax = syntax::Config::new()
-                .case_insensitive(flags.ignore_case)
-                .multi_line(flags.anchors_see_lines)
-                .dot_matches_new_line(!flags.dot_stops_at_newline)
-                .nest_limit(NESTING_MAX);
             let config = Regex::config()
                 .match_kind(kind)
                 .nfa_size_limit(Some(AUTOMATON_BYTES_MAX))
                 .hybrid_cache_capacity(SEARCH_STATE_BYTES_MAX);
-            let built = Regex::builder().syntax(syntax).configure(config).build(&translator.output);
-            built.map_err(|error| match error.syntax_error().map(ToString::to_string) {
-                Some(report) => malformed(report.rsplit("error: ").next().unwrap_or_default()),
-                None => too_complex(),
-            })
+            let built = Regex::builder().configure(config).build_from_hir(&tree);
+            let (source, automaton) = (translator.output.clone(), OnceCell::new());
+            Ok::<_, Error>((
+                built.map_err(|_| too_complex())?,
+                Scout { source, syntax, kind, automaton },
+            ))
         };
-        let first = build(MatchKind::LeftmostFirst)?;
+        let (first, first_scout) = build(MatchKind::LeftmostFirst)?;
         if first.memory_usage() * first.captures_len() > AUTOMATON_BYTES_TIMES_GROUPS_MAX {
             return Err(too_complex());
         }
@@ -157,6 +253,8 @@ impl Pattern {
             source: source.to_owned(),
             flags: given,
             first,
+            first_scout,
+            steps_per_byte: places(&tree).max(1),
             longest: longest.transpose()?,
         })
     }

@@ -8,119 +8,160 @@ use rookery_value::{Result, Type, Value};
 use super::like::similar_to_regex;
 use super::pattern::{Flags, Pattern};
 use super::{length, split_at_char};
-use crate::argument::{pure, with};
+use crate::argument::with;
 use crate::library::{invalid_parameter, rows};
-use crate::limit;
 use crate::registry::{Registry, ScalarBody};
+use crate::{Effort, limit};
 
 pub fn register(r: &mut Registry) {
     let operators: [(&str, ScalarBody); 4] = [
-        ("~", pure!(|s: &str, p: &str| compile(p, "")?.is_match(s))),
-        ("!~", pure!(|s: &str, p: &str| !compile(p, "")?.is_match(s))),
-        ("~*", pure!(|s: &str, p: &str| compile(p, "i")?.is_match(s))),
-        ("!~*", pure!(|s: &str, p: &str| !compile(p, "i")?.is_match(s))),
+        ("~", with!(_, cx, |s: &str, p: &str| is_match(s, p, "", cx.effort())?)),
+        ("!~", with!(_, cx, |s: &str, p: &str| !is_match(s, p, "", cx.effort())?)),
+        ("~*", with!(_, cx, |s: &str, p: &str| is_match(s, p, "i", cx.effort())?)),
+        ("!~*", with!(_, cx, |s: &str, p: &str| !is_match(s, p, "i", cx.effort())?)),
     ];
     for (symbol, body) in operators {
         r.function(format!("{symbol}(text, text) -> bool"), body);
         r.function(format!("{symbol}(bpchar, text) -> bool"), body);
     }
-    r.function("substring(text, text) -> text", pure!(|s: &str, p: &str| substring(s, p)?));
+    register_searches(r);
+    register_positional(r);
+}
+
+fn register_searches(r: &mut Registry) {
+    r.function(
+        "substring(text, text) -> text",
+        with!(_, cx, |s: &str, p: &str| substring(s, p, cx.effort())?),
+    );
     r.function(
         "substring(text, text, text) -> text",
-        pure!(|s: &str, p: &str, escape: &str| substring(s, &similar_to_regex(p, escape)?)?),
+        with!(_, cx, |s: &str, p: &str, escape: &str| substring(
+            s,
+            &similar_to_regex(p, escape)?,
+            cx.effort()
+        )?),
     );
     r.function(
         "regexp_like(text, text, text = '') -> bool",
-        with!(call, _, |s: &str, p: &str, flags: &str| once(call.name(), p, flags)?.is_match(s)),
+        with!(call, cx, |s: &str, p: &str, flags: &str| once(call.name(), p, flags, cx.effort())?
+            .is_match(s, cx.effort())?),
     );
     r.function(
         "regexp_match(text, text, text = '') -> text[]",
-        with!(call, _, |s: &str, p: &str, flags: &str| {
-            let found = once(call.name(), p, flags)?.matches(s, 0).next();
-            found.map(|found| groups(s, &found)).transpose()?
+        with!(call, cx, |s: &str, p: &str, flags: &str| {
+            let found = once(call.name(), p, flags, cx.effort())?.matches(s, 0, cx.effort()).next();
+            found.map(|found| groups(s, &found?)).transpose()?
         }),
     );
     r.set(
         "regexp_matches(text, text, text = '') -> text[]",
-        with!(_, _, |s: &str, p: &str, flags: &str| {
+        with!(_, cx, |s: &str, p: &str, flags: &str| {
             let count = if Flags::parse(flags)?.global { usize::MAX } else { 1 };
-            let pattern = compile(p, flags)?;
-            rows(limit::collect(pattern.matches(s, 0).take(count).map(|found| groups(s, &found)))?)
+            let pattern = compile(p, flags, cx.effort())?;
+            rows(limit::collect(
+                pattern.matches(s, 0, cx.effort()).take(count).map(|found| groups(s, &found?)),
+            )?)
         }),
     );
     r.function(
         "regexp_split_to_array(text, text, text = '') -> text[]",
-        with!(call, _, |s: &str, p: &str, flags: &str| {
-            Value::array(Type::Text, split(s, &*once(call.name(), p, flags)?)?)
+        with!(call, cx, |s: &str, p: &str, flags: &str| {
+            Value::array(
+                Type::Text,
+                split(s, &*once(call.name(), p, flags, cx.effort())?, cx.effort())?,
+            )
         }),
     );
     r.set(
         "regexp_split_to_table(text, text, text = '') -> text",
-        with!(call, _, |s: &str, p: &str, flags: &str| {
-            rows(split(s, &*once(call.name(), p, flags)?)?)
+        with!(call, cx, |s: &str, p: &str, flags: &str| {
+            rows(split(s, &*once(call.name(), p, flags, cx.effort())?, cx.effort())?)
         }),
     );
     r.function(
         "regexp_replace(text, text, text, text = '') -> text",
-        pure!(|s: &str, p: &str, with: &str, flags: &str| replace(s, p, with, 1, None, flags)?),
+        with!(_, cx, |s: &str, p: &str, with: &str, flags: &str| replace(
+            s,
+            p,
+            with,
+            1,
+            None,
+            flags,
+            cx.effort()
+        )?),
     );
-    register_positional(r);
 }
 
 /// Those that take a character to start at, and which match is wanted.
 fn register_positional(r: &mut Registry) {
     r.function(
         "regexp_replace(text, text, text, int4) -> text",
-        pure!(|s: &str, p: &str, with: &str, start: i64| replace(s, p, with, start, None, "")?),
+        with!(_, cx, |s: &str, p: &str, with: &str, start: i64| replace(
+            s,
+            p,
+            with,
+            start,
+            None,
+            "",
+            cx.effort()
+        )?),
     );
     r.function(
         "regexp_replace(text, text, text, int4, int4, text = '') -> text",
-        pure!(|s: &str, p: &str, with: &str, start: i64, n: i64, flags: &str| {
-            replace(s, p, with, start, Some(n), flags)?
+        with!(_, cx, |s: &str, p: &str, with: &str, start: i64, n: i64, flags: &str| {
+            replace(s, p, with, start, Some(n), flags, cx.effort())?
         }),
     );
     r.function(
         "regexp_count(text, text, int4 = 1, text = '') -> int4",
-        with!(call, _, |s: &str, p: &str, start: i64, flags: &str| {
-            once(call.name(), p, flags)?.matches(s, offset(s, start)?).count() as i64
+        with!(call, cx, |s: &str, p: &str, start: i64, flags: &str| {
+            let pattern = once(call.name(), p, flags, cx.effort())?;
+            let matches = pattern.matches(s, offset(s, start)?, cx.effort());
+            matches.map(|found| found.map(|_| 1)).sum::<Result<i64>>()?
         }),
     );
     r.function(
         "regexp_substr(text, text, int4 = 1, int4 = 1, text = '', int4 = 0) -> text",
-        with!(call, _, |s: &str, p: &str, start: i64, n: i64, flags: &str, group: i64| {
-            find(s, &*once(call.name(), p, flags)?, start, n, group)?.map(|span| &s[span])
+        with!(call, cx, |s: &str, p: &str, start: i64, n: i64, flags: &str, group: i64| {
+            find(s, &*once(call.name(), p, flags, cx.effort())?, start, n, group, cx.effort())?
+                .map(|span| &s[span])
         }),
     );
     r.function(
         "regexp_instr(text, text, int4 = 1, int4 = 1, int4 = 0, text = '', int4 = 0) -> int4",
-        with!(call, _, |s: &str,
-                        p: &str,
-                        start: i64,
-                        n: i64,
-                        end: i64,
-                        flags: &str,
-                        group: i64| {
+        with!(call, cx, |s: &str,
+                         p: &str,
+                         start: i64,
+                         n: i64,
+                         end: i64,
+                         flags: &str,
+                         group: i64| {
             if !(0..=1).contains(&end) {
                 return Err(bad_parameter("endoption", end));
             }
-            let span = find(s, &*once(call.name(), p, flags)?, start, n, group)?;
+            let span =
+                find(s, &*once(call.name(), p, flags, cx.effort())?, start, n, group, cx.effort())?;
             span.map_or(0, |span| length(&s[..if end == 0 { span.start } else { span.end }]) + 1)
         }),
     );
 }
 
-fn compile(source: &str, flags: &str) -> Result<Rc<Pattern>> {
-    Pattern::cached(source, Flags::parse(flags)?)
+fn compile(source: &str, flags: &str, effort: &mut Effort) -> Result<Rc<Pattern>> {
+    Pattern::cached(source, Flags::parse(flags)?, effort)
+}
+
+fn is_match(text: &str, source: &str, flags: &str, effort: &mut Effort) -> Result<bool> {
+    compile(source, flags, effort)?.is_match(text, effort)
 }
 
 /// For a function to which the flag `g` makes no sense.
-fn once(function: &str, source: &str, flags: &str) -> Result<Rc<Pattern>> {
+fn once(function: &str, source: &str, flags: &str, effort: &mut Effort) -> Result<Rc<Pattern>> {
     if Flags::parse(flags)?.global {
         return Err(invalid_parameter(format!(
             "{function}() does not support the \"global\" option"
         )));
     }
-    compile(source, flags)
+    compile(source, flags, effort)
 }
 
 fn bad_parameter(name: &str, value: i64) -> rookery_value::Error {
@@ -149,9 +190,9 @@ fn groups(text: &str, found: &Captures) -> Result<Value> {
     Ok(Value::array(Type::Text, items))
 }
 
-fn substring<'a>(text: &'a str, source: &str) -> Result<Option<&'a str>> {
-    let pattern = compile(source, "")?;
-    let found = pattern.matches(text, 0).next();
+fn substring<'a>(text: &'a str, source: &str, effort: &mut Effort) -> Result<Option<&'a str>> {
+    let pattern = compile(source, "", effort)?;
+    let found = pattern.matches(text, 0, effort).next().transpose()?;
     Ok(found.and_then(|found| group(text, &found, pattern.groups().min(1))))
 }
 
@@ -161,23 +202,34 @@ fn find(
     start: i64,
     n: i64,
     group: i64,
+    effort: &mut Effort,
 ) -> Result<Option<regex_automata::Span>> {
     let group = match above(0, "subexpr", group)? {
         1 if pattern.groups() == 0 => 0,
         group => group,
     };
-    let found = pattern.matches(text, offset(text, start)?).nth(above(1, "n", n)?);
+    let matches = pattern.matches(text, offset(text, start)?, effort);
+    let found = after(above(1, "n", n)?, matches).next().transpose()?;
     Ok(found.and_then(|found| found.get_group(group)))
 }
 
-fn split(text: &str, pattern: &Pattern) -> Result<Vec<Value>> {
+/// Leaves out the first matches, but no error.
+fn after(
+    count: usize,
+    matches: impl Iterator<Item = Result<Captures>>,
+) -> impl Iterator<Item = Result<Captures>> {
+    matches.enumerate().filter(move |(at, it)| *at >= count || it.is_err()).map(|(_, it)| it)
+}
+
+fn split(text: &str, pattern: &Pattern, effort: &mut Effort) -> Result<Vec<Value>> {
     let mut from = 0;
-    let cuts = pattern.matches(text, 0).filter_map(|found| found.get_group(0)).map(Some);
-    limit::collect(cuts.chain([None]).filter_map(|cut| match cut {
+    let cuts = pattern.matches(text, 0, effort).map(|found| Ok(found?.get_group(0)));
+    limit::collect(cuts.chain([Ok(None)]).filter_map(|cut| match cut {
         // An empty match cuts nothing at either end, or right after another cut.
-        Some(cut) if cut.start == text.len() || cut.end == from => None,
-        Some(cut) => Some(Ok(text[std::mem::replace(&mut from, cut.end)..cut.start].into())),
-        None => Some(Ok(text[from..].into())),
+        Ok(Some(cut)) if cut.start == text.len() || cut.end == from => None,
+        Ok(Some(cut)) => Some(Ok(text[std::mem::replace(&mut from, cut.end)..cut.start].into())),
+        Ok(None) => Some(Ok(text[from..].into())),
+        Err(error) => Some(Err(error)),
     }))
 }
 
@@ -189,14 +241,18 @@ fn replace(
     start: i64,
     n: Option<i64>,
     flags: &str,
+    effort: &mut Effort,
 ) -> Result<String> {
     let (skip, count) = match above(0, "n", n.unwrap_or((!Flags::parse(flags)?.global).into()))? {
         0 => (0, usize::MAX),
         n => (n - 1, 1),
     };
     let (mut result, mut from) = (String::new(), 0);
-    for found in compile(source, flags)?.matches(text, offset(text, start)?).skip(skip).take(count)
-    {
+    let pattern = compile(source, flags, effort)?;
+    // A template of empty groups takes time, and no room in the result.
+    effort.admit(template.matches('\\').count().saturating_mul(text.len().min(count)))?;
+    for found in after(skip, pattern.matches(text, offset(text, start)?, effort)).take(count) {
+        let found = found?;
         let Some(whole) = found.get_group(0) else { break };
         limit::push(&mut result, &text[from..whole.start])?;
         expand(&mut result, template, |index| group(text, &found, index).unwrap_or_default())?;

@@ -1,0 +1,94 @@
+//! Changing the schema while others work.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use crate::harness::{Cluster, connect, eventually, sql, try_sql};
+
+/// Runs a story on a whole tenant, and on a split one.
+fn on_both(story: impl Fn(&str)) {
+    let cluster = Cluster::start();
+    let urls = ["whole", "split"].map(|name| cluster.create(name));
+    cluster.run("db split split --partitions 3 --by hash --wait");
+    urls.iter().for_each(|url| story(url));
+}
+
+#[test]
+fn a_change_that_waited_for_another_sees_what_that_one_did() {
+    on_both(|url| {
+        sql(
+            url,
+            "create schema s; create table t (a int, b int, c int); create type e as enum ('x')",
+        );
+        for (first, second, state) in [
+            ("create table u (a int)", "create table u (b int)", Some("42P07")),
+            ("create table v (a int)", "create table if not exists v (b int)", None),
+            ("alter table t add d int", "alter table t add e int", None),
+            ("create view w as select b from t", "alter table t drop b", Some("2BP01")),
+            ("alter table t drop c", "create view x as select c from t", Some("42703")),
+            ("create table s.t (a int)", "drop schema s", Some("2BP01")),
+            ("drop schema s cascade", "create table s.u (a int)", Some("3F000")),
+            ("drop type e", "create table y (a e)", Some("42704")),
+        ] {
+            let mut holder = connect(url).unwrap();
+            holder.batch_execute(&format!("begin; {first}")).unwrap();
+            let outcome = thread::scope(|scope| {
+                let waiter = scope.spawn(|| try_sql(url, second));
+                // The outcome is the same if this is too short.
+                thread::sleep(Duration::from_millis(50));
+                holder.batch_execute("commit").unwrap();
+                waiter.join().unwrap()
+            });
+            let error = outcome.err();
+            assert_eq!(error.as_ref().map(|it| it.code().unwrap().code()), state, "{second}");
+        }
+        sql(url, "select a, b, d, e from t");
+    });
+}
+
+#[test]
+fn an_index_is_built_concurrently_while_writers_go_on() {
+    on_both(|url| {
+        sql(url, "create table t (id int primary key, code int)");
+        sql(url, "insert into t select n, n from generate_series(1, 6000) n");
+        let mut straggler = connect(url).unwrap();
+        straggler.batch_execute("begin; insert into t values (0, 0)").unwrap();
+        let is_built = AtomicBool::new(false);
+        let write = |round: i32| {
+            let id = 1 + round * 97 % 6000;
+            match round % 3 {
+                0 => format!("update t set code = -code where id = {id}"),
+                1 => format!("update t set id = -id where id = {id}"),
+                _ => format!(
+                    "with gone as (delete from t where id = {id}) insert into t values (9000 + {round}, 9000 + {round})"
+                ),
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                let built = try_sql(url, "create unique index concurrently t_code on t (code)");
+                is_built.store(true, Relaxed);
+                built.unwrap();
+            });
+            // The build waits for the straggler, and nobody waits for the build.
+            thread::sleep(Duration::from_millis(100));
+            let mut writer = connect(url).unwrap();
+            writer.batch_execute("set statement_timeout = '30s'").unwrap();
+            (0..30).for_each(|round| writer.batch_execute(&write(round)).unwrap());
+            assert!(!is_built.load(Relaxed));
+            straggler.batch_execute("commit").unwrap();
+            for round in (30..).take_while(|_| !is_built.load(Relaxed)) {
+                writer.batch_execute(&write(round)).unwrap();
+            }
+        });
+        let through =
+            |test: &str| format!("select count(*), sum(id::bigint * code) from t where {test}");
+        let by_index = through("code > -99999 and code < 99999");
+        assert!(sql(url, &format!("explain {by_index}")).contains("using t_code"));
+        assert_eq!(sql(url, &by_index), sql(url, &through("true")));
+        let counts =
+            "select count(distinct reltuples) from pg_class where relname in ('t', 't_code')";
+        eventually("as many entries as rows", || (sql(url, counts) == "1").then_some(()));
+    });
+}

@@ -31,5 +31,5 @@ interleaved keys keep their own locks up to eight times that, and may then get 4
 Locking the whole range first would make whoever takes the head of a queue wait for those who add to
 its tail, which is TPC-C's delivery against its new orders.
 
-**Left for later.** Passing a hot row's lock on before the flush (hazard H5). A row that every
-transaction writes still commits once for each flush.
+**Since then.** Locks are freed just after the swap and not with it (`the-leaders-mutex.md`), a span
+grows with its load, and a hot row is passed on before its flush (`lending-hot-rows.md`).

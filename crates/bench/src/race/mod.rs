@@ -46,7 +46,7 @@ pub struct Options {
     runs: u32,
     #[arg(long, default_value_t = 60)]
     seconds: u32,
-    /// How long each number of clients is tried.
+    /// How long each number of clients is tried. With 0, all sides take the same usual one.
     #[arg(long, default_value_t = 5)]
     trial_seconds: u32,
     /// Draw the medians into this SVG file.
@@ -163,8 +163,9 @@ impl<'a> Contest<'a> {
     }
 
     fn tune(&self, workload: Workload, side: Side) -> Result<Series> {
-        let mut best = (0.0, 0);
-        for &clients in workload.client_counts() {
+        let counts = workload.client_counts();
+        let mut best = (0.0, counts[1]);
+        for &clients in counts.iter().filter(|_| self.options.trial_seconds > 0) {
             let words = workload.subcommand(clients, self.options.trial_seconds);
             let tps = self.measure(workload, side, &words)?.tps;
             if tps > best.0 {

@@ -1,0 +1,22 @@
+# A gateway as its leader's witness
+
+**Problem.** Before a transaction's first answer, its leader must hear from a majority that no later
+leader exists (R1). For a lone SELECT that round cost about as much as the statement: it parks the task,
+wakes the replication task twice, and adds a trip between nodes. Leases would save it, but hang on clocks.
+
+**The observation.** The round asks a follower whether it has seen a later term, at some moment after the
+client sent its statement. But in two cases of three, the statement has just come through a follower's own node.
+That node can look at its replica's term as it forwards the statement, and send the answer along.
+
+**What makes it safe.**
+
+- A replica offers its word only after it has answered a real round, and owes nothing from a recall (R6).
+- It takes its word back before any message of a later term leaves, and when it is closed or evicted.
+- The leader takes the word only from a node that makes a majority with it, under the members that Raft
+  is using. The applied members were the first choice, and would have been wrong: they can lag two changes behind.
+
+A client on the leader's own node, or on a node without a replica, still costs a share of a round. So
+this does most for small clusters. Split transactions do not use it, since they must also show that their locks stand.
+
+**Measured.** pgbench select-only, 64 clients, three nodes on 8 cores of a busy machine: from 40,000 to
+47,000 tps at 117 to 141 µs of CPU each, to 82,000 at 73 µs in one run, and 80,000 to 89,000 with 128 clients.

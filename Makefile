@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test clients suites sim chaos compare fuzz bench demo prerequisites
+.PHONY: build test clients suites sim crash-points mutants chaos compare fuzz bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -28,6 +28,10 @@ sim: build
 # A crash after every step of a commit and of a move. `make test` tries a sample of them.
 crash-points: build
 	EVERY_STEP=1 cargo test --release --workspace --lib crash_points -- --nocapture
+
+# Plants twenty bugs, one at a time, and shows that the simulator finds each.
+mutants: prerequisites
+	@scripts/plant-bugs $(MUTANTS)
 
 # Real processes under load and faults. For a longer run: make chaos CHAOS="--seconds 3600"
 chaos: build

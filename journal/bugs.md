@@ -113,3 +113,9 @@ one could not reach a partition at the other. Such nodes now link by way of a th
 **`db split --layout` called a layout invalid when the tenant had no leader.** Found by reading, while
 giving the simulator declared layouts. It now says that the database is unavailable, and the `sql`
 workload fails on any layout of its own that is called invalid.
+
+**Requests waited for ever at a leader that could not commit.** Found by the `sql` workload, as a
+`db show` that never returned. One follower's disk was lost, and the other had restarted and was waiting
+to hear from it. That node was alive, so the leader counted a majority and stayed. A leader now steps
+down after ten seconds without a majority's answer, and the simulator bounds the length of a run. Test
+`a_leader_whose_follower_takes_no_part_does_not_keep_requests_waiting`.

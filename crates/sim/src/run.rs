@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use rookery_history::{Answer, Status, Step};
+use rookery_history::{Answer, Row, Status, Step};
 use rookery_layout::PartitionId;
 use tracing::info;
 
@@ -129,11 +129,11 @@ pub(crate) async fn audit(crowd: &Arc<Crowd>) {
             };
             fleet.insist(&format!("learn the outcome of #{attempt}"), settled).await;
         }
-        let [rows, witnesses] = compare_replicas(crowd, tenant).await;
+        let (rows, witnesses) = compare_replicas(crowd, tenant).await;
         let at_rest = || remains::count(fleet, tenant);
         let sizes =
             fleet.insist(&format!("end every transaction of tenant {tenant}"), at_rest).await;
-        fleet.stack.check_sizes(&sizes, rows, witnesses);
+        fleet.stack.check_sizes(&sizes, &rows, witnesses);
         for partition in fleet.stack.partitions(tenant) {
             fleet
                 .insist(&format!("erase what {partition} left behind"), || tidy(fleet, partition))
@@ -142,8 +142,8 @@ pub(crate) async fn audit(crowd: &Arc<Crowd>) {
     }
 }
 
-/// Has each replica lead in turn, and returns how many rows and witnesses they all hold.
-async fn compare_replicas(crowd: &Arc<Crowd>, tenant: usize) -> [usize; 2] {
+/// Has each replica lead in turn, and returns the rows that they all hold, and how many witnesses.
+async fn compare_replicas(crowd: &Arc<Crowd>, tenant: usize) -> (Vec<Row>, usize) {
     let (fleet, mut copies) = (&*crowd.fleet, Vec::new());
     for turn in 0..crowd.scenario.replicas {
         for partition in fleet.stack.partitions(tenant) {
@@ -161,7 +161,7 @@ async fn compare_replicas(crowd: &Arc<Crowd>, tenant: usize) -> [usize; 2] {
     let [Answer::Rows(rows), Answer::Witnesses(witnesses)] = &copies[0] else {
         unreachable!("that is what was asked for");
     };
-    [rows.len(), witnesses.iter().map(|(_, count)| count).sum()]
+    (rows.clone(), witnesses.iter().map(|(_, count)| count).sum())
 }
 
 /// Whether the partition's replicas are on its voters and nowhere else.

@@ -21,6 +21,9 @@ use crate::peers::Incarnation;
 /// A learner this close to the end of the log can be promoted without stalling commits.
 const PROMOTION_LAG_ENTRIES_MAX: u64 = 1024;
 const HANDOVER_MAX: Duration = Duration::from_secs(1);
+/// A follower's node may be alive while its replica takes no part (P1). A leader that has had no
+/// majority's answer for this long steps down, so that its requests fail instead of waiting for ever.
+const UNANSWERED_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Leadership {
@@ -32,6 +35,8 @@ pub(super) struct Leadership {
     goal: Option<Vec<NodeId>>,
     /// The learner that this leader added, and which run of it.
     invited: Option<(NodeId, Incarnation)>,
+    /// Since when it has waited for a majority, and the commit and the round that it has had since.
+    unanswered: Option<(Moment, [u64; 2])>,
     pub offer: super::transfer::Offer,
 }
 
@@ -270,10 +275,22 @@ impl Replica {
         removable.map(|extra| (ConfChangeType::RemoveNode, extra))
     }
 
+    fn is_unanswered(&mut self, now: Moment) -> bool {
+        let (last, committed) = (self.last().index, self.raft.raft.raft_log.committed);
+        let Some(Leadership { rounds, unanswered, .. }) = self.serving(self.term()) else {
+            return false;
+        };
+        let reached = [committed, rounds.confirmed];
+        let since = unanswered.filter(|it| it.1 == reached).map_or(now, |it| it.0);
+        *unanswered = (reached != [last, rounds.sent]).then_some((since, reached));
+        now - since >= UNANSWERED_MAX
+    }
+
     pub(super) fn tick_leadership(&mut self, out: &mut Outside) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         let phase = leadership.phase;
         if self.is_stranded(out)
+            || self.is_unanswered(out.now)
             || matches!(phase, Phase::HandingOver { until } if out.now >= until)
         {
             self.step_down(out);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use rookery_cluster::Cluster;
-use rookery_history::{Answer, Failure, Step};
+use rookery_history::{Answer, Failure, Row, Step};
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, SharedEnv, SharedNetwork};
@@ -76,8 +76,8 @@ pub trait Stack: Send + Sync {
     /// Succeeds once the last split that was ordered is done.
     async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
 
-    /// Asserts that a tenant with these many rows and witnesses can have indexes of these sizes.
-    fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: usize, witnesses: usize);
+    /// Asserts that a tenant with these rows and this many witnesses can have indexes of these sizes.
+    fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: &[Row], witnesses: usize);
 
     /// What only whole nodes can be asked.
     fn operator(&self) -> Option<&dyn Operator> {
@@ -105,7 +105,7 @@ pub enum Manner {
     Vetoed,
     /// Rows are found by a column that may have an index.
     Sideways,
-    /// Rows are joined to their parents.
+    /// Rows are joined to their parents, and their second list is gathered from their children.
     Joined,
 }
 

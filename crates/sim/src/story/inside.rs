@@ -135,3 +135,20 @@ fn only_a_voter_that_has_seen_no_later_term_is_a_witness() {
         mend(&fleet, 0);
     });
 }
+
+/// Machine 1 is alive, and its replica waits to hear from machine 2 before it takes part.
+#[test]
+fn a_leader_whose_follower_takes_no_part_does_not_keep_requests_waiting() {
+    on_stage(async |fleet| {
+        let leader = leader(&fleet).await;
+        fleet.crash(1);
+        fleet.start(1);
+        fleet.wires.cut(2, 1);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        fleet.crash(2);
+        let confirmed = fleet.outside.timeout(Duration::from_secs(15), leader.confirm()).await;
+        assert!(matches!(confirmed, Ok(Err(_))), "{confirmed:?}");
+        fleet.wires.mend(2, 1);
+        fleet.start(2);
+    });
+}

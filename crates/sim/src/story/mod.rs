@@ -149,6 +149,7 @@ impl Stage {
 
     async fn fill(outside: Arc<Process>, crowd: Arc<Crowd>) -> Stage {
         let mut client = Client::new(&crowd, 0);
+        client.manner = Some(Manner::Plain);
         let attempt = client.begin(false);
         for key in [0, 1, 2] {
             client.step(Step::Insert { key, birth: BIRTH + Mark::from(key) }).await.unwrap();

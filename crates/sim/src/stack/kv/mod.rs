@@ -15,6 +15,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, RouteError};
 use rookery_coordinator::Coordinator;
+use rookery_history::Row;
 use rookery_kv as kv;
 use rookery_layout::{PartitionId, Scheme};
 use rookery_runtime::{NodeId, ServiceId, format};
@@ -189,7 +190,7 @@ impl Stack for KvStack {
         Some(())
     }
 
-    fn check_sizes(&self, sizes: &BTreeMap<kv::IndexId, usize>, rows: usize, witnesses: usize) {
-        assert_eq!(*sizes, [(steps::ROWS, rows), (steps::WITNESSES, witnesses)].into());
+    fn check_sizes(&self, sizes: &BTreeMap<kv::IndexId, usize>, rows: &[Row], witnesses: usize) {
+        assert_eq!(*sizes, [(steps::ROWS, rows.len()), (steps::WITNESSES, witnesses)].into());
     }
 }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rookery_cluster::Cluster;
 use rookery_control::api::{CreateDatabase, MovePartition, NodeName, PartitionDetail};
 use rookery_control::{Control, Error, Settings};
+use rookery_history::Row;
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_node::Parts;
@@ -235,10 +236,12 @@ impl Stack for SqlStack {
         done.then(|| info!("a split is done"))
     }
 
-    fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: usize, witnesses: usize) {
-        let tables = [rows, witnesses, schema::FAMILIES];
-        let fits = tables.iter().all(|table| sizes.values().any(|size| size == table))
-            && sizes.values().all(|size| tables.contains(size));
+    fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: &[Row], witnesses: usize) {
+        let notes = rows.iter().filter_map(|row| row.lists[1].as_ref()).map(Vec::len).sum();
+        let tables = [rows.len(), notes, witnesses, schema::FAMILIES];
+        let fits =
+            tables.iter().all(|&table| table == 0 || sizes.values().any(|&size| size == table))
+                && sizes.values().all(|size| tables.contains(size));
         assert!(fits, "the tables have {tables:?} rows, and the indexes {sizes:?}");
     }
 

@@ -9,7 +9,8 @@ use crate::stack::{Cut, Place};
 
 pub const FAMILIES: usize = 4;
 
-/// A list is text: each item, followed by a space. An item's `twin` is its `id`.
+/// A list is text: each item, followed by a space. An item's `twin` is its `id`, and its notes
+/// repeat its second list.
 pub const TABLES: &str = "
     CREATE TABLE families (id int PRIMARY KEY);
     INSERT INTO families VALUES (0), (1), (2), (3);
@@ -21,6 +22,13 @@ pub const TABLES: &str = "
         twin int NOT NULL,
         family int NOT NULL REFERENCES families
     );
+    CREATE TABLE notes (
+        id serial PRIMARY KEY,
+        item int REFERENCES items ON DELETE CASCADE,
+        place int,
+        mark int
+    );
+    CREATE INDEX ON notes (item);
     CREATE TABLE witnesses (
         id serial PRIMARY KEY,
         attempt int,
@@ -30,8 +38,9 @@ pub const TABLES: &str = "
     CREATE SEQUENCE numbers;
     CREATE SEQUENCE ids";
 
-/// Each can be made at any time, and leaves every index as large as one of the three tables.
-pub const CHANGES: [&str; 15] = [
+/// Each can be made at any time, and leaves every index as large as one of the tables.
+pub const CHANGES: [&str; 16] = [
+    "SELECT setval('witnesses_id_seq', greatest(nextval('witnesses_id_seq') - 3, 1))",
     "CREATE INDEX IF NOT EXISTS twins ON items (twin)",
     "CREATE INDEX IF NOT EXISTS twins ON items (twin DESC, birth)",
     "DROP INDEX IF EXISTS twins",
@@ -68,8 +77,14 @@ pub fn order(cut: &Cut) -> SplitDatabase {
         (Place::WithParent { .. }, _) | (_, Place::WithParent { .. }) => Place::Hashed,
         _ => Place::Copied,
     };
-    let tables = [("families", families), ("items", cut.rows), ("witnesses", cut.witnesses)];
-    let tables = tables.into_iter().filter_map(|(name, it)| Some((name.into(), place(it)?)));
+    let notes = (cut.rows != Place::Copied).then(|| DeclaredPlacement::WithParent("items".into()));
+    let tables = [
+        ("families", place(families)),
+        ("items", place(cut.rows)),
+        ("notes", notes),
+        ("witnesses", place(cut.witnesses)),
+    ];
+    let tables = tables.into_iter().filter_map(|(name, it)| Some((name.into(), it?)));
     let slots = cut.slots.iter().copied().map(Slot);
     let start = |(key, partition): (u8, _)| DeclaredFamily {
         values: vec![Literal(key.to_string())],

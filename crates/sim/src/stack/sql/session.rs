@@ -157,7 +157,7 @@ impl SqlSession {
     async fn take(&mut self, step: &Step, manner: Manner, alone: bool) -> Result<Answer, Failure> {
         let sql = steps::statement(step, manner);
         match (step, manner) {
-            (Step::Append { .. }, Manner::Blind) => self.update(&sql, step).await,
+            (Step::Append { list: 0, .. }, Manner::Blind) => self.update(&sql, step).await,
             (Step::Get { .. }, Manner::Vetoed) if alone => self.update(&sql, step).await,
             (Step::Get { .. }, Manner::Vetoed) => {
                 self.query("SAVEPOINT veto", false).await?;
@@ -214,6 +214,9 @@ fn failure(error: &tokio_postgres::Error, doing: &str) -> Failure {
     let Some(error) = error.as_db_error() else { return Failure::Unknown };
     match error.code().code() {
         "40001" | "40P01" => Failure::Refused(error.message().into()),
+        "23505" if error.constraint() == Some("witnesses_pkey") => {
+            Failure::Refused("id in use".into())
+        }
         "RK001" => Failure::AlreadyCommitted,
         code if code == "40003" || code.starts_with("08") || code.starts_with("57P") => {
             Failure::Unknown

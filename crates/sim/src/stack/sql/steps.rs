@@ -15,7 +15,11 @@ fn columns(lists: [bool; LISTS]) -> String {
 pub fn statement(step: &Step, manner: Manner) -> String {
     let by = if manner == Manner::Sideways { "twin" } else { "id" };
     let source = match manner {
-        Manner::Joined => "items JOIN families AS parents (family) USING (family)",
+        Manner::Joined => {
+            "(SELECT id, birth, list0, coalesce((SELECT string_agg(mark::text, ' ' ORDER BY place) \
+             FROM notes WHERE item = items.id), '') AS list1 \
+             FROM items JOIN families AS parents (family) USING (family)) AS joined"
+        }
         _ => "items",
     };
     match *step {
@@ -32,20 +36,22 @@ pub fn statement(step: &Step, manner: Manner) -> String {
             if backward { "DESC" } else { "ASC" },
             limit.map_or("ALL".into(), |limit| limit.to_string()),
         ),
-        Step::Append { key, list, mark } => {
-            let family = match (list, mark as usize % (2 * FAMILIES)) {
-                (0, family @ ..FAMILIES) => format!(", family = {family}"),
-                _ => String::new(),
-            };
-            let returning = match manner {
-                Manner::Blind => String::new(),
-                _ => format!("RETURNING {}", columns(std::array::from_fn(|other| other == list))),
-            };
-            format!(
-                "UPDATE items SET list{list} = list{list} || '{mark} '{family} \
-                 WHERE {by} = {key} {returning}"
-            )
+        Step::Append { key, list: 0, mark } => {
+            let family = Some(mark as usize % (2 * FAMILIES)).filter(|&family| family < FAMILIES);
+            let family = family.map_or(String::new(), |family| format!(", family = {family}"));
+            let update = format!("UPDATE items SET list0 = list0 || '{mark} '{family} WHERE {by} = {key}");
+            match manner {
+                Manner::Blind => update,
+                _ => format!("{update} RETURNING {}", columns([true, false])),
+            }
         }
+        Step::Append { key, mark, .. } => format!(
+            "WITH item AS (UPDATE items SET list1 = list1 || '{mark} ' WHERE {by} = {key} \
+             RETURNING id, birth, list1), \
+             note AS (INSERT INTO notes (item, place, mark) SELECT id, length(list1), {mark} FROM item) \
+             SELECT {} FROM item",
+            columns([false, true]),
+        ),
         Step::Insert { key, birth } => format!(
             "INSERT INTO items (id, birth, twin, family) VALUES ({key}, {birth}, {key}, {}) \
              ON CONFLICT (id) DO UPDATE SET birth = items.birth RETURNING {}",
@@ -57,6 +63,11 @@ pub fn statement(step: &Step, manner: Manner) -> String {
         }
         Step::Savepoint => "SAVEPOINT s".into(),
         Step::RollBack => "ROLLBACK TO s".into(),
+        // An id that is chosen, and that the sequence is about to give to somebody else (H8).
+        Step::Witness { attempt, rows: 1, .. } if manner == Manner::Sideways && attempt % 2 == 0 => format!(
+            "INSERT INTO witnesses VALUES (nextval('witnesses_id_seq') + 1, {attempt}, {})",
+            attempt / 2 % FAMILIES,
+        ),
         Step::Witness { attempt, rows, row_bytes } => format!(
             "INSERT INTO witnesses (attempt, family, filler) \
              SELECT {attempt}, ({attempt} + n) % {FAMILIES}, repeat('w', {row_bytes}) \

@@ -35,6 +35,7 @@ use bytes::Bytes;
 use rookery_cluster::{Cluster, LeaderService, Pace};
 use rookery_coordinator::Coordinator;
 use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
+use rookery_share::Shares;
 use rookery_transaction::{Leader, Resolution};
 
 pub use cutting::{Cutter, cut_by_workload};
@@ -46,6 +47,7 @@ use trace::Traces;
 pub struct Backend {
     env: SharedEnv,
     coordinator: Arc<Coordinator>,
+    shares: Arc<Shares>,
     shelf: Arc<Shelf>,
     pace: Arc<Pace>,
     waiters: advisory::Waiters,
@@ -57,14 +59,21 @@ pub struct Backend {
 
 impl Backend {
     /// Serves [`ServiceId::Backend`] for every partition that this node leads.
-    pub fn start(cluster: &Arc<Cluster>, coordinator: Arc<Coordinator>, cutter: Cutter) {
+    pub fn start(
+        cluster: &Arc<Cluster>,
+        coordinator: Arc<Coordinator>,
+        shares: Arc<Shares>,
+        cutter: Cutter,
+    ) {
         coordinator.evaluate_with(rookery_sql::evaluate_fragment);
+        coordinator.pace_with(shares.clone());
         let env = cluster.env().clone();
         let (shelf, traces) = (Shelf::new(env.clone()), Traces::new(env.clone()));
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());
-        let backend = Backend { env, coordinator, shelf, pace, waiters, network, traces, cutter };
+        let backend =
+            Backend { env, coordinator, shares, shelf, pace, waiters, network, traces, cutter };
         cluster.serve(ServiceId::Backend, Arc::new(backend));
     }
 }

@@ -216,6 +216,8 @@ pub enum Fate {
 pub struct Effects {
     /// The statement's text made no sense, which PostgreSQL would have said in answer to Parse.
     pub rejected: bool,
+    /// It waited for its tenant's share in vain, so the gateway should not try it again.
+    pub refused: bool,
     /// If it committed, it may hold its locks, that of its ticket's lane too, a moment longer.
     pub lingers: bool,
     /// With [`Fate::Elsewhere`]: how to go straight there next time.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::BufMut;
+use rookery_memory::Holding;
 use rookery_runtime::format;
 use rookery_sql::{self as sql};
 use rookery_value::{self as value, Error, Result, SqlState, Value};
@@ -32,11 +33,12 @@ pub(crate) struct Portal {
     /// All that remains of `rows`, if it was finished early.
     finished: Option<VecDeque<Vec<u8>>>,
     finished_bytes: usize,
+    holding: Option<Holding>,
 }
 
 impl Portal {
     pub fn new(rows: sql::Portal) -> Box<Portal> {
-        Box::new(Portal { rows, finished: None, finished_bytes: 0 })
+        Box::new(Portal { rows, finished: None, finished_bytes: 0, holding: None })
     }
 
     async fn next(&mut self, sql: &mut sql::Context<'_>) -> Result<Option<Vec<Value>>> {
@@ -125,10 +127,14 @@ impl Worker<'_, '_, '_> {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
             if portal.finished.is_none() {
                 let mut finished = VecDeque::new();
+                portal.holding = self.open.state.allowance.as_ref().map(|it| it.holding());
                 while let Some(row) = portal.rows.next(&mut self.sql().0).await? {
                     let row = format::encode(&row);
                     portal.finished_bytes += row.capacity();
                     finished.push_back(row);
+                    if let Some(holding) = &mut portal.holding {
+                        holding.resize(portal.finished_bytes).map_err(sql::memory_error)?;
+                    }
                     if held_bytes + portal.finished_bytes > FINISHED_BYTES_MAX {
                         let message =
                             "too many rows wait in open cursors for this statement to write";

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,13 +11,14 @@ use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::Account;
 use rookery_runtime::{Caller, Link};
+use rookery_share::{Errand, Tab};
 use rookery_sql::{self as sql, kv_error};
 use rookery_transaction::{Leader, NOTE_BYTES_MAX, Receipt, Ticket};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
 use crate::advisory::{Holder, Keeper};
-use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, Then};
+use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, Then, Work};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
 use crate::trace::Traced;
@@ -29,6 +31,8 @@ pub(crate) struct Open {
     pub leader: Arc<Leader>,
     pub link: Link,
     pub kv: Traced,
+    /// `None` while a step runs.
+    tab: Option<Tab>,
     pub cache: Arc<sql::Cache>,
     pub state: sql::TransactionState,
     pub savepoints: Vec<sql::Savepoint>,
@@ -81,7 +85,7 @@ impl Backend {
             reply.fate = Fate::Committed;
             reply.append_to(&mut wire);
             if !open.kv.has_writes() || wire.len() <= NOTE_BYTES_MAX {
-                return commit(*open, ticket, wire).await;
+                return self.commit(*open, ticket, wire).await;
             }
             wire.truncate(wire_bytes);
         }
@@ -120,6 +124,8 @@ impl Backend {
             None => self.begin(leader, caller, account, &step).await?,
         };
         let mut session = Session::new(&*self.env, step.session, keeper)?;
+        // A step that only ends the transaction is never held up (R10).
+        let mut tab = open.tab.take_if(|_| !matches!(step.work, Work::Nothing));
         let worker = Worker {
             open: &mut open,
             session: &mut session,
@@ -127,16 +133,21 @@ impl Backend {
             begins,
             known_layout: step.layout,
         };
-        let work = AssertUnwindSafe(worker.work(step.backlog, step.work, step.then));
+        let work = AssertUnwindSafe(async {
+            let work = pin!(worker.work(step.backlog, step.work, step.then));
+            match &mut tab {
+                Some(tab) => tab.pace(work).await,
+                None => work.await,
+            }
+        });
         let result = tokio::select! {
             biased;
             result = work.catch_unwind() => result.map_err(|_| panicked())?,
-            () = self.shelf.cancelled(step.id) => {
-                Err(Error::new(SqlState::QUERY_CANCELED, "canceling statement"))
-            }
+            () = self.shelf.cancelled(step.id) => Err(cancelled()),
             () = caller.link.broken() => return Err(lost().into()),
             () = leader.deposed() => return Err(lost().into()),
         };
+        open.tab = open.tab.take().or(tab);
         if let Some(partition) = open.kv.moor() {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
             return Err(Reply { effects, ..Reply::elsewhere(partition) });
@@ -175,6 +186,7 @@ impl Backend {
         if matches!(step.then, Then::Stay) && self.shelf.is_full(step.id) {
             return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())).into());
         }
+        let tab = self.admit(leader, caller, account, step).await?;
         let mut kv =
             match self.coordinator.begin(leader, account, step.loose).await.map_err(kv_error)? {
                 Begun::Here(transaction) => transaction,
@@ -186,31 +198,64 @@ impl Backend {
             cache: leader.attachment(),
             leader: leader.clone(),
             link: caller.link.clone(),
-            state: sql::TransactionState::default(),
+            state: sql::TransactionState::counted_against(tab.allowance().clone()),
+            tab: Some(tab),
             savepoints: Vec::new(),
             portals: BTreeMap::new(),
             stream: None,
             prolonged: Vec::new(),
         }))
     }
-}
 
-/// `reply` is what the gateway hears if the commit succeeds, from us or from the receipt.
-async fn commit(open: Open, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
-    let receipt = open.kv.has_writes().then(|| Receipt { ticket, note: reply.clone() });
-    if let Err(error) = open.kv.commit(receipt, &open.state).await {
-        let fate =
-            if error == kv::Error::OutcomeUnknown { Fate::Unknown } else { Fate::RolledBack };
-        reply.clear();
-        Reply { fate, ..Reply::failure(kv_error(error)) }.append_to(&mut reply);
+    /// Charges the tenant, and waits for its share, before the transaction has any lock (R10).
+    async fn admit(
+        &self,
+        leader: &Arc<Leader>,
+        caller: &Caller,
+        account: Account,
+        step: &Step<'_>,
+    ) -> Result<Tab, Reply> {
+        let tab = self.shares.tab(account, Some(leader), caller.node);
+        let errand = if matches!(step.then, Then::Leave) {
+            Errand::Description
+        } else {
+            Errand::Transaction
+        };
+        tokio::select! {
+            biased;
+            admitted = tab.admit(errand) => admitted.map_err(|error| {
+                let refused = matches!(error, kv::Error::Overloaded(_));
+                Reply { effects: Effects { refused, ..Effects::default() }, ..kv_error(error).into() }
+            })?,
+            () = self.shelf.cancelled(step.id) => return Err(cancelled().into()),
+        }
+        Ok(tab)
     }
-    reply
+
+    /// `reply` is what the gateway hears if the commit succeeds, from us or from the receipt.
+    async fn commit(&self, open: Open, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
+        let receipt = open.kv.has_writes().then(|| Receipt { ticket, note: reply.clone() });
+        let timed = open.tab.filter(|_| receipt.is_some()).map(|tab| (tab, self.env.now()));
+        let outcome = open.kv.commit(receipt, &open.state).await;
+        timed.inspect(|(tab, began)| tab.committed(self.env.now() - *began));
+        if let Err(error) = outcome {
+            let fate =
+                if error == kv::Error::OutcomeUnknown { Fate::Unknown } else { Fate::RolledBack };
+            reply.clear();
+            Reply { fate, ..Reply::failure(kv_error(error)) }.append_to(&mut reply);
+        }
+        reply
+    }
 }
 
 fn encoded(reply: &Reply) -> Vec<u8> {
     let mut bytes = Vec::new();
     reply.append_to(&mut bytes);
     bytes
+}
+
+fn cancelled() -> Error {
+    Error::new(SqlState::QUERY_CANCELED, "canceling statement")
 }
 
 fn panicked() -> Error {

@@ -6,7 +6,8 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::builder::BoolishValueParser;
+use clap::{ArgAction, Args};
 use rookery_node::{CertificateFiles, Config, DiskSpec, SharedPorts};
 use rustix::process::{getpid, getsid, setsid};
 use serde_json::json;
@@ -66,6 +67,10 @@ pub struct Options {
     /// How much memory to use, such as 2GiB [default: all]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
+    /// Whether tenants are protected from each other. Switch it off only to compare
+    #[arg(long, value_name = "on|off", default_value = "on", action = ArgAction::Set)]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    fair_shares: bool,
     /// For `rookery local`: the SQL and API addresses that all its nodes listen on
     #[arg(long, hide = true, num_args = 2)]
     shared: Option<Vec<SocketAddr>>,
@@ -110,6 +115,7 @@ impl Options {
             disk: self.disk.unwrap_or_default(),
             cores: self.cores,
             memory_bytes: self.memory,
+            fair_shares: self.fair_shares,
         })
     }
 }

@@ -47,6 +47,7 @@ use rookery_cluster::{Cluster, RouteError};
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, ServiceId, SharedEnv, format};
+use rookery_share::Shares;
 use rookery_transaction::Owner;
 use serde::de::DeserializeOwned;
 
@@ -66,13 +67,21 @@ pub struct Coordinator {
     /// The split transactions that are anchored on this node.
     anchored: Mutex<BTreeMap<Owner, Weak<snapshot::Cell>>>,
     evaluator: OnceLock<kv::Evaluator>,
+    shares: OnceLock<Arc<Shares>>,
 }
 
 impl Coordinator {
     pub fn start(cluster: &Arc<Cluster>) -> Arc<Coordinator> {
-        let (env, (sites, anchored, evaluator)) = (cluster.env().clone(), Default::default());
-        let coordinator =
-            Arc::new(Coordinator { cluster: cluster.clone(), env, sites, anchored, evaluator });
+        let (env, (sites, anchored, evaluator, shares)) =
+            (cluster.env().clone(), Default::default());
+        let coordinator = Arc::new(Coordinator {
+            cluster: cluster.clone(),
+            env,
+            sites,
+            anchored,
+            evaluator,
+            shares,
+        });
         let service = Arc::new(participant::Services(coordinator.clone()));
         cluster.serve(ServiceId::Participant, service.clone());
         cluster.network().serve(ServiceId::Coordinator, service);
@@ -82,6 +91,11 @@ impl Coordinator {
     /// Says who runs the fragments that scans bring along, which this crate cannot read.
     pub fn evaluate_with(&self, evaluator: kv::Evaluator) {
         self.evaluator.get_or_init(|| evaluator);
+    }
+
+    /// Has the work of transactions that are anchored elsewhere charged to their tenants here.
+    pub fn pace_with(&self, shares: Arc<Shares>) {
+        self.shares.get_or_init(|| shares);
     }
 
     /// Asks a partition's leader, and says which node that was.

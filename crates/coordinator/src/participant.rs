@@ -1,5 +1,6 @@
 //! What a partition's leader does for the tenant's other partitions.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -167,6 +168,7 @@ impl Coordinator {
         join: Option<Join>,
         (queued, op): (Vec<Op>, Op),
     ) -> kv::Result<Answer> {
+        let node = caller.node;
         if let Some(Join { account, version, age }) = join {
             site.leader.await_wave(age).await;
             if site.leader.is_deposed() {
@@ -177,7 +179,18 @@ impl Coordinator {
             site.admit_guest(caller, transaction);
         }
         let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
-        let answer = Op::apply_all(queued, op, &mut transaction, self, &site.ceilings).await;
+        // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
+        // the step could wait for a turn that had been given to this call, which only it can run.
+        let payer = self.shares.get().zip(transaction.account()).filter(|_| node != self.me());
+        let answer = {
+            let work = pin!(Op::apply_all(queued, op, &mut transaction, self, &site.ceilings));
+            match payer {
+                Some((shares, account)) => {
+                    shares.tab(account, Some(&site.leader), node).serve(work).await
+                }
+                None => work.await,
+            }
+        };
         site.return_guest(transaction, self.env.now());
         answer
     }

@@ -15,6 +15,7 @@ mod client;
 mod command;
 mod extended;
 mod lanes;
+mod lobby;
 mod message;
 mod outcome;
 mod portal;
@@ -35,19 +36,24 @@ use futures::FutureExt;
 use rookery_cluster::Cluster;
 use rookery_control::Tenants;
 use rookery_runtime::{ServiceId, SharedEnv};
-use rookery_value::{Error, SqlState};
+use rookery_share::Shares;
+use rookery_value::Error;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
 use atlas::Atlas;
 use client::Client;
 use lanes::Lanes;
+use lobby::Lobby;
 use roster::Roster;
 use session::Session;
 
-/// For a whole node, those that have yet to authenticate included.
-const CONNECTIONS_MAX: usize = 20_000;
+/// For a whole node. One with little memory has fewer.
+const SESSIONS_MAX: u64 = 20_000;
+/// A node has this much memory for each session, which takes about a tenth of it.
+const MEMORY_BYTES_PER_SESSION: u64 = 300 << 10;
+/// The lobby holds one stranger for so many sessions.
+const SESSIONS_PER_STRANGER: usize = 2;
 /// From a connection's first byte until it is authenticated.
 const STARTUP_LIMIT: Duration = Duration::from_secs(30);
 /// How long a shutdown waits for open transactions.
@@ -58,7 +64,8 @@ pub struct Gateway {
     cluster: Arc<Cluster>,
     tenants: Arc<Tenants>,
     tls: Option<TlsAcceptor>,
-    connections: Semaphore,
+    shares: Arc<Shares>,
+    lobby: Lobby,
     roster: Arc<Roster>,
     lanes: Lanes,
     atlas: Atlas,
@@ -71,15 +78,19 @@ impl Gateway {
     pub fn start(
         cluster: Arc<Cluster>,
         tenants: Arc<Tenants>,
+        shares: Arc<Shares>,
         tls: Option<Arc<rustls::ServerConfig>>,
     ) -> Arc<Gateway> {
         let env = cluster.env().clone();
-        let roster = Arc::new(Roster::new(cluster.network().me()));
+        let sessions_max = shares.resources().memory_bytes / MEMORY_BYTES_PER_SESSION;
+        let sessions_max = sessions_max.min(SESSIONS_MAX) as usize;
+        let roster = Arc::new(Roster::new(cluster.network().me(), sessions_max));
         cluster.network().serve(ServiceId::Gateway, roster.clone());
         let boot = env.random_u64();
         Arc::new(Gateway {
             tls: tls.map(TlsAcceptor::from),
-            connections: Semaphore::new(CONNECTIONS_MAX),
+            lobby: Lobby::new(sessions_max / SESSIONS_PER_STRANGER),
+            shares,
             lanes: Lanes::new(boot),
             boot,
             atlas: Atlas::default(),
@@ -95,14 +106,9 @@ impl Gateway {
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) {
-        let mut client = Client::new(Box::new(stream));
-        let Ok(_permit) = self.connections.try_acquire() else {
-            let error =
-                Error::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already");
-            return client.part(&*self.env, Some(error)).await;
-        };
+        let client = Client::new(Box::new(stream));
         let admission = self.env.timeout(STARTUP_LIMIT, Box::pin(startup::admit(&self, client)));
-        let Ok(Some((client, admission))) = admission.await else { return };
+        let Some(Ok(Some((client, admission)))) = self.lobby.host(admission).await else { return };
         let mut session = Session::new(self.clone(), client, admission);
         let ending = AssertUnwindSafe(session.converse()).catch_unwind().await;
         let bug = || Some(Error::internal("the session met a bug in Rookery"));

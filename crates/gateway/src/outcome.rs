@@ -151,7 +151,8 @@ impl Remote {
         loop {
             self.follow_tenant()?;
             let mut reply = self.attempt(&mut step, ending, watch, client.as_deref_mut()).await;
-            if transaction.is_some() || !reply.result.as_ref().is_err_and(is_retryable) {
+            let may_retry = transaction.is_none() && !reply.effects.refused;
+            if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
                 return Ok(reply);
             }
             // After any other failure the home is the one partition that is sure to exist.

@@ -18,10 +18,13 @@ use crate::watch::Signal;
 
 /// On one node, so that no tenant can take all of its connections. `max_connections` shows it.
 const TENANT_SESSIONS_MAX: usize = 5000;
+/// Nor may it have more than this many times the seats that are left, so some always are.
+const SESSIONS_PER_FREE_MAX: usize = 4;
 const SERIAL_BITS: u32 = 20;
 
 pub struct Roster {
     me: NodeId,
+    sessions_max: usize,
     state: Mutex<State>,
     emptying: Notify,
 }
@@ -49,8 +52,8 @@ fn node_bits(node: NodeId) -> i32 {
 }
 
 impl Roster {
-    pub fn new(me: NodeId) -> Roster {
-        Roster { me, state: Mutex::default(), emptying: Notify::new() }
+    pub fn new(me: NodeId, sessions_max: usize) -> Roster {
+        Roster { me, sessions_max, state: Mutex::default(), emptying: Notify::new() }
     }
 
     pub fn seat(self: &Arc<Self>, tenant: TenantId, secret: i32) -> Result<Seat> {
@@ -59,12 +62,15 @@ impl Roster {
             let message = "this node is shutting down; connect again";
             return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message));
         }
-        let sessions = state.sessions.entry(tenant).or_default();
-        if *sessions == TENANT_SESSIONS_MAX {
+        let free = self.sessions_max - state.signals.len();
+        let sessions = state.sessions.get(&tenant).copied().unwrap_or(0);
+        if sessions >= TENANT_SESSIONS_MAX.min(free * SESSIONS_PER_FREE_MAX) {
             let message = "too many connections for this database";
-            return Err(Error::new(SqlState::TOO_MANY_CONNECTIONS, message));
+            return Err(Error::new(SqlState::TOO_MANY_CONNECTIONS, message)
+                .with_detail(format!("It has {sessions} on this node, which is all of its share."))
+                .with_hint("Close some, or use a pool."));
         }
-        *sessions += 1;
+        state.sessions.insert(tenant, sessions + 1);
         let pid = loop {
             state.serial = (state.serial + 1) % (1 << SERIAL_BITS);
             let pid = node_bits(self.me) << SERIAL_BITS | state.serial;

@@ -8,6 +8,7 @@ use pgwire::messages::startup::{
 };
 use rookery_backend::settings::{self, Settings};
 use rookery_control::Tenant;
+use rookery_share::Errand;
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Gateway;
@@ -72,6 +73,9 @@ async fn start(gateway: &Gateway, client: &mut Client, packet: BytesMut) -> Resu
     let database = parameters.remove("database").filter(|name| !name.is_empty());
     let database = database.unwrap_or_else(|| user.clone());
     let tenant = find(gateway, &database, &user).await?;
+    let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
+    let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
+    tab.admit(Errand::Login).await.map_err(too_fast)?;
     authenticate(gateway, client, &tenant, &user).await?;
     let settings = initial_settings(parameters)?.with("session_authorization", Some(&user))?;
     let seat = gateway.roster.seat(tenant.account.tenant, gateway.env.random_u64() as i32)?;

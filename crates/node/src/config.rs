@@ -33,6 +33,8 @@ pub struct Config {
     pub cores: Option<NonZeroUsize>,
     /// By default, all that the process may use, divided among the nodes of a local cluster.
     pub memory_bytes: Option<u64>,
+    /// Off only to show what happens without them.
+    pub fair_shares: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -58,6 +58,11 @@ impl Env for TokioEnv {
         self.runtime.spawn_blocking(|| vital(job));
     }
 
+    /// A task that woke itself would keep the thread from its sockets for 61 more turns.
+    fn wake_later(&self, context: &mut Context<'_>) {
+        let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
+    }
+
     fn fill_random(&self, bytes: &mut [u8]) {
         rand::rng().fill_bytes(bytes);
     }

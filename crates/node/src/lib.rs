@@ -20,5 +20,6 @@ mod shared_ports;
 pub use config::{CertificateFiles, Config, SharedPorts};
 pub use cutter::serve_cut;
 pub use node::{Node, Parts};
+pub use rookery_share::Resources;
 pub use rookery_storage::DiskSpec;
 pub use server::run;

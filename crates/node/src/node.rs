@@ -8,6 +8,7 @@ use rookery_control::{Control, Settings};
 use rookery_coordinator::Coordinator;
 use rookery_gateway::Gateway;
 use rookery_runtime::{SharedEnv, SharedNetwork};
+use rookery_share::{Resources, Shares};
 use rookery_storage::{Log, Store};
 
 /// Everything that a node knows of the world.
@@ -20,6 +21,7 @@ pub struct Parts {
     /// This identity was made by this very process, and so has promised nothing.
     pub newborn: bool,
     pub settings: Settings,
+    pub resources: Resources,
     /// Offered to SQL clients.
     pub tls: Option<Arc<rustls::ServerConfig>>,
     pub cutter: Cutter,
@@ -35,12 +37,13 @@ pub struct Node {
 impl Node {
     /// Starts every layer. It blocks while they read from the log and the store.
     pub fn assemble(parts: Parts) -> rookery_storage::Result<Node> {
-        let Parts { env, network, log, store, newborn, settings, tls, cutter } = parts;
+        let Parts { env, network, log, store, newborn, settings, resources, tls, cutter } = parts;
+        let shares = Shares::start(env.clone(), network.clone(), resources);
         let cluster = Cluster::start(env, network, log, store.clone(), newborn);
         let coordinator = Coordinator::start(&cluster);
-        Backend::start(&cluster, coordinator.clone(), cutter);
+        Backend::start(&cluster, coordinator.clone(), shares.clone(), cutter);
         let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
-        let gateway = Gateway::start(cluster.clone(), control.tenants(), tls);
+        let gateway = Gateway::start(cluster.clone(), control.tenants(), shares, tls);
         Ok(Node { cluster, coordinator, control, gateway })
     }
 

@@ -11,6 +11,7 @@ use axum::serve::Listener;
 use futures::future::pending;
 use rookery_control::{Settings, http};
 use rookery_runtime::{Network, NodeInfo, SharedEnv};
+use rookery_share::Resources;
 use rookery_storage::{Error, Storage, StorageOptions, Store};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
@@ -71,12 +72,13 @@ impl Server {
         let sql = Port::claim("SQL", config.sql_listen)?;
         let own = Doors { sql, api: Port::claim("API", config.api_listen)? };
         let given_tls = config.certificate.as_ref().map(certificate::given).transpose()?;
+        let resources = resources(&config, cores)?;
         let credentials = Credentials::derive(&config.secret)?;
         let Opened {
             node: id,
             newborn,
             storage: Storage { log, store, scrubber, gauge, cache_bytes },
-        } = open(&directory, &config, &credentials, cores)?;
+        } = open(&directory, &config, &credentials, resources)?;
         let (host, _) = port::split(&config.advertise);
         let tls = given_tls.map_or_else(|| certificate::self_signed(&directory, host), Ok)?;
 
@@ -110,6 +112,7 @@ impl Server {
             store: store.clone(),
             newborn,
             settings,
+            resources,
             tls: Some(tls),
         };
         let node =
@@ -198,17 +201,21 @@ where
     tokio::join!(serve_sql, serve_api).0
 }
 
-fn open(
-    directory: &DataDir,
-    config: &Config,
-    credentials: &Credentials,
-    cores: usize,
-) -> Result<Opened> {
+fn resources(config: &Config, cores: usize) -> Result<Resources> {
     let nodes_on_machine = if config.shared.is_some() { config.join.len().max(1) } else { 1 };
     let memory_bytes = match config.memory_bytes {
         Some(bytes) => bytes,
         None => process::memory_bytes()? / nodes_on_machine as u64,
     };
+    Ok(Resources { cores, memory_bytes, is_fair: config.fair_shares })
+}
+
+fn open(
+    directory: &DataDir,
+    config: &Config,
+    credentials: &Credentials,
+    Resources { cores, memory_bytes, .. }: Resources,
+) -> Result<Opened> {
     let (merge, disk) = (rookery_kv::cells::merge, config.disk);
     directory.open(credentials.fingerprint, |salt| StorageOptions {
         merge,

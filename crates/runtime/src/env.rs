@@ -2,7 +2,7 @@
 
 use std::ops::{Add, Sub};
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, pending, poll_fn};
@@ -23,6 +23,11 @@ pub trait Env: Send + Sync + 'static {
 
     /// Runs a job that may block, such as a disk write, where it holds up no task.
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Wakes the task once the others that are ready, and those that I/O makes ready, have run.
+    fn wake_later(&self, context: &mut Context<'_>) {
+        context.waker().wake_by_ref();
+    }
 
     /// Unpredictable on a server, so fit for passwords; drawn from the seed in the simulator.
     fn fill_random(&self, bytes: &mut [u8]);
@@ -72,7 +77,7 @@ impl dyn Env {
             if std::mem::replace(&mut yielded, true) {
                 return Poll::Ready(());
             }
-            context.waker().wake_by_ref();
+            self.wake_later(context);
             Poll::Pending
         })
         .await;

@@ -62,6 +62,8 @@ pub enum ServiceId {
     Gateway,
     /// What a node has traced of a tenant, on its way to be cut.
     Trace,
+    /// Who is greedy and who is modest, and the rations of strained nodes.
+    Share,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

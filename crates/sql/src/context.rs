@@ -45,6 +45,14 @@ pub struct TransactionState {
     /// Whether any statement has set out to write rows.
     pub(crate) has_written: bool,
     pub(crate) advisory: BTreeSet<AdvisoryLock>,
+    /// What the rows that its statements hold are counted against.
+    pub allowance: Option<Arc<rookery_memory::Allowance>>,
+}
+
+impl TransactionState {
+    pub fn counted_against(allowance: Arc<rookery_memory::Allowance>) -> TransactionState {
+        TransactionState { allowance: Some(allowance), ..TransactionState::default() }
+    }
 }
 
 /// A committed catalog with this transaction's changes.

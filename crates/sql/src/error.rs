@@ -1,6 +1,7 @@
 //! The SQLSTATE of each way in which a transaction can fail beneath SQL.
 
 use rookery_kv as kv;
+use rookery_memory::Shortage;
 use rookery_value::{Error, Result, SqlState};
 
 pub fn kv_error(error: kv::Error) -> Error {
@@ -26,6 +27,17 @@ pub fn kv_error(error: kv::Error) -> Error {
     };
     let reported = Error::new(state, error.to_string());
     if error.is_retryable() { retry(reported) } else { reported }
+}
+
+pub fn memory_error(shortage: Shortage) -> Error {
+    match shortage {
+        Shortage::ForNow => kv_error(kv::Error::Overloaded(
+            "its statements are using all of its share of the node's memory".into(),
+        )),
+        Shortage::ForGood { bytes_max } => Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .with_detail(format!("A statement may hold {} MiB of rows.", bytes_max >> 20))
+            .with_hint("Sort, group or join fewer rows at a time, or add an index."),
+    }
 }
 
 fn retry(error: Error) -> Error {

@@ -36,7 +36,7 @@ pub use cache::Cache;
 pub use context::{Context, Savepoint, TransactionState};
 pub use copy::{CopyIn, CopyOut};
 pub use ddl::Sequel;
-pub use error::kv_error;
+pub use error::{kv_error, memory_error};
 pub use execute::evaluate_fragment;
 pub use outcome::{Outcome, Portal, Tag};
 pub use prepared::{OutputColumn, Prepared};

@@ -177,7 +177,7 @@ impl Context<'_> {
             let done = Box::pin(ddl::run(self, &prepared.statement, arguments)).await;
             return done.map(Outcome::Done).map_err(|error| self.polish(error, prepared.text()));
         }
-        let mut frame = Frame::new(&prepared.bound.shape, parameters);
+        let mut frame = Frame::new(&prepared.bound.shape, parameters).counted_in(self);
         let columns = || prepared.columns.clone().unwrap_or_default();
         if let Action::Explain(explain) = &prepared.action {
             let lines = Box::pin(explain.run(self, &prepared.bound.shape, frame)).await?;

@@ -45,6 +45,8 @@ pub trait Snapshot: Send + Sync + 'static {
 pub enum Reach {
     Memory,
     Disk,
+    /// To the disk, leaving nothing in the cache.
+    DiskInPassing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

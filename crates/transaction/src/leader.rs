@@ -3,14 +3,15 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rookery_kv::{self as kv, TransactionId};
 use rookery_layout::{Account, Layout, LayoutVersion, PartitionId};
+use rookery_memory::Allowance;
 use rookery_partition::{Command, Commit, Event, State, Tally, View};
 use rookery_runtime::{Moment, NodeId, SharedEnv, format};
 use rookery_storage::Store;
@@ -53,6 +54,8 @@ pub struct Leader {
     deposing: Notify,
     pub(crate) sequences: Sequences,
     meter: Meter,
+    /// Set once a tenant has worked here. Rookery's own work is bounded in other ways.
+    pub allowance: OnceLock<Arc<Allowance>>,
 }
 
 /// What a transaction that gave way goes on with.
@@ -161,6 +164,7 @@ impl Leader {
             deposing,
             sequences,
             meter,
+            allowance: OnceLock::new(),
         })
     }
 

@@ -13,6 +13,8 @@ use crate::locks::Claim;
 
 /// The most rows that one step of a scan reads.
 pub(crate) const BATCH_ROWS_MAX: usize = 512;
+/// What a miss brings into the cache.
+const BLOCK_BYTES: usize = 4 << 10;
 
 pub(crate) struct Reader<'a> {
     pub leader: &'a Leader,
@@ -157,7 +159,8 @@ impl Reader<'_> {
         match self.view.get(space, key, Reach::Memory) {
             Err(storage::Error::NotInMemory) => {
                 let (view, key) = (self.view.clone(), key.to_vec());
-                self.leader.env.offload(move || view.get(space, &key, Reach::Disk)).await
+                let reach = self.reach_after_a_miss();
+                self.leader.env.offload(move || view.get(space, &key, reach)).await
             }
             read => read,
         }
@@ -175,15 +178,22 @@ impl Reader<'_> {
         match self.view.scan(space, range, direction, rows_max, Reach::Memory) {
             Err(storage::Error::NotInMemory) => {
                 let (view, range) = (self.view.clone(), range.clone());
+                let reach = self.reach_after_a_miss();
                 self.leader
                     .env
-                    .offload(move || view.scan(space, &range, direction, rows_max, Reach::Disk))
+                    .offload(move || view.scan(space, &range, direction, rows_max, reach))
                     .await
             }
             read => read,
         }
         .inspect(|(rows, _)| rows.iter().for_each(|(key, row)| self.touch(space, key, row)))
         .map_err(disk_error)
+    }
+
+    /// The store has a limit of its own on what long scans leave in the cache.
+    fn reach_after_a_miss(&self) -> Reach {
+        let may_cache = self.leader.allowance.get().is_none_or(|it| it.may_cache(BLOCK_BYTES));
+        if may_cache { Reach::Disk } else { Reach::DiskInPassing }
     }
 
     fn touch(&self, space: Space, key: &[u8], row: &[u8]) {

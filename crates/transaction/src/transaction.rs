@@ -11,6 +11,7 @@ use rookery_kv::{
     TransactionStatus, Wait, cells,
 };
 use rookery_layout::Account;
+use rookery_memory::{Holding, STEP_BYTES};
 use rookery_partition::{Command, Commit, RunId, State, Tally, View};
 use rookery_runtime::{NodeId, format};
 use tokio::sync::oneshot;
@@ -36,6 +37,8 @@ const PASSING_MAX: Duration = Duration::from_millis(500);
 const UNLOCKED_READS_MAX: usize = 4096;
 /// Writes beyond this are staged in the store.
 const MEMORY_BYTES_MAX: usize = 8 << 20;
+/// Less among other tenants, whose commits would wait behind so large a write to the log.
+const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
 const STAGE_ENTRY_BYTES: usize = 256 << 10;
 const CALLS_BETWEEN_YIELDS: usize = 256;
 
@@ -59,6 +62,8 @@ pub struct LocalTransaction {
     mode: Mode,
     pub(crate) buffer: Buffer,
     pub(crate) loans: Loans,
+    /// Covers the buffer, once that is large enough to matter.
+    holding: Option<Holding>,
     lock_timeout: Option<Duration>,
     confirmed: bool,
     calls: usize,
@@ -107,6 +112,7 @@ impl LocalTransaction {
             mode: Mode::Reading,
             buffer: Buffer::default(),
             loans: Loans::default(),
+            holding: None,
             lock_timeout: None,
             confirmed: false,
             calls: 0,
@@ -166,6 +172,10 @@ impl LocalTransaction {
         self.mode = Mode::GaveWay(Kept { view, reads: shared.locks.surrender(self.owner) });
         self.leader.announce(&mut shared);
         Ok(())
+    }
+
+    pub fn account(&self) -> Option<Account> {
+        self.account
     }
 
     pub fn charge_to(&mut self, account: Account) {
@@ -483,10 +493,18 @@ impl LocalTransaction {
             self.buffer.statement().grow(index, growth);
         }
         self.buffer.statement().write(index, key.to_vec(), write);
-        if self.buffer.memory_bytes() > MEMORY_BYTES_MAX {
+        if !self.may_buffer() {
             self.stage().await?;
         }
         Ok(())
+    }
+
+    fn may_buffer(&mut self) -> bool {
+        let bytes = self.buffer.memory_bytes();
+        let allowance = self.leader.allowance.get().filter(|_| bytes >= STEP_BYTES);
+        let Some(allowance) = allowance else { return bytes <= MEMORY_BYTES_MAX };
+        bytes <= if allowance.is_crowded() { CROWDED_MEMORY_BYTES_MAX } else { MEMORY_BYTES_MAX }
+            && self.holding.get_or_insert_with(|| allowance.holding()).resize(bytes).is_ok()
     }
 
     fn charge(&mut self, bytes: i64) -> kv::Result<()> {
@@ -503,8 +521,9 @@ impl LocalTransaction {
 
     /// Moves layers from memory to the store, from the bottom up, until little is left.
     async fn stage(&mut self) -> kv::Result<()> {
+        let little_bytes = self.buffer.memory_bytes() / 4;
         for level in 0..self.buffer.layers.len() {
-            if self.buffer.memory_bytes() < MEMORY_BYTES_MAX / 4 {
+            if self.buffer.memory_bytes() < little_bytes {
                 break;
             }
             let layer = &mut self.buffer.layers[level];
@@ -531,6 +550,7 @@ impl LocalTransaction {
             }
             layer.staged();
         }
+        self.holding = None;
         Ok(())
     }
 

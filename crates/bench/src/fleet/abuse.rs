@@ -1,4 +1,4 @@
-//! What an offender does besides its ordinary traffic: huge scans, huge sorts, or a storm of
+//! What an offender does besides its ordinary traffic: huge scans, sorts or writes, or a storm of
 //! connections.
 //!
 //! Each abuser has threads of its own, so that what it costs the client is not taken for latency of
@@ -24,6 +24,7 @@ pub const ROW_BYTES: u64 = 150;
 const FILL_BATCH_ROWS: i32 = 20_000;
 const THREADS: usize = 2;
 const QUERY_CONNECTIONS: usize = 16;
+const LOADING_CONNECTIONS: usize = 4;
 const STORM_CONNECTIONS: usize = 5_000;
 /// How long the storm keeps each connection that it gets.
 const STORM_HOLD: Duration = Duration::from_secs(2);
@@ -68,6 +69,7 @@ impl Abuser {
         let (tenant, database) = (resident.tenant.clone(), resident.database.clone());
         let connections = match tenant.class {
             Class::Scanning | Class::Sorting => QUERY_CONNECTIONS,
+            Class::Loading => LOADING_CONNECTIONS,
             Class::Storming => STORM_CONNECTIONS,
             _ => return None,
         };
@@ -89,8 +91,8 @@ impl Scene {
         // The neighbours have warmed up, and meet the onset while they are measured.
         sleep(clock.start - Instant::now()).await;
         let mut running = JoinSet::new();
-        for _ in 0..connections {
-            running.spawn(self.clone().persist());
+        for number in 0..connections {
+            running.spawn(self.clone().persist(number));
         }
         if let Ok(Some(ended)) = timeout_at(clock.end, running.join_next()).await {
             ended??;
@@ -99,9 +101,9 @@ impl Scene {
     }
 
     /// Returns only with a wrong answer.
-    async fn persist(self: Arc<Self>) -> Result<()> {
+    async fn persist(self: Arc<Self>, number: usize) -> Result<()> {
         loop {
-            let ending = match self.offend().await.map_err(anyhow::Error::downcast) {
+            let ending = match self.offend(number).await.map_err(anyhow::Error::downcast) {
                 Ok(()) => "answered".to_owned(),
                 Err(Err(wrong)) => return Err(wrong),
                 Err(Ok::<tokio_postgres::Error, _>(refusal)) => {
@@ -113,9 +115,20 @@ impl Scene {
         }
     }
 
-    async fn offend(&self) -> Result<()> {
+    async fn offend(&self, number: usize) -> Result<()> {
         let (client, _) = self.database.open().await?;
         let rows = i64::from(self.tenant.bulk_rows);
+        if self.tenant.class == Class::Loading {
+            let part = rows / LOADING_CONNECTIONS as i64;
+            let (first, end) = (number as i64 * part, (number as i64 + 1) * part);
+            let update = format!(
+                "UPDATE bulk SET filler = md5(filler) || md5(filler || 1) || md5(filler || 2)
+                    WHERE id >= {first} AND id < {end}"
+            );
+            let updated = client.execute(&update, &[]).await? as i64;
+            ensure!(updated == part, "{}: {updated} rows of {part} were there", self.tenant.name);
+            return Ok(());
+        }
         let (query, expected) = match self.tenant.class {
             Class::Scanning => {
                 ("SELECT sum(rank) FROM bulk WHERE filler NOT LIKE '%z%'", rows * (rows - 1) / 2)
@@ -125,13 +138,13 @@ impl Scene {
                     AS place FROM bulk) sorted WHERE place = rank + 1",
                 rows,
             ),
-            _ => ("SELECT 1::bigint", 1),
+            _ => {
+                sleep(STORM_HOLD).await;
+                return Ok(());
+            }
         };
         let found: i64 = client.query_typed_one(query, &[]).await?.get(0);
         ensure!(found == expected, "{}: {query} gave {found}, not {expected}", self.tenant.name);
-        if self.tenant.class == Class::Storming {
-            sleep(STORM_HOLD).await;
-        }
         Ok(())
     }
 }

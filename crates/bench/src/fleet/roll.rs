@@ -51,6 +51,8 @@ pub enum Class {
     Scanning,
     /// Steady, and sorts a huge table on many more connections.
     Sorting,
+    /// Steady, and rewrites a table again and again, in transactions of many megabytes.
+    Loading,
     /// Steady, and opens connections as fast as it can.
     Storming,
 }
@@ -67,7 +69,7 @@ impl Class {
             Class::Waking => (1_800, 3.0),
             Class::Idle => (0, 0.0),
             Class::Flooding => (1, 50.0),
-            Class::Claiming | Class::Scanning | Class::Sorting | Class::Storming => (0, 50.0),
+            _ => (0, 50.0),
         }
     }
 
@@ -91,7 +93,7 @@ pub struct Roll {
     /// Classes to have besides, or in other numbers, such as steady=20,log-heavy=20@40,flooding=0.
     /// With @TPS all of the class peak at exactly that rate, and with ~TPS unevenly around it. The
     /// classes: orders, steady, daily, peaking, log-heavy, waking, idle, claiming, flooding,
-    /// scanning, sorting, storming.
+    /// scanning, sorting, loading, storming.
     #[arg(long, value_delimiter = ',', value_name = "CLASS=COUNT[@TPS],...")]
     mix: Vec<Group>,
     /// Multiplies the rates that --mix does not state.
@@ -103,7 +105,7 @@ pub struct Roll {
     /// What each transaction of a log-heavy tenant writes.
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..=4096))]
     document_kib: u32,
-    /// In the table that is scanned or sorted, each of about 150 bytes.
+    /// In the table that is scanned, sorted or rewritten, each of about 150 bytes.
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(i32).range(1..))]
     bulk_rows: i32,
     /// Begins each tenant's name.
@@ -204,7 +206,7 @@ impl Roll {
         let warehouses = (weight * f64::from(self.warehouses)).round().max(1.0) as i32;
         let warehouses = if class == Class::Orders { warehouses } else { 0 };
         let document_bytes = if class == Class::LogHeavy { self.document_kib << 10 } else { 0 };
-        let is_bulky = matches!(class, Class::Scanning | Class::Sorting);
+        let is_bulky = matches!(class, Class::Scanning | Class::Sorting | Class::Loading);
         let bulk_rows = if is_bulky { self.bulk_rows } else { 0 };
         let bytes = warehouses as u64 * WAREHOUSE_BYTES
             + u64::from(document_bytes) * shop::ACCOUNTS as u64

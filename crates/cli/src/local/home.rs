@@ -36,12 +36,13 @@ pub struct Shape {
     pub disk: Option<String>,
     pub node_cores: Option<NonZeroUsize>,
     pub node_memory_bytes: Option<u64>,
+    pub fair_shares: Option<String>,
 }
 
 impl Default for Shape {
     fn default() -> Shape {
-        let (zones, disk, node_cores, node_memory_bytes) = Default::default();
-        Shape { nodes: 3, port: 6543, zones, disk, node_cores, node_memory_bytes }
+        let (zones, disk, node_cores, node_memory_bytes, fair_shares) = Default::default();
+        Shape { nodes: 3, port: 6543, zones, disk, node_cores, node_memory_bytes, fair_shares }
     }
 }
 

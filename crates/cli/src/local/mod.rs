@@ -81,6 +81,9 @@ pub struct ShapeOptions {
     /// How much memory each node uses, such as 2GiB [default: all]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     node_memory: Option<u64>,
+    /// Whether tenants are protected from each other. Switch it off only to compare [default: on]
+    #[arg(long, value_parser = ["on", "off"])]
+    fair_shares: Option<String>,
 }
 
 impl ShapeOptions {
@@ -92,6 +95,7 @@ impl ShapeOptions {
             disk: self.disk.map(|disk| disk.to_string()).or(base.disk),
             node_cores: self.node_cores.or(base.node_cores),
             node_memory_bytes: self.node_memory.or(base.node_memory_bytes),
+            fair_shares: self.fair_shares.or(base.fair_shares),
         };
         shape.check()?;
         Ok(shape)

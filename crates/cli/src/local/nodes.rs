@@ -128,6 +128,7 @@ impl Home {
             ("--disk", shape.disk.clone()),
             ("--cores", shape.node_cores.map(|cores| cores.to_string())),
             ("--memory", shape.node_memory_bytes.map(|bytes| bytes.to_string())),
+            ("--fair-shares", shape.fair_shares.clone()),
         ];
         for (option, value) in options {
             command.args(value.iter().flat_map(|value| [option, value]));

@@ -13,6 +13,7 @@ mod random;
 mod reference;
 mod script_client;
 mod scripts;
+mod shares;
 mod spanning;
 mod splits;
 mod spread;

@@ -198,7 +198,8 @@ impl Editor<'_, '_> {
         self.save().await?;
         let context = &mut *self.context;
         let writer = context.generation().writer(oid)?;
-        let (mut cursor, mut frame) = (query.plan.open(), Frame::new(&bound.shape, parameters));
+        let (mut cursor, mut frame) =
+            (query.plan.open(), Frame::new(&bound.shape, parameters).counted_in(context));
         bound.shape.begin(context, &mut frame).await?;
         let (mut row, mut buffers, mut count) = (Vec::new(), Buffers::default(), 0_u64);
         while cursor.next(context, &mut frame).await? {

@@ -3,13 +3,15 @@
 use std::any::Any;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
-use rookery_value::{Error, Result, SqlState, Value};
+use parking_lot::Mutex;
+use rookery_memory::{Allowance, Holding, Shortage};
+use rookery_value::{Result, Value};
 use rustc_hash::FxHashMap;
 
 use super::source::Kept;
 use crate::context::Context;
+use crate::error::memory_error;
 use crate::expr::{Slot, is_identical};
 use crate::plan::{CacheId, TableRow};
 use crate::write::Write;
@@ -36,7 +38,8 @@ pub struct Frame {
     parameters: Vec<Value>,
     caches: FxHashMap<CacheId, Cached>,
     /// Made on first use, so that a statement which holds no rows back allocates nothing for it.
-    held_bytes: Option<Arc<AtomicUsize>>,
+    held: Option<Arc<Mutex<Held>>>,
+    allowance: Option<Arc<Allowance>>,
     row_steps: usize,
     /// Never repeats within a run.
     rounds: i64,
@@ -53,8 +56,14 @@ struct Cached {
 /// Memory that counts against the statement's limit until this is dropped.
 #[derive(Default)]
 pub(super) struct Charge {
-    account: Option<Arc<AtomicUsize>>,
+    held: Option<Arc<Mutex<Held>>>,
     bytes: usize,
+}
+
+/// All the charges of one statement.
+struct Held {
+    bytes: usize,
+    holding: Option<Holding>,
 }
 
 impl Shape {
@@ -76,11 +85,27 @@ impl Frame {
             slots: vec![Value::Null; shape.slots],
             parameters,
             caches: FxHashMap::default(),
-            held_bytes: None,
+            held: None,
+            allowance: None,
             row_steps: shape.nodes.max(ROW_STEPS_MIN),
             rounds: 0,
             counts: None,
         }
+    }
+
+    /// Makes the rows that it holds count against the tenant's share of the node's memory.
+    pub fn counted_in(self, context: &Context<'_>) -> Frame {
+        Frame { allowance: context.state.allowance.clone(), ..self }
+    }
+
+    /// Counts memory that is held until the statement ends.
+    pub fn hold(&mut self, bytes: usize) -> Result<()> {
+        self.held().lock().grow(bytes)
+    }
+
+    fn held(&mut self) -> &Arc<Mutex<Held>> {
+        let holding = || self.allowance.as_ref().map(Allowance::holding);
+        self.held.get_or_insert_with(|| Arc::new(Mutex::new(Held { bytes: 0, holding: holding() })))
     }
 
     pub fn slots(&self) -> &[Value] {
@@ -179,18 +204,23 @@ impl IndexMut<Slot> for Frame {
     }
 }
 
+impl Held {
+    fn grow(&mut self, more_bytes: usize) -> Result<()> {
+        let bytes = self.bytes + more_bytes;
+        if bytes > STATEMENT_MEMORY_BYTES_MAX {
+            return Err(memory_error(Shortage::ForGood { bytes_max: STATEMENT_MEMORY_BYTES_MAX }));
+        }
+        self.holding.as_mut().map_or(Ok(()), |it| it.resize(bytes)).map_err(memory_error)?;
+        self.bytes = bytes;
+        Ok(())
+    }
+}
+
 impl Charge {
     pub fn add(&mut self, frame: &mut Frame, bytes: usize) -> Result<()> {
-        let account =
-            self.account.get_or_insert_with(|| frame.held_bytes.get_or_insert_default().clone());
+        self.held.get_or_insert_with(|| frame.held().clone()).lock().grow(bytes)?;
         self.bytes += bytes;
-        if account.fetch_add(bytes, Ordering::Relaxed) + bytes <= STATEMENT_MEMORY_BYTES_MAX {
-            return Ok(());
-        }
-        let mebibytes = STATEMENT_MEMORY_BYTES_MAX >> 20;
-        Err(Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
-            .with_detail(format!("A statement may hold {mebibytes} MiB of rows."))
-            .with_hint("Sort, group or join fewer rows at a time, or add an index."))
+        Ok(())
     }
 
     pub fn add_row<'a>(
@@ -207,8 +237,10 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if let Some(account) = &self.account {
-            account.fetch_sub(self.bytes, Ordering::Relaxed);
+        if let Some(held) = &self.held {
+            let Held { bytes, holding } = &mut *held.lock();
+            *bytes -= self.bytes;
+            holding.iter_mut().for_each(|holding| holding.shrink_to(*bytes));
         }
     }
 }

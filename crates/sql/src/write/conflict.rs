@@ -25,7 +25,6 @@ use crate::plan::{Output, TableRow};
 use crate::tree::{self, each};
 
 const PROBE: Access = Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(0)));
-const TOUCHED_BYTES_MAX: usize = 128 << 20;
 
 pub struct OnConflict {
     /// The unique indexes whose conflicts are handled.
@@ -45,7 +44,6 @@ struct Upsert {
 #[derive(Default)]
 pub struct Touched {
     keys: BTreeSet<Vec<u8>>,
-    bytes: usize,
     /// Whether it has written at all. A row that it added is told by being absent before it.
     any: bool,
 }
@@ -137,7 +135,8 @@ impl OnConflict {
         let old = Found { key: &key, stored: &stored, values: frame.row(target) };
         writer.update(context, &upsert.set.change, old, &mut new, buffers).await?;
         frame.row_mut(target).swap_with_slice(&mut new);
-        touched.add(key)?;
+        frame.hold(key.capacity() + 2 * size_of_val(&key))?;
+        touched.add(key);
         Ok(true)
     }
 
@@ -166,16 +165,9 @@ impl OnConflict {
 }
 
 impl Touched {
-    fn add(&mut self, key: Vec<u8>) -> Result<()> {
+    fn add(&mut self, key: Vec<u8>) {
         self.any = true;
-        self.bytes += key.capacity() + 2 * size_of_val(&key);
         self.keys.insert(key);
-        if self.bytes > TOUCHED_BYTES_MAX {
-            let message = "ON CONFLICT DO UPDATE updates too many rows in one statement";
-            let error = Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
-            return Err(error.with_hint("Divide the rows among several statements."));
-        }
-        Ok(())
     }
 }
 

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use rookery_kv::ColumnSet;
 use rookery_syntax::ast::{self, NodeEnum};
-use rookery_value::{Error, Result, SqlState, Value};
+use rookery_value::{Error, Result, Value};
 
 pub use assignment::{default_of, target_positions};
 pub use batch::Batch;
@@ -43,8 +43,6 @@ use crate::plan::{Output, Plan, TableRow};
 use insert::Insert;
 use modify::Modify;
 
-/// RETURNING holds its rows until the statement has succeeded.
-const RETURNED_BYTES_MAX: usize = 256 << 20;
 /// What writing a row counts for, towards giving other tasks a turn.
 pub const WRITE_STEPS: usize = 2048;
 
@@ -99,7 +97,7 @@ impl Write {
         frame: &mut Frame,
         returned: &mut Vec<Vec<Value>>,
     ) -> Result<u64> {
-        let mut tally = Tally { outputs: self.outputs(), returned, count: 0, bytes: 0 };
+        let mut tally = Tally { outputs: self.outputs(), returned, count: 0 };
         match &self.kind {
             Kind::Insert(insert) => insert.run(context, frame, &mut tally).await?,
             Kind::Modify(modify) => modify.run(context, frame, &mut tally).await?,
@@ -116,7 +114,6 @@ struct Tally<'a> {
     outputs: &'a [Output],
     returned: &'a mut Vec<Vec<Value>>,
     count: u64,
-    bytes: usize,
 }
 
 impl Tally<'_> {
@@ -129,12 +126,7 @@ impl Tally<'_> {
         for output in self.outputs {
             row.push(output.expr.value(context, frame).await?);
         }
-        self.bytes += size_of_val(&row) + row.iter().map(Value::memory_bytes).sum::<usize>();
-        if self.bytes > RETURNED_BYTES_MAX {
-            let message = format!("RETURNING gives over {} MiB", RETURNED_BYTES_MAX >> 20);
-            let error = Error::new(SqlState::OUT_OF_MEMORY, message);
-            return Err(error.with_hint("Return fewer columns, or write fewer rows at once."));
-        }
+        frame.hold(size_of_val(&row) + row.iter().map(Value::memory_bytes).sum::<usize>())?;
         self.returned.push(row);
         Ok(())
     }

@@ -264,7 +264,7 @@ self_cell::self_cell! {
 
 struct View<'a> {
     /// By reach, each made on first use.
-    gets: [OnceLock<ReadOptions>; 2],
+    gets: [OnceLock<ReadOptions>; 3],
     snapshot: rocksdb::Snapshot<'a>,
 }
 
@@ -275,6 +275,7 @@ impl View<'_> {
         if reach == Reach::Memory {
             options.set_read_tier(ReadTier::BlockCache);
         }
+        options.fill_cache(reach != Reach::DiskInPassing);
         options
     }
 }

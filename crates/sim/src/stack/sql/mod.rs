@@ -121,7 +121,9 @@ impl Stack for SqlStack {
             machine: Arc::new(SimulatedMachine),
         };
         let cutter = |request: &_| Ok(rookery_cutter::cut(request));
-        let parts = Parts { env, network, log, store, newborn, settings, tls: None, cutter };
+        let resources = rookery_node::Resources { cores: 2, memory_bytes: 1 << 30, is_fair: true };
+        let parts =
+            Parts { env, network, log, store, newborn, settings, resources, tls: None, cutter };
         let node = Arc::new(rookery_node::Node::assemble(parts).expect("memory does not fail"));
         self.listing.nodes.lock().insert(machine, node.clone());
         node.cluster.clone()

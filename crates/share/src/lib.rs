@@ -1,0 +1,164 @@
+//! Each tenant's fair share of a node. docs/shares.md tells customers what this means for them.
+//!
+//! Use is counted in *credits*. One buys a transaction with a little CPU and a little log, and a
+//! tenant's declared rate is so many credits a second. What it really uses, divided by that, is its
+//! *appetite*. While all is well nothing is limited and nobody waits.
+//!
+//! A node's `watch` notices when it is strained while a glutton shares the cell with a more modest
+//! tenant. It then declares a `ration`: the greatest appetite that it will serve, which only ever
+//! binds the greediest. The ration holds for every tenant that has a replica or a connection on that
+//! node, wherever it is led, and it grows back by itself. A rationed tenant's transactions wait at
+//! its `purse` before they begin. Whatever the ration, long statements take `turns`.
+//!
+//! F1. A tenant within its declared rate never waits to begin.
+//! F2. A commit or a rollback never waits here (R10).
+//! F3. A tenant that is alone in its cell is never limited.
+//! F4. A tenant that has been idle for a few seconds has no share, and an idle node no task (R8).
+//!
+//! This crate knows nothing of SQL or connections. No answer depends on it, only when one comes.
+
+mod purse;
+mod ration;
+mod tab;
+mod turns;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::{Mutex, RwLock};
+use rookery_layout::{Account, PartitionId, TenantId};
+use rookery_memory::{Allowance, Pool};
+use rookery_runtime::{NodeId, ServiceId, SharedEnv, SharedNetwork};
+use rookery_transaction::Leader;
+use tokio::sync::Semaphore;
+
+use purse::Purse;
+use ration::Ration;
+pub use tab::{Errand, Tab};
+use turns::Turns;
+use watch::Watch;
+
+/// The store's cache and memtables have most of the rest.
+const POOL_PERCENT_OF_MEMORY: u64 = 20;
+
+/// What a node has to share.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources {
+    pub cores: usize,
+    pub memory_bytes: u64,
+    /// Without, nobody is rationed or takes turns. Memory is bounded all the same.
+    pub is_fair: bool,
+}
+
+/// All the shares of one node.
+pub struct Shares {
+    env: SharedEnv,
+    network: SharedNetwork,
+    resources: Resources,
+    pool: Arc<Pool>,
+    active: RwLock<BTreeMap<Place, Arc<Share>>>,
+    /// By the node that declared each. Empty unless `is_rationed`.
+    rations: RwLock<BTreeMap<NodeId, Ration>>,
+    is_rationed: AtomicBool,
+    turns: Turns,
+    commits: watch::Commits,
+    watch: Mutex<Watch>,
+}
+
+/// A tenant has a share at each partition that this node leads, and one for its logins.
+type Place = (TenantId, Option<PartitionId>);
+
+/// Those who wait for a credit, in order of arrival. The head holds the lock.
+type Line = tokio::sync::Mutex<()>;
+
+struct Share {
+    shares: Arc<Shares>,
+    leader: Option<Arc<Leader>>,
+    allowance: Arc<Allowance>,
+    tps: AtomicU32,
+    /// In hundredths, since the watch last looked.
+    credits_used: AtomicU64,
+    purse: Mutex<Purse>,
+    beginning: Line,
+    extending: Line,
+    /// One tenant's statements queue here first, so that their number buys no more turns.
+    turns: Semaphore,
+}
+
+impl Shares {
+    /// Serves [`ServiceId::Share`].
+    pub fn start(env: SharedEnv, network: SharedNetwork, resources: Resources) -> Arc<Shares> {
+        let pool_bytes = resources.memory_bytes / 100 * POOL_PERCENT_OF_MEMORY;
+        let shares = Arc::new(Shares {
+            env,
+            network: network.clone(),
+            resources,
+            pool: Pool::new(pool_bytes.try_into().unwrap_or(usize::MAX)),
+            active: RwLock::default(),
+            rations: RwLock::default(),
+            is_rationed: AtomicBool::new(false),
+            turns: Turns::new(resources.cores),
+            commits: watch::Commits::default(),
+            watch: Mutex::default(),
+        });
+        network.serve(ServiceId::Share, Arc::new(watch::Ear(shares.clone())));
+        shares
+    }
+
+    pub fn resources(&self) -> Resources {
+        self.resources
+    }
+
+    pub fn allowance(&self, tenant: TenantId) -> Arc<Allowance> {
+        self.pool.allowance(tenant)
+    }
+
+    /// Opens a tab for work at `leader`, or without one, for a login. `caller` is the node that
+    /// the work comes through.
+    pub fn tab(
+        self: &Arc<Self>,
+        account: Account,
+        leader: Option<&Arc<Leader>>,
+        caller: NodeId,
+    ) -> Tab {
+        let place = (account.tenant, leader.map(|leader| leader.partition()));
+        let is_current =
+            |share: &&Arc<Share>| share.leader.as_ref().map(Arc::as_ptr) == leader.map(Arc::as_ptr);
+        let found = self.active.read().get(&place).filter(is_current).cloned();
+        let share = found.unwrap_or_else(|| self.activate(place, account, leader));
+        if share.tps.load(Relaxed) != account.quota.tps {
+            share.tps.store(account.quota.tps, Relaxed);
+        }
+        Tab::new(share, caller)
+    }
+
+    fn activate(
+        self: &Arc<Self>,
+        place: Place,
+        account: Account,
+        leader: Option<&Arc<Leader>>,
+    ) -> Arc<Share> {
+        let fresh = || self.allowance(account.tenant);
+        let share = Arc::new(Share {
+            shares: self.clone(),
+            leader: leader.cloned(),
+            allowance: leader.map_or_else(fresh, |it| it.allowance.get_or_init(fresh).clone()),
+            tps: AtomicU32::new(account.quota.tps),
+            credits_used: AtomicU64::new(0),
+            purse: Mutex::new(Purse::new(self.env.now(), log_bytes(leader))),
+            beginning: Line::default(),
+            extending: Line::default(),
+            turns: Semaphore::new(self.turns.in_a_crowd()),
+        });
+        // Of two that raced here, one serves a single transaction and is forgotten.
+        self.active.write().insert(place, share.clone());
+        self.rouse();
+        share
+    }
+}
+
+fn log_bytes(leader: Option<&Arc<Leader>>) -> u64 {
+    leader.map_or(0, |leader| leader.meter().usage().log_bytes)
+}

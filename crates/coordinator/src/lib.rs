@@ -33,6 +33,7 @@ mod relayout;
 mod report;
 mod sequence;
 mod site;
+mod size;
 mod snapshot;
 mod split;
 mod tenant;

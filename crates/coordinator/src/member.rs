@@ -100,7 +100,7 @@ impl Member {
         let reads = reads || finds && !answer.as_ref().is_ok_and(Answer::is_miss);
         self.touched |= reads;
         self.read |= reads;
-        Ok((unless_lost(answer)?.map_err(|error| terms.restate(error)), reads))
+        Ok((unless_lost(answer)?, reads))
     }
 
     /// Ends the request of a call that was dropped. It fails if the member is lost.
@@ -139,7 +139,7 @@ impl Terms {
             return async move { Ok((node, coordinator.ask_at(node, partition, &request).await?)) }
                 .boxed();
         }
-        let account = self.account.map(|account| self.site.share(account, partition));
+        let account = self.account;
         let join = Join { account, version: self.version, age: coordinator.env.now() - self.began };
         let request = Request::Work { owner, join: Some(join), queued, op };
         Box::pin(async move {
@@ -150,15 +150,5 @@ impl Terms {
                 }
             }
         })
-    }
-
-    /// Members are held to their share of the tenant's size, and the client hears of the whole.
-    fn restate(&self, error: kv::Error) -> kv::Error {
-        match (error, self.account) {
-            (kv::Error::Full { .. }, Some(it)) => {
-                kv::Error::Full { size_bytes: it.quota.size_bytes }
-            }
-            (error, _) => error,
-        }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_kv::{self as kv, IndexId, IndexSize};
-use rookery_layout::{Account, PartitionId};
+use rookery_layout::PartitionId;
 use rookery_runtime::{Caller, Moment};
 use rookery_transaction::{Leader, LocalTransaction, Owner};
 
@@ -24,6 +24,7 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit or a guest that has been left alone for this long is looked into.
 const NEGLECT_MAX: Duration = Duration::from_secs(1);
 const CENSUS_INTERVAL: Duration = Duration::from_secs(1);
+const RECOUNT_MAX: Duration = Duration::from_millis(500);
 const QUIET_MAX: Duration = Duration::from_secs(3);
 /// Unique ids are reserved at the home this many at a time, and again when few are left.
 const IDS_RESERVED: u32 = 1 << 22;
@@ -91,15 +92,23 @@ impl Site {
         })
     }
 
-    /// The account with its size cut down to what the other partitions leave to this one.
-    pub fn share(&self, mut account: Account, partition: PartitionId) -> Account {
-        let (own, state) = (self.leader.partition(), self.leader.state());
-        let census = self.census.lock();
-        let others = census.iter().chain([(&own, &state.sizes)]).filter(|it| *it.0 != partition);
-        let used_bytes: i64 = others.flat_map(|it| it.1.values()).map(|size| size.bytes).sum();
-        account.quota.size_bytes =
-            account.quota.size_bytes.saturating_sub(used_bytes.max(0) as u64);
-        account
+    /// The size of the whole tenant, as last heard.
+    pub fn used_bytes(&self) -> i64 {
+        let (state, census) = (self.leader.state(), self.census.lock());
+        let others: i64 = census.values().flat_map(Sizes::values).map(|size| size.bytes).sum();
+        state.used_bytes() as i64 + others
+    }
+
+    pub fn has_census(&self) -> bool {
+        !self.census.lock().is_empty()
+    }
+
+    /// Takes a census now. A partition that is slow to answer is taken to be as it was.
+    pub async fn recount(self: &Arc<Self>, coordinator: &Arc<Coordinator>) {
+        _ = coordinator
+            .env
+            .timeout(RECOUNT_MAX, coordinator.clone().take_census(self.clone()))
+            .await;
     }
 
     /// Makes sure that [`Site::unique_id`] has ids to give for a good while.

@@ -5,7 +5,6 @@
 //! the key at all of them, or the row could slip from one not yet asked to one already asked (H7).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::join_all;
@@ -15,7 +14,7 @@ use rookery_kv::{
     TransactionStatus, Wait, cells,
 };
 use rookery_layout::{Destination, Layout, Owners, PartitionId};
-use rookery_transaction::{Drawn, Tally};
+use rookery_transaction::{Drawn, Receipt, Tally};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
@@ -29,11 +28,11 @@ use crate::participant::Request;
 use crate::party::Party;
 use crate::sequence::Spares;
 use crate::site::Site;
+use crate::size::Growth;
 use crate::snapshot::Cell;
 use crate::{Coordinator, Detour};
 
 const WHEREABOUTS_MAX: usize = 4096;
-const RECOUNT_MAX: Duration = Duration::from_millis(500);
 const MERGES_MAX: usize = 4;
 
 pub(crate) struct SplitTransaction {
@@ -45,6 +44,7 @@ pub(crate) struct SplitTransaction {
     unsent: Vec<Unsent>,
     savepoints: usize,
     spares: Spares,
+    growth: Growth,
     id: Option<TransactionId>,
     pub wrote: bool,
 }
@@ -88,6 +88,7 @@ impl SplitTransaction {
         let (layout, anchor, (whereabouts, displaced, merges, foresight, detour)) =
             (party.layout.clone(), party.anchor(), Default::default());
         let (drawn, vouchers, fresh, parents) = Default::default();
+        let growth = Growth::new(party.terms.account.map(|it| it.quota.size_bytes));
         let router = Router {
             layout,
             anchor,
@@ -103,6 +104,7 @@ impl SplitTransaction {
             parents,
         };
         SplitTransaction {
+            growth,
             cell: party.enrol(),
             coordinator,
             site,
@@ -172,6 +174,15 @@ impl SplitTransaction {
             self.unsent.remove(0);
         }
         Ok((party, &mut self.router))
+    }
+
+    pub async fn commit(&mut self, receipt: Option<Receipt>) -> kv::Result<()> {
+        self.growth.check(&self.coordinator, &self.site).await?;
+        self.party().await?.commit(receipt).await
+    }
+
+    async fn grow(&mut self, index: IndexId, bytes: i64) -> kv::Result<()> {
+        self.growth.add(index, bytes, (&self.coordinator, &self.site)).await
     }
 
     async fn enter_to_write(&mut self) -> kv::Result<(MutexGuard<'_, Party>, &mut Router)> {
@@ -734,6 +745,7 @@ impl Transaction for SplitTransaction {
     }
 
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
+        self.grow(index, (key.len() + row.len()) as i64).await?;
         self.site.stock_ids(&self.coordinator, self.router.layout.home()).await?;
         let (mut party, router) = self.enter_to_write().await?;
         router.insert(&mut party, index, key, row).await
@@ -746,6 +758,7 @@ impl Transaction for SplitTransaction {
         old: &[u8],
         patch: Vec<u8>,
     ) -> kv::Result<()> {
+        self.grow(index, kv::cells::merge(old, &patch).len() as i64 - old.len() as i64).await?;
         let (mut party, router) = self.enter_to_write().await?;
         if router.layout.scheme.placement(index).is_moved_by(&patch)
             && !router.is_parent(index)
@@ -765,18 +778,21 @@ impl Transaction for SplitTransaction {
     }
 
     async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> kv::Result<()> {
+        self.growth.free(index, (key.len() + old.len()) as i64);
         let (mut party, router) = self.enter_to_write().await?;
         router.delete(&mut party, index, key, old).await
     }
 
     fn discard(&mut self, index: IndexId) {
         self.wrote = true;
+        self.growth.free(index, self.site.size(index).bytes);
         self.unsent.push(Unsent::Discard(index));
     }
 
     fn savepoint(&mut self) -> Savepoint {
         self.mark(Mark::Savepoint);
         self.savepoints += 1;
+        self.growth.save(Savepoint(self.savepoints));
         Savepoint(self.savepoints)
     }
 
@@ -784,6 +800,7 @@ impl Transaction for SplitTransaction {
         let Router { whereabouts, parents, vouchers, fresh, .. } = &mut self.router;
         (*whereabouts, *parents, *vouchers, *fresh) = Default::default();
         self.savepoints = savepoint.0;
+        self.growth.restore(savepoint);
         self.mark(Mark::RollbackTo(savepoint));
     }
 
@@ -891,8 +908,7 @@ impl Spread for SplitTransaction {
     }
 
     async fn recount(&mut self) {
-        let census = self.coordinator.clone().take_census(self.site.clone());
-        _ = self.coordinator.env.timeout(RECOUNT_MAX, census).await;
+        self.site.recount(&self.coordinator).await;
     }
 
     async fn foresee(&mut self, reads: Vec<Read>) -> kv::Result<()> {

@@ -60,7 +60,6 @@ impl Coordinator {
         }
         let site = self.site(leader);
         site.anchoring.store(true, Ordering::Relaxed);
-        transaction.charge_to(site.share(account, leader.partition()));
         let party = Party::new(site, self.clone(), Some(account), (transaction, anchorage))?;
         let split =
             SplitTransaction::new(party, if loose { Mooring::Loose } else { Mooring::Fast });
@@ -188,9 +187,7 @@ impl TenantTransaction {
     pub async fn commit(self, receipt: Option<Receipt>) -> kv::Result<()> {
         match self.0 {
             Kind::Whole(whole) => whole.commit(receipt).await,
-            Kind::Split(mut split) => {
-                Box::pin(async { split.party().await?.commit(receipt).await }).await
-            }
+            Kind::Split(mut split) => Box::pin(async { split.commit(receipt).await }).await,
         }
     }
 }

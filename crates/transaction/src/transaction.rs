@@ -178,10 +178,6 @@ impl LocalTransaction {
         self.account
     }
 
-    pub fn charge_to(&mut self, account: Account) {
-        self.account = Some(account);
-    }
-
     pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
         self.lock_timeout = limit;
     }
@@ -228,6 +224,11 @@ impl LocalTransaction {
     ) -> kv::Result<()> {
         if !self.has_writes() {
             return self.confirm().await.map(|()| self.leader.count(tally));
+        }
+        if self.used_bytes.is_some() {
+            // Others may have taken the room since it first wrote.
+            self.used_bytes = Some(self.leader.state().used_bytes());
+            self.check_room(self.buffer.net_bytes())?;
         }
         let mut lane = self.record_outcome(receipt).await?;
         let anchorage = self.anchorage.take().filter(|_| matches!(self.mode, Mode::Writing));
@@ -508,14 +509,20 @@ impl LocalTransaction {
     }
 
     fn charge(&mut self, bytes: i64) -> kv::Result<()> {
-        let net_bytes = self.buffer.net_bytes() + bytes;
-        if let Some(Account { quota, .. }) = self.account.filter(|_| bytes > 0 && net_bytes > 0) {
+        if bytes > 0 {
+            self.check_room(self.buffer.net_bytes() + bytes)?;
+        }
+        self.buffer.statement().net_bytes += bytes;
+        Ok(())
+    }
+
+    fn check_room(&mut self, net_bytes: i64) -> kv::Result<()> {
+        if let Some(Account { quota, .. }) = self.account.filter(|_| net_bytes > 0) {
             let used_bytes = *self.used_bytes.get_or_insert_with(|| self.state.used_bytes());
             if used_bytes + net_bytes as u64 > quota.size_bytes {
                 return Err(kv::Error::Full { size_bytes: quota.size_bytes });
             }
         }
-        self.buffer.statement().net_bytes += bytes;
         Ok(())
     }
 

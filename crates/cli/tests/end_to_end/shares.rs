@@ -71,6 +71,7 @@ fn past_its_size_a_tenant_cannot_grow_but_reads_and_deletes_whole_or_split() {
         // Each of these fits, and both together do not.
         assert_eq!(state(&mut rival, &format!("BEGIN; {}", add_notes(700))), "ok");
         assert_eq!(state(&mut client, &add_notes(700)), "ok");
+        eventually("the commit everywhere", || (used_bytes() > 700_000).then_some(()));
         assert_eq!(state(&mut rival, "COMMIT"), "53100", "{name}: in two transactions");
         assert!((700_000..800_000).contains(&used_bytes()), "{name}: {}", used_bytes());
 
@@ -100,7 +101,7 @@ fn a_tenant_s_sorts_and_connections_end_at_its_share_and_leave_room_for_others()
     });
     let sort = |mebibytes: usize| {
         let rows = mebibytes * 1000;
-        format!("SELECT repeat('x', 800) || n FROM generate_series(1, {rows}) n ORDER BY -n")
+        format!("SELECT repeat('x', 400) || n FROM generate_series(1, {rows}) n ORDER BY 1")
     };
     let [mut first, mut second] = [(); 2].map(|()| connect(&hog).unwrap());
     assert_eq!(state(&mut first, &sort(20)), "53200");

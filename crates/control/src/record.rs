@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::credentials::Verifier;
 
-/// How long the autopilot leaves a tenant as an operator has put it.
+/// How long the autopilot leaves a tenant as an operator has put it, unless it is switched on again.
 const HOLD: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

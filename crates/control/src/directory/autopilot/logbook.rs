@@ -4,6 +4,7 @@ use crate::Result;
 use crate::api::{Autopilot, Decision};
 use crate::directory::Office;
 use crate::directory::rows::{Rows, Single};
+use crate::record::Change;
 
 const DECISIONS_MAX: usize = 64;
 
@@ -18,6 +19,9 @@ impl Office {
             let mut rows = Rows::locking(&self.leader).await?;
             rows.replace_single(Single::Switch, |_| on).await?;
             rows.commit().await?;
+            if on {
+                self.release_holds().await?;
+            }
             let action = if on { "switched on" } else { "switched off" };
             self.log_decision(action.into(), "an operator said so".into()).await?;
         }
@@ -25,6 +29,19 @@ impl Office {
         let on = rows.single(Single::Switch).await?.unwrap_or(true);
         let decisions = rows.single(Single::Decisions).await?.unwrap_or_default();
         rows.conclude(Ok(Autopilot { on, decisions })).await
+    }
+
+    /// Whoever switches the autopilot on hands it the tenants that were placed by hand, too.
+    async fn release_holds(&self) -> Result<()> {
+        let now = self.cluster().env().wall_clock();
+        for held in self.agent().mirror.tenants().iter().filter(|it| it.is_held(now)) {
+            let mut rows = Rows::locking(&self.leader).await?;
+            if let Some(mut record) = rows.tenant(&held.name).await? {
+                record.ordered_at = Default::default();
+                rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Notes for operators what the autopilot has set out to do, and why.

@@ -119,3 +119,6 @@ workload fails on any layout of its own that is called invalid.
 to hear from it. That node was alive, so the leader counted a majority and stayed. A leader now steps
 down after ten seconds without a majority's answer, and the simulator bounds the length of a run. Test
 `a_leader_whose_follower_takes_no_part_does_not_keep_requests_waiting`.
+**`db show` could miss a commit across partitions that had just been acknowledged.** Found by
+`a_declared_layout_keeps_each_family_in_one_partition` on a busy machine. The client is told once all have
+prepared, and the count rises with the decision. A report now waits for the decisions that are under way.

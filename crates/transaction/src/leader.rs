@@ -31,6 +31,7 @@ const SPINS_MAX: usize = 400;
 const REST_AFTER: Duration = Duration::from_secs(3);
 /// Whoever waits for the leader's state to change looks again this often, for its own deadlines.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
+const DECISION_PATIENCE: Duration = Duration::from_millis(250);
 const WAVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A unique id is the term followed by a count. Raft gives a term one leader, so none repeats.
 const COUNT_BITS: u32 = 38;
@@ -270,6 +271,8 @@ impl Leader {
     /// The partition's state and layout, with every commit so far counted. Only what is durable is
     /// reported, so that counts never fall.
     pub async fn settled_state(&self) -> kv::Result<(Arc<State>, Arc<Layout>)> {
+        // A commit across partitions is acknowledged before it is counted. One that is stuck was not.
+        self.env.timeout(DECISION_PATIENCE, self.await_rows()).await.ok();
         let tally = std::mem::take(&mut self.lock()?.uncounted);
         if tally != Tally::default() {
             let command = Command::Commit(Commit { tally, ..Commit::default() });

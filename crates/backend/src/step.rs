@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::Account;
+use rookery_memory::Shortage;
 use rookery_runtime::{Caller, Link};
 use rookery_share::{Errand, Tab};
 use rookery_sql::{self as sql, kv_error};
@@ -26,6 +28,7 @@ use crate::work::Worker;
 
 /// Enough for most replies, so that they are allocated once.
 const REPLY_BYTES: usize = 256;
+const MEMORY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Open {
     pub leader: Arc<Leader>,
@@ -153,6 +156,12 @@ impl Backend {
             return Err(Reply { effects, ..Reply::elsewhere(partition) });
         }
         match result {
+            // The gateway will try again. Without a pause, rival sorts would do nothing else.
+            Err(error) if begins && is_short_of_memory(&error) => {
+                drop(open);
+                self.env.sleep(MEMORY_PAUSE).await;
+                Err(error.into())
+            }
             // These are cured only by starting over. A gateway does that itself at the first step.
             Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => Err(error.into()),
             Err(error) if error.state == SqlState::DEADLOCK_DETECTED && begins => Err(error.into()),
@@ -252,6 +261,10 @@ fn encoded(reply: &Reply) -> Vec<u8> {
     let mut bytes = Vec::new();
     reply.append_to(&mut bytes);
     bytes
+}
+
+fn is_short_of_memory(error: &Error) -> bool {
+    error.message == sql::memory_error(Shortage::ForNow).message
 }
 
 fn cancelled() -> Error {

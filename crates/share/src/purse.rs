@@ -5,7 +5,7 @@ use std::time::Duration;
 use rookery_runtime::Moment;
 
 /// A credit buys a transaction that holds one of its leader's threads for this long,
-pub const CREDIT_CPU: Duration = Duration::from_millis(2);
+pub const CREDIT_CPU: Duration = Duration::from_millis(5);
 /// and writes this much to the log.
 pub const CREDIT_LOG_BYTES: f64 = 8192.0;
 
@@ -16,7 +16,10 @@ const RATION_SAVINGS_SECONDS: f64 = 0.01;
 const SAVINGS_MIN: f64 = 8.0;
 /// Long statements get a third of a thread however low the ration. Turns keep that from doing
 /// harm, and a strain that has some other cause must not stop them.
-const LONG_CREDITS_PER_SECOND_MIN: f64 = 167.0;
+const LONG_CREDITS_PER_SECOND_MIN: f64 = 67.0;
+/// Transactions still begin while this much log is owed, and long statements wait for all of it. So a
+/// tenant's bulk load gives way to its own small transactions.
+const LOG_DEBT_MAX: f64 = 384.0;
 /// The time over which an appetite is averaged.
 const APPETITE_SECONDS: f64 = 0.15;
 
@@ -94,12 +97,13 @@ impl Purse {
     }
 
     pub fn buy(&mut self, purchase: Purchase) -> bool {
-        let (balance, may_owe) = match purchase {
-            Purchase::Beginning(_) => (&mut self.ordinary, false),
-            Purchase::Overrun(_) => (&mut self.ordinary, true),
-            Purchase::Extension(_) => (&mut self.long, false),
+        let (is_bought, balance) = match purchase {
+            Purchase::Beginning(_) => {
+                (self.ordinary > 0.0 && self.log > -LOG_DEBT_MAX, &mut self.ordinary)
+            }
+            Purchase::Overrun(_) => (true, &mut self.ordinary),
+            Purchase::Extension(_) => (self.long > 0.0 && self.log > 0.0, &mut self.long),
         };
-        let is_bought = may_owe || (*balance > 0.0 && self.log > 0.0);
         if is_bought {
             *balance -= purchase.credits();
         }
@@ -143,7 +147,7 @@ mod tests {
 
     #[test]
     fn large_writes_cannot_hide_behind_a_small_rate() {
-        assert!((200..210).contains(&begun(10 * CREDIT_LOG_BYTES as u64, None)));
+        assert!((200..250).contains(&begun(10 * CREDIT_LOG_BYTES as u64, None)));
     }
 
     #[test]

@@ -19,9 +19,10 @@ use crate::{Line, Share, log_bytes};
 /// How long a transaction waits to begin before it is refused.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// A step that has held a thread for this long takes turns.
-const LONG_STEP: Duration = CREDIT_CPU.saturating_mul(2);
+const LONG_STEP: Duration = Duration::from_millis(4);
+const TURN: Duration = Duration::from_millis(2);
 /// A transaction that has used this many credits waits for more, though its steps be short.
-const LONG_CREDITS: f64 = 16.0;
+const LONG_CREDITS: f64 = 8.0;
 /// The head of a line looks at the purse this often.
 const NAP: Duration = Duration::from_millis(2);
 /// Work that goes through no rationed node pays off whatever its tenant owes.
@@ -127,7 +128,7 @@ impl Tab {
         }
     }
 
-    /// In a crowd a turn lasts a credit's time whatever the work is doing, so that what it hands
+    /// In a crowd a turn lasts its whole time whatever the work is doing, so that what it hands
     /// to the disk's threads is counted and limited too. Alone, it ends when the work first waits.
     async fn take_turn<T>(
         &self,
@@ -135,7 +136,7 @@ impl Tab {
     ) -> (Option<T>, Duration) {
         let (shares, env) = (&self.share.shares, self.env());
         let (_permits, length) = match shares.pool.is_crowded() {
-            true => (shares.turns.take_in_a_crowd(&self.share.turns).await, CREDIT_CPU),
+            true => (shares.turns.take_in_a_crowd(&self.share.turns).await, TURN),
             false => (shares.turns.take_alone().await, Duration::ZERO),
         };
         let (began, mut timer) = (env.now(), None);
@@ -165,7 +166,7 @@ impl Tab {
 
     /// Notes how long a commit that wrote took. A large one says nothing about the node.
     pub fn committed(&self, took: Duration) {
-        if self.credits_spent < LONG_STEP.div_duration_f64(CREDIT_CPU) {
+        if self.credits_spent <= 1.0 {
             self.share.shares.commits.note(took);
         }
     }

@@ -185,12 +185,17 @@ fn describe_plan(plan: &FleetPlan) -> Output {
         let (from, to) = (list(&it.from), list(&it.to));
         [database, it.partition.to_string(), from, to, size(it.bytes), it.reason.clone()]
     };
-    let FleetPlan { nodes_in_use, nodes_planned, nodes_at_least, moves_planned, .. } = plan;
+    let FleetPlan { nodes_in_use, nodes_planned, bounds, moves_planned, .. } = plan;
     let headings = ["NODE", "REPLICAS", "CPU", "DISK WRITES", "CACHE", "SPACE", "LOG/S", "KNEE"];
     let mut parts = vec![
         format!(
             "{nodes_in_use} nodes are in use. After {moves_planned} moves {nodes_planned} would be; \
-             no plan does with fewer than {nodes_at_least}."
+             no plan does with fewer than {}.\nReserving what is declared would take {} for the \
+             sizes and {} for the rates, and adding up the measured loads {}.",
+            bounds.at_least,
+            bounds.by_declared_sizes,
+            bounds.by_declared_rates,
+            bounds.by_plain_sums
         ),
         table(headings, plan.nodes.iter().map(node_row)),
     ];

@@ -4,7 +4,7 @@ use std::fmt;
 
 pub use rookery_cutter::{Crossing, Figures, Rival, TableNote};
 pub use rookery_layout::Declaration;
-pub use rookery_packer::{Capacity, Load};
+pub use rookery_packer::{Bounds, Capacity, Load};
 use serde::{Deserialize, Serialize};
 
 /// The header that makes a repeated `POST /v1/databases` return the database that it first made.
@@ -183,8 +183,8 @@ pub struct FleetPlan {
     pub calm_in_seconds: u64,
     pub nodes_in_use: usize,
     pub nodes_planned: usize,
-    /// No placement fits on fewer.
-    pub nodes_at_least: usize,
+    /// Counts of nodes to hold that against.
+    pub bounds: Bounds,
     /// How many different sets of nodes would hold a partition.
     pub copysets: usize,
     pub reasons: Vec<String>,

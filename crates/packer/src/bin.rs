@@ -70,6 +70,12 @@ impl Bin {
         self.peaks = self.series().each_ref().map(Series::max);
     }
 
+    /// The most of each resource that it uses in any slot.
+    pub fn peaks(&self) -> Amounts {
+        let [cores, disk, cache] = self.peaks;
+        Amounts([cores, disk, cache, self.stored_bytes as f32, self.partitions.len() as f32])
+    }
+
     /// The share of each ceiling that is reached in the worst slot.
     pub fn fullness(&self) -> Amounts {
         self.shares(self.peaks, 0.0, 0)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::bin::{Bin, Role};
-use crate::{Fleet, Partition, Reason};
+use crate::{Amounts, Fleet, Partition, Reason};
 
 /// Indexes of nodes: the leader, its heir, and the other follower.
 pub type Seats = [usize; 3];
@@ -13,6 +13,7 @@ const ORDERS: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2,
 /// Of the nodes that could take a replica, so many are compared.
 const CHOICES_MAX: usize = 8;
 
+#[derive(Clone)]
 pub struct Board<'a> {
     pub fleet: &'a Fleet,
     pub bins: Vec<Bin>,
@@ -66,6 +67,12 @@ impl<'a> Board<'a> {
         let Partition { is_fixed, demand, .. } = &self.fleet.partitions[partition];
         let is_whole = |seats: &Seats| seats.iter().all(|&node| self.is_open(node));
         self.seats[partition].filter(|seats| !is_fixed && !demand.is_guess && is_whole(seats))
+    }
+
+    /// What `amounts` are of an open node's ceilings.
+    pub fn share(&self, node: usize, amounts: Amounts) -> Amounts {
+        let ceilings = self.bins[node].ceilings.expect("the node is open");
+        amounts.zip(ceilings, |amount, ceiling| amount / ceiling)
     }
 
     pub fn copyset_count(&self) -> usize {
@@ -145,11 +152,11 @@ impl<'a> Board<'a> {
         })
     }
 
-    fn is_new_copyset(&self, seats: Seats) -> bool {
+    pub fn is_new_copyset(&self, seats: Seats) -> bool {
         !self.copysets.contains_key(&copyset(seats))
     }
 
-    fn roles(&self, [leader, heir, third]: Seats) -> [(usize, Role); 3] {
+    pub fn roles(&self, [leader, heir, third]: Seats) -> [(usize, Role); 3] {
         // With a voter away, a second failure stops the partition, and nobody inherits anything.
         let inherits = [leader, heir, third].iter().all(|&node| self.is_open(node));
         let role = if inherits { Role::HeirTo(leader) } else { Role::Follower };

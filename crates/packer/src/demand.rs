@@ -106,11 +106,16 @@ impl Capacity {
         ceilings.iter().all(|it| (1e-3..1e18).contains(it)).then_some(Amounts(ceilings))
     }
 
+    /// All that it has, as a data sheet would put it.
+    pub(crate) fn whole(&self, stored_bytes: f32) -> Amounts {
+        let (disk, cache) = (self.disk.bytes_per_second as f32, self.cache_bytes as f32);
+        Amounts([self.cores, disk, cache, self.free_bytes as f32 + stored_bytes, REPLICAS_CEILING])
+    }
+
     /// All that it has beyond `in_use`, however badly it would serve with that gone too.
     pub fn spare(&self, in_use: Amounts) -> Amounts {
-        let (disk, cache) = (self.disk.saturation_bytes() as f32, self.cache_bytes as f32);
-        let storage = self.free_bytes as f32 + in_use.of(Resource::Storage);
-        let all = Amounts([self.cores, disk, cache, storage, REPLICAS_CEILING]);
+        let mut all = self.whole(in_use.of(Resource::Storage));
+        all.0[Resource::DiskWrites as usize] = self.disk.saturation_bytes() as f32;
         all.zip(in_use, |all, in_use| (all - in_use).max(0.0))
     }
 }
@@ -158,7 +163,7 @@ impl Demand {
         Demand { is_guess: true, ..demand }
     }
 
-    fn ordinary(stored_bytes: u64, tps: f32) -> Demand {
+    pub(crate) fn ordinary(stored_bytes: u64, tps: f32) -> Demand {
         Demand::new(stored_bytes, 0, (0..SLOTS).map(|slot| (slot, ORDINARY_TRANSACTION * tps)))
     }
 

@@ -12,8 +12,10 @@
 
 mod bin;
 mod board;
+mod bounds;
 mod demand;
 mod disk;
+mod level;
 mod profile;
 mod search;
 
@@ -23,6 +25,7 @@ use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::NodeId;
 
 use board::Board;
+pub use bounds::Bounds;
 pub use demand::{Amounts, Capacity, Demand, Resource};
 pub use disk::{DiskLearner, DiskModel};
 pub use profile::{Load, Profile, RECENT_SLOTS, SLOTS, Second};
@@ -57,12 +60,10 @@ pub struct Partition {
 
 #[derive(Clone, Debug)]
 pub struct Plan {
-    /// Those that copy nothing come first.
+    /// They may be cut short anywhere. As far as that allows, those that copy nothing come first.
     pub moves: Vec<Move>,
     /// In the order of the fleet's.
     pub nodes: Vec<Outlook>,
-    /// No placement fits on fewer nodes.
-    pub nodes_at_least: usize,
     /// How many different sets of nodes hold a partition, after the moves.
     pub copysets: usize,
 }
@@ -123,23 +124,18 @@ impl Fleet {
 }
 
 pub fn plan(fleet: &Fleet) -> Plan {
-    let mut board = Board::new(fleet);
-    let (seats, bins) = (board.seats.clone(), board.bins.clone());
+    let start = Board::new(fleet);
+    let mut goal = start.clone();
     // With a node away, the others' load is not what it will be.
-    let is_whole = (0..bins.len()).all(|node| board.is_open(node) || !board.is_in_use(node));
-    let is_pressed = board.relieve();
-    if fleet.is_calm && is_whole && (!is_pressed || board.reasons.is_empty()) {
-        board.consolidate();
-        board.gather();
+    let is_whole = (0..fleet.nodes.len()).all(|node| start.is_open(node) || !start.is_in_use(node));
+    goal.relieve();
+    if fleet.is_calm && is_whole && goal.reasons.is_empty() {
+        goal.consolidate(bounds::at_least(fleet));
+        goal.gather();
     }
-    let moves = board.reasons.iter().filter_map(|(&partition, &reason)| {
-        let (from, to) = seats[partition].zip(board.seats[partition]).filter(|it| it.0 != it.1)?;
-        let copies = to.iter().filter(|node| !from.contains(node)).count();
-        Some(Move { partition, voters: to.map(|it| fleet.nodes[it].id).to_vec(), copies, reason })
-    });
-    let mut moves: Vec<_> = moves.collect();
-    moves.sort_by_key(|it| (it.copies > 0, fleet.partitions[it.partition].demand.is_idle()));
-    let nodes = bins.iter().zip(&board.bins).map(|(before, after)| Outlook {
+    let mut end = start.clone();
+    let moves = end.approach(&goal);
+    let nodes = start.bins.iter().zip(&end.bins).map(|(before, after)| Outlook {
         in_use: before.in_use(1),
         lasting_use: before.in_use(RECENT_SLOTS),
         fullness: before.fullness(),
@@ -148,20 +144,5 @@ pub fn plan(fleet: &Fleet) -> Plan {
         planned_replicas: after.partitions.len(),
         shortage: Some(after.pressure().greatest()).filter(|it| it.1 > 1.0).map(|it| it.0),
     });
-    let (nodes_at_least, copysets) = (nodes_at_least(fleet), board.copyset_count());
-    Plan { moves, nodes: nodes.collect(), nodes_at_least, copysets }
-}
-
-/// As if partitions could be cut anywhere, no node failed, and every node were as large as the
-/// largest, and filled as far as the packer fills them.
-fn nodes_at_least(fleet: &Fleet) -> usize {
-    let ceilings = fleet.ceilings().into_iter().flatten();
-    let mut all = bin::Bin::new(ceilings.reduce(|one, other| one.zip(other, f32::max)));
-    let replicas = fleet.partitions.iter().flat_map(|partition| {
-        let role = |seat| if seat == 0 { bin::Role::Leader } else { bin::Role::Follower };
-        (0..partition.voters.len()).map(move |seat| (&partition.demand, role(seat)))
-    });
-    replicas.enumerate().for_each(|(index, (demand, role))| all.add(index, demand, role));
-    let voters = fleet.partitions.iter().map(|partition| partition.voters.len()).max();
-    ((all.fullness().greatest().1 / FILL).ceil() as usize).max(voters.unwrap_or(0))
+    Plan { moves, nodes: nodes.collect(), copysets: end.copyset_count() }
 }

@@ -1,40 +1,44 @@
-//! The three things that the packer does to a placement: relieve, consolidate and gather.
+//! The three things that the packer does to a placement: relieve, consolidate and gather. And the
+//! order in which to get there.
 //!
 //! Nodes are filled to [`FILL`] and relieved only past their ceilings, so a load that wavers by less
-//! than the gap moves nothing. A node that gains in one plan never also needs to lose in it, so the
-//! moves are safe in any order and any number at a time.
+//! than the gap moves nothing.
 
 use std::collections::BTreeMap;
 
 use crate::bin::Role;
 use crate::board::{Board, Lifted, Seats, orders};
-use crate::{Amounts, Reason, Resource};
+use crate::{Move, Reason, Resource};
 
 /// The share of its ceilings to which a node is filled.
 pub const FILL: f32 = 0.85;
+/// A node may be filled this far on the way to a plan's end, or to spare one that is desperate.
+const BRIM: f32 = 0.95;
+const DESPERATE: f32 = 1.2;
 /// A move must take this share of a ceiling off a node to be worth its disturbance.
 const RELIEF_MIN: f32 = 0.002;
 /// What moving a replica costs besides its bytes, in bytes.
 const MOVE_OVERHEAD_BYTES: f64 = 1e6;
 /// Consolidation ends once so many nodes in a row could not be emptied.
-const FAILURES_MAX: usize = 6;
+const FAILURES_MAX: usize = 4;
 
 impl Board<'_> {
-    /// Takes load off every node that is past a ceiling. Returns whether any is.
-    pub fn relieve(&mut self) -> bool {
+    /// Takes load off every node that is past a ceiling.
+    pub fn relieve(&mut self) {
         let pressed =
             (0..self.bins.len()).map(|node| (node, self.bins[node].pressure().greatest()));
         let mut pressed: Vec<_> = pressed.filter(|(_, (_, share))| *share > 1.0).collect();
         pressed.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
-        // Only when there is no room at all are others filled to the brim.
-        for limit in [FILL, 1.0] {
+        for limit in [FILL, BRIM] {
             for &(node, (resource, share)) in &pressed {
+                if limit == BRIM && self.bins[node].pressure().greatest().1 < DESPERATE {
+                    continue;
+                }
                 let reason = Reason::Relieve { node: self.fleet.nodes[node].id, resource, share };
                 self.shed_leaders(node, limit, reason);
                 self.shed_replicas(node, resource, limit, reason);
             }
         }
-        !pressed.is_empty()
     }
 
     fn shed_leaders(&mut self, node: usize, limit: f32, reason: Reason) {
@@ -108,7 +112,7 @@ impl Board<'_> {
     }
 
     /// Empties as many nodes as the others can stand in for, those with the least to copy first.
-    pub fn consolidate(&mut self) {
+    pub fn consolidate(&mut self, nodes_min: usize) {
         let mut victims: Vec<_> = self.open_nodes().filter(|&it| self.is_in_use(it)).collect();
         let cost = |node: usize| {
             let bin = &self.bins[node];
@@ -116,21 +120,37 @@ impl Board<'_> {
             (!self.fleet.nodes[node].is_spare, bytes as u64, std::cmp::Reverse(node))
         };
         victims.sort_by_key(|&node| cost(node));
-        let mut failures = 0;
+        let (mut in_use, mut failures) = (victims.len(), 0);
         for victim in victims {
-            if self.bins[victim].partitions.iter().all(|&it| self.movable(it).is_some()) {
-                failures = if self.empty(victim) { 0 } else { failures + 1 };
-            }
-            if failures == FAILURES_MAX {
+            if in_use <= nodes_min || failures == FAILURES_MAX {
                 return;
+            }
+            if self.bins[victim].partitions.iter().all(|&it| self.movable(it).is_some()) {
+                let is_empty = self.empty(victim) || self.level_and_empty(victim);
+                (in_use, failures) =
+                    if is_empty { (in_use - 1, 0) } else { (in_use, failures + 1) };
             }
         }
     }
 
+    /// Levelling is kept only if it frees the node.
+    fn level_and_empty(&mut self, victim: usize) -> bool {
+        let mut trial = self.clone();
+        trial.level(&self.others_in_use(victim), Reason::Empty(self.fleet.nodes[victim].id));
+        let is_empty = trial.empty(victim);
+        if is_empty {
+            *self = trial;
+        }
+        is_empty
+    }
+
+    fn others_in_use(&self, node: usize) -> Vec<usize> {
+        self.open_nodes().filter(|&it| it != node && self.is_in_use(it)).collect()
+    }
+
     /// Moves everything off `victim`, or nothing.
     fn empty(&mut self, victim: usize) -> bool {
-        let takers: Vec<_> =
-            self.open_nodes().filter(|&it| it != victim && self.is_in_use(it)).collect();
+        let takers = self.others_in_use(victim);
         let size = |board: &Board, partition: usize| {
             board
                 .share(victim, board.fleet.partitions[partition].demand.peak(true))
@@ -192,13 +212,33 @@ impl Board<'_> {
         }
     }
 
-    fn open_nodes(&self) -> impl Iterator<Item = usize> {
-        (0..self.bins.len()).filter(|&node| self.is_open(node))
+    /// Makes the moves that lead to `goal`, each only once its nodes have room for it.
+    pub fn approach(&mut self, goal: &Board) -> Vec<Move> {
+        let wanted = goal.reasons.iter().filter_map(|(&partition, &reason)| {
+            let (from, to) = self.seats[partition].zip(goal.seats[partition])?;
+            let copies = to.iter().filter(|node| !from.contains(node)).count();
+            let voters = to.map(|node| self.fleet.nodes[node].id).to_vec();
+            (from != to).then_some((to, Move { partition, voters, copies, reason }))
+        });
+        let (mut wanted, mut moves): (Vec<_>, Vec<_>) = (wanted.collect(), Vec::new());
+        let is_idle = |partition: usize| self.fleet.partitions[partition].demand.is_idle();
+        wanted.sort_by_key(|(_, it)| (it.copies > 0, is_idle(it.partition)));
+        loop {
+            let made = moves.len();
+            let possible = wanted.extract_if(.., |(to, planned)| {
+                self.reseat(planned.partition, |board, it| {
+                    board.fits(&it, *to, BRIM).then_some(*to)
+                })
+            });
+            moves.extend(possible.map(|(_, planned)| planned));
+            if moves.len() == made {
+                return moves;
+            }
+        }
     }
 
-    fn share(&self, node: usize, amounts: Amounts) -> Amounts {
-        amounts
-            .zip(self.bins[node].ceilings.expect("it is open"), |amount, ceiling| amount / ceiling)
+    fn open_nodes(&self) -> impl Iterator<Item = usize> {
+        (0..self.bins.len()).filter(|&node| self.is_open(node))
     }
 
     /// The partitions on `node` that have any weight.

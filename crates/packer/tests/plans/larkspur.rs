@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rookery_packer::{Capacity, Load, RECENT_SLOTS};
+use rookery_packer::{Bounds, Capacity, Load, RECENT_SLOTS};
 
 use crate::stage::{GB, Stage, capacity};
 
@@ -61,8 +61,14 @@ fn larkspur(shape: Capacity, seed: u64) -> Stage {
     stage
 }
 
-fn pack(name: &str, shape: Capacity) {
+/// `slack` is how far above the lower bound the count of nodes may be.
+fn pack(name: &str, shape: Capacity, slack: f32) {
     let mut stage = larkspur(shape, 1);
+    // Some nodes start out overloaded, and no node is emptied until they have been relieved.
+    stage.fleet.is_calm = false;
+    stage.act();
+    stage.fleet.is_calm = true;
+    let at_least = Bounds::of(&stage.fleet, (0, 0)).at_least;
     let began = Instant::now();
     let plan = stage.act();
     let (took, nodes) = (began.elapsed(), stage.in_use().len());
@@ -74,23 +80,34 @@ fn pack(name: &str, shape: Capacity) {
     println!(
         "{name}: {nodes} nodes in {took:.2?}, and at least {}; {} copysets; {} of {} GB copied; \
          later plans moved {later:?} to leave {settled}",
-        plan.nodes_at_least,
+        at_least,
         plan.copysets,
         copied / GB,
         stored / GB,
     );
     stage.assert_spread();
     assert!(stage.fullest() <= 1.0);
-    assert!(nodes as f32 <= 1.1 * plan.nodes_at_least as f32);
+    assert!(nodes as f32 <= (1.0 + slack) * at_least as f32);
     assert!(later.len() < 8, "it never settles");
 }
 
 #[test]
 fn on_nodes_that_are_short_of_disk_bandwidth() {
-    pack("disk writes", capacity(16.0, 70.0, 4000));
+    pack("disk writes", capacity(16.0, 70.0, 4000), 0.1);
 }
 
 #[test]
 fn on_nodes_that_are_short_of_space() {
-    pack("space", capacity(16.0, 500.0, 750));
+    pack("space", capacity(16.0, 500.0, 750), 0.1);
+}
+
+/// The bound keeps nothing free for a failure, and here one inherited leader is a tenth of a node.
+#[test]
+fn on_nodes_that_are_short_of_processor() {
+    pack("processor", capacity(3.0, 500.0, 4000), 0.2);
+}
+
+#[test]
+fn on_nodes_that_are_about_as_short_of_everything() {
+    pack("everything", capacity(3.0, 70.0, 750), 0.1);
 }

@@ -42,7 +42,8 @@ pub struct Packing {
     open: Option<BTreeSet<NodeId>>,
     /// When the last plan was made and in what circumstances, if it had nothing to do.
     settled: Option<(Moment, (u64, bool, bool))>,
-    announced: BTreeSet<String>,
+    /// When each aim was last part of a plan.
+    announced: BTreeMap<String, Moment>,
 }
 
 /// The fleet as the packer sees it, and what it makes of that.
@@ -187,10 +188,13 @@ impl Office {
 
     /// Logs each aim once, however many rounds it takes.
     async fn announce(&self, picture: &Picture) -> Result<()> {
-        let aims = self.aims(picture);
-        let known =
-            std::mem::replace(&mut self.packing().announced, aims.keys().cloned().collect());
-        for (action, reason) in aims.into_iter().filter(|(action, _)| !known.contains(action)) {
+        let (mut aims, now) = (self.aims(picture), self.cluster().env().now());
+        {
+            let announced = &mut self.packing().announced;
+            announced.retain(|_, at| now - *at < CALM_AFTER);
+            aims.retain(|action, _| announced.insert(action.clone(), now).is_none());
+        }
+        for (action, reason) in aims {
             self.log_decision(action, reason).await?;
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rookery_packer::{Amounts, Reason, Resource};
+use rookery_packer::{Amounts, Bounds, Reason, Resource};
 use rookery_runtime::NodeId;
 
 use super::packing::Picture;
@@ -39,13 +39,17 @@ impl Office {
             knee_bytes_per_second: node.capacity.as_ref().map(|it| it.disk.knee_bytes()),
             capacity: node.capacity.clone(),
         });
+        let quotas = self.agent().mirror.tenants().into_iter().map(|record| record.quota);
+        let declared = quotas.fold((0_u64, 0), |(bytes, tps), quota| {
+            (bytes.saturating_add(quota.size_bytes), tps + u64::from(quota.tps))
+        });
         let calm_in = self.packing().calm_from - self.cluster().env().now();
         Ok(FleetPlan {
             autopilot: self.is_autopilot_on().await?,
             calm_in_seconds: calm_in.as_secs(),
             nodes_in_use: plan.nodes.iter().filter(|it| it.replicas > 0).count(),
             nodes_planned: plan.nodes.iter().filter(|it| it.planned_replicas > 0).count(),
-            nodes_at_least: plan.nodes_at_least,
+            bounds: Bounds::of(fleet, declared),
             copysets: plan.copysets,
             reasons: self
                 .aims(&picture)
@@ -87,13 +91,8 @@ impl Office {
                 format!("it is at {:.0}% of its ceiling for {resource}", share * 100.0),
             ),
             Reason::Empty(node) => {
-                let kept = plan.nodes.iter().filter(|it| it.planned_replicas > 0);
-                let fullest =
-                    kept.clone().map(|it| it.planned_fullness.greatest().1).fold(0.0, f32::max);
-                let (count, percent) = (kept.count(), fullest * 100.0);
-                let why =
-                    format!("{count} nodes hold everything at {percent:.0}% of their ceilings");
-                (format!("empty node {}", name(node)), why)
+                let count = plan.nodes.iter().filter(|it| it.planned_replicas > 0).count();
+                (format!("empty node {}", name(node)), format!("{count} nodes are enough"))
             }
             Reason::Gather(node) => (
                 format!("gather leaders on node {}", name(node)),

@@ -115,13 +115,14 @@ impl Fleet {
 
     /// The voters of a new partition. The first is asked to lead, now and after any failure, so
     /// those that are alive come first, in an order that differs from one partition to the next.
-    pub fn place(&self, partition: PartitionId) -> Result<Vec<NodeId>> {
+    pub fn place(&self, partition: PartitionId, copysets: &[[NodeId; 3]]) -> Result<Vec<NodeId>> {
         let mut voters = Vec::new();
         while voters.len() < REPLICAS
             && let Some(node) = self.best(&voters, |_| true)
         {
             voters.push(node);
         }
+        let mut voters = self.copyset_like(&voters, copysets).unwrap_or(voters);
         if !self.has_quorum(&voters) {
             return Err(Error::Unavailable(
                 "too few nodes or zones are up for a new partition; see `rookery fleet status`"
@@ -136,6 +137,19 @@ impl Fleet {
         }
         voters[..alive].rotate_left(turn % alive);
         Ok(voters)
+    }
+
+    /// One of `copysets` that is nearly as good as `ideal`. Each further set of nodes that holds a
+    /// partition is one more way for three failures to lose data.
+    fn copyset_like(&self, ideal: &[NodeId], copysets: &[[NodeId; 3]]) -> Option<Vec<NodeId>> {
+        let load = |set: &[NodeId]| self.known(set).map(|node| node.load as u128).sum::<u128>();
+        let is_sound = |set: &[NodeId]| {
+            let is_apart = |node: &Node| self.crowding(node, &without(set, node.id())) == 0;
+            let sound = self.known(set).filter(|it| it.is_open() && it.is_alive() && !it.is_full);
+            sound.filter(|node| is_apart(node)).count() == REPLICAS
+        };
+        let best = copysets.iter().filter(|set| is_sound(*set)).min_by_key(|set| load(*set))?;
+        (load(best) * 10 <= load(ideal) * 11).then(|| best.to_vec())
     }
 
     /// `voters`, with those that are leaving replaced where that is possible, and topped up.
@@ -301,7 +315,7 @@ mod tests {
     }
 
     fn placed(lines: &[&str]) -> Vec<u64> {
-        sorted(fleet(lines).place(PartitionId(1)).unwrap())
+        sorted(fleet(lines).place(PartitionId(1), &[]).unwrap())
     }
 
     fn mended(lines: &[&str], voters: &[u64]) -> Vec<u64> {
@@ -320,13 +334,23 @@ mod tests {
     fn a_node_or_zone_that_is_down_still_gets_its_replica_but_a_majority_does_not() {
         assert_eq!(placed(&["a - 0 silent", "b - 0", "c - 0"]), [1, 2, 3]);
         assert_eq!(placed(&["a x 0 lost", "b y 0", "c z 0", "d z 0"]), [1, 2, 3]);
-        assert!(fleet(&["a - 0 silent", "b - 0 silent", "c - 0"]).place(PartitionId(1)).is_err());
+        assert!(fleet(&["a - 0 silent", "b - 0 silent", "c - 0"]).place(PartitionId(1), &[]).is_err());
+    }
+
+    #[test]
+    fn a_set_of_nodes_that_is_already_used_is_used_again_unless_it_is_clearly_worse() {
+        let placed = |lines: &[&str]| {
+            sorted(fleet(lines).place(PartitionId(1), &[[1, 2, 3].map(NodeId)]).unwrap())
+        };
+        assert_eq!(placed(&["a - 100", "b - 100", "c - 100", "d - 90"]), [1, 2, 3]);
+        assert_eq!(placed(&["a - 100", "b - 100", "c - 100", "d - 10"]), [1, 2, 4]);
+        assert_eq!(placed(&["a - 100", "b - 100", "c - 100 silent", "d - 100"]), [1, 2, 4]);
     }
 
     #[test]
     fn nodes_take_turns_at_leading_and_at_being_next() {
         let fleet = fleet(&["a - 0", "b - 0", "c - 0"]);
-        let orders: BTreeSet<_> = (1..=6).map(|id| fleet.place(PartitionId(id)).unwrap()).collect();
+        let orders: BTreeSet<_> = (1..=6).map(|id| fleet.place(PartitionId(id), &[]).unwrap()).collect();
         assert_eq!(orders.len(), 6);
     }
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use rookery_runtime::NodeId;
+
 use crate::bin::{Bin, Role};
 use crate::{Amounts, Fleet, Partition, Reason};
 
@@ -75,8 +77,8 @@ impl<'a> Board<'a> {
         amounts.zip(ceilings, |amount, ceiling| amount / ceiling)
     }
 
-    pub fn copyset_count(&self) -> usize {
-        self.copysets.len()
+    pub fn copysets(&self) -> Vec<[NodeId; 3]> {
+        self.copysets.keys().map(|set| set.map(|node| self.fleet.nodes[node].id)).collect()
     }
 
     /// Gives a partition the seats that `choose` finds for it, if any. `choose` sees the board

@@ -64,8 +64,8 @@ pub struct Plan {
     pub moves: Vec<Move>,
     /// In the order of the fleet's.
     pub nodes: Vec<Outlook>,
-    /// How many different sets of nodes hold a partition, after the moves.
-    pub copysets: usize,
+    /// The different sets of nodes that hold a partition, after the moves.
+    pub copysets: Vec<[NodeId; 3]>,
 }
 
 #[derive(Clone, Debug)]
@@ -144,5 +144,5 @@ pub fn plan(fleet: &Fleet) -> Plan {
         planned_replicas: after.partitions.len(),
         shortage: Some(after.pressure().greatest()).filter(|it| it.1 > 1.0).map(|it| it.0),
     });
-    Plan { moves, nodes: nodes.collect(), copysets: end.copyset_count() }
+    Plan { moves, nodes: nodes.collect(), copysets: end.copysets() }
 }

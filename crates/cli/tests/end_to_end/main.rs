@@ -8,6 +8,7 @@ mod faults;
 mod founding;
 mod harness;
 mod moves;
+mod packing;
 mod protocol;
 mod random;
 mod reference;

@@ -72,7 +72,7 @@ impl Office {
             self.weigh(&mut fleet, &Demand::expected(size_bytes, tps));
             fleet.shun_spares();
         }
-        let replicas = fleet.place(id)?;
+        let replicas = fleet.place(id, &self.packing().copysets)?;
         let reservation = Reservation::new(self.clone(), replicas.clone());
         Ok((PartitionRecord { id, replicas, moving: None, retired_at: None }, reservation))
     }

@@ -81,7 +81,7 @@ fn pack(name: &str, shape: Capacity, slack: f32) {
         "{name}: {nodes} nodes in {took:.2?}, and at least {}; {} copysets; {} of {} GB copied; \
          later plans moved {later:?} to leave {settled}",
         at_least,
-        plan.copysets,
+        plan.copysets.len(),
         copied / GB,
         stored / GB,
     );

@@ -27,6 +27,7 @@ const QUIET_PAUSE: Duration = Duration::from_secs(20);
 const MOVES_RUNNING_MAX: u64 = 128;
 const BUSY_MOVE_WEIGHT: u64 = 16;
 const BYTES_PER_WEIGHT: u64 = 4 << 20;
+const ROUSED_MAX: usize = 16;
 const CROSSING_MIN: f32 = 0.05;
 /// Moving the directory interrupts the autopilot, so it counts as this large.
 const DIRECTORY_BYTES: u64 = 64 << 20;
@@ -37,6 +38,7 @@ pub struct Packing {
     /// Nodes that are being emptied or have been, and that new tenants keep off.
     pub spare: BTreeSet<NodeId>,
     pub outlooks: BTreeMap<NodeId, (Capacity, Outlook)>,
+    pub copysets: Vec<[NodeId; 3]>,
     pub(super) calm_from: Moment,
     /// The nodes that took part in the last plan. `None` before the term's first.
     open: Option<BTreeSet<NodeId>>,
@@ -160,7 +162,7 @@ impl Office {
         let outlooks = fleet.nodes.iter().zip(&plan.nodes).filter_map(|(node, outlook)| {
             Some((node.id, (node.capacity.clone()?, outlook.clone())))
         });
-        packing.outlooks = outlooks.collect();
+        (packing.outlooks, packing.copysets) = (outlooks.collect(), plan.copysets.clone());
         if plan.moves.iter().any(|it| matches!(it.reason, Reason::Relieve { .. })) {
             packing.calm_from = now + CALM_AFTER;
         }
@@ -262,7 +264,6 @@ impl Office {
 
     /// A partition whose only reading was lost would sleep on unmeasured, and could never be moved.
     fn rouse_unmeasured(&self, Picture { fleet, owners, .. }: &Picture) {
-        const ROUSED_MAX: usize = 16;
         let census = self.directory.census.lock();
         let unmeasured =
             fleet.partitions.iter().zip(owners).filter(|it| census.profile(it.0.id).is_none());

@@ -50,7 +50,7 @@ impl Office {
             nodes_in_use: plan.nodes.iter().filter(|it| it.replicas > 0).count(),
             nodes_planned: plan.nodes.iter().filter(|it| it.planned_replicas > 0).count(),
             bounds: Bounds::of(fleet, declared),
-            copysets: plan.copysets,
+            copysets: plan.copysets.len(),
             reasons: self
                 .aims(&picture)
                 .into_iter()

@@ -163,7 +163,7 @@ impl Agent {
 fn first_voters(nodes: &[NodeInfo]) -> Result<Vec<NodeId>> {
     let members =
         nodes.iter().map(|info| Member { info: info.clone(), arrival: 0, draining: false });
-    Fleet::new(members.collect(), |_| Health::Alive, |_| 0).place(PartitionId::DIRECTORY)
+    Fleet::new(members.collect(), |_| Health::Alive, |_| 0).place(PartitionId::DIRECTORY, &[])
 }
 
 fn already_founded() -> Error {

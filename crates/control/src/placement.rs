@@ -334,7 +334,9 @@ mod tests {
     fn a_node_or_zone_that_is_down_still_gets_its_replica_but_a_majority_does_not() {
         assert_eq!(placed(&["a - 0 silent", "b - 0", "c - 0"]), [1, 2, 3]);
         assert_eq!(placed(&["a x 0 lost", "b y 0", "c z 0", "d z 0"]), [1, 2, 3]);
-        assert!(fleet(&["a - 0 silent", "b - 0 silent", "c - 0"]).place(PartitionId(1), &[]).is_err());
+        assert!(
+            fleet(&["a - 0 silent", "b - 0 silent", "c - 0"]).place(PartitionId(1), &[]).is_err()
+        );
     }
 
     #[test]
@@ -350,7 +352,8 @@ mod tests {
     #[test]
     fn nodes_take_turns_at_leading_and_at_being_next() {
         let fleet = fleet(&["a - 0", "b - 0", "c - 0"]);
-        let orders: BTreeSet<_> = (1..=6).map(|id| fleet.place(PartitionId(id), &[]).unwrap()).collect();
+        let orders: BTreeSet<_> =
+            (1..=6).map(|id| fleet.place(PartitionId(id), &[]).unwrap()).collect();
         assert_eq!(orders.len(), 6);
     }
 

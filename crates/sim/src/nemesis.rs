@@ -60,9 +60,11 @@ pub enum Fault {
     FrozenLeader,
     /// Clients crowd one row, and a leader is lost or slowed in their midst.
     Stampede,
-    /// Only whole nodes have these two.
+    /// Only whole nodes have these three.
     SchemaChange,
     Drain,
+    /// The autopilot finds a node overloaded.
+    Squeeze,
     /// Rows move to another layout. Only runs with split tenants have it.
     Relayout,
 }
@@ -243,6 +245,7 @@ impl Nemesis {
             }
             Fault::SchemaChange => drop(self.change_schema(tenant).await),
             Fault::Drain => drop(self.drain(machine).await),
+            Fault::Squeeze => drop(self.squeeze(machine).await),
             Fault::Lull => self.lull(dice.spread(LULL)).await,
             Fault::LongOutage => {
                 fleet.crash(machine);
@@ -331,6 +334,14 @@ impl Nemesis {
         };
         let splits = self.crowd.scenario.partitions > 1 && self.dice().one_in(2);
         join(change, OptionFuture::from(splits.then(|| self.relayout(tenant)))).await.0.ok()?
+    }
+
+    async fn squeeze(&self, machine: usize) -> Option<()> {
+        let operator = self.fleet.stack.operator()?;
+        operator.squeeze(machine, true);
+        self.wait(SPELL.end / 4..SPELL.end * 2).await;
+        operator.squeeze(machine, false);
+        Some(())
     }
 
     async fn drain(&self, machine: usize) -> Option<()> {

@@ -64,6 +64,8 @@ impl Scenario {
         if workload == Workload::Sql {
             faults.extend(vec![Fault::SchemaChange; dice.below(2 + faults.len() / 4)]);
             faults.extend(dice.one_in(3).then_some(Fault::Drain));
+            // The autopilot leaves alone a tenant that an operator has split.
+            faults.extend(vec![Fault::Squeeze; if splits { 0 } else { 1 + faults.len() / 3 }]);
         }
         if splits {
             faults.extend(vec![Fault::Relayout; dice.below(2 + faults.len() / 2)]);

@@ -34,7 +34,10 @@ fn a_plan_empties_nodes_on_paper_only_and_spares_what_an_operator_placed() {
     assert_eq!(cluster.loads(), loads);
 
     for name in ["busy", "idle"] {
-        let (id, to) = (cluster.json(&format!("db show {name}"))["partitions"][0]["id"].take(), cluster.leader(name));
+        let (id, to) = (
+            cluster.json(&format!("db show {name}"))["partitions"][0]["id"].take(),
+            cluster.leader(name),
+        );
         cluster.run(&format!("db move {name} --partition {id} --to {to} --wait"));
     }
     assert_eq!(plan(&cluster)["moves_planned"], 0);

@@ -92,6 +92,9 @@ pub trait Operator: Send + Sync {
 
     async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()>;
 
+    /// Has a machine report almost no capacity, so that the autopilot moves tenants off it.
+    fn squeeze(&self, machine: usize, is_squeezed: bool);
+
     async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
 }
 

@@ -46,7 +46,7 @@ impl Office {
 
     /// Notes for operators what the autopilot has set out to do, and why.
     pub async fn log_decision(&self, action: String, reason: String) -> Result<()> {
-        tracing::info!("autopilot: {action}, since {reason}");
+        tracing::info!(action, reason, "the autopilot decides");
         let unix_seconds = self.cluster().env().wall_clock().0 / 1_000_000;
         let mut rows = Rows::locking(&self.leader).await?;
         let append = |decisions: Option<Vec<Decision>>| {

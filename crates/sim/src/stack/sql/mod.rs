@@ -2,12 +2,15 @@
 //! and the operator uses the control plane's own calls.
 
 mod machine;
+#[cfg(test)]
+mod packing;
 mod schema;
 mod session;
 mod steps;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -36,6 +39,7 @@ const REPLICAS: usize = 3;
 #[derive(Default)]
 pub struct Listing {
     nodes: Mutex<BTreeMap<usize, Arc<rookery_node::Node>>>,
+    machines: Mutex<BTreeMap<usize, Arc<SimulatedMachine>>>,
     tenants: Mutex<Vec<Tenant>>,
     /// Connections that are between transactions, by tenant and machine. A new one costs more than
     /// many statements, for the hashing of its password.
@@ -62,6 +66,7 @@ impl Listing {
     }
 }
 
+#[derive(Clone)]
 pub struct SqlStack {
     tenants: usize,
     listing: Arc<Listing>,
@@ -118,7 +123,7 @@ impl Stack for SqlStack {
             secret,
             public_address,
             absent_seeds: Box::new(Vec::new),
-            machine: Arc::new(SimulatedMachine),
+            machine: self.listing.machines.lock().entry(machine).or_default().clone(),
         };
         let cutter = |request: &_| Ok(rookery_cutter::cut(request));
         let resources = rookery_node::Resources { cores: 2, memory_bytes: 1 << 30, is_fair: true };
@@ -265,6 +270,10 @@ impl Operator for SqlStack {
     async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()> {
         let name = machine.to_string();
         self.control(fleet, |it| async move { it.set_draining(&name, draining).await }).await?.ok()
+    }
+
+    fn squeeze(&self, machine: usize, is_squeezed: bool) {
+        self.listing.machines.lock()[&machine].is_squeezed.store(is_squeezed, Ordering::Relaxed);
     }
 
     async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()> {

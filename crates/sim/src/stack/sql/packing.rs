@@ -1,0 +1,124 @@
+//! The life of a fleet under the autopilot, which takes too many minutes for a real cluster's test.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_control::api::{MovePartition, NodeName};
+
+use super::{SqlSession, SqlStack, name};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::stack::Operator;
+use crate::world::{Process, World};
+
+const MACHINES: usize = 6;
+const TENANTS: usize = 4;
+
+struct Flight {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+impl Flight {
+    /// Every tenant writes once a second.
+    async fn work(&self, seconds: u32) {
+        let session = |tenant| SqlSession::new(&self.fleet, &self.stack.listing, tenant);
+        let mut sessions: Vec<_> = (0..TENANTS).map(session).collect();
+        for _ in 0..seconds {
+            for session in &mut sessions {
+                // One that meets a handover is refused, and the seeded runs judge the answers.
+                _ = session.run_script("UPDATE beat SET n = n + 1").await;
+            }
+            self.fleet.outside.sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn in_use(&self) -> Vec<usize> {
+        let status = self.stack.control(&self.fleet, |it| async move { it.fleet_status().await });
+        let nodes = status.await.unwrap().nodes.into_iter().enumerate();
+        nodes.filter(|(_, node)| node.replicas > 0).map(|(machine, _)| machine).collect()
+    }
+
+    async fn moves_done(&self) -> u64 {
+        let list = self.stack.control(&self.fleet, |it| async move { it.list_databases().await });
+        list.await.unwrap().unwrap().iter().map(|database| database.moves_done).sum()
+    }
+
+    async fn switch(&self, on: Option<bool>) -> bool {
+        let switch = self.stack.control(&self.fleet, |it| async move { it.autopilot(on).await });
+        switch.await.unwrap().unwrap().on
+    }
+
+    async fn peak_commits(&self) -> f32 {
+        let profile =
+            self.stack.control(&self.fleet, |it| async move { it.profile(&name(0)).await });
+        profile.await.unwrap().unwrap().partitions[0].peak.commits
+    }
+
+    async fn restart_all(&self) {
+        self.fleet.machines().for_each(|machine| self.fleet.crash(machine));
+        run::start(&self.fleet).await;
+        self.fleet.outside.sleep(Duration::from_secs(10)).await;
+    }
+
+    async fn order_move(&self, to: usize) {
+        let partition = self.fleet.stack.partitions(0)[0].0;
+        let order = MovePartition { partition, to: NodeName::Index(to as u32) };
+        let ordering = self
+            .stack
+            .control(&self.fleet, |it| async move { it.move_partition(&name(0), order).await });
+        ordering.await.unwrap().unwrap();
+    }
+
+    async fn fly(self) {
+        run::start(&self.fleet).await;
+        self.fleet.stack.found(&self.fleet).await;
+        for tenant in 0..TENANTS {
+            let script = "CREATE TABLE beat (n integer); INSERT INTO beat VALUES (0)";
+            let mut session = SqlSession::new(&self.fleet, &self.stack.listing, tenant);
+            session.run_script(script).await.unwrap();
+        }
+        self.switch(Some(false)).await;
+        self.work(100).await;
+        assert_eq!(self.in_use().await.len(), MACHINES, "nothing moves while it is off");
+
+        self.restart_all().await;
+        assert!(!self.switch(None).await, "the switch survives");
+        assert!(self.peak_commits().await > 0.5, "and so do profiles");
+
+        self.switch(Some(true)).await;
+        self.work(90).await;
+        let (packed, moves) = (self.in_use().await, self.moves_done().await);
+        assert_eq!(packed.len(), 3, "the directory too has left the other nodes");
+        self.work(90).await;
+        assert_eq!(self.moves_done().await, moves, "it has settled");
+
+        self.stack.squeeze(packed[0], true);
+        self.work(15).await;
+        assert_eq!(
+            self.in_use().await.len(),
+            4,
+            "an empty node has relieved the one that is short"
+        );
+        self.work(90).await;
+        let relieved = self.in_use().await;
+        assert!(relieved.len() == 3 && !relieved.contains(&packed[0]), "{relieved:?}");
+
+        self.stack.squeeze(packed[0], false);
+        self.order_move(packed[0]).await;
+        self.work(150).await;
+        let shown = self.stack.settled(&self.fleet, 0).await.unwrap();
+        assert_eq!(shown[0].leader, Some(NodeName::Index(packed[0] as u32)), "an order stands");
+    }
+}
+
+#[test]
+fn a_fleet_is_packed_settles_is_relieved_and_keeps_an_operators_order() {
+    for seed in 0..2 {
+        let (world, stack) = (World::new(seed), SqlStack::new(TENANTS));
+        let outside = Process::new(&world, String::new());
+        let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+        world.block_on(&outside, Flight { fleet: fleet.clone(), stack }.fly());
+        run::end(&fleet);
+    }
+}

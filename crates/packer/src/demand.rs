@@ -183,7 +183,7 @@ impl Demand {
         Demand { stored_bytes, activity, is_guess: false }
     }
 
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.activity.is_none()
     }
 

@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 use crate::Load;
 
 /// What the disk may take of a transaction's 50 ms. The rest goes on statements, locks and peers.
-const WAIT_SECONDS_MAX: f64 = 0.038;
+const WAIT_SECONDS_MAX: f64 = 0.030;
 /// A disk that is too slow for that at any load has its knee where it is this much slower still.
-const HOPELESS_SLOWDOWN: f64 = 1.5;
+const HOPELESS_SLOWDOWN: f64 = 1.4;
 /// What the log writes for each entry besides the entry.
 const ENTRY_OVERHEAD_BYTES: f32 = 64.0;
 
@@ -195,11 +195,12 @@ impl DiskLearner {
     }
 }
 
-/// The one with the middle wait, so that a hiccup teaches nothing.
+/// The one whose wait two in three stay within. A hiccup teaches nothing, but compactions, which
+/// miss many periods and still decide the 99th percentile, do.
 fn typical(points: &VecDeque<Point>) -> Point {
     let mut points = Vec::from_iter(points.iter().copied());
     points.sort_by(|one, other| one.wait_seconds.total_cmp(&other.wait_seconds));
-    points[(points.len() - 1) / 2]
+    points[(points.len() * 2 - 1) / 3]
 }
 
 impl Period {
@@ -256,7 +257,7 @@ mod tests {
     #[test]
     fn the_knee_is_found_from_loads_that_never_reached_it() {
         let mut learner = probed();
-        let (amplification, floor) = (4.0, 0.019);
+        let (amplification, floor) = (4.0, 0.015);
         for load in [6.0 * MB, 8.0 * MB, 10.0 * MB] {
             let wait = floor / (1.0 - amplification * load / (100.0 * MB));
             carry(&mut learner, load, amplification, wait, 7);

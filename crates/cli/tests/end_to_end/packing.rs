@@ -22,7 +22,7 @@ fn a_plan_empties_nodes_on_paper_only_and_spares_what_an_operator_placed() {
     cluster.create("idle");
     eventually("the profile to show the writes", || {
         sql(&url, "INSERT INTO t SELECT max(id) + 1 FROM t");
-        let profile = cluster.json("fleet profile busy")["partitions"][0].take();
+        let profile = cluster.json("fleet profile busy")["partitions"].get_mut(0)?.take();
         (profile["now"]["log_bytes"].as_f64()? > 0.0 && profile["stored_bytes"] != 0).then_some(())
     });
 

@@ -98,6 +98,9 @@ impl Office {
             (*self.directory.census.lock(), *self.packing()) = Default::default();
             let office = self.clone();
             self.spawn_for_term(async move {
+                if let Err(error) = office.recall_spare_nodes().await {
+                    tracing::debug!("could not read which nodes are spare: {error}");
+                }
                 tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly());
             });
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::{PartitionId, TenantId};
-use rookery_packer::{self as packer, Capacity, Demand, Outlook, Plan, Reason};
+use rookery_packer::{self as packer, Capacity, Demand, Outlook, Plan, Reason, Resource};
 use rookery_runtime::{Moment, NodeId};
 
 use super::Census;
@@ -26,6 +26,7 @@ const QUIET_PAUSE: Duration = Duration::from_secs(20);
 /// The moves that may run at once, counted in those of small partitions that nobody is using.
 const MOVES_RUNNING_MAX: u64 = 128;
 const BUSY_MOVE_WEIGHT: u64 = 16;
+const CORES_PER_WEIGHT: f32 = 0.003;
 const BYTES_PER_WEIGHT: u64 = 4 << 20;
 const ROUSED_MAX: usize = 16;
 const CROSSING_MIN: f32 = 0.05;
@@ -60,7 +61,7 @@ impl Office {
     /// Plans even while the autopilot is off, since new tenants are placed by the outlook.
     pub(super) async fn pack(&self, is_on: bool) -> Result<()> {
         let (now, generation) = (self.cluster().env().now(), self.agent().mirror.generation());
-        let is_calm = self.note_nodes(now).await?;
+        let is_calm = self.note_nodes(now);
         let circumstances = (generation, is_calm, is_on);
         let is_quiet = |(at, then)| then == circumstances && now - at < QUIET_PAUSE;
         if self.packing().settled.is_some_and(is_quiet) && self.directory.census.lock().is_quiet() {
@@ -83,18 +84,22 @@ impl Office {
         self.directory.packing.lock()
     }
 
+    /// The steward needs this first: a directory that has just been moved off a spare node still has
+    /// that node among its voters, and must drop it and not another.
+    pub(in crate::directory) async fn recall_spare_nodes(&self) -> Result<()> {
+        let spare = Rows::snapshot(&self.leader)?.single(Single::Spare).await?;
+        self.packing().spare = spare.unwrap_or_default();
+        Ok(())
+    }
+
     /// Returns whether the fleet is calm.
-    async fn note_nodes(&self, now: Moment) -> Result<bool> {
-        if self.packing().open.is_none() {
-            let spare = Rows::snapshot(&self.leader)?.single(Single::Spare).await?;
-            self.packing().spare = spare.unwrap_or_default();
-        }
+    fn note_nodes(&self, now: Moment) -> bool {
         let open = self.nodes_to_pack().into_iter().filter(|node| node.capacity.is_some());
         let (open, mut packing) = (Some(open.map(|node| node.id).collect()), self.packing());
         if packing.open != open {
             (packing.open, packing.calm_from, packing.settled) = (open, now + CALM_AFTER, None);
         }
-        Ok(now >= packing.calm_from)
+        now >= packing.calm_from
     }
 
     fn nodes_to_pack(&self) -> Vec<packer::Node> {
@@ -205,7 +210,8 @@ impl Office {
     async fn begin_moves(&self, Picture { fleet, plan, owners }: &Picture) {
         let weight = |index: usize| {
             let demand = &fleet.partitions[index].demand;
-            let least = if demand.is_idle() { 1 } else { BUSY_MOVE_WEIGHT };
+            let cores = demand.peak(true).of(Resource::Processor);
+            let least = (1 + (cores / CORES_PER_WEIGHT) as u64).min(BUSY_MOVE_WEIGHT);
             (least + demand.stored_bytes / BYTES_PER_WEIGHT).min(MOVES_RUNNING_MAX / 2)
         };
         let is_moving = |&index: &usize| {

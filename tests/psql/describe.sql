@@ -27,3 +27,12 @@
 \dX
 \sv no_such_view
 \d no_such_table
+
+\d review
+\d moods
+\dT+
+select id, nothing_like_it from customer;
+\copy review (mood, earlier, origin) from stdin csv
+glad,"{sad,it's fine}",::1
+\.
+\copy review to stdout

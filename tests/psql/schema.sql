@@ -44,3 +44,19 @@ comment on table customer is 'People who buy';
 comment on column customer.email is 'Verified';
 comment on index by_email is 'Ignores case';
 comment on constraint sensible on purchase is 'Mostly';
+create type mood as enum ('sad', 'it''s fine', 'glad');
+comment on type mood is 'How it went';
+create table review (
+    customer_id int references customer,
+    mood mood not null default 'it''s fine' check (mood <> 'sad' or customer_id is null),
+    earlier mood[] default '{sad}',
+    title varchar(40) collate "C",
+    origin inet,
+    facts jsonb
+) with (fillfactor = 90);
+create index review_title_like on review (title varchar_pattern_ops) with (fillfactor = 80) where mood = 'glad';
+create index on review using gin (facts jsonb_path_ops);
+create materialized view moods as
+    select mood, count(*), jsonb_extract_path_text(max(facts::text)::jsonb, 'a') as fact
+    from review where mood > 'sad' group by rollup (mood);
+create unique index on moods (mood);

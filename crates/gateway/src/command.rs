@@ -14,6 +14,7 @@ use rookery_syntax::{Class, Discard, Piece};
 use rookery_value::{Error, Result, SqlState, Type};
 
 use crate::client::{Frame, violation};
+use crate::held::Held;
 use crate::message::{self, Output};
 use crate::outcome::Ending;
 use crate::session::Session;
@@ -106,12 +107,13 @@ impl Session {
                 self.prepare(name, parameter_types, query).await?
             }
             Class::Deallocate(name) => self.statements.deallocate(name.as_deref())?,
-            Class::DeclareCursor { scroll: true, .. } => return Err(Error::unsupported("SCROLL")),
-            Class::DeclareCursor { name, binary, hold, query: excerpt, .. } => {
+
+            Class::DeclareCursor { name, binary, scroll, hold, query: excerpt } => {
                 if !hold {
                     self.block.require_shared("DECLARE CURSOR")?;
                 }
-                self.declare(name, excerpt, query, *binary, *hold).await?
+                let held = (*scroll || *hold).then(|| Held::new(*scroll, *hold));
+                self.declare(name, excerpt, query, *binary, held).await?
             }
             Class::Fetch { cursor, direction, count, returns_rows } => {
                 let rows =

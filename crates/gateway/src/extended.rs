@@ -82,8 +82,10 @@ impl Session {
         }
         let rows = Rows::Bound(bind.parameters, argument_formats);
         let depth = Some(self.block.depth());
-        self.portals
-            .insert(name, Portal { prepared, formats, rows, depth, owes_description: false })?;
+        self.portals.insert(
+            name,
+            Portal { prepared, formats, rows, depth, owes_description: false, passed: 0 },
+        )?;
         self.client.output.send(BindComplete::new());
         Ok(())
     }

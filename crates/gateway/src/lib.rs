@@ -14,6 +14,7 @@ mod block;
 mod client;
 mod command;
 mod extended;
+mod held;
 mod lanes;
 mod lobby;
 mod message;

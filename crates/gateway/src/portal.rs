@@ -1,7 +1,7 @@
 //! Portals and cursors, which are one thing with two ways in.
 //!
-//! A portal's rows wait at the leader, inside the transaction. A cursor WITH HOLD outlives that, so
-//! its rows are brought here when it is declared. Cursors go forward only.
+//! A portal's rows wait at the leader, inside the transaction. A cursor WITH HOLD outlives that,
+//! and one with SCROLL goes backward, so their rows are brought here when they are declared.
 
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use rookery_value::{Error, Result, SqlState};
 use rustc_hash::FxHashMap;
 
 use crate::command::{Wanted, is_remote};
+use crate::held::Held;
 use crate::outcome::Ending;
 use crate::prepared::Prepared;
 use crate::session::Session;
@@ -29,14 +30,15 @@ pub struct Portal {
     pub depth: Option<usize>,
     /// A Describe message is to be answered when the portal runs.
     pub owes_description: bool,
+    /// How many rows FETCH and MOVE have gone past, unless it scrolls.
+    pub passed: u64,
 }
 
 pub enum Rows {
     /// Not yet run, with its arguments.
     Bound(Vec<Option<Bytes>>, Formats),
     AtLeader(PortalId),
-    /// DataRow messages.
-    Held(BytesMut),
+    Held(Held),
     Spent,
     /// Running, or stopped by an error, after which it must not pass for spent.
     Broken,
@@ -51,7 +53,7 @@ impl Portal {
         self.prepared.bytes()
             + match &self.rows {
                 Rows::Bound(arguments, _) => arguments.iter().flatten().map(Bytes::len).sum(),
-                Rows::Held(rows) => rows.len(),
+                Rows::Held(held) => held.bytes,
                 Rows::AtLeader(_) | Rows::Spent | Rows::Broken => 0,
             }
     }
@@ -119,7 +121,7 @@ impl Portals {
     pub fn end_transaction(&mut self, committed: bool) {
         self.by_name.retain(|_, portal| {
             let is_new = portal.depth.take().is_some();
-            matches!(portal.rows, Rows::Held(_)) && (committed || !is_new)
+            matches!(&portal.rows, Rows::Held(held) if held.outlives) && (committed || !is_new)
         });
     }
 }
@@ -166,34 +168,35 @@ impl Session {
         excerpt: &Excerpt,
         outer: Query<'_>,
         binary: bool,
-        hold: bool,
+        mut held: Option<Held>,
     ) -> Result<&'static str> {
         self.portals.check_room(name, 0)?;
         let prepared = self.prepare_excerpt(excerpt, outer.declared.to_vec()).await?;
         let (id, formats) = (self.portals.new_id(), Formats::new(&[binary.into()])?);
-        let limit = (!hold).then_some(0);
+        let limit = held.is_none().then_some(0);
         let wanted = Wanted { formats: formats.clone(), preface: Preface::Nothing, limit };
         let mut work = Work::Execute(prepared.query(outer.arguments), wanted.of(id));
-        let mut held = BytesMut::new();
+
         loop {
             let start = self.client.output.len();
             let progress = self.step(work, Ending::Stay).await;
             let mut messages = self.client.output.split_off(start);
             while let Some(message) = next_message(&mut messages) {
-                let to =
-                    if message.starts_with(b"D") { &mut held } else { &mut self.client.output };
-                to.extend_from_slice(&message);
+                match held.as_mut().filter(|_| message.starts_with(b"D")) {
+                    Some(held) => held.push(message.freeze()),
+                    None => self.client.output.extend_from_slice(&message),
+                }
             }
             if !matches!(progress?, Progress::BatchFull) {
                 break;
             }
-            self.portals.check_room(name, held.len())?;
+            self.portals.check_room(name, held.as_ref().map_or(0, |held| held.bytes))?;
             self.watch().check()?;
             work = Work::Continue;
         }
-        let rows = if hold { Rows::Held(held) } else { Rows::AtLeader(id) };
+        let rows = held.map_or(Rows::AtLeader(id), Rows::Held);
         let depth = Some(self.block.depth());
-        let portal = Portal { prepared, formats, rows, depth, owes_description: false };
+        let portal = Portal { prepared, formats, rows, depth, owes_description: false, passed: 0 };
         self.portals.insert(name.to_owned(), portal).map(|()| "DECLARE CURSOR")
     }
 
@@ -206,22 +209,50 @@ impl Session {
         formats: Formats,
         skip: bool,
     ) -> Result<u64> {
-        match (direction, count) {
-            (Direction::Forward, 1..) | (Direction::Backward, ..0) => {
-                self.advance(name, Some(count.unsigned_abs()), formats, skip).await
-            }
-            (Direction::Relative, 1..) => {
-                self.advance(name, Some(count.unsigned_abs() - 1), Formats::default(), true)
-                    .await?;
-                self.advance(name, Some(1), formats, skip).await
-            }
-            (Direction::Absolute, _) => Err(Error::unsupported("FETCH or MOVE ABSOLUTE")),
-            _ => {
-                self.portals.get(name)?;
-                let message = "cursor can only scan forward";
-                Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
-            }
+        let portal = self.portals.get(name)?;
+        if matches!(&portal.rows, Rows::Held(held) if held.scrolls) {
+            return self.fetch_held(name, (direction, count), &formats, skip);
         }
+        let ahead = match direction {
+            Direction::Backward => count.saturating_neg(),
+            Direction::Absolute => count.saturating_sub_unsigned(portal.passed),
+            Direction::Forward | Direction::Relative => count,
+        };
+        let Ok(mut wanted @ 1..) = u64::try_from(ahead) else {
+            let error = Error::new(
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cursor can only scan forward",
+            );
+            return Err(error.with_hint("Declare it with SCROLL option to enable backward scan."));
+        };
+        if matches!(direction, Direction::Absolute | Direction::Relative) {
+            self.advance(name, Some(wanted - 1), Formats::default(), true).await?;
+            wanted = 1;
+        }
+        let count = self.advance(name, Some(wanted), formats, skip).await?;
+        let portal = self.portals.get_mut(name)?;
+        portal.passed = portal.passed.saturating_add(ahead.unsigned_abs());
+        Ok(count)
+    }
+
+    fn fetch_held(
+        &mut self,
+        name: &str,
+        (direction, count): (Direction, i64),
+        formats: &Formats,
+        skip: bool,
+    ) -> Result<u64> {
+        let portal = self.portals.get_mut(name)?;
+        let Rows::Held(held) = &mut portal.rows else { return Err(cannot_run(name)) };
+        let width = portal.prepared.columns().map_or(0, <[_]>::len);
+        if !skip && (0..width).any(|at| formats.is_binary(at) != portal.formats.is_binary(at)) {
+            return Err(Error::unsupported(
+                "changing the format of a cursor with SCROLL or WITH HOLD",
+            ));
+        }
+        let send =
+            |row: &&Bytes| self.client.output.extend_from_slice(if skip { &[] } else { row });
+        Ok(held.fetch(direction, count).inspect(send).count() as u64)
     }
 
     /// Sends or skips up to `limit` of a portal's rows, and returns how many there were.
@@ -234,15 +265,11 @@ impl Session {
     ) -> Result<u64> {
         let new_id = self.portals.new_id();
         let portal = self.portals.get_mut(name)?;
-        if let Rows::Held(held) = &mut portal.rows {
-            let width = portal.prepared.columns().map_or(0, <[_]>::len);
-            if !skip && (0..width).any(|at| formats.is_binary(at) != portal.formats.is_binary(at)) {
-                return Err(Error::unsupported("changing the format of a cursor WITH HOLD"));
-            }
-            let rows = (0..limit.unwrap_or(u64::MAX)).map_while(|_| next_message(held));
-            let send =
-                |row: &BytesMut| self.client.output.extend_from_slice(if skip { &[] } else { row });
-            return Ok(rows.inspect(send).count() as u64);
+        if let Rows::Held(_) = portal.rows {
+            return match limit.and_then(|limit| i64::try_from(limit).ok()).unwrap_or(i64::MAX) {
+                0 => Ok(0),
+                count => self.fetch_held(name, (Direction::Forward, count), &formats, skip),
+            };
         }
         let prepared = portal.prepared.clone();
         if !is_remote(&prepared.class) {

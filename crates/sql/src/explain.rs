@@ -52,10 +52,10 @@ impl Explain {
             NodeEnum::SelectStmt(select) if crate::ddl::destination(select).is_none() => {
                 Subject::Query(binder.query(select, &[])?)
             }
-            tree
-            @ (NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_)) => {
-                Subject::Write(write::bind(binder, tree)?)
-            }
+            tree @ (NodeEnum::InsertStmt(_)
+            | NodeEnum::UpdateStmt(_)
+            | NodeEnum::DeleteStmt(_)
+            | NodeEnum::MergeStmt(_)) => Subject::Write(write::bind(binder, tree)?),
             _ => return Err(Error::unsupported("EXPLAIN of this kind of statement")),
         };
         Ok(Explain { subject, analyze, costs, summary: summary.unwrap_or(analyze) })

@@ -244,10 +244,10 @@ impl Context<'_> {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 Action::Query(Arc::new(binder.query(select, &[])?))
             }
-            tree
-            @ (NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_)) => {
-                Action::Write(write::bind(&mut binder, tree)?)
-            }
+            tree @ (NodeEnum::InsertStmt(_)
+            | NodeEnum::UpdateStmt(_)
+            | NodeEnum::DeleteStmt(_)
+            | NodeEnum::MergeStmt(_)) => Action::Write(write::bind(&mut binder, tree)?),
             NodeEnum::CopyStmt(copy) if copy.is_from => {
                 Action::CopyIn(Arc::new(copy::Load::bind(&mut binder, copy)?))
             }

@@ -1,6 +1,6 @@
 //! The binary format of every type, as the extended protocol and binary COPY carry it.
 
-use crate::datetime::out_of_range;
+use crate::datetime::{ZonedTime, out_of_range};
 use crate::text::{self, char_byte, char_value};
 use crate::types::oid_alias;
 use crate::{Array, Date, Error, Interval, MICROS_PER_DAY, Numeric, Result, Settings, SqlState};
@@ -31,6 +31,11 @@ pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
         Value::Int(int) => match ty {
             Type::Int2 => out.extend((*int as i16).to_be_bytes()),
             Type::Int8 => out.extend(int.to_be_bytes()),
+            Type::Timetz => {
+                let ZonedTime { time, seconds_west } = ZonedTime::unpack(*int);
+                out.extend(time.0.to_be_bytes());
+                out.extend((seconds_west as i32).to_be_bytes());
+            }
             _ => out.extend((*int as i32).to_be_bytes()),
         },
         Value::Float(float) if ty == Type::Float4 => out.extend((*float as f32).to_be_bytes()),
@@ -141,6 +146,12 @@ fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
             micros @ 0..=MICROS_PER_DAY => Time(micros).into(),
             _ => return Err(out_of_range("time")),
         },
+        Type::Timetz => {
+            let (time, seconds_west) = (Time(take_i64(bytes)?), take_i32(bytes)?.into());
+            let zoned =
+                (0..=MICROS_PER_DAY).contains(&time.0).then_some(ZonedTime { time, seconds_west });
+            zoned.and_then(ZonedTime::pack).ok_or_else(|| out_of_range("time"))?
+        }
         Type::Timestamp | Type::Timestamptz => Timestamp(take_i64(bytes)?).plus_micros(0)?.into(),
         Type::Interval => {
             Interval { micros: take_i64(bytes)?, days: take_i32(bytes)?, months: take_i32(bytes)? }

@@ -73,7 +73,7 @@ fn read(mut bytes: &[u8], ty: Type) -> Option<Value> {
     Some(match ty {
         Type::Bool => Value::Bool(!bytes.is_empty()),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => Value::Int(read_i64(bytes)?),
-        oid_alias!() => Value::Int(read_i64(bytes)?),
+        oid_alias!() | Type::Timetz => Value::Int(read_i64(bytes)?),
         Type::Date => Date(read_i64(bytes)?.try_into().ok()?).into(),
         Type::Time => Time(read_i64(bytes)?).into(),
         Type::Timestamp | Type::Timestamptz => Timestamp(read_i64(bytes)?).into(),

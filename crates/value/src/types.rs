@@ -156,6 +156,7 @@ types! {
     Cidr          650   651,  -1 Network  "cidr"         "cidr";
     Date         1082  1182,   4 DateTime "date"         "date";
     Time         1083  1183,   8 DateTime "time"         "time without time zone";
+    Timetz       1266  1270,  12 DateTime "timetz"       "time with time zone";
     Timestamp    1114  1115,   8 DateTime "timestamp"    "timestamp without time zone";
     Timestamptz  1184  1185,   8 DateTime "timestamptz"  "timestamp with time zone";
     Interval     1186  1187,  16 Timespan "interval"     "interval";

@@ -65,9 +65,10 @@ impl Typmod {
                     Ok(Typmod((precision << 16 | scale & 0x7ff) + HEADER))
                 }
             }
-            (Type::Time | Type::Timestamp | Type::Timestamptz, &[digits @ 0..=i32::MAX]) => {
-                Ok(Typmod(digits.min(SECOND_DIGITS_MAX)))
-            }
+            (
+                Type::Time | Type::Timetz | Type::Timestamp | Type::Timestamptz,
+                &[digits @ 0..=i32::MAX],
+            ) => Ok(Typmod(digits.min(SECOND_DIGITS_MAX))),
             (Type::Interval, &[field::ALL]) => Ok(Typmod::NONE),
             (Type::Interval, &[fields @ 0..field::ALL]) => Ok(Typmod(fields << 16 | 0xffff)),
             (Type::Interval, &[fields @ 0..=field::ALL, digits @ 0..=i32::MAX]) => {
@@ -75,7 +76,7 @@ impl Typmod {
             }
             (Type::Numeric, _) => invalid("invalid NUMERIC type modifier".into()),
             (Type::Varchar | Type::Bpchar | Type::Interval, _)
-            | (Type::Time | Type::Timestamp | Type::Timestamptz, _) => {
+            | (Type::Time | Type::Timetz | Type::Timestamp | Type::Timestamptz, _) => {
                 invalid("invalid type modifier".into())
             }
             _ => Err(Error::new(
@@ -121,6 +122,7 @@ impl Type {
             (Type::Bpchar, None, _) => "bpchar".into(),
             (Type::Numeric, _, Some((precision, scale))) => format!("numeric({precision},{scale})"),
             (Type::Time, ..) => format!("time{digits} without time zone"),
+            (Type::Timetz, ..) => format!("time{digits} with time zone"),
             (Type::Timestamp, ..) => format!("timestamp{digits} without time zone"),
             (Type::Timestamptz, ..) => format!("timestamp{digits} with time zone"),
             (Type::Interval, ..) => {

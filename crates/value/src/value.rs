@@ -24,7 +24,7 @@ pub type FieldNames = Arc<Vec<Text>>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Value {
     Bool(bool),
-    /// int2, int4, int8, oid and its aliases.
+    /// int2, int4, int8, oid and its aliases, and timetz as it is packed.
     Int(i64),
     /// float8, and float4 widened.
     Float(f64),

@@ -7,7 +7,7 @@ use std::process::Command;
 use crate::harness::{Cluster, connect, sql, success};
 use crate::reference::{Postgres, program};
 
-fn script(name: &str) -> PathBuf {
+pub fn script(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/psql").join(name)
 }
 
@@ -17,7 +17,7 @@ fn psql(url: &str, file: &Path) -> Command {
     command
 }
 
-fn load(url: &str, file: &Path) {
+pub fn load(url: &str, file: &Path) {
     success(psql(url, file).arg("--set=ON_ERROR_STOP=1"));
 }
 
@@ -33,7 +33,7 @@ fn description(url: &str) -> String {
     text.replace(&format!("|{}", sql(url, "SELECT current_user")), "|owner")
 }
 
-fn assert_same(ours: &str, theirs: &str) {
+pub fn assert_same(ours: &str, theirs: &str) {
     ours.lines().zip(theirs.lines()).for_each(|(ours, theirs)| assert_eq!(ours, theirs));
     assert_eq!(ours, theirs);
 }
@@ -41,10 +41,14 @@ fn assert_same(ours: &str, theirs: &str) {
 #[test]
 fn psql_describes_a_schema_as_it_does_on_postgresql() {
     let (cluster, postgres) = (Cluster::start(), Postgres::start());
-    let [ours, theirs] = [cluster.create("shop"), postgres.create("shop")].map(|url| {
-        load(&url, &script("schema.sql"));
-        description(&url)
-    });
+    let [ours, split, theirs] =
+        [cluster.create("shop"), cluster.create_split("split"), postgres.create("shop")].map(
+            |url| {
+                load(&url, &script("schema.sql"));
+                description(&url)
+            },
+        );
+    assert_same(&split, &theirs);
     assert!(theirs.contains("Referenced by:"));
     assert_same(&ours, &theirs);
 

@@ -1,9 +1,13 @@
 //! Unmodified PostgreSQL clients.
 
 use std::io::{Read, Write};
+use std::net::IpAddr;
 use std::process::Command;
 
+use futures::future::join_all;
+use postgres::NoTls;
 use postgres::error::SqlState;
+use postgres::types::Kind;
 use rustix::process::Signal;
 
 use crate::harness::{Cluster, connect, eventually, sql, success};
@@ -107,4 +111,39 @@ fn the_locks_of_a_dead_gateway_are_freed() {
     assert_eq!(heir.query("insert into t values (1)"), "INSERT 0 1 | ready I");
     cluster.signal((leader + 1) % 3, Signal::CONT);
     assert_eq!(orphan.query("commit"), "ERROR 40001 | ready I");
+}
+
+#[test]
+fn tokio_postgres_pipelines_statements_and_learns_a_type_from_the_catalog() {
+    let cluster = Cluster::start();
+    let story = async |url: String| {
+        let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client.batch_execute(include_str!("../../../../tests/clients/shop.sql")).await.unwrap();
+        let insert = "INSERT INTO purchase (customer_id, tags, origin) VALUES ($1, $2, $3) RETURNING origin, status";
+        let insert = client.prepare(insert).await.unwrap();
+        let labels = ["new", "paid", "sent"].map(String::from).into();
+        assert_eq!(*insert.columns()[1].type_().kind(), Kind::Enum(labels));
+
+        let buy = async |number: u8| {
+            let origin = IpAddr::from([10, 0, 0, number]);
+            let row =
+                client.query_one(&insert, &[&i64::from(number % 3), &vec!["gift"], &origin]).await;
+            row.map(|row| assert_eq!(row.get::<_, IpAddr>(0), origin))
+                .map_err(|error| error.code().cloned())
+        };
+        for (number, outcome) in join_all((0..90).map(buy)).await.into_iter().enumerate() {
+            assert_eq!(
+                outcome.err().flatten(),
+                (number % 3 == 0).then_some(SqlState::FOREIGN_KEY_VIOLATION)
+            );
+        }
+        let count = client
+            .query_one("SELECT count(*) FROM purchase WHERE $1 = ANY (tags)", &[&"gift"])
+            .await;
+        assert_eq!(count.unwrap().get::<_, i64>(0), 60);
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(story(cluster.create("whole")));
+    runtime.block_on(story(cluster.create_split("split")));
 }

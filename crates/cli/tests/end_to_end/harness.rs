@@ -76,6 +76,13 @@ impl Cluster {
         format!("db split {name} --partitions 3 --layout {} --wait", file.display())
     }
 
+    /// The same, with its rows hashed over three partitions.
+    pub fn create_split(&self, name: &str) -> String {
+        let url = self.create(name);
+        self.run(&format!("db split {name} --partitions 3 --by hash --wait"));
+        url
+    }
+
     /// A node's entry in `rookery local status`.
     pub fn node(&self, index: usize) -> Value {
         self.json("local status")["nodes"][index].take()

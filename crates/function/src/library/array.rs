@@ -13,6 +13,17 @@ use crate::registry::{Registry, ScalarBody};
 const ARRAY: &str = "anycompatiblearray";
 
 pub fn register(r: &mut Registry) {
+    // The binder makes this of `SET a[n] = item`.
+    r.function(
+        "_pg_assign(anyarray, int4, anyelement) -> anyarray",
+        with!(call, _, |a: Option<&Array>, n: Option<i64>, item: &Value| assign(
+            a,
+            n,
+            item,
+            call.arguments[2]
+        )?),
+    )
+    .takes_nulls();
     r.function("cardinality(anyarray) -> int4", pure!(|a: &Array| a.items.len() as i64));
     r.function("array_ndims(anyarray) -> int4", pure!(|a: &Array| bounds(a, 1).map(|_| 1)));
     r.function(
@@ -218,4 +229,26 @@ fn join(array: &Array, separator: &str, null: Option<&str>, settings: &Settings)
         _ => Some(text::to_string(item, array.element, settings)),
     };
     Ok(limit::join(array.items.iter().filter_map(show).map(Ok), separator)?.into())
+}
+
+/// The array grows to reach the subscript, with NULLs between.
+fn assign(
+    array: Option<&Array>,
+    subscript: Option<i64>,
+    item: &Value,
+    element: Type,
+) -> Result<Value> {
+    let subscript = subscript.ok_or_else(|| {
+        Error::new(
+            SqlState::NULL_VALUE_NOT_ALLOWED,
+            "array subscript in assignment must not be null",
+        )
+    })?;
+    let (lower, upper) = array.and_then(|array| bounds(array, 1)).unwrap_or((subscript, subscript));
+    let (first, last) = (lower.min(subscript), upper.max(subscript));
+    limit::check_bytes((last - first + 1) as usize * size_of::<Value>())?;
+    let old = |at: i64| array?.items.get(usize::try_from(at - lower).ok()?).cloned();
+    let items =
+        (first..=last).map(|at| if at == subscript { item.clone() } else { old(at).into() });
+    Ok(Value::array_from(first as i32, element, items.collect()))
 }

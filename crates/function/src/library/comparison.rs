@@ -17,7 +17,7 @@ const OPERATORS: [(&str, Comparison); 6] = [
 ];
 
 /// The other types compare as one of these: varchar as text, regclass as oid.
-const TYPES: &str = "bool numeric text bpchar name char oid xid8 bytea uuid inet date time timestamp \
+const TYPES: &str = "bool numeric text bpchar name char oid xid8 bytea uuid inet date time timetz timestamp \
                      timestamptz interval jsonb record anyarray anyenum";
 
 pub fn register(r: &mut Registry) {

@@ -123,7 +123,7 @@ impl Binder<'_> {
             SvfopSessionUser => ("session_user", Type::Name),
             SvfopCurrentCatalog => ("current_database", Type::Name),
             SvfopCurrentSchema => ("current_schema", Type::Name),
-            _ => return Err(Error::unsupported("CURRENT_TIME, which is a time with time zone,")),
+            _ => ("now", Type::Timetz),
         };
         let call = self.function(name, Vec::new(), &[])?;
         let typmod = if node.typmod < 0 { Typmod::NONE } else { Typmod::new(ty, &[node.typmod])? };

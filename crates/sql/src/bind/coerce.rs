@@ -14,7 +14,7 @@ use crate::system::{self, Names, is_named};
 use crate::tree;
 
 /// PostgreSQL has these types, and we do not.
-const MISSING_TYPES: &str = "timetz money bit varbit macaddr macaddr8 xml point line \
+const MISSING_TYPES: &str = "money bit varbit macaddr macaddr8 xml point line \
     lseg box path polygon circle tsvector tsquery jsonpath pg_lsn tid xid int4range int8range \
     numrange tsrange tstzrange daterange regoper regoperator regconfig regdictionary \
     regcollation aclitem pg_node_tree";

@@ -26,6 +26,7 @@ mod select;
 mod set;
 mod subquery;
 mod table;
+mod target;
 mod window;
 mod with;
 
@@ -37,6 +38,7 @@ use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 
 pub use scope::Clause;
+pub use target::Target;
 
 use crate::Cache;
 use crate::catalog::{Catalog, Oid};
@@ -178,6 +180,22 @@ impl<'a> Binder<'a> {
         let claim = Claim { row: target.clone(), access, contention: Contention::Wait, once: true };
         let relation = relation.filter(filter).then(Stage::Lock(vec![claim]));
         Ok(self.planner.plan(relation, needed.clone(), false))
+    }
+
+    /// Plans the rows of a MERGE's source, each with the rows of `target` that it matches or with NULLs.
+    pub fn plan_matches(
+        &mut self,
+        target: &TableRow,
+        sources: Sources,
+        on: &Expr,
+        needed: SlotSet,
+    ) -> Result<Plan> {
+        let relation = tree::given(sources.0)?.join(
+            JoinKind::Left,
+            self.table_relation(target)?,
+            on.conjuncts(),
+        );
+        Ok(self.planner.plan(relation, needed, false))
     }
 
     /// Binds an expression that the catalog keeps as text, in a scope of `row` alone.

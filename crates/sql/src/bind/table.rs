@@ -37,7 +37,7 @@ impl Binder<'_> {
             }
             Entry::Table(table) => Ok(table),
             Entry::View(view) => {
-                Err(Error::unsupported(format!("writing to view \"{}\"", view.name)))
+                Err(Error::unsupported(format!("COPY into view \"{}\"", view.name)))
             }
             _ => {
                 let message = format!("cannot change sequence \"{}\"", name.relname);
@@ -137,7 +137,7 @@ impl Binder<'_> {
         Ok(entry)
     }
 
-    fn table_row(&mut self, table: &Arc<Table>) -> TableRow {
+    pub fn table_row(&mut self, table: &Arc<Table>) -> TableRow {
         TableRow { table: table.clone(), first: self.new_slots(TableRow::slot_count(table)) }
     }
 
@@ -193,7 +193,7 @@ impl Binder<'_> {
         Ok(self.plan_select(select).0)
     }
 
-    fn view(&mut self, view: &View) -> Result<Select> {
+    pub(super) fn view(&mut self, view: &View) -> Result<Select> {
         let names = (self.catalog.as_seen_by(view), view.search_path.clone());
         let mut select = self.stored_query(&view.sql, names)?;
         select.outputs.truncate(view.columns.len());

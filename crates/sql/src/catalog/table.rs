@@ -25,6 +25,8 @@ pub struct Table {
     pub foreign_keys: Vec<ForeignKey>,
     pub comment: Option<String>,
     pub on_commit: OnCommit,
+    /// Storage parameters, as `name=value`. They are kept only to be shown again.
+    pub options: Vec<String>,
     /// Only a materialized view has this.
     pub materialized: Option<Materialized>,
 }
@@ -100,6 +102,7 @@ pub struct Index {
     pub constraint: Option<KeyConstraint>,
     pub comment: Option<String>,
     pub method: Method,
+    pub options: Vec<String>,
 }
 
 /// What USING asked for.
@@ -378,6 +381,7 @@ impl Index {
             constraint: None,
             comment: None,
             method: Method::Btree,
+            options: Vec::new(),
         }
     }
 

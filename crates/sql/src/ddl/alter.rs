@@ -24,7 +24,7 @@ impl Editor<'_, '_> {
         let mut commands: Vec<_> = each!(AlterTableCmd in alter.cmds).collect();
         commands.sort_by_key(|command| pass(command));
         for command in commands {
-            if self.admit_tuning(command)? {
+            if self.tune(oid, command)? {
                 continue;
             }
             match self.relation(oid) {
@@ -38,18 +38,40 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    /// Whether a command is one of those that change no answer.
-    fn admit_tuning(&self, command: &ast::AlterTableCmd) -> Result<bool> {
+    /// Does a command if it is one of those that change no answer, and says whether it was.
+    fn tune(&mut self, oid: Oid, command: &ast::AlterTableCmd) -> Result<bool> {
         match (command.subtype(), tree::inner(&command.def)) {
             (Kind::AtChangeOwner, _) => {
                 self.admit_owner(tree::given(command.newowner.as_ref())?)?
             }
-            (Kind::AtSetRelOptions, Some(NodeEnum::List(list))) => {
-                admit_storage_options(&list.items)?
+            (
+                kind @ (Kind::AtSetRelOptions | Kind::AtResetRelOptions),
+                Some(NodeEnum::List(list)),
+            ) => {
+                let new = if kind == Kind::AtSetRelOptions {
+                    admit_storage_options(&list.items)?
+                } else {
+                    Vec::new()
+                };
+                let is_named = |old: &str| {
+                    each!(DefElem in list.items)
+                        .any(|it| old.split('=').next() == Some(&it.defname))
+                };
+                let change = |options: &mut Vec<String>| {
+                    options.retain(|old| !is_named(old));
+                    options.extend(new);
+                };
+                match self.relation(oid) {
+                    Relation::Table(_) => {
+                        self.change_table(oid, |table| change(&mut table.options))
+                    }
+                    Relation::Index(table, _) => self
+                        .change_table(table.oid, |table| change(&mut table.index_mut(oid).options)),
+                    _ => {}
+                }
             }
             (
-                Kind::AtResetRelOptions
-                | Kind::AtSetLogged
+                Kind::AtSetLogged
                 | Kind::AtSetUnLogged
                 | Kind::AtDropOids
                 | Kind::AtReplicaIdentity

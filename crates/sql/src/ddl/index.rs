@@ -30,7 +30,7 @@ impl Editor<'_, '_> {
         if create.unique && method != Method::Btree {
             return Err(Error::unsupported(format!("a unique index of method \"{name}\"")));
         }
-        admit_storage_options(&create.options)?;
+        let options = admit_storage_options(&create.options)?;
         let table = match self.find(tree::given(create.relation.as_ref())?)? {
             Relation::Table(table) => table.clone(),
             other => return Err(other.is_not("a table or materialized view")),
@@ -39,7 +39,7 @@ impl Editor<'_, '_> {
             each!(IndexElem in create.index_params).map(|element| self.part(&table, element));
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
-        index.method = method;
+        (index.method, index.options) = (method, options);
         index.is_valid = !create.concurrent || !method.has_entries();
         for element in each!(IndexElem in create.index_including_params) {
             if element.expr.is_some() {

@@ -31,11 +31,12 @@ const LIKE_INDEXES: u32 = 1 << 6;
 impl Editor<'_, '_> {
     pub fn create_table(&mut self, create: &ast::CreateStmt) -> Result<()> {
         refuse_variants(create)?;
-        admit_storage_options(&create.options)?;
+        let options = admit_storage_options(&create.options)?;
         let name = tree::given(create.relation.as_ref())?;
         let Some(oid) = self.new_table(name, create.if_not_exists, create.oncommit())? else {
             return Ok(());
         };
+        self.change_table(oid, |table| table.options = options);
         let (mut columns, mut constraints) = (Vec::new(), Vec::new());
         for element in &create.table_elts {
             match tree::given(element.node.as_ref())? {
@@ -94,6 +95,7 @@ impl Editor<'_, '_> {
             comment: None,
             on_commit,
             materialized: None,
+            options: Vec::new(),
         };
         self.catalog.put(Entry::Table(Arc::new(table)));
         Ok(Some(oid))
@@ -292,8 +294,8 @@ fn refuse_variants(create: &ast::CreateStmt) -> Result<()> {
     })
 }
 
-/// These tune PostgreSQL's storage and change no answer, so they are accepted and not kept.
-pub fn admit_storage_options(options: &[ast::Node]) -> Result<()> {
+/// These tune PostgreSQL's storage and change no answer, so they are only checked and spelled.
+pub fn admit_storage_options(options: &[ast::Node]) -> Result<Vec<String>> {
     const KNOWN: &[&str] = &[
         "autosummarize",
         "deduplicate_items",
@@ -305,6 +307,7 @@ pub fn admit_storage_options(options: &[ast::Node]) -> Result<()> {
         "toast_tuple_target",
         "vacuum_",
     ];
+    let mut spelled = Vec::new();
     for option in each!(DefElem in options) {
         let name = option.defname.as_str();
         let is_known = KNOWN.iter().any(|known| name.starts_with(known))
@@ -314,6 +317,10 @@ pub fn admit_storage_options(options: &[ast::Node]) -> Result<()> {
             let message = format!("unrecognized parameter \"{name}\"");
             return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
+        if name != "oids" && option.defnamespace.is_empty() {
+            spelled
+                .push(format!("{name}={}", tree::option_text(option).as_deref().unwrap_or("true")));
+        }
     }
-    Ok(())
+    Ok(spelled)
 }

@@ -259,7 +259,7 @@ impl Layout {
     pub fn of(ty: Type) -> Layout {
         let item = if ty.is_array() { ty.element().unwrap_or(ty) } else { ty };
         let alignment = match (item, item.length()) {
-            (Type::Interval | Type::Record, _) | (_, 8) => "d",
+            (Type::Interval | Type::Timetz | Type::Record, _) | (_, 8) => "d",
             (_, -1 | 4) => "i",
             _ if ty.is_array() => "i",
             (_, 2) => "s",
@@ -286,8 +286,8 @@ fn codec_name(ty: Type, codec: &str) -> String {
     match ty {
         Array(_) => format!("array_{codec}"),
         Enum(_) => format!("enum_{codec}"),
-        Numeric | Uuid | Inet | Cidr | Date | Time | Timestamp | Timestamptz | Interval | Json
-        | Jsonb | Void | Record => {
+        Numeric | Uuid | Inet | Cidr | Date | Time | Timetz | Timestamp | Timestamptz
+        | Interval | Json | Jsonb | Void | Record => {
             format!("{}_{codec}", ty.name())
         }
         _ => format!("{}{codec}", ty.name()),

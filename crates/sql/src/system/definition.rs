@@ -42,7 +42,7 @@ pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: b
     let predicate =
         index.predicate.as_ref().map(|predicate| spell(context, table, predicate, pretty));
     format!(
-        "CREATE {}INDEX {} ON {} USING {} ({}){}{}{}",
+        "CREATE {}INDEX {} ON {} USING {} ({}){}{}{}{}",
         if index.unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         if pretty { names.shortest(class) } else { names.qualified(class) },
@@ -50,6 +50,7 @@ pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: b
         parts.collect::<Vec<_>>().join(", "),
         included(table, index),
         nulls(index),
+        options(index),
         predicate.map_or(String::new(), |predicate| format!(" WHERE {predicate}")),
     )
 }
@@ -95,6 +96,19 @@ fn included(table: &Table, index: &Index) -> String {
         String::new()
     } else {
         format!(" INCLUDE ({})", columns(table, &index.include))
+    }
+}
+
+fn options(index: &Index) -> String {
+    let spell = |option: &String| match option.split_once('=') {
+        Some((name, value)) if quote_identifier(value) != value => {
+            format!("{name}='{}'", value.replace('\'', "''"))
+        }
+        _ => option.clone(),
+    };
+    match &index.options[..] {
+        [] => String::new(),
+        all => format!(" WITH ({})", all.iter().map(spell).collect::<Vec<_>>().join(", ")),
     }
 }
 

@@ -245,7 +245,7 @@ pub fn precision(ty: Type, typmod: Typmod) -> [Value; 3] {
 pub fn time_precision(ty: Type, typmod: Typmod) -> [Value; 2] {
     let digits = match ty {
         Type::Date => Some(0),
-        Type::Time | Type::Timestamp | Type::Timestamptz | Type::Interval => {
+        Type::Time | Type::Timetz | Type::Timestamp | Type::Timestamptz | Type::Interval => {
             typmod.second_digits().or(Some(6))
         }
         _ => None,

@@ -52,7 +52,7 @@ const FIRST_VIEW: Oid = Oid(12000);
 /// PostgreSQL has these tables, and we do not. A star stands for any ending.
 const ABSENT: &str = "\
     pg_authid pg_available_extension* pg_cursors pg_group pg_largeobject pg_locks pg_prepared_statements \
-    pg_publication_tables pg_replication_* pg_rules pg_shadow pg_shseclabel pg_stat* \
+    pg_publication_tables pg_replication_* pg_rules pg_shadow pg_stat* \
     pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
 
 static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {

@@ -24,7 +24,7 @@ pub fn tables() -> Vec<SystemTable> {
              relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool = f,
              relrowsecurity bool = f, relforcerowsecurity bool = f, relispopulated bool,
              relreplident char, relispartition bool = f, relrewrite oid = 0, relfrozenxid oid = 0,
-             relminmxid oid = 0, relacl _text = null, reloptions _text = null,
+             relminmxid oid = 0, relacl _text = null, reloptions _text,
              relpartbound text = null",
             pg_class,
         ),
@@ -191,6 +191,11 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         _ if matches!(kind, "r" | "m") => HEAP,
         _ => Oid(0),
     };
+    let options = match class {
+        Class::Own(Relation::Table(table)) => &table.options[..],
+        Class::Own(Relation::Index(_, index)) => &index.options,
+        _ => &[],
+    };
     let width = match class {
         Class::Own(Relation::Table(table)) => usize::from(table.next_column.0) - 1,
         Class::Own(Relation::Index(_, index)) => index.parts.len() + index.include.len(),
@@ -218,6 +223,8 @@ fn pg_class(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
         is_linked,
         table.and_then(|table| table.materialized.as_ref()).is_none_or(|own| own.is_populated),
         if table.is_some() { "d" } else { "n" },
+        (!options.is_empty())
+            .then(|| Value::array(Type::Text, options.iter().map(Value::text).collect())),
     ]);
 }
 

@@ -6,7 +6,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 use super::TableWriter;
 use super::writer::Change;
 use crate::Context;
-use crate::bind::{Binder, Clause};
+use crate::bind::{Binder, Clause, Target};
 use crate::catalog::{Column, ColumnDefault, Table};
 use crate::execute::Frame;
 use crate::expr::{Expr, Slot, SlotSet};
@@ -25,23 +25,25 @@ impl Assignments {
     pub fn bind(
         binder: &mut Binder<'_>,
         writer: &TableWriter,
+        written: &Target,
         row: &TableRow,
         list: &[Node],
     ) -> Result<Assignments> {
         let table = &writer.table;
         let targets: Vec<_> = each!(ResTarget in list).collect();
         let positions: Vec<_> =
-            targets.iter().map(|target| position_of(table, target)).collect::<Result<_>>()?;
+            targets.iter().map(|target| written.position_of(target)).collect::<Result<_>>()?;
         let (mut shared, mut values) = (Vec::new(), Vec::<(usize, Expr)>::new());
         let mut from_subquery = Vec::new().into_iter();
         for (place, (target, &position)) in targets.iter().zip(&positions).enumerate() {
             let column = &table.columns[position];
-            if values.iter().any(|(earlier, _)| *earlier == position) {
+            let earlier = values.iter().position(|(earlier, _)| *earlier == position);
+            if earlier.is_some() && target.indirection.is_empty() {
                 let message = format!("multiple assignments to same column \"{}\"", column.name);
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));
             }
             let expr = match source_of(target)? {
-                Source::Node(node) if tree::is_default(node) => {
+                Source::Node(node) if tree::is_default(node) && target.indirection.is_empty() => {
                     values.push((position, default_of(binder, row, position)?));
                     continue;
                 }
@@ -60,6 +62,15 @@ impl Assignments {
                 Source::RestOfSubquery => tree::given(from_subquery.next())?,
             };
             refuse_if_computed(column)?;
+            let expr = match &target.indirection[..] {
+                [] => expr,
+                path => {
+                    let whole = earlier.map_or(Expr::slot(row.slot(position), column.ty), |at| {
+                        values.remove(at).1
+                    });
+                    binder.assign_item(whole, column, path, expr)?
+                }
+            };
             values.push((position, binder.assign(expr, column)?));
         }
         Ok(Assignments { shared, values, change: writer.change(positions) })
@@ -137,15 +148,6 @@ fn refuse_if_computed(column: &Column) -> Result<()> {
     let message = format!("column \"{}\" can only be updated to DEFAULT", column.name);
     let detail = format!("Column \"{}\" is {kind}.", column.name);
     Err(Error::new(SqlState::GENERATED_ALWAYS, message).with_detail(detail))
-}
-
-pub(super) fn position_of(table: &Table, target: &ast::ResTarget) -> Result<usize> {
-    let located = |error: Error| error.with_position(target.location.unsigned_abs() + 1);
-    let position = table.require(&target.name).map_err(located)?;
-    if !target.indirection.is_empty() {
-        return Err(Error::unsupported("assignment to a part of a column"));
-    }
-    Ok(position)
 }
 
 /// Where the columns of a list stand. None may repeat.

@@ -16,7 +16,7 @@ use super::entry::Uniqueness;
 use super::writer::Found;
 use super::{Buffers, IndexWriter, TableWriter, columns_at};
 use crate::Context;
-use crate::bind::{Binder, Clause};
+use crate::bind::{Binder, Clause, Target};
 use crate::catalog::{Index, Oid, PartSource, Timing, row};
 use crate::error::KvResult;
 use crate::execute::Frame;
@@ -52,10 +52,13 @@ impl OnConflict {
     pub fn bind(
         binder: &mut Binder<'_>,
         writer: &TableWriter,
-        target: &TableRow,
+        (written, target): (&Target, &TableRow),
         clause: &ast::OnConflictClause,
         returning: &[Output],
     ) -> Result<OnConflict> {
+        if written.is_view() {
+            return Err(Error::unsupported("ON CONFLICT in a view"));
+        }
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters: Vec<&Index> = match &clause.infer {
             Some(infer) if infer.conname.is_empty() => inferred(binder, target, infer)?,
@@ -78,7 +81,7 @@ impl OnConflict {
             return Ok(OnConflict { arbiters, update: None });
         }
         let excluded = binder.add_table(&target.table, Some("excluded"));
-        let set = Assignments::bind(binder, writer, target, &clause.target_list)?;
+        let set = Assignments::bind(binder, writer, written, target, &clause.target_list)?;
         let filter = clause.where_clause.as_ref().map(|node| binder.condition(node, Clause::Where));
         let filter = filter.transpose()?;
         let mut slots = set.slots();
@@ -119,7 +122,7 @@ impl OnConflict {
         let stored = stored.ok_or_else(|| Error::internal("an index entry has no row"))?;
         if touched.any {
             let before = context.kv.get(rows, &key, Access::EXISTS, Sees::EarlierStatements).await;
-            if before.sql()?.is_none() || touched.keys.contains(&key) {
+            if before.sql()?.is_none() || touched.contains(&key) {
                 return Err(second_time());
             }
         }
@@ -165,7 +168,11 @@ impl OnConflict {
 }
 
 impl Touched {
-    fn add(&mut self, key: Vec<u8>) {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.keys.contains(key)
+    }
+
+    pub fn add(&mut self, key: Vec<u8>) {
         self.any = true;
         self.keys.insert(key);
     }

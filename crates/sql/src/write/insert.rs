@@ -4,12 +4,11 @@ use rookery_syntax::ast::{self, OverridingKind};
 use rookery_value::key::{self, Order};
 use rookery_value::{Error, Result, SqlState, Value};
 
-use super::assignment::position_of;
 use super::batch::{Batch, is_conflict};
 use super::conflict::{OnConflict, Touched};
-use super::{Buffers, TableWriter, Tally, alias, bind_returning, default_of, target_positions};
+use super::{Buffers, TableWriter, Tally, bind_returning, default_of, target_positions};
 use crate::Context;
-use crate::bind::{Binder, Clause};
+use crate::bind::{Binder, Clause, Target};
 use crate::catalog::{ColumnDefault, Table};
 use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Op};
@@ -39,9 +38,9 @@ struct Source {
 }
 
 /// The columns that a statement gives values for.
-struct Listed<'a> {
+pub(super) struct Listed<'a> {
     table: &'a Table,
-    positions: Vec<usize>,
+    pub positions: Vec<usize>,
     explicit: bool,
     overriding: OverridingKind,
 }
@@ -50,24 +49,17 @@ impl Insert {
     pub fn bind(binder: &mut Binder<'_>, insert: &ast::InsertStmt) -> Result<Insert> {
         binder.with(insert.with_clause.as_ref())?;
         let name = tree::given(insert.relation.as_ref())?;
-        let table = binder.table(name)?;
-        let writer = TableWriter::new(binder.catalog(), &table)?;
-        let explicit = !insert.cols.is_empty();
-        let positions = if explicit {
-            let named = each!(ResTarget in insert.cols).map(|target| position_of(&table, target));
-            target_positions(&table, named)?
-        } else {
-            (0..table.columns.len()).collect()
-        };
-        let listed = Listed { table: &table, positions, explicit, overriding: insert.r#override() };
+        let written = binder.target(name)?;
+        let writer = TableWriter::new(binder.catalog(), &written.table)?;
+        let listed = Listed::new(&written, &insert.cols, insert.r#override())?;
         let (query, rows) = match insert.select_stmt {
             None => (None, vec![Vec::new()]),
             Some(_) => listed.bind_source(binder, tree::select(&insert.select_stmt)?)?,
         };
 
-        let target = binder.add_table(&table, alias(name));
+        let target = binder.add_target(&written);
         let mut columns = Vec::new();
-        for (position, column) in table.columns.iter().enumerate() {
+        for (position, column) in written.table.columns.iter().enumerate() {
             let place = listed.positions.iter().take(rows[0].len()).position(|&at| at == position);
             let default = match place {
                 Some(place) if rows.iter().all(|row| row[place].is_some()) => Expr::null(column.ty),
@@ -77,7 +69,9 @@ impl Insert {
         }
         let returning = bind_returning(binder, insert.returning_clause.as_ref())?;
         let on_conflict = (insert.on_conflict_clause.as_deref())
-            .map(|clause| OnConflict::bind(binder, &writer, &target, clause, &returning))
+            .map(|clause| {
+                OnConflict::bind(binder, &writer, (&written, &target), clause, &returning)
+            })
             .transpose()?;
         Ok(Insert { writer, target, query, rows, columns, on_conflict, returning })
     }
@@ -177,7 +171,28 @@ impl Insert {
     }
 }
 
-impl Listed<'_> {
+impl<'a> Listed<'a> {
+    pub fn new(
+        written: &'a Target,
+        list: &[ast::Node],
+        overriding: OverridingKind,
+    ) -> Result<Self> {
+        if each!(ResTarget in list).any(|column| !column.indirection.is_empty()) {
+            return Err(Error::unsupported("inserting into a part of a column"));
+        }
+        let (table, explicit) = (&*written.table, !list.is_empty());
+        let named = each!(ResTarget in list).map(|column| written.position_of(column));
+        let positions =
+            if explicit { target_positions(table, named)? } else { written.positions() };
+        Ok(Listed { table, positions, explicit, overriding })
+    }
+
+    pub fn bind_row(&self, binder: &mut Binder<'_>, values: &[ast::Node]) -> Result<Row> {
+        let bind = |node| (!tree::is_default(node)).then(|| binder.expr(node, Clause::Values));
+        let row = values.iter().map(bind).map(Option::transpose).collect::<Result<_>>()?;
+        self.fit(binder, row)
+    }
+
     fn bind_source(
         &self,
         binder: &mut Binder<'_>,
@@ -202,9 +217,7 @@ impl Listed<'_> {
                 let message = "VALUES lists must all be the same length";
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));
             }
-            let bind = |node| (!tree::is_default(node)).then(|| binder.expr(node, Clause::Values));
-            let row = list.items.iter().map(bind).map(Option::transpose).collect::<Result<_>>()?;
-            rows.push(self.fit(binder, row)?);
+            rows.push(self.bind_row(binder, &list.items)?);
         }
         Ok((None, rows))
     }

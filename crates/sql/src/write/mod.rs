@@ -1,11 +1,11 @@
-//! INSERT, UPDATE and DELETE.
+//! INSERT, UPDATE, DELETE and MERGE.
 //!
 //! A statement computes rows and hands them to the table's [`TableWriter`], which alone writes
 //! rows and index entries, and enforces what can be told from one row. What cannot, because a
 //! later row may put it right, becomes a *duty* that is settled when the statement ends, or at
 //! commit if its constraint is deferred.
 //!
-//! Left out: writing through views, to parts of arrays, and `WHERE CURRENT OF`.
+//! Left out: writing to slices of arrays, and `WHERE CURRENT OF`.
 
 mod assignment;
 mod batch;
@@ -14,6 +14,7 @@ mod duty;
 mod entry;
 mod insert;
 mod link;
+mod merge;
 mod modify;
 mod queue;
 mod rival;
@@ -41,6 +42,7 @@ use crate::execute::Frame;
 use crate::expr::SlotSet;
 use crate::plan::{Output, Plan, TableRow};
 use insert::Insert;
+use merge::Merge;
 use modify::Modify;
 
 /// What writing a row counts for, towards giving other tasks a turn.
@@ -55,6 +57,7 @@ pub struct Write {
 enum Kind {
     Insert(Box<Insert>),
     Modify(Box<Modify>),
+    Merge(Box<Merge>),
 }
 
 pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
@@ -62,7 +65,8 @@ pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
         NodeEnum::InsertStmt(insert) => Kind::Insert(Box::new(Insert::bind(binder, insert)?)),
         NodeEnum::UpdateStmt(update) => Kind::Modify(Box::new(Modify::update(binder, update)?)),
         NodeEnum::DeleteStmt(delete) => Kind::Modify(Box::new(Modify::delete(binder, delete)?)),
-        _ => return Err(Error::unsupported("MERGE")),
+        NodeEnum::MergeStmt(merge) => Kind::Merge(Box::new(Merge::bind(binder, merge)?)),
+        _ => return Err(Error::unsupported("this kind of statement here")),
     };
     Ok(Write { kind, afterwards: binder.take_unread_writes() })
 }
@@ -71,6 +75,7 @@ impl Write {
     pub fn command(&self) -> &'static str {
         match &self.kind {
             Kind::Insert(_) => "INSERT",
+            Kind::Merge(_) => "MERGE",
             Kind::Modify(modify) => modify.command(),
         }
     }
@@ -80,6 +85,7 @@ impl Write {
         match &self.kind {
             Kind::Insert(insert) => (&insert.target.table, insert.query.as_ref()),
             Kind::Modify(modify) => (&modify.target.table, Some(&modify.plan)),
+            Kind::Merge(merge) => (&merge.target.table, Some(&merge.plan)),
         }
     }
 
@@ -87,6 +93,7 @@ impl Write {
         match &self.kind {
             Kind::Insert(insert) => &insert.returning,
             Kind::Modify(modify) => &modify.returning,
+            Kind::Merge(_) => &[],
         }
     }
 
@@ -101,6 +108,7 @@ impl Write {
         match &self.kind {
             Kind::Insert(insert) => insert.run(context, frame, &mut tally).await?,
             Kind::Modify(modify) => modify.run(context, frame, &mut tally).await?,
+            Kind::Merge(merge) => Box::pin(merge.run(context, frame, &mut tally)).await?,
         }
         for write in self.afterwards.iter().rev() {
             Box::pin(write.run(context, frame, &mut Vec::new())).await?;
@@ -143,10 +151,6 @@ fn bind_returning(
         }
         Some(_) => Err(Error::unsupported("RETURNING WITH")),
     }
-}
-
-fn alias(name: &ast::RangeVar) -> Option<&str> {
-    name.alias.as_ref().map(|alias| alias.aliasname.as_str())
 }
 
 pub fn columns_at(table: &Table, positions: impl IntoIterator<Item = usize>) -> ColumnSet {

@@ -7,7 +7,7 @@ use rookery_value::{Error, Result};
 use super::assignment::Assignments;
 use super::rival::Trial;
 use super::writer::Found;
-use super::{Buffers, TableWriter, Tally, alias, bind_returning, need};
+use super::{Buffers, TableWriter, Tally, bind_returning, need};
 use crate::Context;
 use crate::bind::{Binder, Clause};
 use crate::error::KvResult;
@@ -66,14 +66,16 @@ impl Modify {
         }
         binder.with(clauses.with)?;
         let name = tree::given(clauses.table)?;
-        let table = binder.table(name)?;
-        let writer = TableWriter::new(binder.catalog(), &table)?;
-        let target = binder.add_table(&table, alias(name));
+        let written = binder.target(name)?;
+        let writer = TableWriter::new(binder.catalog(), &written.table)?;
+        let target = binder.add_target(&written);
         let sources = binder.from(clauses.from)?;
         let filter =
             clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;
+        let filter = written.narrow(filter);
         let returning = bind_returning(binder, clauses.returning)?;
-        let assignments = clauses.set.map(|list| Assignments::bind(binder, &writer, &target, list));
+        let assignments =
+            clauses.set.map(|list| Assignments::bind(binder, &writer, &written, &target, list));
         let assignments = assignments.transpose()?;
 
         let mut needed = assignments.as_ref().map(Assignments::slots).unwrap_or_default();

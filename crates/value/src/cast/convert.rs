@@ -1,6 +1,7 @@
 //! Carrying out a cast. Whatever has no arm of its own goes by way of text.
 
 use super::{context, is_oid, is_relabel};
+use crate::datetime::ZonedTime;
 use crate::text::{self, char_byte, char_value};
 use crate::value::unpadded;
 use crate::{Array, Network, Timestamp, Type, Value};
@@ -31,6 +32,12 @@ pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<V
         (Value::Date(date), Type::Timestamp | Type::Timestamptz) => {
             from_local(date.midnight()?, to, settings)
         }
+        (Value::Int(packed), Type::Time) => Ok(ZonedTime::unpack(*packed).time.into()),
+        (Value::Time(time), Type::Timetz) => ZonedTime::at(*time, settings.now, settings),
+        (Value::Timestamp(instant), Type::Timetz) if instant.is_finite() => {
+            ZonedTime::at(settings.zone.to_local(*instant)?.split().1, *instant, settings)
+        }
+        (Value::Timestamp(_), Type::Timetz) => Ok(Value::Null),
         (Value::Timestamp(timestamp), _) if !to.is_string() => match from {
             Type::Timestamptz => from_local(settings.zone.to_local(*timestamp)?, to, settings),
             _ => from_local(*timestamp, to, settings),

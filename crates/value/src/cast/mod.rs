@@ -47,7 +47,8 @@ pub fn context(from: Type, to: Type) -> Option<CastContext> {
         (Name, Varchar | Bpchar) | (Text | Varchar | Bpchar, Char) => Assignment,
         (Date, Timestamp | Timestamptz) | (Timestamp, Timestamptz) | (Time, Interval) => Implicit,
         (Timestamp | Timestamptz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
-        (Cidr, Inet) => Implicit,
+        (Cidr, Inet) | (Time, Timetz) => Implicit,
+        (Timetz, Time) | (Timestamptz, Timetz) => Assignment,
         (Json, Jsonb) | (Jsonb, Json) | (Inet, Cidr) => Assignment,
         (Int4, Bool | Char) | (Bool | Char, Int4) | (Jsonb, Bool) => Explicit,
         (Jsonb, _) if rung(to).is_some() => Explicit,
@@ -92,7 +93,7 @@ pub fn is_immutable(from: Type, to: Type) -> bool {
     match (from, to) {
         _ if from == to => true,
         (Array(from), Array(to)) => is_immutable(from.ty(), to.ty()),
-        (Timestamptz, _) | (_, Timestamptz) => false,
+        (Timestamptz, _) | (_, Timestamptz | Timetz) => false,
         _ => !(is_text(from) && has_varying_text(to) || is_text(to) && has_varying_text(from)),
     }
 }

@@ -3,7 +3,7 @@
 use std::iter::repeat_n;
 
 use super::CastContext;
-use crate::datetime::out_of_range;
+use crate::datetime::{ZonedTime, out_of_range};
 use crate::typmod::field;
 use crate::value::unpadded;
 use crate::{Array, Timestamp, Type, Typmod, Value};
@@ -43,6 +43,10 @@ pub fn apply_typmod(value: Value, ty: Type, typmod: Typmod, context: CastContext
             None => value,
         },
         Value::Time(time) => Time(round(time.0, typmod)?).into(),
+        Value::Int(packed) if ty == Type::Timetz => {
+            let zoned = ZonedTime::unpack(*packed);
+            ZonedTime { time: Time(round(zoned.time.0, typmod)?), ..zoned }.pack().into()
+        }
         Value::Timestamp(timestamp) if timestamp.is_finite() => {
             Timestamp::checked(round(timestamp.0, typmod)?)?.into()
         }

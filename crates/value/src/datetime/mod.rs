@@ -2,6 +2,7 @@
 //! Gregorian calendar. The extremes of each integer are the infinities, so they sort as they are.
 
 mod zone;
+mod zoned_time;
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result, SqlState};
 
 pub use zone::TimeZone;
+pub(crate) use zoned_time::ZonedTime;
 
 pub const MICROS_PER_SECOND: i64 = 1_000_000;
 pub const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;

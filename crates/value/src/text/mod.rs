@@ -7,6 +7,7 @@ mod float;
 mod interval;
 mod moment;
 
+use crate::datetime::ZonedTime;
 use crate::scan::{Scanner, trim};
 use crate::types::oid_alias;
 use crate::{Category, Network};
@@ -54,6 +55,7 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
         Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz => {
             moment::parse(text, ty, settings)?
         }
+        Type::Timetz => ZonedTime::parse(text, settings)?,
         Type::Interval => Interval::parse(text, Typmod::NONE)?.into(),
         Type::Json => Json::check(text).map(|()| Value::text(text))?,
         Type::Jsonb => Value::Jsonb(Json::parse(text)?.into()),
@@ -71,6 +73,7 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
         Value::Null | Value::Void => {}
         Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
         Value::Int(0) if ty.is_oid_alias() => out.push(b'-'),
+        Value::Int(packed) if ty == Type::Timetz => ZonedTime::unpack(*packed).write(settings, out),
         Value::Int(int) => write_integer(*int, out),
         Value::Xid8(id) => write_integer(*id, out),
         Value::Float(float) => float::write(*float, ty, settings.extra_float_digits, out),

@@ -10,7 +10,7 @@ use crate::registry::Registry;
 use crate::{Accumulator, Call};
 
 const ORDERED: &str = "int2 int4 int8 float4 float8 numeric oid xid8 text bpchar date time \
-                       timestamp timestamptz interval inet anyarray anyenum";
+                       timetz timestamp timestamptz interval inet anyarray anyenum";
 
 pub fn register(r: &mut Registry) {
     r.aggregate("count() -> int8", |_| Box::new(Count(0)));

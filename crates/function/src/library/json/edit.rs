@@ -11,6 +11,16 @@ use crate::limit;
 use crate::registry::Registry;
 
 pub fn register(r: &mut Registry) {
+    // The binder makes this of `SET document[key] = item`.
+    for key in ["text", "int4"] {
+        r.function(
+            format!("_pg_assign(jsonb, {key}, jsonb) -> jsonb"),
+            pure!(|a: Option<&Json>, key: &Value, item: Option<&Json>| finish(assign(
+                a, key, item
+            )?)?),
+        )
+        .takes_nulls();
+    }
     r.function("||(jsonb, jsonb) -> jsonb", pure!(|a: &Json, b: &Json| finish(concatenate(a, b))?));
     r.function(
         "-(jsonb, text) -> jsonb",
@@ -149,4 +159,38 @@ fn edit_object(object: &mut Json, key: &str, edit: Edit) -> Result<()> {
         }
     };
     Ok(())
+}
+
+/// A missing document is made, of the kind that the key suits. An array grows to reach its subscript.
+fn assign(json: Option<&Json>, key: &Value, item: Option<&Json>) -> Result<Json> {
+    let (item, name) =
+        (item.cloned().unwrap_or(Json::Null), key.as_int().map(|int| int.to_string()));
+    let name = name.as_deref().or(key.as_str()).ok_or_else(|| {
+        Error::new(
+            SqlState::NULL_VALUE_NOT_ALLOWED,
+            "jsonb subscript in assignment must not be null",
+        )
+    })?;
+    let mut items = match json {
+        Some(Json::Object(pairs)) => {
+            return Ok(Json::object(pairs.iter().cloned().chain([(name.into(), item)])));
+        }
+        None if key.as_int().is_none() => return Ok(Json::object([(name.into(), item)])),
+        None => Vec::new(),
+        Some(Json::Array(items)) => items.clone(),
+        Some(_) => return Err(invalid_parameter("cannot replace existing key")),
+    };
+    let wanted = subscript(name).ok_or_else(|| {
+        Error::new(
+            SqlState::INVALID_TEXT_REPRESENTATION,
+            format!("path element is not an integer: \"{name}\""),
+        )
+    })?;
+    let length = items.len().max((wanted + 1).max(0) as usize);
+    limit::check_bytes(length * size_of::<Json>())?;
+    items.resize(length, Json::Null);
+    items[index(wanted, length)
+        .ok_or_else(|| invalid_parameter(format!("path element is out of range: {wanted}")))?] =
+        item;
+    Ok(Json::Array(items))
 }

@@ -15,10 +15,12 @@ public class HibernateTest {
 
   @Entity(name = "Customer")
   @Inheritance(strategy = InheritanceType.JOINED)
+  @SecondaryTable(name = "contact")
   public static class Customer {
     @Id @GeneratedValue Long id;
     @Column(unique = true, nullable = false) String email;
     @Version int version;
+    @Column(table = "contact") String phone;
     @ElementCollection Set<String> tags = new HashSet<>();
     @OneToMany(mappedBy = "customer", cascade = CascadeType.ALL) List<Purchase> purchases = new ArrayList<>();
   }
@@ -70,14 +72,16 @@ public class HibernateTest {
       var stale = factory.fromTransaction(session ->
           session.createSelectionQuery("from Company order by email", Company.class).setFirstResult(2).setMaxResults(1).getSingleResult());
       assertEquals("005 none", stale.email + " " + stale.taxNumber);
-      factory.inTransaction(session -> session.find(Company.class, stale.id).email = "changed");
+      // A secondary table is written with MERGE.
+      factory.inTransaction(session -> session.find(Company.class, stale.id).phone = "555");
+      assertEquals("555", factory.fromTransaction(session -> session.find(Company.class, stale.id).phone));
       assertThrows(OptimisticLockException.class, () -> factory.inTransaction(session -> session.merge(stale)));
     }
-    open("update").close();
     try (var factory = open("validate")) {
       var query = "select status, sum(total) from Purchase p where 'new' member of p.customer.tags group by status order by status";
       var totals = factory.fromTransaction(session -> session.createSelectionQuery(query, Object[].class).list());
       assertEquals("[[NEW, 2200.00], [PAID, 180.00]]", Arrays.deepToString(totals.toArray()));
     }
+    open("update").close();
   }
 }

@@ -1,0 +1,119 @@
+//! Moving in and out with pg_dump and pg_restore.
+
+use std::io::{BufRead, BufReader, Read};
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+
+use crate::catalog::{assert_same, load, script};
+use crate::harness::{Cluster, connect, eventually, sql, success};
+use crate::reference::{Postgres, program};
+
+const ROWS: &str = r#"
+    INSERT INTO customer (email, "Nick Name", tags, profile)
+    SELECT n || '@example.com', E'tab\t, line\n, \\ and é', ARRAY['a b', NULL, '"'], to_jsonb(n)
+    FROM generate_series(1, 500) n;
+    INSERT INTO purchase (line, customer_id, price) SELECT 1, id, id / 7.0 FROM customer;
+    INSERT INTO audit.event SELECT '2024-02-29', id, line, 1 / price::float8 FROM purchase;
+    INSERT INTO review SELECT id, 'glad', '{sad,glad}', 'x', '10.0.0.1/8', '{"a": 1}' FROM customer;
+    REFRESH MATERIALIZED VIEW moods"#;
+
+/// PostgreSQL's dump of a database, with the rows of each table in order.
+fn contents(url: &str) -> String {
+    let dump = success(program("pg_dump").arg(url));
+    // Its first and last commands have a random key.
+    let mut lines: Vec<_> = dump.lines().filter(|line| !line.contains("restrict ")).collect();
+    let copies = lines.split_mut(|line| line.starts_with("COPY ") || *line == "\\.");
+    copies.skip(1).step_by(2).for_each(<[_]>::sort_unstable);
+    lines.join("\n") + &sql(url, "SELECT * FROM moods ORDER BY 1")
+}
+
+#[test]
+fn a_database_moves_in_and_out_again_unchanged() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let carry = |from: &str, to: &str| {
+        let archive = cluster.dir.path().join("archive");
+        success(program("pg_dump").args(["--format=custom", from, "--file"]).arg(&archive));
+        success(
+            program("pg_restore").args(["--no-owner", "--jobs=4", "--dbname", to]).arg(&archive),
+        );
+    };
+    let origin = postgres.create("origin");
+    load(&origin, &script("schema.sql"));
+    sql(&origin, ROWS);
+    // PostgreSQL respells some expressions when it first restores them.
+    let expected = postgres.create("expected");
+    carry(&origin, &expected);
+    for (name, tenant) in
+        [("whole", cluster.create("whole")), ("split", cluster.create_split("split"))]
+    {
+        let end = postgres.create(name);
+        carry(&origin, &tenant);
+        carry(&tenant, &end);
+        assert_same(&contents(&end), &contents(&expected));
+    }
+}
+
+/// The dump is stopped midway, by not reading it, and the writers must go on all the same.
+#[test]
+fn a_dump_under_load_is_consistent_and_holds_no_writer_up() {
+    const WRITERS: u64 = 4;
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    for (name, url) in
+        [("whole", cluster.create("whole")), ("split", cluster.create_split("split"))]
+    {
+        sql(&url, "CREATE TABLE account (id int PRIMARY KEY, balance int, filler text); CREATE TABLE ledger (amount int);
+            INSERT INTO account SELECT n, 0, repeat('x', 1000) FROM generate_series(0, 1999) n");
+        let (commits, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+        let await_commits = || {
+            let wanted = commits.load(Ordering::Relaxed) + 100;
+            eventually("the writers", || (commits.load(Ordering::Relaxed) > wanted).then_some(()));
+        };
+        let write = |writer: u64| {
+            let mut client = connect(&url).unwrap();
+            for id in (writer..2000)
+                .step_by(WRITERS as usize * 31)
+                .cycle()
+                .take_while(|_| !is_over.load(Ordering::Relaxed))
+            {
+                let deposit = format!(
+                    "UPDATE account SET balance = balance + 1 WHERE id = {id}; INSERT INTO ledger VALUES (1)"
+                );
+                client.batch_execute(&deposit).unwrap();
+                commits.fetch_add(1, Ordering::Relaxed);
+            }
+        };
+        let dump_slowly = || {
+            await_commits();
+            let mut child = program("pg_dump")
+                .args(["--no-owner", &url])
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap();
+            let (mut output, mut dump) =
+                (BufReader::new(child.stdout.take().unwrap()), String::new());
+            while !dump.contains("COPY public.account") && output.read_line(&mut dump).unwrap() > 0
+            {
+            }
+            await_commits();
+            output.read_to_string(&mut dump).unwrap();
+            assert!(child.wait().unwrap().success());
+            dump
+        };
+        let dump = thread::scope(|scope| {
+            (0..WRITERS).for_each(|writer| _ = scope.spawn(move || write(writer)));
+            let dump = scope.spawn(dump_slowly).join();
+            is_over.store(true, Ordering::Relaxed);
+            dump.unwrap()
+        });
+        let (file, copy) = (cluster.dir.path().join("dump.sql"), postgres.create(name));
+        std::fs::write(&file, dump).unwrap();
+        load(&copy, &file);
+        let deposits = sql(&copy, "SELECT sum(amount) FROM ledger");
+        assert_eq!(
+            sql(&copy, "SELECT count(*), sum(balance) FROM account"),
+            format!("2000|{deposits}")
+        );
+        assert_ne!(sql(&url, "SELECT sum(amount) FROM ledger"), deposits);
+    }
+}

@@ -1,0 +1,88 @@
+//! What a session owns in the database, advisory locks and temporary tables, when things end badly.
+
+use crate::harness::{Cluster, eventually, sql};
+use crate::wire::Wire;
+
+fn is_free(url: &str, key: u32) -> bool {
+    sql(url, &format!("SELECT pg_try_advisory_xact_lock({key})")) == "t"
+}
+
+fn temporary_tables(url: &str) -> String {
+    sql(url, "SELECT relname FROM pg_class WHERE relpersistence = 't' ORDER BY 1")
+}
+
+fn locking(url: &str, key: u32) -> Wire {
+    let mut wire = Wire::open(url);
+    assert!(wire.query(&format!("SELECT pg_advisory_lock({key})")).ends_with("SELECT 1 | ready I"));
+    wire
+}
+
+#[test]
+fn they_go_when_the_connection_does() {
+    let cluster = Cluster::start();
+    for url in [cluster.create("whole"), cluster.create_split("split")] {
+        let mut owner = locking(&url, 1);
+        owner.query("CREATE TEMP TABLE scratch (a int); SET default_transaction_read_only = on");
+        owner.query("BEGIN; SELECT * FROM scratch");
+        let mut heir = Wire::open(&url);
+        heir.say(&["query SELECT pg_advisory_lock(1)"]);
+        assert!(!is_free(&url, 1) && temporary_tables(&url) == "scratch");
+        drop(owner);
+        assert!(heir.hear().ends_with("SELECT 1 | ready I"));
+        eventually("the table's end", || temporary_tables(&url).is_empty().then_some(()));
+    }
+}
+
+#[test]
+fn sessions_that_wait_for_each_other_are_told() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let answers = std::thread::scope(|scope| {
+        let racers = [(locking(&url, 1), 2), (locking(&url, 2), 1)];
+        let racers = racers.map(|(mut wire, key)| {
+            scope.spawn(move || wire.query(&format!("SELECT pg_advisory_lock({key})")))
+        });
+        racers.map(|racer| racer.join().unwrap())
+    });
+    assert_eq!(
+        answers.iter().filter(|answer| answer.contains("ERROR 40P01")).count(),
+        1,
+        "{answers:?}"
+    );
+}
+
+/// Once another may have the lock, its old holder must commit nothing more.
+#[test]
+fn a_failover_keeps_the_tables_and_ends_the_sessions_whose_locks_it_loses() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE report (a int)");
+    let leader = cluster.leader("shop");
+    let (near, far) = (cluster.url_at(&url, leader), cluster.url_at(&url, (leader + 1) % 3));
+    let (mut holder, mut survivor, mut victim) =
+        (locking(&far, 1), Wire::open(&far), Wire::open(&near));
+    survivor.query("CREATE TEMP TABLE kept AS SELECT 7 AS a");
+    victim.query("CREATE TEMP TABLE orphan (a int)");
+
+    cluster.kill(leader);
+    assert!(is_free(&far, 1));
+    assert_eq!(holder.query("INSERT INTO report VALUES (1)"), "FATAL 57P01 | closed");
+    assert_eq!(sql(&far, "SELECT count(*) FROM report"), "0");
+    assert_eq!(survivor.query("INSERT INTO report SELECT * FROM kept"), "INSERT 0 1 | ready I");
+
+    cluster.restart(leader);
+    cluster.await_up(leader);
+    assert_eq!(temporary_tables(&far), "kept\norphan");
+    sql(&near, "CREATE TEMP TABLE brief (a int); DISCARD TEMP");
+    assert_eq!(temporary_tables(&far), "kept");
+}
+
+#[test]
+fn a_split_that_takes_a_lock_away_ends_its_session() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let mut holder = locking(&url, 1);
+    cluster.run("db split shop --partitions 2 --wait");
+    assert!(is_free(&url, 1));
+    assert_eq!(holder.query("SELECT 1"), "FATAL 57P01 | closed");
+}

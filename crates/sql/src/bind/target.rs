@@ -1,0 +1,166 @@
+//! What a statement writes to: a table, perhaps through a view, or an item within one of its columns.
+
+use std::sync::Arc;
+
+use rookery_syntax::ast::{Node, RangeVar, ResTarget};
+use rookery_value::{Error, Result, SqlState, Type};
+
+use super::scope::{Item, only};
+use super::{Binder, Clause, Located, fault, unplaced};
+use crate::catalog::{self, Column, Table, View};
+use crate::expr::{Expr, Op};
+use crate::plan::{Output, Relation, TableRow};
+use crate::system::Class;
+use crate::tree::each;
+
+pub struct Target {
+    pub table: Arc<Table>,
+    /// What the statement calls it.
+    name: String,
+    through: Option<Through>,
+}
+
+/// A view that only picks rows and columns of one table.
+struct Through {
+    view: String,
+    row: TableRow,
+    columns: Vec<Output>,
+    conditions: Vec<Expr>,
+}
+
+impl Target {
+    pub fn is_view(&self) -> bool {
+        self.through.is_some()
+    }
+
+    /// Where the column that is assigned to stands in the table.
+    pub fn position_of(&self, assigned: &ResTarget) -> Result<usize> {
+        let Some(through) = &self.through else {
+            return self.table.require(&assigned.name).at(assigned.location);
+        };
+        let Some(column) = only(through.columns.iter(), &assigned.name)? else {
+            let message = format!(
+                "column \"{}\" of relation \"{}\" does not exist",
+                assigned.name, through.view
+            );
+            return fault(SqlState::UNDEFINED_COLUMN, assigned.location, message);
+        };
+        through.position(column).ok_or_else(|| {
+            Error::unsupported(format!(
+                "writing to the computed column \"{}\" of a view",
+                column.name
+            ))
+        })
+    }
+
+    /// The columns that an INSERT fills if it names none.
+    pub fn positions(&self) -> Vec<usize> {
+        match &self.through {
+            Some(through) => {
+                through.columns.iter().map_while(|column| through.position(column)).collect()
+            }
+            None => (0..self.table.columns.len()).collect(),
+        }
+    }
+
+    /// `filter`, among the rows that the view shows.
+    pub fn narrow(&self, filter: Option<Expr>) -> Option<Expr> {
+        let own = self.through.iter().flat_map(|through| through.conditions.clone());
+        let all: Vec<_> = own.chain(filter).collect();
+        (!all.is_empty()).then(|| Expr::junction(Op::And, all))
+    }
+}
+
+impl Through {
+    fn position(&self, column: &Output) -> Option<usize> {
+        let position = self.row.position(column.expr.as_slot()?)?;
+        (self.row.table.columns[position].ty == column.expr.ty).then_some(position)
+    }
+}
+
+impl Binder<'_> {
+    pub fn target(&mut self, name: &RangeVar) -> Result<Target> {
+        let (table, through) = match self.names().resolve(&name.schemaname, &name.relname) {
+            Ok(Class::Own(catalog::Relation::View(view))) => {
+                let through = self.through(&view.clone())?;
+                (through.row.table.clone(), Some(through))
+            }
+            _ => (self.table(name)?, None),
+        };
+        let name = name.alias.as_ref().map_or(&name.relname, |alias| &alias.aliasname).clone();
+        Ok(Target { table, name, through })
+    }
+
+    /// Puts it in the present scope.
+    pub fn add_target(&mut self, Target { table, name, through }: &Target) -> TableRow {
+        let Some(Through { row, columns, .. }) = through else {
+            return self.add_table(table, Some(name));
+        };
+        self.scope_mut().items.push(Item {
+            name: name.clone(),
+            columns: columns.clone(),
+            ..Item::default()
+        });
+        row.clone()
+    }
+
+    fn through(&mut self, view: &View) -> Result<Through> {
+        self.relations.insert(view.oid);
+        let select = self.view(view).map_err(unplaced)?;
+        let (mut relation, mut conditions) = (&select.relation, Vec::new());
+        while let Relation::Filter(input, own) = relation {
+            conditions.splice(0..0, own.iter().cloned());
+            relation = input;
+        }
+        match relation {
+            Relation::Table(source) if source.row.table.materialized.is_none() => {
+                // The view knows the table by the names of its day.
+                let row = TableRow {
+                    table: self.catalog.table(source.row.table.oid).clone(),
+                    ..source.row
+                };
+                Ok(Through { view: view.name.clone(), row, columns: select.outputs, conditions })
+            }
+            _ => Err(Error::new(
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                format!("cannot write to view \"{}\"", view.name),
+            )
+            .with_detail(
+                "Only a view that picks rows and columns of one table can be written to.",
+            )),
+        }
+    }
+
+    /// The new value of a column that was `whole`, after `SET column[..] = item`.
+    pub fn assign_item(
+        &mut self,
+        whole: Expr,
+        column: &Column,
+        path: &[Node],
+        item: Expr,
+    ) -> Result<Expr> {
+        let step = each!(AIndices in path[..1]).next().filter(|step| !step.is_slice);
+        let key = match (step, column.ty.element()) {
+            (Some(step), element)
+                if column.ty == Type::Jsonb || element.is_some() && path.len() == 1 =>
+            {
+                self.in_clause(Clause::Set, |binder| binder.child(&step.uidx))?
+            }
+            _ => return Err(Error::unsupported("assignment to this part of a column")),
+        };
+        let is_position = column.ty != Type::Jsonb || key.ty.is_integer();
+        let key =
+            self.demand(key, if is_position { Type::Int4 } else { Type::Text }, "a subscript")?;
+        let item = match &path[1..] {
+            [] => self.assign(
+                item,
+                &Column { ty: column.ty.element().unwrap_or(column.ty), ..column.clone() },
+            )?,
+            rest => {
+                let inner = self.operator("->", vec![whole.clone(), key.clone()], -1)?;
+                self.nested(1, 1, |binder| binder.assign_item(inner, column, rest, item))?
+            }
+        };
+        self.function("_pg_assign", vec![whole, key, item], &[])
+    }
+}

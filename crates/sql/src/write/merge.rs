@@ -1,0 +1,217 @@
+//! MERGE: a left join of the source to the table, and for each row the first WHEN that suits it.
+//!
+//! What will be written is not known until then, so the join only reads, and a row is locked for
+//! writing afterwards. Two that race for one row can therefore get 40001, where ON CONFLICT would wait.
+
+use rookery_kv::{Access, Sees};
+use rookery_syntax::ast::{self, CmdType, MergeMatchKind};
+use rookery_value::{Error, Result, SqlState};
+
+use super::assignment::Assignments;
+use super::conflict::Touched;
+use super::insert::Listed;
+use super::writer::Found;
+use super::{Buffers, TableWriter, Tally, default_of, need};
+use crate::Context;
+use crate::bind::{Binder, Clause, Target};
+use crate::error::KvResult;
+use crate::execute::Frame;
+use crate::expr::{Expr, SlotSet};
+use crate::plan::{Plan, TableRow};
+use crate::tree::{self, each};
+
+pub struct Merge {
+    writer: TableWriter,
+    pub(super) target: TableRow,
+    pub(super) plan: Plan,
+    matched: Vec<When<Change>>,
+    /// With a value for each column of the table.
+    unmatched: Vec<When<Vec<Expr>>>,
+}
+
+struct When<T> {
+    condition: Option<Expr>,
+    /// `None` is DO NOTHING.
+    action: Option<T>,
+}
+
+enum Change {
+    Update(Assignments),
+    Delete,
+}
+
+impl Merge {
+    pub fn bind(binder: &mut Binder<'_>, merge: &ast::MergeStmt) -> Result<Merge> {
+        let clauses = |kind| {
+            each!(MergeWhenClause in merge.merge_when_clauses)
+                .filter(move |when| when.match_kind() == kind)
+        };
+        binder.with(merge.with_clause.as_ref())?;
+        let written = binder.target(tree::given(merge.relation.as_ref())?)?;
+        if written.is_view()
+            || merge.returning_clause.is_some()
+            || clauses(MergeMatchKind::MergeWhenNotMatchedBySource).next().is_some()
+        {
+            return Err(Error::unsupported("MERGE into a view, with RETURNING or with BY SOURCE"));
+        }
+        let writer = TableWriter::new(binder.catalog(), &written.table)?;
+        let sources =
+            binder.from(std::slice::from_ref(tree::given(merge.source_relation.as_deref())?))?;
+        // These do not see the table, so they come before it does.
+        let mut unmatched = Vec::new();
+        for when in clauses(MergeMatchKind::MergeWhenNotMatchedByTarget) {
+            unmatched.push(When::bind(binder, when, |binder| new_row(binder, &written, when))?);
+        }
+        let (target, mut matched) = (binder.add_target(&written), Vec::new());
+        let on = binder.condition(tree::given(merge.join_condition.as_deref())?, Clause::JoinOn)?;
+        for when in clauses(MergeMatchKind::MergeWhenMatched) {
+            matched.push(When::bind(binder, when, |binder| match when.command_type() {
+                CmdType::CmdDelete => Ok(Change::Delete),
+                _ => Assignments::bind(binder, &writer, &written, &target, &when.target_list)
+                    .map(Change::Update),
+            })?);
+        }
+        let needed = needed(&writer, &target, &matched, &unmatched);
+        let plan = binder.plan_matches(&target, sources, &on, needed)?;
+        Ok(Merge { writer, target, plan, matched, unmatched })
+    }
+
+    pub(super) async fn run(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        tally: &mut Tally<'_>,
+    ) -> Result<()> {
+        let (mut cursor, mut buffers, mut touched) =
+            (self.plan.open(), Buffers::default(), Touched::default());
+        context.state.written.push(self.writer.table.oid);
+        while cursor.next(context, frame).await? {
+            if !frame[self.target.key()].is_null() {
+                let Some(change) = choose(&self.matched, context, frame).await? else { continue };
+                self.change(change, context, frame, &mut touched, &mut buffers).await?;
+            } else {
+                let Some(exprs) = choose(&self.unmatched, context, frame).await? else { continue };
+                let mut values = Vec::with_capacity(exprs.len());
+                for expr in exprs {
+                    values.push(expr.value(context, frame).await?);
+                }
+                self.writer.complete(context, &mut values)?;
+                self.writer.insert(context, &values, &mut buffers).await?;
+            }
+            tally.record(context, frame).await?;
+        }
+        Ok(())
+    }
+
+    async fn change(
+        &self,
+        change: &Change,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        touched: &mut Touched,
+        buffers: &mut Buffers,
+    ) -> Result<()> {
+        let (key, mut new) = (frame.key(&self.target).to_vec(), Vec::new());
+        let access =
+            if let Change::Update(set) = change { set.change.access } else { Access::EXCLUSIVE };
+        let rows = self.writer.table.rows;
+        let before = context.kv.get(rows, &key, access, Sees::EarlierStatements).await.sql()?;
+        let stored = context.kv.get(rows, &key, access, Sees::Everything).await.sql()?;
+        // A WITH query of the statement may have written it, too.
+        let is_rewritten = context.state.written.len() > 1 && before != stored;
+        let Some(stored) = stored.filter(|_| !is_rewritten && !touched.contains(&key)) else {
+            let error = Error::new(
+                SqlState::CARDINALITY_VIOLATION,
+                "MERGE command cannot affect row a second time",
+            );
+            return Err(error.with_hint(
+                "Ensure that not more than one source row matches any one target row.",
+            ));
+        };
+        if let Change::Update(set) = change {
+            set.apply(context, frame, &self.target, &mut new).await?;
+        }
+        let old = Found { key: &key, stored: &stored, values: frame.row(&self.target) };
+        match change {
+            Change::Update(set) => {
+                self.writer.update(context, &set.change, old, &mut new, buffers).await?
+            }
+            Change::Delete => self.writer.delete(context, old, buffers).await?,
+        }
+        frame.hold(key.capacity() + 2 * size_of_val(&key))?;
+        touched.add(key);
+        Ok(())
+    }
+}
+
+impl<T> When<T> {
+    fn bind<'a>(
+        binder: &mut Binder<'a>,
+        when: &ast::MergeWhenClause,
+        action: impl FnOnce(&mut Binder<'a>) -> Result<T>,
+    ) -> Result<When<T>> {
+        let condition = when
+            .condition
+            .as_ref()
+            .map(|node| binder.condition(node, Clause::Where))
+            .transpose()?;
+        let action = (when.command_type() != CmdType::CmdNothing).then(|| action(binder));
+        Ok(When { condition, action: action.transpose()? })
+    }
+}
+
+fn new_row(
+    binder: &mut Binder<'_>,
+    written: &Target,
+    when: &ast::MergeWhenClause,
+) -> Result<Vec<Expr>> {
+    let listed = Listed::new(written, &when.target_list, when.r#override())?;
+    let (mut given, row) =
+        (listed.bind_row(binder, &when.values)?, binder.table_row(&written.table));
+    let value = |position| {
+        let place = listed.positions.iter().position(|&at| at == position);
+        place
+            .and_then(|place| given.get_mut(place)?.take())
+            .map_or_else(|| default_of(binder, &row, position), Ok)
+    };
+    (0..written.table.columns.len()).map(value).collect()
+}
+
+/// The slots that the join must fill.
+fn needed(
+    writer: &TableWriter,
+    target: &TableRow,
+    matched: &[When<Change>],
+    unmatched: &[When<Vec<Expr>>],
+) -> SlotSet {
+    let mut slots = SlotSet::from([target.key()]);
+    let inserting =
+        unmatched.iter().flat_map(|when| when.action.iter().flatten().chain(&when.condition));
+    inserting
+        .chain(matched.iter().flat_map(|when| &when.condition))
+        .for_each(|expr| expr.add_slots(&mut slots));
+    for change in matched.iter().flat_map(|when| &when.action) {
+        match change {
+            Change::Update(set) => {
+                slots.extend(set.slots());
+                need(&mut slots, target, set.change.access.reads());
+            }
+            Change::Delete => need(&mut slots, target, writer.delete_inputs()),
+        }
+    }
+    slots
+}
+
+async fn choose<'a, T>(
+    clauses: &'a [When<T>],
+    context: &mut Context<'_>,
+    frame: &mut Frame,
+) -> Result<Option<&'a T>> {
+    for When { condition, action } in clauses {
+        match condition {
+            Some(condition) if !condition.holds(context, frame).await? => {}
+            _ => return Ok(action.as_ref()),
+        }
+    }
+    Ok(None)
+}

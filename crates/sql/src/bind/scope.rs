@@ -224,6 +224,10 @@ impl Binder<'_> {
 
     fn hidden_column(&self, names: &[&str]) -> Option<&Output> {
         match names.split_last()? {
+            // The row may have a new key by then.
+            (&"ctid", _) if self.scopes.iter().any(|scope| scope.clause == Clause::Returning) => {
+                None
+            }
             (name, []) => {
                 only(self.scope().visible().iter().flat_map(|item| &item.hidden), name).ok()?
             }

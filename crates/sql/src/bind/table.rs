@@ -53,6 +53,11 @@ impl Binder<'_> {
         row
     }
 
+    /// Gives the table that was last put in scope a `ctid`, since its rows will come from a scan.
+    pub fn show_ctid(&mut self, row: &TableRow) {
+        self.scope_mut().items.last_mut().into_iter().for_each(|item| item.hidden.push(ctid(row)));
+    }
+
     pub(super) fn show_table(&mut self, row: &TableRow, alias: Option<&str>) {
         let name = alias.unwrap_or(&row.table.name).to_owned();
         self.scope_mut().items.push(Item { name, ..table_item(row) });
@@ -71,7 +76,10 @@ impl Binder<'_> {
         match self.entry(name)? {
             Entry::Table(table) => {
                 let row = self.table_row(&table);
-                Ok((self.table_relation(&row)?, table_item(&row)))
+                Ok((
+                    self.table_relation(&row)?,
+                    Item { hidden: vec![ctid(&row)], ..table_item(&row) },
+                ))
             }
             Entry::View(view) => {
                 let select = self.view(&view).map_err(unplaced)?;
@@ -214,6 +222,11 @@ impl Binder<'_> {
         let step = |slots| Step::Computed(Arc::new(Computed { rows, slots }));
         self.source(columns.collect(), COMPUTED_ROWS, Default::default(), false, step)
     }
+}
+
+/// A row's key tells it from the others within a statement, which is all that clients want of `ctid`.
+fn ctid(row: &TableRow) -> Output {
+    Output { name: "ctid".to_owned(), expr: Expr::slot(row.key(), Type::Bytea), origin: None }
 }
 
 fn column_expr(row: &TableRow, position: usize) -> Expr {

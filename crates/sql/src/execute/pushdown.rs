@@ -53,7 +53,7 @@ impl<'a, 'c> Packer<'a, 'c> {
     /// A fragment that groups the rows, if all of the scan and of `grouping` can be sent.
     pub fn fold(&mut self, grouping: &Grouping) -> Option<Vec<u8>> {
         // Entries can be counted, but have none of their rows' columns.
-        if self.scan.reads_entries() && self.scan.access != Access::EXISTS {
+        if self.scan.reads_entries() && self.scan.access != Access::EXISTS || self.scan.keeps_key {
             return None;
         }
         let (filter, keys) = (self.exprs(&self.scan.filter)?, self.exprs(&grouping.keys)?);
@@ -75,6 +75,9 @@ impl<'a, 'c> Packer<'a, 'c> {
     }
 
     fn expr(&mut self, expr: &Expr) -> Option<Portable> {
+        if expr.reads_any(&[self.scan.row.key()].into()) {
+            return None;
+        }
         expr.portable(&self.columns, self.context, self.frame)
     }
 

@@ -196,10 +196,10 @@ impl Operator for Scanning {
                 }
             }
             row::decode(table, stored, plan.decoded, frame.row_mut(&plan.row))?;
+            if plan.keeps_key {
+                frame[plan.row.key()] = Value::from(key);
+            }
             if all_hold(&plan.filter, context, frame).await? {
-                if plan.keeps_key {
-                    frame[plan.row.key()] = Value::from(key);
-                }
                 if plan.keeps_stored {
                     frame[plan.row.stored()] = Value::from(stored);
                 }

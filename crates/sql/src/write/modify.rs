@@ -69,6 +69,7 @@ impl Modify {
         let written = binder.target(name)?;
         let writer = TableWriter::new(binder.catalog(), &written.table)?;
         let target = binder.add_target(&written);
+        binder.show_ctid(&target);
         let sources = binder.from(clauses.from)?;
         let filter =
             clauses.filter.map(|node| binder.condition(node, Clause::Where)).transpose()?;

@@ -2,8 +2,8 @@
 //!
 //! All copies on a node share one rate: rows that change partition, and snapshots that are sent or
 //! taken in. The rate follows the p99 of the statements that the node runs. While nothing is copied,
-//! that p99 is learned as the *calm* one. While something is, the rate is halved whenever the p99 is
-//! well above calm, and grows by a quarter whenever it is not.
+//! that p99 is learned as the *calm* one. While something is, the rate falls by a third whenever the
+//! p99 of the last second or so is well above calm, and grows by a fifth whenever it is not.
 //!
 //! A copy never stops altogether, since a repair that does not end is a danger. If the p99 stays high
 //! at the least rate, copying is not the cause, and calm rises to meet it.
@@ -33,6 +33,8 @@ const LEVELS: usize = 24 * LEVELS_PER_DOUBLING as usize;
 /// About one and a half times calm.
 const LEVELS_TOLERATED: f64 = 4.5;
 const CALM_LEARNING_RATE: f64 = 0.125;
+/// One window's p99 is ten statements, and says little by itself.
+const PRESENT_LEARNING_RATE: f64 = 0.4;
 
 pub struct Pace {
     statements: [AtomicU32; LEVELS],
@@ -43,17 +45,17 @@ struct Throttle {
     bytes_per_second: f64,
     /// When all that has been charged is paid for.
     free_at: Moment,
-    calm_level: Option<f64>,
+    /// The p99 when nothing is copied, and lately.
+    levels: Option<(f64, f64)>,
     window_began: Moment,
     window_bytes: usize,
 }
 
 impl Default for Pace {
     fn default() -> Pace {
-        let (free_at, calm_level, window_began, window_bytes) = Default::default();
+        let (free_at, levels, window_began, window_bytes) = Default::default();
         let bytes_per_second = BYTES_PER_SECOND_FIRST;
-        let throttle =
-            Throttle { bytes_per_second, free_at, calm_level, window_began, window_bytes };
+        let throttle = Throttle { bytes_per_second, free_at, levels, window_began, window_bytes };
         Pace { statements: [const { AtomicU32::new(0) }; LEVELS], throttle: throttle.into() }
     }
 }
@@ -102,8 +104,9 @@ impl Pace {
 
 impl Throttle {
     fn next_rate(&mut self, p99_level: f64, copied_per_second: f64) -> f64 {
-        let calm_level = self.calm_level.get_or_insert(p99_level);
-        let is_disturbed = p99_level > *calm_level + LEVELS_TOLERATED;
+        let (calm_level, present_level) = self.levels.get_or_insert((p99_level, p99_level));
+        *present_level += (p99_level - *present_level) * PRESENT_LEARNING_RATE;
+        let is_disturbed = *present_level > *calm_level + LEVELS_TOLERATED;
         if copied_per_second == 0.0 || is_disturbed && self.bytes_per_second == BYTES_PER_SECOND_MIN
         {
             *calm_level += (p99_level - *calm_level) * CALM_LEARNING_RATE;
@@ -111,8 +114,8 @@ impl Throttle {
         // A rate that the copies do not reach would have to fall a long way before they felt it.
         let rate = match is_disturbed {
             _ if copied_per_second == 0.0 => BYTES_PER_SECOND_FIRST,
-            true => self.bytes_per_second.min(copied_per_second) / 2.0,
-            false => self.bytes_per_second * 1.25,
+            true => self.bytes_per_second.min(copied_per_second) / 1.5,
+            false => self.bytes_per_second * 1.2,
         };
         rate.clamp(BYTES_PER_SECOND_MIN, BYTES_PER_SECOND_MAX)
     }

@@ -16,7 +16,7 @@ use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{LocalTransaction, Owner};
 
 use crate::op::{Answer, Mark, Op};
-use crate::participant::{Join, Request};
+use crate::participant::{Join, Request, Work, Worked};
 use crate::site::Site;
 use crate::{Coordinator, SEARCH_MAX};
 
@@ -34,7 +34,22 @@ pub(crate) struct Terms {
     pub began: Moment,
 }
 
-type Flight = BoxFuture<'static, Result<(NodeId, kv::Result<Answer>), RouteError>>;
+type Flight = BoxFuture<'static, Result<(NodeId, kv::Result<Worked>), RouteError>>;
+
+/// What came of a call to a member that was not lost.
+pub(crate) struct Called {
+    pub answer: kv::Result<Answer>,
+    /// It may have locked what it shows.
+    pub read: bool,
+    pub testimony: Testimony,
+}
+
+/// What witnesses said in the course of a call: see [`Work`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Testimony {
+    pub for_member: bool,
+    pub for_anchor: Option<(NodeId, u64)>,
+}
 
 pub(crate) struct Member {
     pub place: Place,
@@ -77,30 +92,34 @@ impl Member {
         self.wrote |= op.writes();
     }
 
-    /// Also says whether it read. The outer error means that the member is lost.
+    /// An error here, unlike one in the answer, means that the member is lost.
     pub async fn call(
         &mut self,
         terms: &Terms,
         partition: PartitionId,
         op: Op,
-    ) -> kv::Result<(kv::Result<Answer>, bool)> {
+    ) -> kv::Result<Called> {
         self.note(&op);
         let (reads, finds) = (op.reads(), matches!(op, Op::Find(_) | Op::Look { .. }));
         let queued = std::mem::take(&mut self.queue);
         self.queue_bytes = 0;
+        let mut testimony = Testimony::default();
         let answer = match &mut self.place {
             Place::Here(at) => {
                 Op::apply_all(queued, op, at, &terms.coordinator, &terms.site.ceilings).await
             }
             place => {
                 self.flight = Some(terms.send(place, partition, queued, op));
-                self.land().await
+                self.land().await.map(|(answer, given)| {
+                    testimony = given;
+                    answer
+                })
             }
         };
         let reads = reads || finds && !answer.as_ref().is_ok_and(Answer::is_miss);
         self.touched |= reads;
         self.read |= reads;
-        Ok((unless_lost(answer)?, reads))
+        Ok(Called { answer: unless_lost(answer)?, read: reads, testimony })
     }
 
     /// Ends the request of a call that was dropped. It fails if the member is lost.
@@ -115,16 +134,18 @@ impl Member {
         Ok(())
     }
 
-    async fn land(&mut self) -> kv::Result<Answer> {
+    async fn land(&mut self) -> kv::Result<(Answer, Testimony)> {
         let landed = self.flight.as_mut().expect("a request was sent").await;
         self.flight = None;
-        let (node, answer) = landed.map_err(|_| kv::Error::LeaderLost)?;
+        let (node, worked) = landed.map_err(|_| kv::Error::LeaderLost)?;
         self.place = Place::At(node);
-        answer
+        let Worked { answer, witnessed, witness } = worked?;
+        let for_anchor = witness.map(|term| (node, term));
+        Ok((answer, Testimony { for_member: witnessed, for_anchor }))
     }
 }
 
-fn unless_lost(answer: kv::Result<Answer>) -> kv::Result<kv::Result<Answer>> {
+fn unless_lost<T>(answer: kv::Result<T>) -> kv::Result<kv::Result<T>> {
     match answer {
         Err(lost @ (kv::Error::LeaderLost | kv::Error::StaleLayout)) => Err(lost),
         answer => Ok(answer),
@@ -134,18 +155,19 @@ fn unless_lost(answer: kv::Result<Answer>) -> kv::Result<kv::Result<Answer>> {
 impl Terms {
     fn send(&self, place: &Place, partition: PartitionId, queued: Vec<Op>, op: Op) -> Flight {
         let (coordinator, owner) = (self.coordinator.clone(), self.owner);
+        let witness = coordinator.cluster.witness(partition);
         if let Place::At(node) = *place {
-            let request = Request::Work { owner, join: None, queued, op };
+            let request = Request::Work(Work { owner, join: None, queued, op, witness });
             return async move { Ok((node, coordinator.ask_at(node, partition, &request).await?)) }
                 .boxed();
         }
         let account = self.account;
         let join = Join { account, version: self.version, age: coordinator.env.now() - self.began };
-        let request = Request::Work { owner, join: Some(join), queued, op };
+        let request = Request::Work(Work { owner, join: Some(join), queued, op, witness });
         Box::pin(async move {
             loop {
                 match coordinator.locate(partition, &[], &request, SEARCH_MAX).await? {
-                    (_, Ok(Answer::Departed)) => {}
+                    (_, Ok(Worked { answer: Answer::Departed, .. })) => {}
                     joined => return Ok(joined),
                 }
             }

@@ -22,12 +22,7 @@ use crate::site::Site;
 /// Each is answered with a `kv::Result`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Work {
-        owner: Owner,
-        join: Option<Join>,
-        queued: Vec<Op>,
-        op: Op,
-    },
+    Work(Work),
     Interrupt(Owner),
     Prepare(Owner, Vec<PartitionId>),
     Inquire(Owner),
@@ -52,6 +47,29 @@ pub(crate) enum Request {
         index: IndexId,
         start: Vec<u8>,
     },
+}
+
+/// Ops for a transaction's part here.
+///
+/// Where the two nodes hold replicas of each other's partition, each is the other's *witness*: it
+/// sends the latest term that its replica has seen. Two of three replicas are a majority, so that
+/// shows what a round of confirmation would (hazard H2), at no cost.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Work {
+    pub owner: Owner,
+    pub join: Option<Join>,
+    pub queued: Vec<Op>,
+    pub op: Op,
+    pub witness: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Worked {
+    pub answer: Answer,
+    /// The transaction's locks here stood when the request was sent.
+    pub witnessed: bool,
+    /// Of the anchor, after the work was done.
+    pub witness: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,9 +104,7 @@ impl LeaderService for Services {
         };
         let (coordinator, site) = (&self.0, self.0.site(&leader));
         match request {
-            Request::Work { owner, join, queued, op } => {
-                reply(coordinator.work(&site, caller, owner, join, (queued, op)).await)
-            }
+            Request::Work(work) => reply(coordinator.work(&site, caller, work).await),
             Request::Prepare(owner, writers) => reply(match site.take_guest(owner) {
                 Some(transaction) => transaction.prepare(writers, Tally::default(), None).await,
                 None => Err(kv::Error::LeaderLost),
@@ -164,21 +180,21 @@ impl Coordinator {
         self: &Arc<Self>,
         site: &Site,
         caller: Caller,
-        owner: Owner,
-        join: Option<Join>,
-        (queued, op): (Vec<Op>, Op),
-    ) -> kv::Result<Answer> {
+        Work { owner, join, queued, op, witness }: Work,
+    ) -> kv::Result<Worked> {
         let node = caller.node;
         if let Some(Join { account, version, age }) = join {
             site.leader.await_wave(age).await;
             if site.leader.is_deposed() {
-                return Ok(Answer::Departed);
+                return Ok(Worked { answer: Answer::Departed, witnessed: false, witness: None });
             }
             let mut transaction = site.leader.join(owner, account, version).await?;
-            transaction.tether(self.nudge(caller.node, owner))?;
+            transaction.tether(self.nudge(node, owner))?;
             site.admit_guest(caller, transaction);
         }
         let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
+        let witnessed = witness.is_some_and(|term| transaction.is_witnessed(node, term));
+        let op = if witnessed && matches!(op, Op::Reconfirm) { Op::Flush } else { op };
         // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
         // the step could wait for a turn that had been given to this call, which only it can run.
         let payer = self.shares.get().zip(transaction.account()).filter(|_| node != self.me());
@@ -192,6 +208,6 @@ impl Coordinator {
             }
         };
         site.return_guest(transaction, self.env.now());
-        answer
+        Ok(Worked { answer: answer?, witnessed, witness: self.cluster.witness(owner.anchor) })
     }
 }

@@ -10,10 +10,11 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use rookery_kv as kv;
 use rookery_layout::{Account, Layout, Owners, PartitionId};
+use rookery_runtime::NodeId;
 use rookery_transaction::{Anchorage, LocalTransaction, Tally};
 
 use crate::Coordinator;
-use crate::member::{Member, Place, Terms};
+use crate::member::{Called, Member, Place, Terms, Testimony};
 use crate::op::{Answer, Mark, Op};
 use crate::participant::Notice;
 use crate::site::Site;
@@ -142,7 +143,49 @@ impl Party {
     }
 
     pub async fn call(&mut self, partition: PartitionId, op: Op) -> kv::Result<Answer> {
-        Ok(self.call_each(vec![(partition, op)]).await?.remove(0))
+        // The usual case is worth doing without the lists of the general one.
+        let op = if self.interrupted || op.is_all_or_none() {
+            op
+        } else {
+            let again = (self.mode == Mode::Reading).then(|| op.clone());
+            match (self.attempt_one(partition, op).await, again) {
+                (Err(kv::Error::LockTimeout), Some(op)) => op,
+                (answer, _) => return answer,
+            }
+        };
+        Ok(Box::pin(self.call_each(vec![(partition, op)])).await?.remove(0))
+    }
+
+    async fn attempt_one(&mut self, partition: PartitionId, op: Op) -> kv::Result<Answer> {
+        self.check()?;
+        self.member(partition);
+        let member = self.members.get_mut(&partition).expect("it was just made");
+        self.interrupted = true;
+        let called = member.call(&self.terms, partition, op).await;
+        self.interrupted = false;
+        let Called { answer, read, testimony } =
+            called.inspect_err(|lost| self.disband(lost.clone()))?;
+        if read {
+            self.note_lone_read(partition, testimony);
+        }
+        answer
+    }
+
+    /// The others must now show again that their locks stand, unless a witness has just done so.
+    fn note_lone_read(&mut self, reader: PartitionId, testimony: Testimony) {
+        for (&partition, member) in &mut self.members {
+            member.confirmed = match (&member.place, testimony.for_anchor) {
+                _ if partition == reader => member.confirmed || testimony.for_member,
+                (Place::Here(here), Some((node, term))) => here.is_witnessed(node, term),
+                _ => false,
+            };
+        }
+    }
+
+    /// Takes a gateway's word that the anchor still led when the transaction began.
+    pub fn hear_witness(&mut self, node: NodeId, term: u64) {
+        let witnessed = self.here().is_ok_and(|here| here.is_witnessed(node, term));
+        self.members.entry(self.anchor()).and_modify(|anchor| anchor.confirmed = witnessed);
     }
 
     /// Sends one op to several partitions at once. They are in order of id, and so are the answers.
@@ -151,7 +194,14 @@ impl Party {
         partitions: &[PartitionId],
         op: Op,
     ) -> kv::Result<Vec<Answer>> {
-        self.call_each(partitions.iter().map(|&partition| (partition, op.clone())).collect()).await
+        match *partitions {
+            [] if !self.interrupted => self.check().map(|()| Vec::new()),
+            [partition] => Ok(vec![self.call(partition, op).await?]),
+            _ => {
+                Box::pin(self.call_each(partitions.iter().map(|&it| (it, op.clone())).collect()))
+                    .await
+            }
+        }
     }
 
     /// Like [`Party::broadcast`]. A reader that is kept waiting gives way, and reads on from there.
@@ -159,15 +209,15 @@ impl Party {
         if self.mode != Mode::Reading {
             return self.attempt(ops).await;
         }
-        let mut blocked_at = None;
+        let began = self.terms.coordinator.env.now();
         loop {
+            let waited = self.terms.coordinator.env.now() - began;
+            if self.signals.is_nudged() || waited >= READER_PATIENCE {
+                Box::pin(self.give_way()).await?;
+            }
             match self.attempt(ops.clone()).await {
                 Err(kv::Error::LockTimeout) => {}
                 answers => return answers,
-            }
-            let now = self.terms.coordinator.env.now();
-            if self.signals.is_nudged() || now - *blocked_at.get_or_insert(now) >= READER_PATIENCE {
-                Box::pin(self.give_way()).await?;
             }
         }
     }
@@ -191,12 +241,13 @@ impl Party {
         let answers = join_all(calls).await.into_iter().collect::<kv::Result<Vec<_>>>();
         (self.doom, self.interrupted) = (None, false);
         let answers = answers.inspect_err(|lost| self.disband(lost.clone()))?;
-        let readers = asked.into_iter().zip(&answers).filter(|(_, (_, read))| *read);
-        let readers: Owners = readers.map(|(partition, _)| partition).collect();
-        for (partition, member) in &mut self.members {
-            member.confirmed &= readers.iter().all(|reader| reader == partition);
+        let mut readers = asked.into_iter().zip(&answers).filter(|(_, called)| called.read);
+        match (readers.next(), readers.next()) {
+            (Some((reader, called)), None) => self.note_lone_read(reader, called.testimony),
+            (Some(_), Some(_)) => self.members.values_mut().for_each(|it| it.confirmed = false),
+            (None, _) => {}
         }
-        answers.into_iter().map(|(answer, _)| answer).collect()
+        answers.into_iter().map(|called| called.answer).collect()
     }
 
     /// Waits for the requests of a statement that was cancelled.
@@ -271,7 +322,10 @@ impl Party {
             let due = member.has_queued_writes() || member.queue.len() >= QUEUE_MARKS_MAX;
             due.then_some((partition, Op::Flush))
         });
-        self.attempt(ops.collect()).await?;
+        let ops: Vec<_> = ops.collect();
+        if !ops.is_empty() {
+            Box::pin(self.attempt(ops)).await?;
+        }
         self.members.values_mut().for_each(|member| member.confirmed = locking && member.read);
         Ok(())
     }

@@ -14,6 +14,7 @@ use rookery_kv::{
     TransactionStatus, Wait, cells,
 };
 use rookery_layout::{Destination, Layout, Owners, PartitionId};
+use rookery_runtime::NodeId;
 use rookery_transaction::{Drawn, Receipt, Tally};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
@@ -34,6 +35,7 @@ use crate::{Coordinator, Detour};
 
 const WHEREABOUTS_MAX: usize = 4096;
 const MERGES_MAX: usize = 4;
+const LOCKED_SCAN_ROWS_MAX: i64 = 10_000;
 
 pub(crate) struct SplitTransaction {
     cell: Arc<Cell>,
@@ -47,6 +49,7 @@ pub(crate) struct SplitTransaction {
     growth: Growth,
     id: Option<TransactionId>,
     pub wrote: bool,
+    pub read_only: bool,
 }
 
 enum Unsent {
@@ -114,12 +117,34 @@ impl SplitTransaction {
             spares: Spares::default(),
             id: None,
             wrote: false,
+            read_only: false,
         }
     }
 
     /// Stops looking for a better anchor, and says whether one was found.
     pub fn moor(&mut self) -> Mooring {
         std::mem::replace(&mut self.router.mooring, Mooring::Fast)
+    }
+
+    /// Call it before anything else.
+    pub fn hear_witness(&mut self, node: NodeId, term: u64) {
+        if let Ok(mut party) = self.cell.party.try_lock() {
+            party.hear_witness(node, term);
+        }
+    }
+
+    /// Locks on a whole large table are sure to be in a writer's way, and slow to let go of.
+    async fn give_way_before(&mut self, scan: &Scan) -> kv::Result<()> {
+        if self.read_only
+            && scan.limit.is_none()
+            && scan.range == KeyRange::ALL
+            && !self.router.layout.is_copied(scan.index)
+            && self.site.size(scan.index).rows > LOCKED_SCAN_ROWS_MAX
+        {
+            self.moor();
+            Box::pin(self.party().await?.give_way()).await?;
+        }
+        Ok(())
     }
 
     pub async fn await_schema(&self) -> kv::Result<()> {
@@ -195,6 +220,7 @@ impl SplitTransaction {
         if scan.range.is_empty() {
             return Ok(Vec::new());
         }
+        self.give_way_before(scan).await?;
         let (mut party, router) = self.enter().await?;
         let Scan { index, access, sees, .. } = *scan;
         if !access.writes().is_empty() {
@@ -929,6 +955,7 @@ impl Spread for SplitTransaction {
         // The first call locks the whole range at each partition, so no row can move from one that
         // has counted it to one that has not.
         assert!(scan.limit.is_none() && scan.access.writes().is_empty());
+        self.give_way_before(scan).await?;
         let (mut party, router) = self.enter().await?;
         let (index, how) = (scan.index, (scan.access, scan.sees));
         let owners = router.owners_of_range(&mut party, index, &scan.range, how).await?;

@@ -99,10 +99,11 @@ impl TenantTransaction {
     }
 
     /// A split transaction starts with locks even so: a snapshot would pause every writer, and most
-    /// readers are done before they are in anyone's way.
+    /// readers are done before they are in anyone's way. It takes one before a long scan.
     pub fn declare_read_only(&mut self) {
-        if let Kind::Whole(whole) = &mut self.0 {
-            whole.declare_read_only();
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.declare_read_only(),
+            Kind::Split(split) => split.read_only = true,
         }
     }
 
@@ -158,10 +159,10 @@ impl TenantTransaction {
         }
     }
 
-    /// A split transaction must show more than who leads: that its locks stand everywhere (H2).
     pub fn hear_witness(&mut self, node: NodeId, term: u64) {
-        if let Kind::Whole(whole) = &mut self.0 {
-            whole.hear_witness(node, term);
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.hear_witness(node, term),
+            Kind::Split(split) => split.hear_witness(node, term),
         }
     }
 

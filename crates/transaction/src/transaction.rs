@@ -196,8 +196,14 @@ impl LocalTransaction {
     /// Takes the word of `node`, which saw no term after `term` when the transaction had begun. If
     /// it and this leader make a majority, that is all that a round of confirmation would show.
     pub fn hear_witness(&mut self, node: NodeId, term: u64) {
-        self.confirmed |= term <= self.leader.term()
-            && self.leader.lock().is_ok_and(|shared| shared.partners.contains(&node));
+        self.confirmed |= self.is_witnessed(node, term);
+    }
+
+    /// Whether its locks stand, and did when `node` had seen no term after `term`.
+    pub fn is_witnessed(&self, node: NodeId, term: u64) -> bool {
+        let stands =
+            |it: &Shared| it.partners.contains(&node) && it.check_unwounded(self.owner).is_ok();
+        term <= self.leader.term() && self.leader.lock().is_ok_and(|shared| stands(&shared))
     }
 
     /// Shows that the transaction's locks still stand (hazard H2).

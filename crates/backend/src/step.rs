@@ -126,6 +126,7 @@ impl Backend {
             Some(transaction) => self.shelf.take(transaction).ok_or_else(lost)?,
             None => self.begin(leader, caller, account, &step).await?,
         };
+        let owner = open.kv.owner();
         let mut session = Session::new(&*self.env, step.session, keeper)?;
         // A step that only ends the transaction is never held up (R10).
         let mut tab = open.tab.take_if(|_| !matches!(step.work, Work::Nothing));
@@ -148,7 +149,7 @@ impl Backend {
             result = work.catch_unwind() => result.map_err(|_| panicked())?,
             () = self.shelf.cancelled(step.id) => Err(cancelled()),
             () = caller.link.broken() => return Err(lost().into()),
-            () = leader.deposed() => return Err(lost().into()),
+            () = leader.loses(owner) => return Err(lost().into()),
         };
         open.tab = open.tab.take().or(tab);
         if let Some(partition) = open.kv.moor() {

@@ -3,7 +3,7 @@
 //! The address and the verdict follow their payloads instead of leading them, so that adding them
 //! to a buffer with room to spare copies nothing.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -142,7 +142,10 @@ impl Cluster {
                 (Some(leader), _) if pressing || !leader.is_draining() => {
                     return Found::Here(leader.clone());
                 }
-                (None, Knock::Continuing) => return Found::Elsewhere(None),
+                (None, Knock::Continuing) => {
+                    let former = self.former_leaders.lock().get(&partition).and_then(Weak::upgrade);
+                    return former.map_or(Found::Elsewhere(None), Found::Here);
+                }
                 _ => {}
             }
             let (waiter, found) = oneshot::channel();

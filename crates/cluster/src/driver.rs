@@ -69,6 +69,7 @@ async fn tick(cluster: Arc<Cluster>) {
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
             let now = cluster.env.now();
             cluster.leaders.read().values().for_each(|leader| leader.tend(now));
+            cluster.former_leaders.lock().retain(|_, leader| leader.strong_count() > 0);
             cluster.waiting.lock().retain(|_, waiters| {
                 waiters.retain(|waiter| !waiter.is_closed());
                 !waiters.is_empty()
@@ -112,7 +113,11 @@ impl Cluster {
                 None => drop(self.witnessed.write().remove(&partition)),
             },
             Effect::Deposed { partition } => {
-                self.leading(partition).on_deposed();
+                let leader = self.leading(partition);
+                leader.on_deposed();
+                if !leader.is_idle() {
+                    self.former_leaders.lock().insert(partition, Arc::downgrade(&leader));
+                }
                 self.leaders.write().remove(&partition);
             }
             Effect::Elsewhere { partition, leader } => {
@@ -142,7 +147,7 @@ impl Cluster {
         self.leaders.read().get(&partition).expect("the host reports only while it leads").clone()
     }
 
-    fn answer_waiters(&self, partition: PartitionId, found: &Found) {
+    pub(crate) fn answer_waiters(&self, partition: PartitionId, found: &Found) {
         for waiter in self.waiting.lock().remove(&partition).into_iter().flatten() {
             let _ = waiter.send(found.clone());
         }

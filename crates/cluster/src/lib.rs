@@ -14,7 +14,7 @@ mod reshape;
 mod router;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -30,8 +30,8 @@ pub use pace::Pace;
 pub use rookery_partition::Status;
 pub use router::RouteError;
 
-/// How long a leader waits for its transactions to end before it hands over.
-const DRAIN_MAX: Duration = Duration::from_secs(1);
+/// How long a node that is stopping waits for its transactions to end before it hands over.
+const RETIRING_DRAIN_MAX: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// One node's part in the cluster.
@@ -42,6 +42,8 @@ pub struct Cluster {
     events: mpsc::UnboundedSender<Event>,
     questions: mpsc::UnboundedSender<driver::Question>,
     leaders: RwLock<BTreeMap<PartitionId, Arc<Leader>>>,
+    /// Leaders of the past that readers may still be using.
+    former_leaders: Mutex<BTreeMap<PartitionId, Weak<Leader>>>,
     /// Requests that wait at this node for a partition's leader to be known.
     waiting: Mutex<BTreeMap<PartitionId, Vec<oneshot::Sender<door::Found>>>>,
     witnessed: RwLock<BTreeMap<PartitionId, u64>>,
@@ -69,6 +71,7 @@ impl Cluster {
             events,
             questions,
             leaders: RwLock::default(),
+            former_leaders: Mutex::default(),
             waiting: Mutex::default(),
             witnessed: RwLock::default(),
             routes: router::Routes::default(),
@@ -139,8 +142,12 @@ impl Cluster {
     pub async fn retire(&self) {
         self.tell(Event::Retire);
         let leaders = self.leaders();
-        futures::future::join_all(leaders.iter().map(|leader| self.hand_over(leader, Vec::new())))
-            .await;
+        let hand_over = async |leader: &Leader| {
+            let draining = leader.drain();
+            draining.finish(RETIRING_DRAIN_MAX).await;
+            self.hand_over(leader, Vec::new()).await;
+        };
+        futures::future::join_all(leaders.iter().map(|leader| hand_over(leader))).await;
         // The heirs need the last entries and the word to campaign before this node goes.
         self.env.sleep(2 * rookery_partition::TICK).await;
     }
@@ -162,11 +169,6 @@ impl Cluster {
     }
 
     async fn hand_over(&self, leader: &Leader, heirs: Vec<NodeId>) {
-        leader.drain();
-        let deadline = self.env.now() + DRAIN_MAX;
-        while !leader.is_idle() && self.env.now() < deadline {
-            self.env.sleep(POLL_INTERVAL).await;
-        }
         self.tell(Event::HandOver { partition: leader.partition(), heirs });
         leader.deposed().await;
     }

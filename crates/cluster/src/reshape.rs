@@ -11,11 +11,16 @@ use rookery_runtime::{Caller, NodeId, ServiceId, format};
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
-use crate::door::{Knock, Verdict};
+use crate::door::{Found, Knock, Verdict};
 use crate::{Cluster, LeaderService, POLL_INTERVAL, RouteError};
 
 /// One request waits this long for the shape, so that none outlives a caller that gave up.
 const WAIT_MAX: Duration = Duration::from_millis(500);
+/// The longest that a handover holds new transactions up while it waits for running ones.
+const DRAIN_PATIENCE: Duration = Duration::from_millis(180);
+const DRAIN_RETRY: Duration = Duration::from_millis(500);
+/// Transactions that have outlasted this many drains are aborted by the next.
+const DRAINS_BEFORE_FORCE: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Shape {
@@ -78,7 +83,7 @@ impl Cluster {
     }
 
     /// Works toward `shape` for a while, and returns whether the partition has it.
-    async fn approach(&self, leader: &Leader, Shape { voters: goal, lead }: Shape) -> bool {
+    async fn approach(&self, leader: &Arc<Leader>, Shape { voters: goal, lead }: Shape) -> bool {
         let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
         let (partition, term) = (leader.partition(), leader.term());
         self.tell(Event::Reshape { partition, term, voters: goal.clone() });
@@ -92,7 +97,7 @@ impl Cluster {
                 let (heirs, alive) =
                     (lead.map_or(goal, |lead| vec![lead]), self.status().await.alive);
                 if heirs.iter().any(|heir| alive.contains(heir)) {
-                    self.hand_over(leader, heirs).await;
+                    self.try_to_hand_over(leader, heirs).await;
                 }
                 return false;
             }
@@ -101,6 +106,19 @@ impl Cluster {
             }
         }
         false
+    }
+
+    /// Lets new transactions in again, rather than keep them waiting for one that is slow.
+    async fn try_to_hand_over(&self, leader: &Arc<Leader>, heirs: Vec<NodeId>) {
+        let draining = leader.drain();
+        if draining.finish(DRAIN_PATIENCE).await || draining.predecessors() >= DRAINS_BEFORE_FORCE {
+            return self.hand_over(leader, heirs).await;
+        }
+        drop(draining);
+        if !leader.is_draining() {
+            self.answer_waiters(leader.partition(), &Found::Here(leader.clone()));
+        }
+        self.env.sleep(DRAIN_RETRY).await;
     }
 }
 

@@ -188,7 +188,7 @@ impl Coordinator {
                 // Nobody can come by a new reference while the table is locked.
                 let mut sites = self.sites.lock();
                 let unused = now - busy_at >= QUIET_MAX && Arc::strong_count(&site) <= 2;
-                if site.leader.is_deposed() || unused && site.leader.is_idle() {
+                if (site.leader.is_deposed() || unused) && site.leader.is_idle() {
                     sites.retain(|_, listed| !Arc::ptr_eq(listed, &site));
                     return;
                 }

@@ -15,7 +15,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Destination, Layout, Owners, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Drawn, Receipt, Tally};
+use rookery_transaction::{Drawn, Owner, Receipt, Tally};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
@@ -48,6 +48,7 @@ pub(crate) struct SplitTransaction {
     spares: Spares,
     growth: Growth,
     id: Option<TransactionId>,
+    pub owner: Owner,
     pub wrote: bool,
     pub read_only: bool,
 }
@@ -108,6 +109,7 @@ impl SplitTransaction {
         };
         SplitTransaction {
             growth,
+            owner: party.terms.owner,
             cell: party.enrol(),
             coordinator,
             site,
@@ -148,7 +150,8 @@ impl SplitTransaction {
     }
 
     pub async fn await_schema(&self) -> kv::Result<()> {
-        self.site.leader.await_schema().await
+        let is_in_snapshot = self.cell.signals.schema.lock().is_some();
+        if is_in_snapshot { Ok(()) } else { self.site.leader.await_schema().await }
     }
 
     pub async fn detour(&mut self) -> Option<Detour> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rookery_kv::{self as kv, IndexId, Transaction};
 use rookery_layout::{Account, Layout, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Leader, LocalTransaction, Receipt};
+use rookery_transaction::{Leader, LocalTransaction, Owner, Receipt};
 
 use crate::Coordinator;
 use crate::op::{Mark, Op};
@@ -171,6 +171,13 @@ impl TenantTransaction {
         match &mut self.0 {
             Kind::Whole(whole) => whole.reconfirm().await,
             Kind::Split(split) => Box::pin(async { split.party().await?.reconfirm().await }).await,
+        }
+    }
+
+    pub fn owner(&self) -> Owner {
+        match &self.0 {
+            Kind::Whole(whole) => whole.owner(),
+            Kind::Split(split) => split.owner,
         }
     }
 

@@ -24,7 +24,7 @@ impl Bulletin {
         let entangled = !shared.layout.is_whole() || !shared.prepared.is_empty();
         for (flag, value) in [
             (&self.deposed, shared.deposed),
-            (&self.draining, shared.draining_since.is_some()),
+            (&self.draining, shared.drain.askers > 0),
             (&self.entangled, entangled),
         ] {
             if flag.load(Acquire) != value {

@@ -32,7 +32,6 @@ const REST_AFTER: Duration = Duration::from_secs(3);
 /// Whoever waits for the leader's state to change looks again this often, for its own deadlines.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 const DECISION_PATIENCE: Duration = Duration::from_millis(250);
-const WAVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A unique id is the term followed by a count. Raft gives a term one leader, so none repeats.
 const COUNT_BITS: u32 = 38;
 const TERM_BITS: u32 = 63 - COUNT_BITS;
@@ -49,7 +48,7 @@ pub struct Leader {
     shared: Mutex<Shared>,
     pub(crate) bulletin: Bulletin,
     /// The source of rounds and unique ids.
-    count: AtomicU64,
+    pub(crate) count: AtomicU64,
     pub(crate) opened: OnceCell<()>,
     changing: Notify,
     deposing: Notify,
@@ -67,7 +66,7 @@ pub(crate) struct Kept {
 
 pub(crate) struct Shared {
     pub deposed: bool,
-    pub draining_since: Option<Moment>,
+    pub drain: crate::handover::Drain,
     pub state: Arc<State>,
     pub layout: Arc<Layout>,
     /// Always present while entries are in flight, when the store may run ahead of `state`.
@@ -83,6 +82,8 @@ pub(crate) struct Shared {
     pub partners: Vec<NodeId>,
     pub waiting: BTreeMap<Owner, (Moment, oneshot::Sender<kv::Result<()>>)>,
     pub gave_way: BTreeMap<Owner, Kept>,
+    /// The transactions that read one view, and so outlast this leadership.
+    pub viewers: BTreeSet<Owner>,
     /// Ids given to transactions that have neither ended nor had their commit applied.
     pub running: BTreeSet<TransactionId>,
     pub harbour: Harbour,
@@ -90,6 +91,8 @@ pub(crate) struct Shared {
     pub forgotten: Vec<Owner>,
     in_flight: VecDeque<(Sequel, oneshot::Sender<()>)>,
     confirming: VecDeque<(u64, oneshot::Sender<()>)>,
+    /// A majority has confirmed this leader since its `count` was lower than this.
+    pub confirmed_round: u64,
     /// Read-only commits that no entry has counted yet.
     pub uncounted: Tally,
     attachment: Option<Arc<dyn Any + Send + Sync>>,
@@ -125,7 +128,7 @@ impl Leader {
     ) -> Arc<Leader> {
         let shared = Mutex::new(Shared {
             deposed: false,
-            draining_since: None,
+            drain: Default::default(),
             state,
             layout: Arc::new(Layout::whole(partition)),
             view: None,
@@ -136,12 +139,14 @@ impl Leader {
             partners: Vec::new(),
             waiting: BTreeMap::new(),
             gave_way: BTreeMap::new(),
+            viewers: BTreeSet::new(),
             running: BTreeSet::new(),
             harbour: Harbour::default(),
             prepared: BTreeMap::new(),
             forgotten: Vec::new(),
             in_flight: VecDeque::new(),
             confirming: VecDeque::new(),
+            confirmed_round: 0,
             uncounted: Tally::default(),
             attachment: None,
             used: false,
@@ -245,7 +250,7 @@ impl Leader {
         }
         shared.open.insert(owner, None);
         shared.used = true;
-        Ok(LocalTransaction::new(self.clone(), owner, shared.state.clone(), account))
+        Ok(LocalTransaction::new(self.clone(), owner, shared, account))
     }
 
     /// A cache that lives while this leader is busy. A leader has one, of one type.
@@ -256,7 +261,7 @@ impl Leader {
         attachment.downcast().expect("one service uses a partition")
     }
 
-    /// Resolves when this leadership has ended, and all its transactions with it.
+    /// Resolves when this leadership has ended, and with it all transactions that hold locks.
     pub async fn deposed(&self) {
         let deposing = self.deposing.notified();
         if !self.is_deposed() {
@@ -350,6 +355,15 @@ impl Leader {
         Some(self.shared()).filter(|shared| !shared.deposed).ok_or(kv::Error::LeaderLost)
     }
 
+    /// Like [`Leader::lock`], but a transaction that reads one view gets in to the end.
+    pub(crate) fn lock_for(&self, owner: Owner) -> kv::Result<MutexGuard<'_, Shared>> {
+        let shared = self.shared();
+        if shared.deposed && !shared.viewers.contains(&owner) {
+            return Err(kv::Error::LeaderLost);
+        }
+        shared.check_unwounded(owner).map(|()| shared)
+    }
+
     /// Calls `attempt` until it yields something.
     pub(crate) async fn until<T>(
         &self,
@@ -386,6 +400,7 @@ impl Leader {
                 Verdict::GaveWay(reads) => {
                     let view = self.view(shared);
                     shared.gave_way.insert(owner, Kept { view, reads });
+                    shared.viewers.insert(owner);
                     shared.harbour.leave(owner);
                     Ok(())
                 }
@@ -456,7 +471,11 @@ impl Leader {
     }
 
     pub(crate) fn end(&self, hold: Hold) {
-        if let Ok(mut shared) = self.lock() {
+        let mut shared = self.shared();
+        if shared.deposed {
+            shared.viewers.remove(&hold.owner);
+            shared.gave_way.remove(&hold.owner);
+        } else {
             self.let_go(&mut shared, hold);
         }
     }
@@ -466,6 +485,7 @@ impl Leader {
         shared.wounded.remove(&owner);
         shared.waiting.remove(&owner);
         shared.gave_way.remove(&owner);
+        shared.viewers.remove(&owner);
         shared.lenders.pop_front_if(|(lender, _)| *lender == owner);
         id.inspect(|id| _ = shared.running.remove(id));
         if shared.harbour.lift(owner) {
@@ -530,6 +550,7 @@ impl Leader {
 
     pub fn on_confirmed(&self, round: u64) {
         let mut shared = self.shared();
+        shared.confirmed_round = round;
         while let Some((_, waiter)) = shared.confirming.pop_front_if(|(asked, _)| *asked <= round) {
             let _ = waiter.send(());
         }
@@ -540,7 +561,6 @@ impl Leader {
         (shared.deposed, shared.view, shared.attachment) = (true, None, None);
         shared.open.clear();
         shared.waiting.clear();
-        shared.gave_way.clear();
         shared.prepared.clear();
         shared.confirming.clear();
         self.bulletin.post(&shared);
@@ -580,32 +600,9 @@ impl Leader {
         }
     }
 
-    /// Asks that no new work be sent here, ahead of a handover.
-    pub fn drain(&self) {
-        let mut shared = self.shared();
-        shared.draining_since.get_or_insert(self.env.now());
-        self.bulletin.post(&shared);
-    }
-
-    pub fn is_draining(&self) -> bool {
-        self.bulletin.is_draining()
-    }
-
-    /// Waits until a transaction that began `age` ago at another partition may join this one, or
-    /// the leadership has ended. A leader that drains cannot shut them all out, since its own may
-    /// be waiting for their locks. It lets them in by waves, and hands over in the lull after one.
-    pub async fn await_wave(&self, age: Duration) {
-        let Some(since) = self.shared().draining_since else { return };
-        let drained_us = (self.env.now() - since).as_micros();
-        let since_wave = Duration::from_micros((drained_us % WAVE_INTERVAL.as_micros()) as u64);
-        if age < since_wave {
-            self.env.timeout(WAVE_INTERVAL - since_wave, self.deposed()).await.ok();
-        }
-    }
-
     pub fn is_idle(&self) -> bool {
         let shared = self.shared();
-        shared.open.is_empty() && shared.prepared.is_empty()
+        shared.open.is_empty() && shared.viewers.is_empty() && shared.prepared.is_empty()
     }
 
     /// Whether transactions have left nothing behind: no lock, and nobody at the fence or the gate.

@@ -23,6 +23,7 @@ mod anchorage;
 mod buffer;
 mod bulletin;
 mod expiry;
+mod handover;
 mod leader;
 mod loan;
 mod locks;
@@ -35,6 +36,7 @@ mod transaction;
 mod working_set;
 
 pub use anchorage::Anchorage;
+pub use handover::Draining;
 pub use leader::{Leader, Nudge};
 pub use locks::{Owner, Reason, Wait};
 pub use meter::{Meter, Usage};

@@ -1,6 +1,7 @@
 //! One transaction at one leader.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -66,6 +67,8 @@ pub struct LocalTransaction {
     holding: Option<Holding>,
     lock_timeout: Option<Duration>,
     confirmed: bool,
+    /// Any later round of confirmation serves this transaction too.
+    began_at_round: u64,
     calls: usize,
 }
 
@@ -96,10 +99,11 @@ impl LocalTransaction {
     pub(crate) fn new(
         leader: Arc<Leader>,
         owner: Owner,
-        state: Arc<State>,
+        shared: &Shared,
         account: Option<Account>,
     ) -> LocalTransaction {
         LocalTransaction {
+            began_at_round: leader.count.load(Ordering::SeqCst),
             leader,
             hold: Some(Hold { owner, id: None }),
             owner,
@@ -107,7 +111,7 @@ impl LocalTransaction {
             tethered: false,
             candidate: None,
             account,
-            state,
+            state: shared.state.clone(),
             used_bytes: None,
             mode: Mode::Reading,
             buffer: Buffer::default(),
@@ -150,6 +154,7 @@ impl LocalTransaction {
             && matches!(self.mode, Mode::Reading)
         {
             self.mode = Mode::ReadOnly(self.current_view(&mut shared));
+            shared.viewers.insert(self.owner);
         }
         self.anchorage = None;
     }
@@ -170,6 +175,7 @@ impl LocalTransaction {
         let mut shared = self.leader.lock()?;
         shared.check_unwounded(self.owner)?;
         self.mode = Mode::GaveWay(Kept { view, reads: shared.locks.surrender(self.owner) });
+        shared.viewers.insert(self.owner);
         self.leader.announce(&mut shared);
         Ok(())
     }
@@ -187,7 +193,9 @@ impl LocalTransaction {
     /// Once is enough. It shows that this leader had every commit acknowledged before the
     /// transaction began, and whatever is read later comes from the same history.
     pub async fn confirm(&mut self) -> kv::Result<()> {
-        if !self.confirmed {
+        if !self.confirmed
+            && self.leader.lock_for(self.owner)?.confirmed_round <= self.began_at_round
+        {
             self.reconfirm().await?;
         }
         self.repay_unvouched().await
@@ -282,8 +290,7 @@ impl LocalTransaction {
         loop {
             let (sender, verdict);
             {
-                let mut shared = leader.lock()?;
-                shared.check_unwounded(self.owner)?;
+                let mut shared = leader.lock_for(self.owner)?;
                 if let Some(view) = self.kept_view(&mut shared) {
                     if let Mode::GaveWay(Kept { reads, .. }) = &mut self.mode
                         && reads.len() <= UNLOCKED_READS_MAX
@@ -347,8 +354,7 @@ impl LocalTransaction {
             self.intend_to_write().await?;
         }
         let (leader, claim) = (self.leader.clone(), Claim::key(index, key, access));
-        let mut shared = leader.lock()?;
-        shared.check_unwounded(self.owner)?;
+        let mut shared = leader.lock_for(self.owner)?;
         Ok(self.kept_view(&mut shared).is_some()
             || shared.locks.try_acquire(self.owner, claim).is_ok())
     }
@@ -434,8 +440,7 @@ impl LocalTransaction {
             return Ok(view.clone());
         }
         let leader = self.leader.clone();
-        let mut shared = leader.lock()?;
-        shared.check_unwounded(self.owner)?;
+        let mut shared = leader.lock_for(self.owner)?;
         Ok(self.kept_view(&mut shared).unwrap_or_else(|| self.current_view(&mut shared)))
     }
 
@@ -610,6 +615,7 @@ impl Drop for Relocking<'_> {
         *mode = Mode::GaveWay(kept);
         if let Ok(mut shared) = leader.lock() {
             shared.locks.release(*owner);
+            shared.viewers.insert(*owner);
             shared.harbour.leave(*owner);
             leader.announce(&mut shared);
         }
@@ -632,6 +638,7 @@ impl Transaction for LocalTransaction {
             let leader = self.leader.clone();
             let mut shared = leader.lock()?;
             self.kept_view(&mut shared);
+            shared.viewers.remove(&self.owner);
             shared.locks.set_role(self.owner, Role::Writer);
         }
         let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {

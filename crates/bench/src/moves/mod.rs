@@ -41,8 +41,8 @@ pub struct Options {
     /// How large its accounts are, together.
     #[arg(long, default_value_t = 500)]
     megabytes: u64,
-    /// Transfers a second.
-    #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
+    /// Transfers a second. With zero, each client sends its next at once, to show what can be carried.
+    #[arg(long, default_value_t = 5000)]
     rate: u32,
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
     clients: u32,
@@ -67,7 +67,7 @@ pub async fn run(options: Options) -> Result<Report> {
     bank.open(&database).await?;
     let desks = try_join_all((0..options.clients).map(|_| Desk::open(&database))).await?;
 
-    let arrivals = Arrivals::new(options.rate, options.seed).into();
+    let arrivals = (options.rate > 0).then(|| Arrivals::new(options.rate, options.seed).into());
     let (next_id, closed) = Default::default();
     let office = Arc::new(Office { bank, database, arrivals, next_id, closed });
     let mut tellers = JoinSet::new();
@@ -187,7 +187,8 @@ impl report::Report for Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Report { megabytes, rate, acknowledged, unknown, retried_percent, .. } = self;
-        writeln!(f, "A tenant of {megabytes} MB, open loop at {rate}/s")?;
+        let pace = if *rate > 0 { format!("open loop at {rate}/s") } else { "closed loop".into() };
+        writeln!(f, "A tenant of {megabytes} MB, {pace}")?;
         writeln!(f, "{:<8}seconds{}  retried  sums  node MiB  kills", "", Percentiles::HEADING)?;
         for OrderFigures { order, kills, before, during } in &self.orders {
             writeln!(f, "{:<8}{before}", "  rest")?;

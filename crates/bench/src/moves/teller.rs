@@ -22,7 +22,7 @@ const SUM_PAUSE: Duration = Duration::from_secs(1);
 pub struct Office {
     pub bank: Bank,
     pub database: Database,
-    pub arrivals: Mutex<Arrivals>,
+    pub arrivals: Option<Mutex<Arrivals>>,
     pub next_id: AtomicI64,
     pub closed: AtomicBool,
 }
@@ -101,7 +101,7 @@ pub async fn serve(office: Arc<Office>, desk: Desk, seed: u64) -> Result<Daybook
     let (mut daybook, mut desk) = (Daybook::default(), Some(desk));
     let mut random = SmallRng::seed_from_u64(seed);
     while !office.closed.load(Ordering::Relaxed) {
-        let due = office.arrivals.lock().draw();
+        let due = office.arrivals.as_ref().map_or_else(Instant::now, |next| next.lock().draw());
         sleep_until(due).await;
         let (accounts, amount) = (office.bank.pick(&mut random), random.random_range(1..100));
         for attempt in 0.. {

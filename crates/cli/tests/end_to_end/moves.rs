@@ -3,7 +3,7 @@
 use std::thread;
 
 use crate::faults::{rows, shop};
-use crate::harness::{Cluster, eventually, sql};
+use crate::harness::{Cluster, connect, eventually, sql};
 
 fn move_command(cluster: &Cluster, name: &str, to: usize) -> String {
     let partition = cluster.json(&format!("db show {name}"))["partitions"][0]["id"].take();
@@ -60,6 +60,37 @@ fn a_move_that_cannot_work_is_refused_and_one_that_is_interrupted_finishes() {
     eventually("the move", || (cluster.json("db show shop")["moves_done"] == 1).then_some(()));
     assert!(cluster.replicas("shop").contains(&spare));
     assert_eq!(rows(&url), "1");
+}
+
+#[test]
+fn readers_keep_their_view_and_a_slow_writer_its_locks_while_their_replicas_leave() {
+    let cluster = Cluster::start_with("--nodes 4");
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t AS SELECT 1 AS n FROM generate_series(1, 10)");
+    let sum = |client: &mut postgres::Client| -> i64 {
+        client.query_one("SELECT sum(n) FROM t", &[]).unwrap().get(0)
+    };
+    for (partitions, before) in [(1, 10), (3, 20)] {
+        cluster.run(&format!("db split shop --partitions {partitions} --by hash --wait"));
+        let mut readers = ["BEGIN", "BEGIN READ ONLY"].map(|begin| {
+            let mut reader = connect(&url).unwrap();
+            reader.batch_execute(begin).unwrap();
+            assert_eq!(sum(&mut reader), before);
+            reader
+        });
+        let (leader, mut writer) = (cluster.leader("shop"), connect(&url).unwrap());
+        writer.batch_execute("BEGIN; UPDATE t SET n = n + 1").unwrap();
+        cluster.run(&format!("fleet drain {leader} --no-wait"));
+        writer.batch_execute("SELECT pg_sleep(1.5); COMMIT").unwrap();
+        cluster.run(&format!("fleet drain {leader}"));
+        for reader in &mut readers {
+            assert_eq!(sum(reader), before);
+            reader.batch_execute("COMMIT").unwrap();
+            assert_eq!(sum(reader), before + 10);
+        }
+        cluster.run(&format!("fleet drain {leader} --undo"));
+    }
 }
 
 #[test]

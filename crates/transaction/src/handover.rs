@@ -1,0 +1,109 @@
+//! Ending a leadership without ending its transactions.
+//!
+//! Locks live in the leader's memory, so before it hands over it *drains*: it takes no new
+//! transactions, and waits for those that hold locks. One that reads a single view needs no leader
+//! once it has been confirmed, and goes on at this node for as long as it likes. So readers that are
+//! slow to end are asked to give way, and the drain does not wait for them.
+
+use std::time::Duration;
+
+use rookery_runtime::Moment;
+
+use crate::{Leader, Owner};
+
+const WAVE_INTERVAL: Duration = Duration::from_millis(150);
+/// A transaction that has only read, and still runs after this long, must give way.
+const READERS_PATIENCE: Duration = Duration::from_millis(40);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// If it takes longer, readers that have yet to be confirmed are lost, and the handover is not.
+const CONFIRMATION_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct Drain {
+    since: Moment,
+    /// An operator's move and the node's own stop may come at once.
+    pub askers: u32,
+    given_up: u32,
+}
+
+/// While it lasts, no new work should be sent to the leader.
+pub struct Draining<'a>(&'a Leader);
+
+impl Drop for Draining<'_> {
+    fn drop(&mut self) {
+        let mut shared = self.0.shared();
+        shared.drain.askers -= 1;
+        shared.drain.given_up += 1;
+        self.0.bulletin.post(&shared);
+    }
+}
+
+impl Draining<'_> {
+    /// Waits at most `patience` until a handover would harm no transaction, and says whether it has.
+    pub async fn finish(&self, patience: Duration) -> bool {
+        let (leader, began) = (self.0, self.0.env.now());
+        let mut elders: Vec<Owner> = leader.shared().open.keys().copied().collect();
+        let is_drained = loop {
+            let waited = leader.env.now() - began;
+            {
+                let Ok(mut shared) = leader.lock() else { return true };
+                for owner in elders.extract_if(.., |_| waited >= READERS_PATIENCE) {
+                    if shared.open.contains_key(&owner) && !shared.viewers.contains(&owner) {
+                        shared.locks.ask_to_give_way(owner);
+                        leader.announce(&mut shared);
+                    }
+                }
+                let only_viewers = shared.open.len() == shared.viewers.len();
+                if only_viewers && shared.prepared.is_empty() || waited >= patience {
+                    break only_viewers;
+                }
+            }
+            leader.env.sleep(POLL_INTERVAL).await;
+        };
+        if !leader.shared().viewers.is_empty() {
+            leader.env.timeout(CONFIRMATION_MAX, leader.confirm()).await.ok();
+        }
+        is_drained
+    }
+
+    /// How many drains before this one ended without a handover.
+    pub fn predecessors(&self) -> u32 {
+        self.0.shared().drain.given_up
+    }
+}
+
+impl Leader {
+    pub fn drain(&self) -> Draining<'_> {
+        let mut shared = self.shared();
+        if shared.drain.askers == 0 {
+            shared.drain.since = self.env.now();
+        }
+        shared.drain.askers += 1;
+        self.bulletin.post(&shared);
+        Draining(self)
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.bulletin.is_draining()
+    }
+
+    /// Waits until a transaction that began `age` ago at another partition may join this one, or
+    /// the leadership has ended. A leader that drains cannot shut them all out, since its own may
+    /// be waiting for their locks. It lets them in by waves, and hands over in the lull after one.
+    pub async fn await_wave(&self, age: Duration) {
+        let Drain { since, askers: 1.., .. } = self.shared().drain else { return };
+        let drained_us = (self.env.now() - since).as_micros();
+        let since_wave = Duration::from_micros((drained_us % WAVE_INTERVAL.as_micros()) as u64);
+        if age < since_wave {
+            self.env.timeout(WAVE_INTERVAL - since_wave, self.deposed()).await.ok();
+        }
+    }
+
+    /// Resolves if this leadership ends, and takes `owner` with it.
+    pub async fn loses(&self, owner: Owner) {
+        self.deposed().await;
+        if self.shared().viewers.contains(&owner) {
+            std::future::pending().await
+        }
+    }
+}

@@ -11,6 +11,7 @@
 
 pub(crate) mod files;
 pub(crate) mod log;
+mod reclaim;
 mod scrub;
 mod seal;
 mod store;

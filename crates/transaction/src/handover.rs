@@ -53,7 +53,7 @@ impl Draining<'_> {
                         leader.announce(&mut shared);
                     }
                 }
-                let only_viewers = shared.open.len() == shared.viewers.len();
+                let only_viewers = shared.open.keys().all(|it| shared.viewers.contains(it));
                 if only_viewers && shared.prepared.is_empty() || waited >= patience {
                     break only_viewers;
                 }

@@ -400,7 +400,7 @@ impl Leader {
                 Verdict::GaveWay(reads) => {
                     let view = self.view(shared);
                     shared.gave_way.insert(owner, Kept { view, reads });
-                    shared.viewers.insert(owner);
+                    shared.viewers.extend(shared.open.contains_key(&owner).then_some(owner));
                     shared.harbour.leave(owner);
                     Ok(())
                 }

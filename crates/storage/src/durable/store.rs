@@ -20,6 +20,7 @@ use rocksdb::{
     LogLevel, MergeOperands, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions,
 };
 
+use super::reclaim::{self, Reclaimer};
 use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
 use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, Visit};
@@ -53,6 +54,7 @@ struct Shared {
     db: DB,
     admission: Mutex<Admission>,
     damage: SyncSender<Error>,
+    reclaimer: Reclaimer,
 }
 
 impl Shared {
@@ -107,7 +109,7 @@ impl DurableStore {
         let admission = Mutex::new(Admission { since: Instant::now(), bytes: 0 });
         let stamp = Mutex::new(stamp.map_or(0, u64::from_le_bytes));
         Ok(DurableStore {
-            shared: Arc::new(Shared { db, admission, damage }),
+            shared: Arc::new(Shared { db, admission, damage, reclaimer: Reclaimer::default() }),
             unlogged,
             progress,
             stamp,
@@ -207,6 +209,18 @@ fn created_file_bytes(line: &str) -> Option<u64> {
 }
 
 impl DurableStore {
+    fn reclaim_soon(&self, start: &[u8], end: &[u8]) {
+        if self.shared.reclaimer.note(&self.shared.db, start, end) {
+            let shared = Arc::downgrade(&self.shared);
+            std::thread::spawn(move || {
+                std::thread::sleep(reclaim::DELAY);
+                while shared.upgrade().is_some_and(|it| it.reclaimer.work(&it.db)) {
+                    std::thread::sleep(reclaim::DELAY);
+                }
+            });
+        }
+    }
+
     /// S2. The lock keeps stamps in order.
     fn renew_stamp(&self) -> Result<()> {
         let mut stamp = self.stamp.lock();
@@ -231,6 +245,7 @@ impl Store for DurableStore {
                     let start = start.max(AFTER_STAMP_KEY);
                     if start < end {
                         writes.delete_range(start, end);
+                        self.reclaim_soon(start, end);
                     }
                 }
             }

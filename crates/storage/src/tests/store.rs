@@ -178,3 +178,24 @@ fn a_long_scan_shows_every_row_and_caches_only_its_first() {
         assert_eq!(snapshot.get(&keys[2000], Reach::Memory), Err(Error::NotInMemory));
     }
 }
+
+#[test]
+fn a_large_range_that_is_deleted_gives_its_room_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Storage::create(directory.path(), options()).unwrap().store;
+    let (mut random, mut value) = (StdRng::seed_from_u64(1), vec![0; 64 << 10]);
+    for key in 0..200_u8 {
+        random.fill(&mut value[..]);
+        write(&*store, &[Put { key: &[b'a', key], value: &value }]);
+    }
+    write(&*store, &[Put { key: b"kept", value: b"" }]);
+    store.flush().unwrap();
+    write(&*store, &[DeleteRange { start: b"a", end: b"b" }]);
+    let stored_bytes = || -> u64 {
+        let files = std::fs::read_dir(directory.path().join("store")).unwrap().flatten();
+        files.flat_map(|file| file.metadata()).map(|file| file.len()).sum()
+    };
+    let mut looks = (0..600).map(|_| std::thread::sleep(std::time::Duration::from_millis(100)));
+    assert!(looks.any(|()| stored_bytes() < 1 << 20), "{} bytes stay", stored_bytes());
+    assert!(store.snapshot().get(b"kept", Reach::Disk).unwrap().is_some());
+}

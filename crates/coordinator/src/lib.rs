@@ -15,8 +15,8 @@
 //!
 //! Rows move by the same transactions (`relayout`, `mover`), so a move needs no recovery of its own.
 //!
-//! Left out: a transaction keeps its first anchor,
-//! so a later statement whose rows lie elsewhere pays a round trip for each read.
+//! Left out: a transaction keeps the anchor of its first row, so a later statement whose rows lie
+//! elsewhere pays a round trip for each read. And only a whole tenant passes hot locks on early.
 
 mod commit;
 mod deadlock;

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot};
@@ -34,6 +34,8 @@ const FENCE_PATIENCE: Duration = Duration::from_millis(100);
 const FENCE_RETRY: Duration = Duration::from_millis(500);
 /// Transactions that have outlasted this many fences are aborted by the next.
 const FENCES_BEFORE_FORCE: usize = 8;
+/// Each has one batch in flight, and all keep to the pace of their nodes.
+const PASSES_AT_ONCE_MAX: usize = 8;
 const MOVE_RETRY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,26 +136,27 @@ impl Coordinator {
                 if !layout.is_copied(index) && !scheme.places_alike(leaving, index) {
                     let source = Source { partition, index, rows: size.rows.max(0) as u64 };
                     site.pursuit.lock().progress.rows += source.rows;
-                    work.entry((scheme.depth(index), index)).or_default().push(source);
+                    work.entry(scheme.depth(index)).or_default().push(source);
                 }
             }
         }
         let (mut intact, mut rows_read) = (BTreeSet::new(), 0);
-        for ((_, index), sources) in work {
-            // Rows that go with others have no reason to leave where none of those did.
-            let placement = scheme.placement(index);
-            let parent = placement.follows().filter(|_| placement == leaving.placement(index));
-            let passes = sources.iter().map(async |source| {
-                if parent.is_some_and(|parent| intact.contains(&(source.partition, parent))) {
-                    site.pursuit.lock().progress.rows_seen += source.rows;
-                    return Ok(Pass::default());
-                }
-                self.empty(site, layout.version, source).await
-            });
-            for (source, pass) in sources.iter().zip(try_join_all(passes).await?) {
+        for sources in work.into_values() {
+            let passes = Vec::from_iter(sources.iter().map(|source| {
+                // Rows that go with others have no reason to leave where none of those did.
+                let placement = scheme.placement(source.index);
+                let stays = placement == leaving.placement(source.index)
+                    && placement
+                        .follows()
+                        .is_some_and(|it| intact.contains(&(source.partition, it)));
+                self.empty(site, layout.version, source, stays)
+            }));
+            let passes: Vec<_> =
+                stream::iter(passes).buffered(PASSES_AT_ONCE_MAX).try_collect().await?;
+            for (source, pass) in sources.iter().zip(passes) {
                 rows_read += pass.rows_read;
                 if from_start && !pass.lost_rows && scheme.partitions.contains(&source.partition) {
-                    intact.insert((source.partition, index));
+                    intact.insert((source.partition, source.index));
                 }
             }
         }
@@ -166,15 +169,16 @@ impl Coordinator {
         site: &Site,
         version: LayoutVersion,
         source: &Source,
+        stays: bool,
     ) -> kv::Result<Pass> {
         let Source { partition, index, rows } = *source;
-        let (mut next, mut pass, mut counted) = (Some(Vec::new()), Pass::default(), 0);
+        let (mut next, mut pass, mut counted) = ((!stays).then(Vec::new), Pass::default(), 0);
         while let Some(start) = next.clone() {
             match self.ask(partition, &Request::Move { version, index, start }).await {
                 Ok(Moved { rows_read, strays, resume_at }) => {
                     (pass.rows_read, next) = (pass.rows_read + rows_read, resume_at);
                     pass.lost_rows |= strays > 0;
-                    let seen = if next.is_some() { pass.rows_read.min(rows) } else { rows };
+                    let seen = pass.rows_read.min(rows);
                     site.pursuit.lock().progress.rows_seen += seen - counted;
                     counted = seen;
                 }
@@ -185,6 +189,7 @@ impl Coordinator {
                 }
             }
         }
+        site.pursuit.lock().progress.rows_seen += rows - counted;
         Ok(pass)
     }
 }

@@ -332,6 +332,22 @@ impl Party {
         Ok(others.into_iter().zip(answers).find(|it| it.1 == Ok(true)).map(|it| it.0))
     }
 
+    /// Which of its old owner and its new one has a row, as far as the anchor can tell by itself.
+    async fn guess_holder(
+        &mut self,
+        owners: [PartitionId; 2],
+        index: IndexId,
+        key: &[u8],
+    ) -> kv::Result<PartitionId> {
+        let (anchor, scheme) = (self.anchor(), &self.layout.scheme);
+        let Some(at) = owners.iter().position(|&owner| owner == anchor) else {
+            let new_owner = scheme.locator(index, key).and_then(|it| scheme.locate(index, &it));
+            return Ok(new_owner.unwrap_or(anchor));
+        };
+        let row = self.here()?.get(index, key, Access::UNLOCKED, Sees::Everything).await?;
+        Ok(if row.is_some() { anchor } else { owners[1 - at] })
+    }
+
     /// Asks the anchor, and then the other owners at once, until one has a row.
     async fn find(
         &mut self,
@@ -415,21 +431,23 @@ impl Router {
         })
     }
 
-    /// [`Router::route_key`] for a row that is expected to exist. One that floats is found first.
+    /// [`Router::route_key`] for a row that is expected to exist. One that floats or moves is
+    /// found first.
     async fn route_to_row(
         &mut self,
         party: &mut Party,
         owners: &[PartitionId],
         (index, key): (IndexId, &[u8]),
     ) -> kv::Result<()> {
-        if self.mooring == Mooring::Loose
-            && owners.len() > 1
-            && self.layout.scheme.placement(index).floats()
-            && let Some(holder) = Box::pin(party.probe(index, key)).await?
-        {
-            return self.route_key(&[holder], index, key);
-        }
-        self.route_key(owners, index, key)
+        let holder = match *owners {
+            _ if self.mooring != Mooring::Loose || self.layout.is_copied(index) => None,
+            [_, _, ..] if self.layout.scheme.placement(index).floats() => {
+                Box::pin(party.probe(index, key)).await?
+            }
+            [one, other] => Some(Box::pin(party.guess_holder([one, other], index, key)).await?),
+            _ => None,
+        };
+        self.route_key(holder.as_ref().map_or(owners, std::slice::from_ref), index, key)
     }
 
     fn may_be_fresh(&self, Lookup { index, key, access, sees }: &Lookup) -> bool {

@@ -125,6 +125,17 @@ fn a_split_that_cannot_work_is_refused_and_one_that_is_dropped_midway_leaves_not
 }
 
 #[test]
+fn a_tenant_that_is_dropped_while_its_rows_move_leaves_nothing() {
+    let cluster = Cluster::start_with("--disk fsync=50ms");
+    sql(&cluster.create("bank"), &ACCOUNTS.replace("3999", "39999"));
+    cluster.run("db split bank --partitions 4 --by hash");
+    let rows_done = || cluster.json("db show bank")["split_rows_done"].as_u64();
+    eventually("rows on their way", || rows_done().filter(|&rows| rows > 0));
+    cluster.run("db drop bank");
+    eventually("only the directory is left", || (cluster.loads() == [1, 1, 1]).then_some(()));
+}
+
+#[test]
 fn a_split_finishes_though_every_node_is_killed_in_turn() {
     let cluster = Cluster::start_with("--disk fsync=5ms");
     let url = cluster.create("bank");

@@ -122,3 +122,13 @@ down after ten seconds without a majority's answer, and the simulator bounds the
 **`db show` could miss a commit across partitions that had just been acknowledged.** Found by
 `a_declared_layout_keeps_each_family_in_one_partition` on a busy machine. The client is told once all have
 prepared, and the count rises with the decision. A report now waits for the decisions that are under way.
+**A long reader held a handover up for a second, and was then aborted.** `rookery-bench moves` showed a
+pause as long as its whole-table sum. The drain waited for every open transaction, and the end of a
+leadership ended them all, though one that reads a snapshot needs no leader. See
+[handing-over.md](handing-over.md). Test
+`readers_keep_their_view_and_a_slow_writer_its_locks_while_their_replicas_leave`.
+
+**A dropped tenant's files stayed on a quiet node.** Found with `du`, half a minute after a drop that the
+tests called clean because they counted replicas. A range deletion frees nothing until something is
+compacted. Large deleted ranges are now compacted at once. Test
+`a_large_range_that_is_deleted_gives_its_room_back`.

@@ -19,6 +19,4 @@ other, and a table that is created after the cut is hashed until the next one. A
 not say where it lives *floats*: its rows are put beside their family, and found by asking.
 
 **What it costs.** A miss in a floating index locks the key at every partition, so an insert into one
-touches them all. Ids that are provably fresh (hazard H8) would avoid that, and are not built. Nor does
-the mover yet use the prefixes: it scans every index whose placement changed, though it sends only the
-rows that move.
+touches them all. Ids that are provably fresh (hazard H8) would avoid that, and are not built.

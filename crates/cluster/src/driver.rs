@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use rookery_layout::PartitionId;
 use rookery_partition::{Effect, Event, Host, Job, Survey, TICK};
-use rookery_runtime::{NodeId, Service, ServiceId, format};
+use rookery_runtime::{Caller, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
 use rookery_transaction::Leader;
 use tokio::sync::mpsc;
@@ -39,7 +40,7 @@ pub(crate) async fn run(
         Err(error) => return cluster.fail(error),
     };
     let mut host = Host::new(cluster.network.me(), newborn, survey, env.random_u64(), env.now());
-    cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.events.clone())));
+    cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.clone())));
     env.spawn(tick(cluster.clone()));
     let mut batch = Vec::new();
     while cluster.failure.get().is_none() {
@@ -154,12 +155,19 @@ impl Cluster {
     }
 }
 
-struct Inbox(mpsc::UnboundedSender<Event>);
+struct Inbox(Arc<Cluster>);
 
+#[async_trait]
 impl Service for Inbox {
+    /// Says how far this node has applied a partition's log.
+    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
+        let Ok(partition) = format::decode(&request) else { return Bytes::new() };
+        format::encode(&self.0.ask(move |host| host.applied(partition)).await).into()
+    }
+
     fn receive(&self, from: NodeId, message: Bytes) {
         match format::decode(&message) {
-            Ok(envelope) => drop(self.0.send(Event::Received { from, envelope })),
+            Ok(envelope) => self.0.tell(Event::Received { from, envelope }),
             Err(error) => tracing::warn!(%from, %error, "dropped a message from a peer"),
         }
     }

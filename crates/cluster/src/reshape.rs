@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use rookery_layout::PartitionId;
 use rookery_partition::Event;
 use rookery_runtime::{Caller, NodeId, ServiceId, format};
@@ -16,6 +17,7 @@ use crate::{Cluster, LeaderService, POLL_INTERVAL, RouteError};
 
 /// One request waits this long for the shape, so that none outlives a caller that gave up.
 const WAIT_MAX: Duration = Duration::from_millis(500);
+const HEIR_LAG_MAX: Duration = Duration::from_millis(30);
 /// The longest that a handover holds new transactions up while it waits for running ones.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(180);
 const DRAIN_RETRY: Duration = Duration::from_millis(500);
@@ -94,9 +96,8 @@ impl Cluster {
                 if goal.contains(&me) && lead.is_none_or(|lead| lead == me) {
                     return true;
                 }
-                let (heirs, alive) =
-                    (lead.map_or(goal, |lead| vec![lead]), self.status().await.alive);
-                if heirs.iter().any(|heir| alive.contains(heir)) {
+                let heirs = self.ready_heirs(leader, lead.map_or(goal, |lead| vec![lead])).await;
+                if !heirs.is_empty() {
                     self.try_to_hand_over(leader, heirs).await;
                 }
                 return false;
@@ -106,6 +107,21 @@ impl Cluster {
             }
         }
         false
+    }
+
+    /// Those that could serve at once. A new replica has the whole log long before it has applied
+    /// it, and as leader it would keep everybody waiting until it had.
+    async fn ready_heirs(&self, leader: &Leader, mut heirs: Vec<NodeId>) -> Vec<NodeId> {
+        let (applied, alive) = (leader.state().applied.index, self.status().await.alive);
+        heirs.retain(|heir| alive.contains(heir));
+        self.env.sleep(HEIR_LAG_MAX).await;
+        let request = Bytes::from(format::encode(&leader.partition()));
+        let is_ready = async |heir| {
+            let reply = self.network.call(heir, ServiceId::Replication, request.clone()).await;
+            let theirs: Option<u64> = format::decode(&reply.ok()?).ok()?;
+            theirs.is_none_or(|theirs| theirs >= applied).then_some(heir)
+        };
+        join_all(heirs.into_iter().map(&is_ready)).await.into_iter().flatten().collect()
     }
 
     /// Lets new transactions in again, rather than keep them waiting for one that is slow.

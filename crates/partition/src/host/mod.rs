@@ -273,6 +273,12 @@ impl Host {
         }
     }
 
+    /// How far a replica has applied its log, if it is in memory. One that is not has nothing to apply.
+    pub fn applied(&self, partition: PartitionId) -> Option<u64> {
+        let Slot::Loaded(replica) = self.slots.get(&partition)? else { return None };
+        Some(replica.applied_index())
+    }
+
     pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {
         let members = self.slots.iter().filter(|(_, it)| it.record().standing == Standing::Member);
         members.map(|(&partition, _)| partition)

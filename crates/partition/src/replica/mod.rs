@@ -199,6 +199,10 @@ impl Replica {
         }
     }
 
+    pub fn applied_index(&self) -> u64 {
+        self.state.applied.index
+    }
+
     /// Makes whatever progress is possible. The host calls it after any event that touched us.
     pub fn advance(&mut self, out: &mut Outside) {
         if self.tombstone.is_some() {

@@ -59,11 +59,12 @@ impl GroupCommit {
         self.started + 1
     }
 
-    /// A prepare waits for its siblings, and a decision for its client's next commit.
+    /// A prepare waits for its siblings, and a decision for its client's next commit. One that finds
+    /// a write under way gets company while it waits for that.
     pub fn patience(&self, part: Part) -> Duration {
         let flush = self.flush.min(LINGERING_FLUSHES.end);
         match part {
-            _ if flush < LINGERING_FLUSHES.start => Duration::ZERO,
+            _ if flush < LINGERING_FLUSHES.start || self.writing_since.is_some() => Duration::ZERO,
             Part::Whole => Duration::ZERO,
             Part::Prepare => flush / 10,
             Part::Decision => flush / 2,

@@ -132,3 +132,14 @@ leadership ended them all, though one that reads a snapshot needs no leader. See
 tests called clean because they counted replicas. A range deletion frees nothing until something is
 compacted. Large deleted ranges are now compacted at once. Test
 `a_large_range_that_is_deleted_gives_its_room_back`.
+
+**A split tenant could draw from a sequence at a leader that had been replaced,** and get a value
+below one that others had been given, or one from before a `setval`. Found by reading, against R1: a
+transaction confirms the partitions that it has joined, and a draw joins none. Random seeds had not
+found it. The home now confirms a draw, on the asker's word if that node is a follower. Test
+`a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced`.
+
+**A split and a writer waited for each other for five seconds,** during which the tenant was fenced nine
+times. Found by reading, and then seen in the `sql` workload's traces. A move locks the catalog and the
+tables that it copies, and its fence waited for transactions that were waiting for those locks. The
+ninth fence aborted them; the first now does. Story `writer_meets_a_copy`.

@@ -30,12 +30,20 @@ node that took the step crashes, and after a disk job, also all nodes. `make cra
 one, and `make test` about twenty of each. While the victim of a commit is still down, a client must be
 able to take every lock.
 
-CRASHES
+| operation | steps | crashes tried |
+| --- | --- | --- |
+| a commit across three partitions | 154 | 182 |
+| the same, of copied rows | 152 | 179 |
+| the same, in SQL through a gateway | 184 | 217 |
+| a move of rows | 491 | 566 |
+| a split, by the control plane | 1,120 | 1,264 |
+| a merge, by the control plane | 1,468 | 1,656 |
+| a move of a replica | 339 | 392 |
+| the same, by the control plane | 778 | 852 |
+
+None of the 5,308 failed, on the first run. It took 76 s on three threads of a shared machine.
 
 This is one schedule of each operation. Two faults in one operation are left to the random seeds.
-
-## Speed
-SPEED
 
 **A wrong guess.** That sweeps find what review would. A stale sequence needs a leader that is replaced
 and unaware, with values reserved, and an anchor that still routes to it. No seed had all three, and

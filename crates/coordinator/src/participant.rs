@@ -35,7 +35,8 @@ pub(crate) enum Request {
     Probe(IndexId, ByteBuf),
     // These go to the tenant's home.
     ReserveIds(u32),
-    SequenceDraw(SequenceId, SequenceRule, u32),
+    /// With the spare values wanted, and the term that the sender's replica of the home can swear to.
+SequenceDraw(SequenceId, SequenceRule, u32, Option<u64>),
     SequenceGiveBack(SequenceId, Drawn),
     SequenceState(SequenceId),
     SequenceSet(SequenceId, SequenceState),
@@ -120,14 +121,18 @@ impl LeaderService for Services {
             Request::Survey(survey) => reply(site.answer_survey(survey).await),
             Request::Probe(index, key) => reply(probe(&leader, index, &key).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
-            Request::SequenceDraw(id, rule, spare) => {
-                reply(leader.sequence_draw(id, rule, spare).await)
+            Request::SequenceDraw(id, rule, spare, witness) => {
+                let drawn = leader.sequence_draw(id, rule, spare).await;
+                reply(confirm(&leader, caller.node, witness).await.and(drawn))
             }
             Request::SequenceGiveBack(id, drawn) => {
                 leader.sequence_give_back(id, drawn).await;
                 reply(Ok(()))
             }
-            Request::SequenceState(id) => reply(leader.sequence_state(id).await),
+            Request::SequenceState(id) => {
+                let state = leader.sequence_state(id).await;
+                reply(leader.confirm().await.and(state))
+            }
             Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
             Request::StatusOf(id) => reply(leader.status_of(id).await),
             Request::Relayout(target, order) => {
@@ -152,6 +157,13 @@ async fn probe(leader: &Arc<Leader>, index: IndexId, key: &[u8]) -> kv::Result<b
     Ok(kv::Transaction::get(&mut transaction, index, key, kv::Access::UNLOCKED, sees)
         .await?
         .is_some())
+}
+
+/// R1, for an answer that is no part of the asker's transaction here, which would confirm it.
+async fn confirm(leader: &Arc<Leader>, asker: NodeId, witness: Option<u64>) -> kv::Result<()> {
+    let mut reader = leader.begin(None)?;
+    witness.inspect(|&term| reader.hear_witness(asker, term));
+    reader.confirm().await
 }
 
 impl Service for Services {

@@ -41,8 +41,8 @@ impl Spares {
             used = *count;
         }
         let spare = if used < SINGLE_DRAWS { 0 } else { used.min(SPARE_VALUES_MAX) };
-        let drawn: Option<Drawn> =
-            coordinator.ask(home, &Request::SequenceDraw(id, *rule, spare)).await?;
+        let request = Request::SequenceDraw(id, *rule, spare, coordinator.cluster.witness(home));
+        let drawn: Option<Drawn> = coordinator.ask(home, &request).await?;
         self.0.extend(drawn.map(|drawn| (id, (drawn, used))));
         Ok(drawn)
     }

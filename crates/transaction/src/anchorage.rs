@@ -209,6 +209,11 @@ impl LocalTransaction {
             if *shared.harbour.fence.get_or_insert(owner) != owner {
                 return (waited >= patience).then_some(false);
             }
+            // Who waits for this transaction cannot end before it, and must start over after it.
+            let doomed: Vec<_> = shared.locks.waits().filter(|it| it.blocker == owner).collect();
+            for wait in doomed.into_iter().filter(|it| it.writes) {
+                leader.wound_locked(shared, wait.waiter, kv::Error::StaleLayout);
+            }
             for running in shared.harbour.running(owner) {
                 if waited >= FENCE_READERS_AFTER {
                     shared.locks.ask_to_give_way(running);

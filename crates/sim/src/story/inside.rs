@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_history::{Counter, Step};
 use rookery_kv::{Access, IndexId, Transaction, cells};
 use rookery_layout::PartitionId;
 use rookery_transaction::{Leader, Tally};
 
-use super::{HOME, SCHEDULES, Stage, perform, with_crowd};
+use super::{HOME, SCHEDULES, Stage, perform, reshape, spread, with_crowd};
+use crate::stack::{Manner, Place};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::scenario::Workload;
@@ -150,5 +152,26 @@ fn a_leader_whose_follower_takes_no_part_does_not_keep_requests_waiting() {
         assert!(matches!(confirmed, Ok(Err(_))), "{confirmed:?}");
         fleet.wires.mend(2, 1);
         fleet.start(2);
+    });
+}
+
+/// R1. The home's leader hears no follower, so it may have an heir that has drawn further.
+#[test]
+fn a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced() {
+    on_stage(async |fleet| {
+        spread(&fleet, Place::ByKey).await;
+        let anchor = fleet.stack.partitions(0)[1];
+        reshape(&fleet, anchor, &[3, 1, 2]).await;
+        let mut session = fleet.stack.session(&fleet, 0);
+        let (get, draw) = (Step::Get { key: 1, lists: [true; 2] }, Step::Draw(Counter::Sequence));
+        // A session comes to start where its rows are, and a sequence to be reserved ahead.
+        for step in [[&get; 8], [&draw; 8]].concat() {
+            session.step_alone(step, Manner::Plain).await.unwrap();
+        }
+        (1..3).for_each(|follower| fleet.wires.cut(0, follower));
+        let drawn = session.step_alone(&draw, Manner::Plain);
+        let drawn = fleet.outside.timeout(Duration::from_millis(300), drawn).await;
+        assert!(drawn.is_err(), "{drawn:?}");
+        mend(&fleet, 0);
     });
 }

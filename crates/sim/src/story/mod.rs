@@ -62,6 +62,8 @@ enum Command {
     SendBlind(String, Key, Mark, #[arg(key = "via", optional)] usize),
     /// What was sent has no answer yet.
     Waits(String),
+/// Its answer, which has come already.
+Answered(String),
     Outcome(String),
     Crash(Vec<usize>),
     Start(Vec<usize>),
@@ -77,7 +79,9 @@ enum Command {
     Split,
     /// Gives each of three partitions, led likewise, a copy of every row.
     Copy,
-    /// Places rows by their family, which is `n` for row `n` until a mark below four is appended.
+/// The same, and goes on.
+SendCopy,
+/// Places rows by their family, which is `n` for row `n` until a mark below four is appended.
     Float,
     Merge,
     Cut(usize, usize),
@@ -218,7 +222,8 @@ impl Stage {
                 return tell(self.step(&name, append(key, list, mark)).await);
             }
             Command::Outcome(name) => return self.pending.remove(&name).unwrap().await.unwrap(),
-            Command::Status => return self.status().await,
+            Command::Answered(name) => return self.pending.remove(&name).unwrap().try_recv().unwrap(),
+Command::Status => return self.status().await,
             Command::Waits(name) => {
                 assert!(self.pending[&name].is_empty(), "{name} has its answer")
             }
@@ -283,7 +288,11 @@ impl Stage {
             }
             Command::Split => spread(fleet, Place::ByKey).await,
             Command::Copy => spread(fleet, Place::Copied).await,
-            Command::Float => spread(fleet, Place::ByColumn { changes: true }).await,
+            Command::SendCopy => {
+                let fleet = self.crowd.fleet.clone();
+                self.outside.run(async move { spread(&fleet, Place::Copied).await });
+            }
+ Command::Float => spread(fleet, Place::ByColumn { changes: true }).await,
             Command::Merge => split(fleet, Cut::by_row(vec![0])).await,
 
             Command::Cut(from, to) => fleet.wires.cut(from, to),
@@ -433,6 +442,7 @@ stories! {
     outcomes_survive_moves
     rollback_reaches_every_partition
     copies_commit_together
+    writer_meets_a_copy
 }
 
 stories! {

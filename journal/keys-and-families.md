@@ -19,4 +19,5 @@ other, and a table that is created after the cut is hashed until the next one. A
 not say where it lives *floats*: its rows are put beside their family, and found by asking.
 
 **What it costs.** A miss in a floating index locks the key at every partition, so an insert into one
-touches them all. Ids that are provably fresh (hazard H8) would avoid that, and are not built.
+touches them all. [surrogate-ids.md](surrogate-ids.md) is about how that is avoided, and about the one
+placement that does depend on another.

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use rookery_cluster::Cluster;
 use rookery_coordinator::Report;
 use rookery_cutter::schema::Schema;
-use rookery_cutter::{self as cutter, Cut, Goal};
+use rookery_cutter::{self as cutter, Answer, Cut, Goal};
 use rookery_layout::{Account, PartitionId};
 use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_sql::catalog::Catalog;
@@ -19,10 +19,14 @@ use crate::protocol::{Action, Request};
 use crate::{Backend, trace};
 
 const SEARCH_MAX: Duration = Duration::from_secs(10);
+/// Of all traces together, which bounds the cutter's time and memory.
+const TRACE_BYTES_MAX: usize = 96 << 20;
+/// How many foreign keys are followed beyond the rows that were traced.
+const HOPS_MAX: usize = 3;
 const NOT_ANSWERING: &str = "the database is not answering; try again";
 
-/// Runs [`rookery_cutter::cut`] wherever a crash of it is harmless. It may block.
-pub type Cutter = fn(&cutter::Request) -> Result<Cut, String>;
+/// Runs [`rookery_cutter::answer`] wherever a crash of it is harmless. It may block.
+pub type Cutter = fn(&cutter::Request) -> Result<Answer, String>;
 
 /// From any node. An error is one line for the operator. Either way, nothing has changed yet.
 pub async fn cut_by_workload(
@@ -53,19 +57,35 @@ impl Backend {
         add_sizes(&mut schema, &report)?;
         // A trace stays where it was made, so those who used to lead may have some too.
         let reports = report.partitions.iter().filter_map(|(_, reached)| reached.as_ref());
+        let leaders: BTreeSet<_> = reports.clone().map(|it| it.0).collect();
         let nodes: BTreeSet<_> = reports.flat_map(|it| it.1.voters.iter().copied()).collect();
-        let fetch = |node| trace::fetch(&self.network, node, account.tenant);
+        let bytes_max = TRACE_BYTES_MAX / leaders.len();
+        let fetch = |node| trace::fetch(&self.network, node, account.tenant, bytes_max);
         let traces = join_all(nodes.into_iter().map(fetch)).await;
-        let (present, cut) = (report.layout.scheme.clone(), *cutter);
-        let mut request = cutter::Request { schema, traces, present, goal, with_metis: true };
-        let attempts = self.env.offload(move || {
-            cut(&request).or_else(|error| {
-                tracing::warn!(tenant = %account.tenant, error, "cutting again without METIS");
-                request.with_metis = false;
-                cut(&request)
-            })
-        });
-        attempts.await.map_err(|error| format!("the cutter failed, and nothing changed: {error}"))
+        let (present, rows, may_want, with_metis) =
+            (report.layout.scheme.clone(), Vec::new(), true, true);
+        let mut request =
+            cutter::Request { schema, traces, rows, may_want, present, goal, with_metis };
+        let (cut, mut hops) = (*cutter, 0);
+        loop {
+            let answer;
+            (answer, request) = self.env.offload(move || (cut(&request), request)).await;
+            match answer {
+                Ok(Answer::Cut(cut)) => return Ok(*cut),
+                Ok(Answer::Wants(keys)) => {
+                    let rows = self.coordinator.glance(&report.layout, &keys).await;
+                    request.rows.extend(keys.into_iter().zip(rows.map_err(|_| NOT_ANSWERING)?));
+                    hops += 1;
+                    request.may_want = hops < HOPS_MAX;
+                }
+                Err(error) if std::mem::take(&mut request.with_metis) => {
+                    tracing::warn!(tenant = %account.tenant, error, "cutting again without METIS");
+                }
+                Err(error) => {
+                    return Err(format!("the cutter failed, and nothing changed: {error}"));
+                }
+            }
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
     CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition, NodeName,
-    ResizeDatabase, SplitDatabase,
+    ResizeDatabase, SplitDatabase, StartedSplit,
 };
 use serde_json::json;
 use ureq::http::Method;
@@ -174,7 +174,8 @@ fn read_layout(file: &Path) -> Result<Cut> {
 }
 
 fn split(client: &Client, name: &str, order: &SplitDatabase, wait: bool) -> Result<Output> {
-    let started: Database = client.call(Method::POST, &["databases", name, "splits"], order)?;
+    let started: StartedSplit = client.call(Method::POST, &["databases", name, "splits"], order)?;
+    let note = started.note.as_ref().map_or(String::new(), |note| format!("\n{note}"));
     let count = if order.partitions == 1 {
         "1 partition".into()
     } else {
@@ -182,16 +183,16 @@ fn split(client: &Client, name: &str, order: &SplitDatabase, wait: bool) -> Resu
     };
     let progress = format!("moving the rows of {name} to {count}");
     if !wait {
-        return Ok(Output::new(&started, progress));
+        return Ok(Output::new(&started, progress + &note));
     }
-    let bar = progress_bar(progress);
+    let (bar, started) = (progress_bar(progress), started.database);
     let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
         bar.set_length(now.split_rows.max(1));
         bar.set_position(now.split_rows_done);
         (now.database.moves_done > started.moves_done && now.database.moves_running == 0)
             .then_some(now)
     })?;
-    Ok(Output::new(&finished, format!("{name} now has {count}")))
+    Ok(Output::new(&finished, format!("{name} now has {count}{note}")))
 }
 
 fn move_partition(

@@ -48,6 +48,14 @@ pub enum Cut {
     Workload,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartedSplit {
+    #[serde(flatten)]
+    pub database: Database,
+    /// What the cutter says of the layout, if it made it.
+    pub note: Option<String>,
+}
+
 /// How a database's rows are placed, why, and how well that works.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explained {

@@ -5,15 +5,15 @@ use rookery_cluster::Cluster;
 use rookery_cutter::{self as cutter, Explanation, Goal};
 use rookery_layout::{PartitionId, Scheme};
 
-use crate::api::{Cut, Database, Explained, SplitDatabase};
+use crate::api::{Cut, Explained, SplitDatabase, StartedSplit};
 use crate::databases::{CHANGE_PATIENCE, summary};
 use crate::directory::{self, Request};
-use crate::record::{Provenance, TenantRecord};
+use crate::record::{Author, Provenance, TenantRecord};
 use crate::{Control, Error, Result};
 
 impl Control {
     /// Returns once the split is recorded. From then on it survives any crash.
-    pub async fn split_database(&self, name: &str, order: SplitDatabase) -> Result<Database> {
+    pub async fn split_database(&self, name: &str, order: SplitDatabase) -> Result<StartedSplit> {
         let (count, most) = (order.partitions, Scheme::PARTITIONS_MAX);
         if !(1..=most).contains(&count) {
             return Err(Error::Invalid(format!("a database has from 1 to {most} partitions")));
@@ -31,7 +31,6 @@ impl Control {
                     || Error::Unavailable("the database is not answering; try again".into());
                 (resolved.await.ok_or_else(silent)?.map_err(Error::Invalid)?, None)
             }
-            Cut::Workload if record.splitting => return Err(Error::busy(name)),
             Cut::Workload if count > 1 => {
                 let cut = consult_cutter(&self.cluster, &record, Goal::Partitions(count)).await?;
                 (cut.scheme, Some(cut.explanation))
@@ -39,9 +38,12 @@ impl Control {
             _ => (Scheme::hashed(partitions), None),
         };
         scheme.check().map_err(|reason| Error::Invalid(reason.into()))?;
-        let provenance = Box::new(Provenance { explanation, baseline: None });
+        let note = explanation.as_ref().map(|it| it.summary.clone());
+        let provenance =
+            Box::new(Provenance { author: Author::Operator, explanation, baseline: None });
         let request = Request::Split { name: name.to_owned(), id: record.id, scheme, provenance };
-        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+        let database = summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?);
+        Ok(StartedSplit { database, note })
     }
 
     pub async fn explain_database(&self, name: &str) -> Result<Explained> {

@@ -103,10 +103,20 @@ impl PartitionRecord {
 /// How a tenant came by its latest scheme. Like the scheme, it does not go down the feed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Provenance {
+    pub author: Author,
     /// `None` for a scheme that the cutter did not make.
     pub explanation: Option<Explanation>,
     /// The tenant's counters when the last row was in place.
     pub baseline: Option<Tally>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Author {
+    Operator,
+    /// With the time of the last order by an operator that it knew of.
+    Autopilot {
+        ordered_at: UnixMicros,
+    },
 }
 
 /// Where a partition is going.

@@ -22,6 +22,7 @@ mod commit;
 mod deadlock;
 mod foresight;
 mod fresh;
+mod glance;
 mod member;
 mod merge;
 mod mover;

@@ -298,6 +298,8 @@ async fn get(at: &mut LocalTransaction, lookup: &Lookup) -> kv::Result<Answer> {
 }
 
 async fn which(at: &mut LocalTransaction, keys: Vec<(IndexId, ByteBuf)>) -> kv::Result<Vec<bool>> {
+    // The batch that moved them may have been acknowledged, and not yet applied.
+    at.leader().await_rows().await?;
     let mut has = Vec::with_capacity(keys.len());
     for (index, key) in keys {
         has.push(at.get(index, &key, Access::UNLOCKED, Sees::Everything).await?.is_some());

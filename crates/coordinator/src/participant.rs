@@ -14,10 +14,10 @@ use rookery_transaction::{Drawn, Leader, Owner, Tally};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::Coordinator;
 use crate::fresh::Survey;
 use crate::op::{Answer, Op};
 use crate::site::Site;
+use crate::{Coordinator, glance};
 
 /// Each is answered with a `kv::Result`.
 #[derive(Serialize, Deserialize)]
@@ -33,10 +33,12 @@ pub(crate) enum Request {
     Survey(Survey),
     /// Whether this key is here at the moment.
     Probe(IndexId, ByteBuf),
+    /// The first bytes of those of these rows that are.
+    Glance(Vec<(IndexId, ByteBuf)>),
     // These go to the tenant's home.
     ReserveIds(u32),
     /// With the spare values wanted, and the term that the sender's replica of the home can swear to.
-SequenceDraw(SequenceId, SequenceRule, u32, Option<u64>),
+    SequenceDraw(SequenceId, SequenceRule, u32, Option<u64>),
     SequenceGiveBack(SequenceId, Drawn),
     SequenceState(SequenceId),
     SequenceSet(SequenceId, SequenceState),
@@ -119,7 +121,8 @@ impl LeaderService for Services {
             }
             Request::Report => reply(crate::report::own(&site).await),
             Request::Survey(survey) => reply(site.answer_survey(survey).await),
-            Request::Probe(index, key) => reply(probe(&leader, index, &key).await),
+            Request::Probe(index, key) => reply(glance::probe(&leader, index, &key).await),
+            Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
             Request::SequenceDraw(id, rule, spare, witness) => {
                 let drawn = leader.sequence_draw(id, rule, spare).await;
@@ -150,13 +153,6 @@ impl LeaderService for Services {
     fn serves_while_draining(&self) -> bool {
         true
     }
-}
-
-async fn probe(leader: &Arc<Leader>, index: IndexId, key: &[u8]) -> kv::Result<bool> {
-    let (mut transaction, sees) = (leader.begin(None)?, kv::Sees::Everything);
-    Ok(kv::Transaction::get(&mut transaction, index, key, kv::Access::UNLOCKED, sees)
-        .await?
-        .is_some())
 }
 
 /// R1, for an answer that is no part of the asker's transaction here, which would confirm it.

@@ -56,7 +56,7 @@ pub(crate) struct Pursuit {
 impl Coordinator {
     /// Has a tenant work toward `target`, whose partitions must exist, after finishing any move
     /// that is under way. Call it until it is done: that is also what resumes it after a failure.
-    /// Each new target has a higher `order`, so that a late call for an old one changes nothing.
+    /// Each new target has a higher `order`, from one, so that a late call for an old one changes nothing.
     /// Partitions that it has left should stay for a few minutes, to answer for their last commits.
     pub async fn relayout(
         &self,
@@ -78,7 +78,7 @@ impl Coordinator {
     ) -> kv::Result<Progress> {
         let (_, layout) = site.leader.settled_state().await?;
         let mut pursuit = site.pursuit.lock();
-        let done = !pursuit.running && layout.leaving.is_none() && layout.scheme == target;
+        let done = !pursuit.running && layout.leaving.is_none() && layout.order == order;
         if !done && !std::mem::replace(&mut pursuit.running, true) {
             pursuit.progress = Progress::default();
             let (coordinator, site) = (self.clone(), site.clone());
@@ -105,7 +105,8 @@ impl Coordinator {
             let layout = party.layout.clone();
             party.terms.version = None;
             match &layout.leaving {
-                None if layout.scheme == *target || layout.order > order => return Ok(()),
+                // Even an order that changes nothing is committed, to bar any that it replaced.
+                None if layout.order >= order => return Ok(()),
                 None => begun = Some(party.begin_move(target.clone(), order).await?),
                 Some(_) if emptied == Some(layout.version) => party.end_move().await?,
                 Some(_) => {

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::join_all;
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
@@ -15,7 +14,7 @@ use rookery_kv::{
 };
 use rookery_layout::{Destination, Layout, Owners, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Drawn, Owner, Receipt, Tally};
+use rookery_transaction::{Drawn, Owner, Receipt};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
@@ -315,21 +314,6 @@ impl Party {
     pub fn first_staying(&self, wanted: Option<PartitionId>) -> PartitionId {
         let mut choices = wanted.into_iter().chain([self.anchor()]);
         choices.find(|it| self.layout.scheme.partitions.contains(it)).unwrap_or(self.layout.home())
-    }
-
-    /// Where a floating row is at the moment, found without joining any partition.
-    async fn probe(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<PartitionId>> {
-        if self.here()?.get(index, key, Access::UNLOCKED, Sees::Everything).await?.is_some() {
-            return Ok(Some(self.anchor()));
-        }
-        let (request, partitions) =
-            (Request::Probe(index, key.to_vec().into()), &self.layout.scheme.partitions);
-        let others: Owners = partitions.iter().copied().filter(|&it| it != self.anchor()).collect();
-        let lookups_fanned_out = u64::from(others.len() > 1);
-        self.terms.site.leader.count(Tally { lookups_fanned_out, ..Tally::default() });
-        let asks = others.iter().map(|&it| self.terms.coordinator.ask::<bool>(it, &request));
-        let answers = join_all(asks).await;
-        Ok(others.into_iter().zip(answers).find(|it| it.1 == Ok(true)).map(|it| it.0))
     }
 
     /// Which of its old owner and its new one has a row, as far as the anchor can tell by itself.

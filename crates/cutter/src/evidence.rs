@@ -10,7 +10,9 @@ use rookery_kv::{IndexId, KeyRange, cells};
 use rookery_value::key::{self, Order};
 use rookery_value::{Value, cell};
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde_bytes::ByteBuf;
 
+use crate::RowKey;
 use crate::schema::{Index, Schema, Site};
 use crate::trace::{self, Act, Sample, Trace};
 
@@ -66,6 +68,8 @@ pub(crate) struct Row<'a> {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Usage {
     pub touches: usize,
+    /// Those that were touched, and those that were asked for.
+    pub rows: usize,
     /// Counts of transactions.
     pub users: usize,
     pub writers: usize,
@@ -80,7 +84,11 @@ pub(crate) struct IndexUsage {
 }
 
 impl<'a> Evidence<'a> {
-    pub fn new(schema: &'a Schema, traces: &'a [Trace]) -> Evidence<'a> {
+    pub fn new(
+        schema: &'a Schema,
+        traces: &'a [Trace],
+        read: &'a [(RowKey, ByteBuf)],
+    ) -> Evidence<'a> {
         let mut evidence = Evidence {
             schema,
             transactions: Vec::new(),
@@ -97,6 +105,11 @@ impl<'a> Evidence<'a> {
         let mut indexes = FxHashMap::default();
         for (at, table) in schema.tables.iter().enumerate() {
             indexes.extend(table.indexes.iter().map(|index| (index.id, (at, index))));
+        }
+        for ((index, key), stored) in read {
+            let Some(&(table, _)) = indexes.get(index) else { continue };
+            let row = evidence.new_row(table, Some(key));
+            evidence.learn_cells(row, stored);
         }
         for (sample, trace) in ongoing_samples(traces) {
             evidence.add(&sample, trace, &indexes);
@@ -207,6 +220,7 @@ impl<'a> Evidence<'a> {
     fn new_row(&mut self, table: usize, key: Option<&'a [u8]>) -> RowId {
         let (id, of) = (RowId(self.rows.len() as u32), &self.schema.tables[table]);
         self.rows.push(Row { table, key, cells: self.cells.len() });
+        self.usage[table].rows += 1;
         self.cells.resize(self.cells.len() + of.columns.len(), None);
         if let Some(key) = key {
             self.by_key.insert((table, key), id);
@@ -260,6 +274,10 @@ impl<'a> Evidence<'a> {
 fn ongoing_samples(traces: &[Trace]) -> Vec<(Sample<'_>, &Trace)> {
     let mut samples: Vec<_> =
         traces.iter().flat_map(|trace| trace.samples().map(move |it| (it, trace))).collect();
+    // Before this, some nodes' work would be missing.
+    let starts = traces.iter().filter(|it| it.is_cut_short).filter_map(|it| it.samples().next());
+    let start_ms = starts.map(|sample| sample.at_ms).max().unwrap_or(i64::MIN);
+    samples.retain(|(sample, _)| sample.at_ms >= start_ms);
     samples.sort_by_key(|(sample, _)| sample.at_ms);
     let shapes: Vec<_> = samples.iter().map(|(sample, _)| shape(sample)).collect();
     let mut sightings = FxHashMap::<u64, (usize, usize, usize)>::default();

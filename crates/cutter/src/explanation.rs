@@ -13,6 +13,7 @@ use crate::schema::{Schema, Table};
 
 const TABLES_MAX: usize = 500;
 const CROSSINGS_MAX: usize = 5;
+const CROSSING_SHARE_MIN: f64 = 0.0005;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Explanation {
@@ -58,7 +59,7 @@ pub(crate) fn method(method: Method) -> &'static str {
     }
 }
 
-/// `plan` is what the scheme was made from, if it was made now.
+/// Reasons are given where the scheme agrees with `plan`.
 pub(crate) fn tables(
     evidence: &Evidence<'_>,
     scheme: &Scheme,
@@ -69,7 +70,9 @@ pub(crate) fn tables(
         TableNote {
             name: table.name.clone(),
             placement: placement(evidence.schema, scheme, table),
-            reason: plan.map(|it| reason(evidence, it, at)),
+            reason: plan
+                .filter(|it| it.seats_as(evidence.schema, at, scheme))
+                .map(|it| reason(evidence, it, at)),
         }
     };
     busiest_first(evidence).into_iter().take(TABLES_MAX).map(note).collect()
@@ -119,7 +122,7 @@ fn rule(map: &FamilyMap) -> String {
 fn reason(evidence: &Evidence<'_>, plan: &Plan, table: usize) -> String {
     let usage = evidence.usage[table];
     match plan.seats[table].1 {
-        Reason::Root if usage.touches == 0 => "not traced, so it goes by its key".into(),
+        Reason::Root if usage.rows == 0 => "not traced, so it goes by its key".into(),
         Reason::Root => "this names a family".into(),
         Reason::Keyless => "it has no key, and nothing ties it to another table".into(),
         Reason::ReadMostly => format!(
@@ -155,6 +158,7 @@ pub(crate) fn crossings(judge: &Judge<'_>, transactions: &[&Transaction<'_>]) ->
     let crossing = |(text, share): (&str, f64)| Crossing { statement: text.to_owned(), share };
     let mut crossings: Vec<_> = shares.into_iter().map(crossing).collect();
     crossings.sort_by(|a, b| b.share.total_cmp(&a.share));
+    crossings.retain(|it| it.share >= CROSSING_SHARE_MIN);
     crossings.truncate(CROSSINGS_MAX);
     crossings
 }

@@ -1,17 +1,25 @@
 //! Which columns of different tables name the same things.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
+use rookery_value::Value;
+use rookery_value::key::{self, Order};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::evidence::{Evidence, Transaction};
+use crate::RowKey;
+use crate::evidence::{Evidence, RowId, Transaction};
 use crate::schema::{Link, Site};
 
 const TOUCHES_STUDIED: usize = 150_000;
 /// Fewer rows than this can agree by chance.
 const ROWS_MIN: usize = 8;
 const PERCENT_MIN: u8 = 50;
+/// Columns whose rows agree less often are kin all the same if some do in this many transactions.
+const PERCENT_OF_TRANSACTIONS_MIN: usize = 85;
+/// Parents are asked for if more than one row in so many names an unseen one.
+const ROWS_PER_UNSEEN_PARENT: usize = 200;
+const UNSEEN_PARENTS_MAX: usize = 100_000;
 /// What a foreign key counts for when the trace says nothing of it.
 const PERCENT_DECLARED: u8 = 75;
 
@@ -81,6 +89,30 @@ impl Kin {
         self.children.iter().flatten().filter(move |it| it.0 == child).map(|it| (&it.1, it.2))
     }
 
+    /// The keys of parents that could lead on to a family, those of the latest rows first. A key of
+    /// several columns is taken to hold its family already.
+    pub fn unseen_parents(&self, evidence: &Evidence<'_>) -> Option<Vec<RowKey>> {
+        let (tables, mut null) = (&evidence.schema.tables, Vec::new());
+        key::encode(&Value::Null, Order::ASCENDING, &mut null);
+        let leads_on =
+            |link: &&Link| link.columns.len() == 1 && tables[link.parent].columns.len() > 1;
+        let links = |table| self.parents(table).map(|it| it.0).filter(leads_on).collect();
+        let (links, mut unseen): (Vec<Vec<_>>, _) =
+            ((0..tables.len()).map(links).collect(), BTreeSet::new());
+        for row in (0..evidence.rows() as u32).rev().map(RowId) {
+            for link in &links[evidence.row(row).table] {
+                let key = evidence.key(row, link.columns.iter().copied());
+                let key = key.filter(|it| *it != null && evidence.find(link.parent, it).is_none());
+                unseen.extend(key.map(|key| (tables[link.parent].rows().id, key.into())));
+            }
+            if unseen.len() >= UNSEEN_PARENTS_MAX {
+                break;
+            }
+        }
+        (unseen.len() * ROWS_PER_UNSEEN_PARENT > evidence.rows())
+            .then(|| unseen.into_iter().collect())
+    }
+
     /// The tables that have columns to match all of `columns`, each with its weakest bond.
     pub fn matches(&self, table: usize, columns: &[usize]) -> Vec<(usize, Vec<usize>, Bond)> {
         let followers = |column| self.followers(Site { table, column });
@@ -114,8 +146,9 @@ fn agreements(
     evidence: &Evidence<'_>,
     transactions: &[Transaction<'_>],
 ) -> BTreeMap<(Site, Site), u8> {
-    let mut agreed = FxHashMap::<(Site, Site), usize>::default();
-    let mut met = FxHashMap::<(usize, Site), usize>::default();
+    // Counts of rows and of transactions.
+    let mut agreed = FxHashMap::<(Site, Site), (usize, usize)>::default();
+    let mut met = FxHashMap::<(usize, Site), (usize, usize)>::default();
     for transaction in Evidence::thinned(transactions, TOUCHES_STUDIED) {
         let mut rows: Vec<_> = evidence.touches(transaction).iter().map(|it| it.row).collect();
         rows.sort_unstable();
@@ -131,22 +164,29 @@ fn agreements(
             }
         }
         values.sort_unstable();
+        let (mut meeting, mut agreeing) = (FxHashSet::default(), FxHashSet::default());
         for equal in values.chunk_by(|one, next| one.0 == next.0) {
             let sites: Vec<_> =
                 equal.chunk_by(|a, b| a == b).map(|it| (it[0].1, it.len())).collect();
             for &(follower, rows) in &sites {
+                let is_first = usize::from(meeting.insert(follower));
                 for &table in &tables {
-                    *met.entry((table, follower)).or_default() += rows;
+                    let counts = met.entry((table, follower)).or_default();
+                    *counts = (counts.0 + rows, counts.1 + is_first);
                 }
                 for &(leader, _) in sites.iter().filter(|it| it.0.table != follower.table) {
-                    *agreed.entry((leader, follower)).or_default() += rows;
+                    let is_first = usize::from(agreeing.insert((leader, follower)));
+                    let counts = agreed.entry((leader, follower)).or_default();
+                    *counts = (counts.0 + rows, counts.1 + is_first);
                 }
             }
         }
     }
-    let percent = |(pair, rows): ((Site, Site), usize)| {
-        let percent = (100 * rows / met[&(pair.0.table, pair.1)]) as u8;
-        (rows >= ROWS_MIN && percent >= PERCENT_MIN).then_some((pair, percent))
+    let percent = |(pair, (rows, transactions)): ((Site, Site), (usize, usize))| {
+        let met = met[&(pair.0.table, pair.1)];
+        let percent = (100 * rows / met.0) as u8;
+        let is_usual = 100 * transactions >= PERCENT_OF_TRANSACTIONS_MIN * met.1;
+        (rows >= ROWS_MIN && (percent >= PERCENT_MIN || is_usual)).then_some((pair, percent))
     };
     agreed.into_iter().filter_map(percent).collect()
 }

@@ -3,6 +3,7 @@
 //!
 //! 1. The `trace` is decoded into `evidence`: rows, their key-like values, and who touched them.
 //! 2. Columns are `kin` if a foreign key joins them or their values are equal within transactions.
+//!    If they lead to parents that the trace has not shown, the cutter stops to ask for those.
 //! 3. Each column, and each start of a primary key, is tried as the root of a `plan`, which seats
 //!    every table: by columns that are kin to the root, beside its parent, copied, or by a root of
 //!    its own.
@@ -11,8 +12,7 @@
 //! 5. The `judge` prices each on the last part of the trace, which none was cut from. The cheapest
 //!    wins, or the simplest on a tie (`search`), and the `explanation` says why.
 //!
-//! Left out: the families of a map are taken to be of one size in bytes, and the cutter reads no
-//! rows, so it follows foreign keys only through rows that some traced transaction has touched.
+//! Left out: the families of a map are taken to be of one size in bytes.
 
 mod deal;
 mod evidence;
@@ -25,9 +25,12 @@ pub mod schema;
 mod search;
 pub mod trace;
 
+use rookery_kv::IndexId;
 use rookery_layout::Scheme;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
+use evidence::Evidence;
 pub use explanation::{Crossing, Explanation, Rival, TableNote};
 pub use judge::Figures;
 
@@ -36,6 +39,9 @@ pub struct Request {
     pub schema: schema::Schema,
     /// One from each node that has any.
     pub traces: Vec<trace::Trace>,
+    /// What was read for an earlier [`Answer::Wants`]. A row that is not there is empty.
+    pub rows: Vec<(RowKey, ByteBuf)>,
+    pub may_want: bool,
     pub present: Scheme,
     pub goal: Goal,
     /// METIS is C, and has been known to crash. Whoever survives that can ask again without it.
@@ -59,11 +65,23 @@ pub struct Cut {
     pub explanation: Explanation,
 }
 
-pub fn cut(request: &Request) -> Cut {
+pub type RowKey = (IndexId, ByteBuf);
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Cut(Box<Cut>),
+    /// Traced rows name these parents, which no traced transaction has touched. Ask again with them.
+    Wants(Vec<RowKey>),
+}
+
+pub fn answer(request: &Request) -> Answer {
+    let evidence = Evidence::new(&request.schema, &request.traces, &request.rows);
     let cut = match request.goal {
-        Goal::Review => search::review(request),
-        Goal::Partitions(partitions) => search::run(request, partitions),
+        Goal::Review => Ok(search::review(request, &evidence)),
+        Goal::Partitions(partitions) => search::run(request, &evidence, partitions),
     };
-    assert_eq!(cut.scheme.check(), Ok(()));
-    cut
+    cut.map_or_else(Answer::Wants, |cut| {
+        assert_eq!(cut.scheme.check(), Ok(()));
+        Answer::Cut(cut.into())
+    })
 }

@@ -198,7 +198,19 @@ impl Plan {
         scheme
     }
 
-    pub fn placement(&self, schema: &Schema, at: usize, index: &Index) -> Placement {
+    /// Whether a scheme places a table as this plan does, though perhaps by another map.
+    pub fn seats_as(&self, schema: &Schema, table: usize, scheme: &Scheme) -> bool {
+        let rows = schema.tables[table].rows();
+        let mut both = [self.placement(schema, table, rows), scheme.placement(rows.id).clone()];
+        for placement in &mut both {
+            if let Placement::ByKey { map, .. } | Placement::ByColumns { map, .. } = placement {
+                *map = PLAIN_MAP;
+            }
+        }
+        both[0] == both[1]
+    }
+
+    fn placement(&self, schema: &Schema, at: usize, index: &Index) -> Placement {
         let (table, seat) = (&schema.tables[at], &self.seats[at].0);
         let with_row = || Placement::WithRow { table: table.rows().id };
         if let Seat::By { columns, map } = seat
@@ -271,7 +283,7 @@ fn leading_links<'k>(kin: &'k Kin, table: usize, index: &Index) -> impl Iterator
 
 impl Growth<'_> {
     fn spread(&mut self, root: usize, columns: &[usize]) {
-        let traced = self.evidence.usage[root].touches > 0;
+        let traced = self.evidence.usage[root].rows > 0;
         let map = if traced { self.maps } else { PLAIN_MAP };
         self.maps += usize::from(traced);
         let seat = Seat::By { columns: columns.to_vec(), map };
@@ -314,7 +326,7 @@ impl Growth<'_> {
             (false, true) if in_key => 60,
             _ => 50 * i32::from(own) + 10 * i32::from(of.indexes.iter().any(leads)),
         };
-        let is_known = bond.declared || self.evidence.usage[table].touches > 0;
+        let is_known = bond.declared || self.evidence.usage[table].rows > 0;
         let may_float = !has_key(of) || (self.floating == Floating::Allowed && is_known);
         let is_stable =
             columns.iter().all(|&column| self.evidence.is_stable(Site { table, column }));
@@ -324,7 +336,8 @@ impl Growth<'_> {
 
 pub(crate) fn busiest_first(evidence: &Evidence<'_>) -> Vec<usize> {
     let mut tables: Vec<_> = (0..evidence.usage.len()).collect();
-    tables.sort_by_key(|&table| Reverse(evidence.usage[table].touches));
+    tables
+        .sort_by_key(|&table| Reverse((evidence.usage[table].touches, evidence.usage[table].rows)));
     tables
 }
 

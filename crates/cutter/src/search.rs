@@ -10,7 +10,7 @@ use crate::judge::{Figures, Judge};
 use crate::kin::Kin;
 use crate::plan::{Floating, PLAIN_MAP, Plan, busiest_first, numbered};
 use crate::schema::Site;
-use crate::{Cut, Request};
+use crate::{Cut, Request, RowKey};
 
 /// A shorter trace could not tell a good cut from a lucky one.
 const TRANSACTIONS_MIN: usize = 100;
@@ -31,7 +31,7 @@ const MOVING_COST: f64 = 0.04;
 const GAIN_MIN: f64 = 0.01;
 /// Where so few transactions cross, no graph is worth cutting.
 const FEW_CROSS: f64 = 0.002;
-/// A cut pays if it commits this many times as much as one partition, and costs no more than this.
+/// A cut pays if it commits this many times as much as fewer partitions, and costs no more than this.
 const SPEEDUP_MIN: f64 = 1.3;
 const COST_MAX: f64 = 2.5;
 /// A drift changes the share that crosses by this much, and by this many times what chance would.
@@ -61,46 +61,56 @@ struct Candidate {
     cost: f64,
 }
 
-pub(crate) fn review(request: &Request) -> Cut {
-    let evidence = Evidence::new(&request.schema, &request.traces);
-    let (judge, all) = (Judge::new(&evidence, request.present.clone()), &evidence.transactions);
+pub(crate) fn review(request: &Request, evidence: &Evidence<'_>) -> Cut {
+    let (judge, all) = (Judge::new(evidence, request.present.clone()), &evidence.transactions);
     let latest = &all[all.len() - (all.len() / HELD_BACK).min(HELD_BACK_MAX)..];
     let judged: Vec<_> = Evidence::thinned(latest, TOUCHES_JUDGED).collect();
     let explanation = Explanation {
-        tables: explanation::tables(&evidence, judge.scheme(), None),
+        tables: explanation::tables(evidence, judge.scheme(), None),
         crossings: explanation::crossings(&judge, &judged),
         ..Explanation::default()
     };
     Cut { scheme: judge.scheme().clone(), is_new: false, explanation }
 }
 
-pub(crate) fn run(request: &Request, partitions: usize) -> Cut {
+pub(crate) fn run<'a>(
+    request: &'a Request,
+    evidence: &'a Evidence<'a>,
+    partitions: usize,
+) -> Result<Cut, Vec<RowKey>> {
     assert!((2..=Scheme::PARTITIONS_MAX).contains(&partitions));
-    let evidence = Evidence::new(&request.schema, &request.traces);
     let count = evidence.transactions.len();
     if count < TRANSACTIONS_MIN {
-        return guess(request, partitions, count);
+        return Ok(guess(request, partitions, count));
     }
-    let present = Judge::new(&evidence, request.present.clone());
-    let drift = drift(&present, &evidence.transactions).unwrap_or_default();
+    let present = Judge::new(evidence, request.present.clone());
+    let crosses: Vec<_> = evidence.transactions.iter().map(|it| present.crosses(it)).collect();
+    let (mut former_drift, mut drift) = (0, 0);
+    while let Some(later) = clearest_drift(&crosses[drift..]) {
+        (former_drift, drift) = (drift, drift + later);
+    }
     let held_back = count - ((count - drift) / HELD_BACK).min(HELD_BACK_MAX);
     let judged = Evidence::thinned(&evidence.transactions[held_back..], TOUCHES_JUDGED).collect();
-    let search =
-        Search { request, partitions, evidence: &evidence, present, drift, held_back, judged };
-    let kin = Kin::new(&evidence, &evidence.transactions[drift..held_back]);
+    let search = Search { request, partitions, evidence, present, drift, held_back, judged };
+    let kin = Kin::new(evidence, &evidence.transactions[drift..held_back]);
+    if request.may_want
+        && let Some(parents) = kin.unseen_parents(evidence)
+    {
+        return Err(parents);
+    }
     let contests = search.finalists(&kin).into_iter().map(|plan| search.contest(&plan));
     let best = |it: &Vec<Candidate>| simplest_best(it.iter(), |it| it.cost).clone();
     let contest = simplest_best(contests, |contest| best(contest).cost);
-    search.conclude(search.polish(best(&contest), &kin), &contest)
+    Ok(search.conclude(search.polish(search.relearn(best(&contest), former_drift), &kin), &contest))
 }
 
 /// Where the share that would cross under the present scheme most clearly changes, if it does.
-fn drift(present: &Judge<'_>, transactions: &[Transaction<'_>]) -> Option<usize> {
+fn clearest_drift(crosses: &[bool]) -> Option<usize> {
     let mut crossed = vec![0.0];
-    for transaction in transactions {
-        crossed.push(crossed[crossed.len() - 1] + f64::from(present.crosses(transaction)));
+    for &one in crosses {
+        crossed.push(crossed[crossed.len() - 1] + f64::from(one));
     }
-    let (count, all) = (transactions.len(), crossed[transactions.len()]);
+    let (count, all) = (crosses.len(), crossed[crosses.len()]);
     let variance = all / count as f64 * (1.0 - all / count as f64);
     let clarity = |at: usize| {
         let (before, after) = (at as f64, (count - at) as f64);
@@ -114,7 +124,7 @@ fn drift(present: &Judge<'_>, transactions: &[Transaction<'_>]) -> Option<usize>
 
 /// Without a trace: leading key columns, joined by foreign keys, and hashed.
 fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
-    let evidence = Evidence::new(&request.schema, &[]);
+    let evidence = Evidence::new(&request.schema, &[], &[]);
     let plan = Plan::grow(&evidence, &Kin::new(&evidence, &[]), None, Floating::Avoided);
     let lack = format!(
         "Only {transactions} recent transactions were traced, and a cut needs {TRANSACTIONS_MIN}."
@@ -149,16 +159,17 @@ impl<'a> Search<'a> {
         let earlier = &evidence.transactions[self.drift..self.held_back];
         let screened: Vec<_> = Evidence::thinned(earlier, TOUCHES_SCREENED).collect();
         let (mut plans, mut by_keys) = (Vec::<(f64, Plan)>::new(), Vec::new());
-        for table in self.busiest() {
-            let is_first_written = by_keys.is_empty() && evidence.usage[table].writers > 0;
-            for (root, starts_key) in self.roots(table) {
-                for floating in [Floating::Avoided, Floating::Allowed] {
-                    let plan = Plan::grow(evidence, kin, Some((table, &root)), floating);
-                    by_keys.extend((is_first_written && starts_key).then(|| plan.clone()));
-                    if !plans.iter().any(|known| known.1.seats_alike(&plan)) {
-                        let maps = vec![hashing(self.partitions); plan.maps];
-                        plans.push((self.judge(&plan, maps).figures(&screened).cost(), plan));
-                    }
+        let written = self.busiest().find(|&table| evidence.usage[table].writers > 0);
+        let mut roots: Vec<_> = self.busiest().flat_map(|table| self.roots(table)).collect();
+        // Of roots that seat all alike, one that starts a key makes the best explanation.
+        roots.sort_by_key(|root| !root.2);
+        for (table, columns, starts_key) in roots {
+            for floating in [Floating::Avoided, Floating::Allowed] {
+                let plan = Plan::grow(evidence, kin, Some((table, &columns)), floating);
+                by_keys.extend((written == Some(table) && starts_key).then(|| plan.clone()));
+                if !plans.iter().any(|known| known.1.seats_alike(&plan)) {
+                    let maps = vec![hashing(self.partitions); plan.maps];
+                    plans.push((self.judge(&plan, maps).figures(&screened).cost(), plan));
                 }
             }
         }
@@ -175,18 +186,20 @@ impl<'a> Search<'a> {
 
     fn busiest(&self) -> impl Iterator<Item = usize> {
         let busiest = busiest_first(self.evidence).into_iter().take(TABLES_TRIED);
-        busiest.filter(|&table| self.evidence.usage[table].touches > 0)
+        busiest.filter(|&table| self.evidence.usage[table].rows > 0)
     }
 
     /// The columns that could name a family, and whether the table's key starts with them.
-    fn roots(&self, table: usize) -> Vec<(Vec<usize>, bool)> {
+    fn roots(&self, table: usize) -> Vec<(usize, Vec<usize>, bool)> {
         let of = &self.evidence.schema.tables[table];
         let key: Vec<_> = of.rows().parts.iter().map(|it| it.0).take(FAMILY_COLUMNS_MAX).collect();
-        let starts = (1..=key.len()).map(|parts| (key[..parts].to_vec(), true));
+        let starts = (1..=key.len()).map(|parts| (table, key[..parts].to_vec(), true));
         let is_other = |&column: &usize| {
             key.first() != Some(&column) && self.evidence.is_stable(Site { table, column })
         };
-        starts.chain((0..of.columns.len()).filter(is_other).map(|it| (vec![it], false))).collect()
+        starts
+            .chain((0..of.columns.len()).filter(is_other).map(|it| (table, vec![it], false)))
+            .collect()
     }
 
     fn deal(&self, plan: &Plan, graph: &Graph, method: Method) -> Option<Vec<FamilyMap>> {
@@ -201,13 +214,12 @@ impl<'a> Search<'a> {
         let (schema, present) = (&self.request.schema, self.present.scheme());
         let mut maps = vec![None; plan.maps];
         for (at, table) in schema.tables.iter().enumerate().filter(|_| self.may_stay()) {
-            let mut old = present.placement(table.rows().id).clone();
-            if let Placement::ByKey { map, .. } | Placement::ByColumns { map, .. } = &mut old
-                && let Some(new_map) = plan.map_of(at).filter(|&it| it != PLAIN_MAP)
-                && let old_map = std::mem::replace(map, new_map)
-                && old == plan.placement(schema, at, table.rows())
+            if let Placement::ByKey { map, .. } | Placement::ByColumns { map, .. } =
+                present.placement(table.rows().id)
+                && let Some(own) = plan.map_of(at).filter(|&it| it != PLAIN_MAP)
+                && plan.seats_as(schema, at, present)
             {
-                maps[new_map].get_or_insert(&present.maps[old_map]);
+                maps[own].get_or_insert(&present.maps[*map]);
             }
         }
         maps
@@ -244,12 +256,17 @@ impl<'a> Search<'a> {
         self.candidates(plan, self.drift, &[Hash, Load, Ranges, Mend, Metis])
     }
 
-    /// Tries more of the trace or less, since a drift need not show as one, and then small changes.
-    fn polish(&self, best: Candidate, kin: &Kin) -> Candidate {
-        let since = if self.drift > 0 { 0 } else { self.held_back - self.held_back / 3 };
-        let others =
-            self.candidates(&best.plan, since, &[Method::Load, Method::Mend, Method::Metis]);
-        let mut best = simplest_best([best].into_iter().chain(others), |it| it.cost);
+    /// Tries more of the trace and less, since what looks like a drift may be none, and the reverse.
+    fn relearn(&self, best: Candidate, former_drift: usize) -> Candidate {
+        let latest = [3, 9].map(|part| self.held_back - (self.held_back - self.drift) / part);
+        let starts = [former_drift].into_iter().chain(latest).filter(|&it| it != self.drift);
+        let methods = [Method::Load, Method::Mend, Method::Metis];
+        let others: Vec<_> =
+            starts.flat_map(|it| self.candidates(&best.plan, it, &methods)).collect();
+        simplest_best([best].into_iter().chain(others), |it| it.cost)
+    }
+
+    fn polish(&self, mut best: Candidate, kin: &Kin) -> Candidate {
         let consider = |best: &mut Candidate, plan: Plan| {
             let (figures, cost) = self.appraise(&self.judge(&plan, best.maps.clone()));
             if cost < WORTH_ELABORATING * best.cost {
@@ -298,7 +315,10 @@ impl<'a> Search<'a> {
         });
         let scheme = relearnt.as_ref().unwrap_or(judge).scheme().clone();
         let figures = judge.figures(&self.judged);
-        let pays = figures.cost() < COST_MAX.min(partitions as f64 / SPEEDUP_MIN);
+        let fewer = self.present.scheme().partitions.len();
+        let to_beat =
+            if fewer < partitions { (staying.cost() / fewer as f64).min(1.0) } else { 1.0 };
+        let pays = figures.cost() < COST_MAX.min(to_beat * partitions as f64 / SPEEDUP_MIN);
         let (all, later) = (
             self.evidence.transactions.len() - best.since,
             self.evidence.transactions.len() - self.held_back,
@@ -315,7 +335,7 @@ impl<'a> Search<'a> {
             ),
             predicted: Some(figures),
             pays,
-            tables: explanation::tables(self.evidence, &scheme, plan),
+            tables: explanation::tables(self.evidence, &scheme, Some(&best.plan)),
             rivals,
             crossings: explanation::crossings(judge, &self.judged),
         };

@@ -28,6 +28,8 @@ pub struct Trace {
     pub statements: BTreeMap<StatementId, String>,
     /// Each is whole samples, as [`Recording::append_to`] writes them.
     pub chunks: Vec<ByteBuf>,
+    /// Earlier samples were dropped for want of room.
+    pub is_cut_short: bool,
 }
 
 /// As much of a hash of its text as packs into three bytes.

@@ -41,20 +41,31 @@ fn name(query: &Query<'_>) -> u64 {
     FxBuildHasher.hash_one(query.text)
 }
 
+fn note(sighting: &AtomicU8, layout: &Layout, partition: PartitionId) {
+    let place = layout.scheme.partitions.iter().position(|&it| it == partition);
+    sighting.store(place.map_or(0, |place| place as u8 + 1), Ordering::Relaxed);
+}
+
 impl Atlas {
-    /// The version of the layout that is known, and the partition of the query's first row.
+    /// The version of the layout that is known, and the partition of the query's first row. Unless
+    /// it is corrected, a row that was never seen is taken to be where the query goes `otherwise`.
     pub fn consult(
         &self,
         tenant: TenantId,
         query: &Query<'_>,
+        otherwise: PartitionId,
     ) -> (Option<LayoutVersion>, Option<PartitionId>) {
         let charts = self.charts.read();
         let Some(Chart { layout, recipes, .. }) = charts.get(&tenant) else { return (None, None) };
         let first = recipes.get(&name(query)).and_then(|it| it.follow(&query.arguments));
         let likely = first.and_then(|(index, locator)| {
             layout.scheme.locate(index, &locator).or_else(|| {
-                let place = self.sighting(tenant, index, &locator).load(Ordering::Relaxed);
-                layout.scheme.partitions.get(usize::from(place.checked_sub(1)?)).copied()
+                let sighting = self.sighting(tenant, index, &locator);
+                let Some(place) = sighting.load(Ordering::Relaxed).checked_sub(1) else {
+                    note(sighting, layout, otherwise);
+                    return None;
+                };
+                layout.scheme.partitions.get(usize::from(place)).copied()
             })
         });
         (Some(layout.version), likely)
@@ -90,9 +101,8 @@ impl Atlas {
         if let Some(Chart { recipes, layout, .. }) = self.charts.write().get_mut(&tenant) {
             if let Some((index, key)) = recipe.follow(&query.arguments)
                 && layout.scheme.placement(index).floats()
-                && let Some(place) = layout.scheme.partitions.iter().position(|&it| it == to)
             {
-                self.sighting(tenant, index, &key).store(place as u8 + 1, Ordering::Relaxed);
+                note(self.sighting(tenant, index, &key), layout, to);
             }
             if recipes.len() >= RECIPES_PER_TENANT_MAX {
                 recipes.clear();

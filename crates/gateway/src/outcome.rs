@@ -132,7 +132,7 @@ impl Remote {
         let (tenant, mut layout) = (self.tenant.account.tenant, None);
         if let (None, Work::Execute(query, _)) = (transaction, &work) {
             let likely;
-            (layout, likely) = self.gateway.atlas.consult(tenant, query);
+            (layout, likely) = self.gateway.atlas.consult(tenant, query, self.anchor);
             self.anchor = self.locks_at.or(likely).unwrap_or(self.anchor);
         }
         let id = self.last_step;

@@ -13,16 +13,16 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
-use rookery_cutter::{Cut, Request};
+use rookery_cutter::{Answer, Request};
 use rookery_runtime::format;
 
 const CUT_TIME_MAX: Duration = Duration::from_secs(120);
 
-pub fn in_child(request: &Request) -> Result<Cut, String> {
+pub fn in_child(request: &Request) -> Result<Answer, String> {
     ask_child(request).map_err(|error| format!("{error:#}"))
 }
 
-fn ask_child(request: &Request) -> Result<Cut> {
+fn ask_child(request: &Request) -> Result<Answer> {
     let (ours, theirs) = UnixStream::pair()?;
     // Its output is dropped, since a panic's message could quote a tenant's keys.
     let mut child = (Command::new(own_program()?).arg("cut"))
@@ -63,6 +63,6 @@ pub fn serve_cut() -> Result<Infallible> {
         socket.read_to_end(&mut bytes)?;
         format::decode(&bytes)?
     };
-    socket.write_all(&format::encode(&rookery_cutter::cut(&request)))?;
+    socket.write_all(&format::encode(&rookery_cutter::answer(&request)))?;
     std::process::exit(0)
 }

@@ -232,16 +232,19 @@ impl Sample {
     }
 }
 
-/// Answers a tenant and the number of a chunk with a piece of trace, and the number to ask for next.
+/// Answers a tenant, the number of a chunk and a limit on bytes with a piece of trace, and the number to ask for next.
 #[async_trait]
 impl Service for Traces {
     async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
-        let Ok((tenant, from)) = format::decode::<(TenantId, usize)>(&request) else {
+        let Ok((tenant, from, bytes_max)) = format::decode::<(TenantId, usize, usize)>(&request)
+        else {
             return Bytes::new();
         };
         let (mut piece, mut next) = (Trace::default(), None);
         if let Some(tail) = self.state.lock().tenants.get(&tenant) {
-            let start = from.saturating_sub(tail.chunks_dropped);
+            let first = tail.chunks.len().saturating_sub(bytes_max / CHUNK_BYTES);
+            let start = if from == 0 { first } else { from.saturating_sub(tail.chunks_dropped) };
+            piece.is_cut_short = first > 0 || tail.bytes > TENANT_BYTES_MAX - 4 * CHUNK_BYTES;
             let chunks = tail.chunks.iter().skip(start).take(CHUNKS_PER_REPLY);
             piece.chunks = chunks.map(|(_, chunk)| ByteBuf::from(&chunk[..])).collect();
             let end = start.saturating_add(CHUNKS_PER_REPLY);
@@ -256,12 +259,19 @@ impl Service for Traces {
 }
 
 /// As much of a node's trace as it gives. A cut can do without the rest, so nothing is waited for.
-pub(crate) async fn fetch(network: &SharedNetwork, node: NodeId, tenant: TenantId) -> Trace {
+pub(crate) async fn fetch(
+    network: &SharedNetwork,
+    node: NodeId,
+    tenant: TenantId,
+    bytes_max: usize,
+) -> Trace {
     let (mut trace, mut next) = (Trace::default(), Some(0_usize));
     while let Some(from) = next {
-        let reply = network.call(node, ServiceId::Trace, format::encode(&(tenant, from)).into());
+        let reply =
+            network.call(node, ServiceId::Trace, format::encode(&(tenant, from, bytes_max)).into());
         let Ok(Ok(reply)) = reply.await.map(|it| format::decode::<(Trace, _)>(&it)) else { break };
         trace.chunks.extend(reply.0.chunks);
+        trace.is_cut_short |= reply.0.is_cut_short;
         (trace.statements, next) = (reply.0.statements, reply.1);
     }
     trace

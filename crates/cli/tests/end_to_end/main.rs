@@ -4,6 +4,7 @@ mod altering;
 mod catalog;
 mod clients;
 mod commands;
+mod cuts;
 mod dumps;
 mod faults;
 mod founding;

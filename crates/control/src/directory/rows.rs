@@ -202,6 +202,7 @@ impl Rows {
     }
 
     pub async fn set_target(&mut self, tenant: TenantId, scheme: &Scheme) -> Result<()> {
+        self.take_target(tenant).await?;
         let order = self.draw()?;
         self.put(TARGETS, &tenant.0.to_be_bytes(), &(order, scheme)).await
     }

@@ -15,8 +15,8 @@ use rookery_cluster::RouteError;
 use rookery_layout::{Scheme, TenantId};
 
 use super::Office;
-use super::rows::{Rows, SHARED};
-use crate::record::{Change, PartitionRecord, Provenance, TenantRecord};
+use super::rows::{Rows, SHARED, Single};
+use crate::record::{Author, Change, PartitionRecord, Provenance, TenantRecord};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
@@ -41,7 +41,7 @@ impl Office {
         };
         let count = scheme.partitions.len();
         scheme.partitions = record.serving().map(|partition| partition.id).take(count).collect();
-        if record.is_moving() {
+        if !self.may_order(&mut rows, &record, provenance.author).await? {
             let is_repeat = rows
                 .target(id)
                 .await?
@@ -51,9 +51,18 @@ impl Office {
                 .await;
         }
         let members = rows.members(SHARED).await?;
+        let leader = |it: &PartitionRecord| {
+            self.directory.census.lock().leader(it.id).unwrap_or(it.replicas[0])
+        };
+        let (mut leaders, linked) =
+            (Vec::from_iter(record.serving().map(leader)), self.agent().linked());
         let mut births = Vec::new();
         while scheme.partitions.len() < count {
-            let birth = self.conceive(&mut rows, members.clone(), None).await?;
+            let mut birth = self.conceive(&mut rows, members.clone(), None).await?;
+            // The point of a split is that its partitions are led from different nodes.
+            let leads = |node| leaders.iter().filter(|&&it| it == node).count();
+            birth.0.replicas.sort_by_key(|&node| (!linked.contains(&node), leads(node)));
+            leaders.push(birth.0.replicas[0]);
             scheme.partitions.push(birth.0.id);
             births.push(birth);
         }
@@ -62,13 +71,26 @@ impl Office {
         room.admit_split(&record, &scheme.partitions)?;
         try_join_all(born.iter().map(|partition| self.found(partition))).await?;
         record.splitting = true;
-        record.ordered_at = self.cluster().env().wall_clock();
+        if provenance.author == Author::Operator {
+            record.ordered_at = self.cluster().env().wall_clock();
+        }
         rows.set_target(id, &scheme).await?;
         rows.set_provenance(id, provenance).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         self.nudge_steward();
         Ok(record)
+    }
+
+    /// An operator's order takes the place of one by the autopilot. Nothing else interrupts a move.
+    async fn may_order(&self, rows: &mut Rows, record: &TenantRecord, by: Author) -> Result<bool> {
+        if let Author::Autopilot { ordered_at } = by {
+            let is_on = rows.single(Single::Switch).await?.unwrap_or(true);
+            return Ok(is_on && !record.is_moving() && record.ordered_at == ordered_at);
+        }
+        let yields = record.splitting
+            && rows.provenance(record.id).await?.is_some_and(|it| it.author != Author::Operator);
+        Ok(record.moves_running() == usize::from(yields))
     }
 
     pub(super) async fn carry_out_split(self, record: Arc<TenantRecord>) -> Result<()> {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use rookery_cutter::{Cut, Figures};
+use rookery_cutter::{Answer, Cut, Figures};
 use rookery_layout::{Destination, PartitionId, Placement};
 
 use stage::{Stage, key};
@@ -103,7 +103,7 @@ fn a_second_cut_of_the_same_workload_moves_nothing_and_a_wider_one_half() {
     let again = |partitions| {
         let mut request = stage.request(partitions);
         request.present = four.scheme.clone();
-        rookery_cutter::cut(&request)
+        stage::cut(&request)
     };
     assert_eq!(again(4).scheme, four.scheme);
     let eight = again(8);
@@ -140,10 +140,59 @@ fn surrogate_keys_are_followed_to_a_grouping_two_tables_away() {
     }
 }
 
+#[test]
+fn parents_that_no_transaction_touched_are_asked_for_and_lead_to_the_grouping() {
+    let mut it = Stage::new();
+    let shops = it.table("shops", "id region", 1, 1_000_000);
+    let tills = it.table("tills", "id shop", 1, 10_000_000);
+    it.link(tills, &[1], shops);
+    let shop = |region: i64, n: i64| region + 100 * n;
+    for _ in 0..2000 {
+        let region = it.dice.random_range(0..100);
+        for _ in 0..2 {
+            let shop = shop(region, it.dice.random_range(0..1000));
+            it.update(tills, &[shop * 7, shop]);
+        }
+        it.commit();
+    }
+    assert!(predicted(&it.cut(4)).cross_partition_share > 0.5);
+    let mut request = it.request(4);
+    request.may_want = true;
+    let Answer::Wants(wanted) = rookery_cutter::answer(&request) else { panic!("it cut blindly") };
+    let all = (0..100_000)
+        .map(|id| ((it.index(shops), key(&[id]).into()), stage::row(&[id, id % 100]).into()));
+    request.rows = all.filter(|row| wanted.binary_search(&row.0).is_ok()).collect();
+    let cut = stage::cut(&request);
+    assert_placed(&cut, &[("shops", "by region"), ("tills", "with its parent in shops")]);
+    assert_eq!(predicted(&cut).cross_partition_share, 0.0);
+}
+
+#[test]
+fn a_family_may_be_named_by_two_columns_of_which_neither_will_do() {
+    let mut it = Stage::new();
+    let shelves = it.table("shelves", "country shop product", 3, 10_000_000);
+    let sales = it.table("sales", "day country shop", 3, 10_000_000);
+    for day in 0..3000 {
+        let [country, shop] = [(); 2].map(|()| it.dice.random_range(0..4));
+        for product in [(); 2].map(|()| it.dice.random_range(10..1_000_000)) {
+            it.update(shelves, &[country, shop + 4, product]);
+        }
+        it.insert(sales, &[day + 10, country, shop + 4]);
+        it.commit();
+    }
+    let cut = it.cut(8);
+    assert_placed(&cut, &[("shelves", "by country, shop"), ("sales", "by country, shop")]);
+    assert!(predicted(&cut).cross_partition_share == 0.0 && predicted(&cut).busiest_load < 1.25);
+}
+
 /// Transfers within circles of a hundred that no column or order reveals, but for 3% of them.
 fn transfers(it: &mut Stage, accounts: i64, count: usize) {
     let mut ids: Vec<_> = (0..accounts).collect();
     ids.shuffle(&mut it.dice);
+    transfers_among(it, &ids, count);
+}
+
+fn transfers_among(it: &mut Stage, ids: &[i64], count: usize) {
     for _ in 0..count {
         let from = it.dice.random_range(0..ids.len());
         let circle = from - from % 100..from - from % 100 + 100;
@@ -168,13 +217,13 @@ fn hidden_circles_are_found_by_the_graph_alone() {
     let cut = it.cut(8);
     assert!(predicted(&cut).cross_partition_share < 0.03 * 7.0 / 8.0 + 0.02);
     assert!(predicted(&cut).busiest_load < 1.25);
-    assert_eq!(rookery_cutter::cut(&it.request(8)), cut, "the same request gives the same cut");
+    assert_eq!(stage::cut(&it.request(8)), cut, "the same request gives the same cut");
     let strangers: BTreeSet<_> = (50_000..50_100).map(|id| owner(&it, &cut, 0, &[id])).collect();
     assert_eq!(strangers.len(), 8);
 
     let mut request = it.request(8);
     request.with_metis = false;
-    assert!(predicted(&rookery_cutter::cut(&request)).cross_partition_share > 0.8);
+    assert!(predicted(&stage::cut(&request)).cross_partition_share > 0.8);
 }
 
 #[test]
@@ -183,6 +232,28 @@ fn circles_that_have_changed_are_cut_as_they_are_now() {
     transfers(&mut it, 2_000, 60_000);
     transfers(&mut it, 2_000, 60_000);
     assert!(predicted(&it.cut(4)).cross_partition_share < 0.05);
+}
+
+#[test]
+fn when_a_few_accounts_change_circles_only_they_move_and_then_nothing_does() {
+    let (mut it, mut ids) = (bank(), Vec::from_iter(0..4000));
+    // A greater drift, which is over, must not hide the lesser one.
+    transfers_among(&mut it, &ids, 10_000);
+    ids.shuffle(&mut it.dice);
+    transfers_among(&mut it, &ids, 80_000);
+    let before = it.cut(4);
+    for at in (0..4000).step_by(20) {
+        ids.swap(at, it.dice.random_range(0..200) * 20);
+    }
+    transfers_among(&mut it, &ids, 20_000);
+    let mut request = it.request(4);
+    request.present = before.scheme.clone();
+    let after = stage::cut(&request);
+    assert!(after.is_new && predicted(&after).cross_partition_share < 0.035);
+    let has_moved = |id: &i64| owner(&it, &before, 0, &[*id]) != owner(&it, &after, 0, &[*id]);
+    assert!((100..250).contains(&(0..4000).filter(has_moved).count()));
+    request.present = after.scheme;
+    assert!(!stage::cut(&request).is_new);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rookery_cutter::schema::{Column, Index, Link, Schema, Table};
 use rookery_cutter::trace::{Act, Lens, Recording, Trace};
-use rookery_cutter::{Cut, Goal, Request};
+use rookery_cutter::{Answer, Cut, Goal, Request};
 use rookery_kv::{ColumnId, IndexId, IndexSize, KeyRange, cells};
 use rookery_layout::{PartitionId, Scheme};
 use rookery_value::key::{self, Order};
@@ -23,6 +23,21 @@ pub fn key(values: &[i64]) -> Vec<u8> {
     let mut bytes = Vec::new();
     values.iter().for_each(|&it| key::encode(&Value::Int(it), Order::ASCENDING, &mut bytes));
     bytes
+}
+
+pub fn row(values: &[i64]) -> Vec<u8> {
+    let mut row = Vec::new();
+    for (&value, id) in values.iter().zip(1..) {
+        let mut bytes = Vec::new();
+        cell::encode(&Value::Int(value), &mut bytes);
+        cells::push(&mut row, (ColumnId(id), Some(&bytes)));
+    }
+    row
+}
+
+pub fn cut(request: &Request) -> Cut {
+    let Answer::Cut(cut) = rookery_cutter::answer(request) else { panic!("it wants rows") };
+    *cut
 }
 
 impl Stage {
@@ -91,6 +106,8 @@ impl Stage {
         Request {
             schema,
             traces: vec![trace],
+            rows: Vec::new(),
+            may_want: false,
             present,
             goal: Goal::Partitions(partitions),
             with_metis: true,
@@ -98,7 +115,7 @@ impl Stage {
     }
 
     pub fn cut(&self, partitions: usize) -> Cut {
-        let cut = rookery_cutter::cut(&self.request(partitions));
+        let cut = cut(&self.request(partitions));
         println!("{:#?}", cut.explanation);
         cut
     }
@@ -109,12 +126,7 @@ impl Stage {
             0 => self.clock_ms.to_be_bytes().to_vec(),
             keyed => key(&values[..keyed]),
         };
-        let mut row = Vec::new();
-        for (&value, id) in values.iter().zip(1..).filter(|_| act != Act::Miss) {
-            let mut bytes = Vec::new();
-            cell::encode(&Value::Int(value), &mut bytes);
-            cells::push(&mut row, (ColumnId(id), Some(&bytes)));
-        }
+        let row = if act == Act::Miss { Vec::new() } else { row(values) };
         self.recording.touch(&self.lens, act, index.id, &key, &row);
     }
 }

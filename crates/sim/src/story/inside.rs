@@ -9,10 +9,10 @@ use rookery_layout::PartitionId;
 use rookery_transaction::{Leader, Tally};
 
 use super::{HOME, SCHEDULES, Stage, perform, reshape, spread, with_crowd};
-use crate::stack::{Manner, Place};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::scenario::Workload;
+use crate::stack::{Manner, Place};
 
 async fn create(fleet: &Fleet, partition: PartitionId) {
     let voters = [0, 1, 2].map(|machine| fleet.id(machine));

@@ -62,8 +62,8 @@ enum Command {
     SendBlind(String, Key, Mark, #[arg(key = "via", optional)] usize),
     /// What was sent has no answer yet.
     Waits(String),
-/// Its answer, which has come already.
-Answered(String),
+    /// Its answer, which has come already.
+    Answered(String),
     Outcome(String),
     Crash(Vec<usize>),
     Start(Vec<usize>),
@@ -79,9 +79,9 @@ Answered(String),
     Split,
     /// Gives each of three partitions, led likewise, a copy of every row.
     Copy,
-/// The same, and goes on.
-SendCopy,
-/// Places rows by their family, which is `n` for row `n` until a mark below four is appended.
+    /// The same, and goes on.
+    SendCopy,
+    /// Places rows by their family, which is `n` for row `n` until a mark below four is appended.
     Float,
     Merge,
     Cut(usize, usize),
@@ -222,8 +222,10 @@ impl Stage {
                 return tell(self.step(&name, append(key, list, mark)).await);
             }
             Command::Outcome(name) => return self.pending.remove(&name).unwrap().await.unwrap(),
-            Command::Answered(name) => return self.pending.remove(&name).unwrap().try_recv().unwrap(),
-Command::Status => return self.status().await,
+            Command::Answered(name) => {
+                return self.pending.remove(&name).unwrap().try_recv().unwrap();
+            }
+            Command::Status => return self.status().await,
             Command::Waits(name) => {
                 assert!(self.pending[&name].is_empty(), "{name} has its answer")
             }
@@ -292,7 +294,7 @@ Command::Status => return self.status().await,
                 let fleet = self.crowd.fleet.clone();
                 self.outside.run(async move { spread(&fleet, Place::Copied).await });
             }
- Command::Float => spread(fleet, Place::ByColumn { changes: true }).await,
+            Command::Float => spread(fleet, Place::ByColumn { changes: true }).await,
             Command::Merge => split(fleet, Cut::by_row(vec![0])).await,
 
             Command::Cut(from, to) => fleet.wires.cut(from, to),

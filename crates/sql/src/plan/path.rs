@@ -11,7 +11,7 @@ use crate::expr::{Comparison, Expr, Op, SlotSet};
 const EQUAL_SHARE: f64 = 0.01;
 const EDGE_SHARES: [f64; 3] = [1.0, 0.25, 0.02];
 /// However large the table, an equality is taken to leave no more rows than this.
-const EQUAL_ROWS_MAX: f64 = 100.0;
+const EQUAL_ROWS_MAX: f64 = 10.0;
 /// The guess at the length of a list that is not known until the plan runs.
 const LIST_ITEMS: f64 = 10.0;
 /// What a row costs through a secondary index, where reading it from the table costs one.

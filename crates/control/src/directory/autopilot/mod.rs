@@ -9,7 +9,9 @@ mod census;
 mod logbook;
 mod packing;
 mod reasons;
+mod resizing;
 mod room;
+mod sizing;
 
 use std::time::Duration;
 
@@ -23,6 +25,10 @@ const ROUND_PAUSE: Duration = Duration::from_secs(2);
 impl Office {
     /// Runs until the term ends.
     pub(super) async fn fly(&self) {
+        tokio::join!(biased; self.keep_packing(), self.keep_resizing());
+    }
+
+    async fn keep_packing(&self) {
         loop {
             self.cluster().env().sleep(ROUND_PAUSE).await;
             if let Err(error) = self.autopilot_round().await {
@@ -33,11 +39,6 @@ impl Office {
 
     async fn autopilot_round(&self) -> Result<()> {
         self.take_census().await?;
-        let is_on = self.is_autopilot_on().await?;
-        self.pack(is_on).await?;
-        if !is_on {
-            return Ok(());
-        }
-        Ok(())
+        self.pack(self.is_autopilot_on().await?).await
     }
 }

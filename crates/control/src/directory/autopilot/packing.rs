@@ -102,7 +102,7 @@ impl Office {
         now >= packing.calm_from
     }
 
-    fn nodes_to_pack(&self) -> Vec<packer::Node> {
+    pub(super) fn nodes_to_pack(&self) -> Vec<packer::Node> {
         let members = self.agent().mirror.read().members.values().cloned().collect();
         let fleet = self.fleet(members);
         let census = self.directory.census.lock();

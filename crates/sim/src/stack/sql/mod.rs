@@ -125,7 +125,7 @@ impl Stack for SqlStack {
             absent_seeds: Box::new(Vec::new),
             machine: self.listing.machines.lock().entry(machine).or_default().clone(),
         };
-        let cutter = |request: &_| Ok(rookery_cutter::cut(request));
+        let cutter = |request: &_| Ok(rookery_cutter::answer(request));
         let resources = rookery_node::Resources { cores: 2, memory_bytes: 1 << 30, is_fair: true };
         let parts =
             Parts { env, network, log, store, newborn, settings, resources, tls: None, cutter };

@@ -1,0 +1,182 @@
+//! Measuring tenants for `sizing`, asking the cutter what it advises, and ordering what pays.
+//!
+//! A cut takes seconds, so this runs beside the autopilot's rounds, for one tenant at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rookery_cutter::{Cut, Explanation, Goal};
+use rookery_layout::{PartitionId, Scheme, TenantId};
+use rookery_packer::{Amounts, Demand, Profile, Resource};
+
+use super::packing::CALM_AFTER;
+use super::sizing::{Advice, Measures, Watch};
+use super::{Census, ROUND_PAUSE};
+use crate::Result;
+use crate::directory::Office;
+use crate::directory::rows::Rows;
+use crate::layouts::consult_cutter;
+use crate::record::{Author, Provenance, TenantRecord};
+
+/// A tenant's present load is its mean over this long.
+const PRESENT_SECONDS: f64 = 10.0;
+/// Load beyond this multiple of its rate is only lent to it, and counts once it has lasted this long.
+const RATE_PLANNED_FOR: f32 = 1.5;
+const LASTING_SECONDS: f64 = 90.0;
+
+type Watches = BTreeMap<TenantId, Watch>;
+
+impl Office {
+    /// Runs until the term ends.
+    pub(super) async fn keep_resizing(&self) {
+        let mut watches = Watches::new();
+        loop {
+            self.cluster().env().sleep(ROUND_PAUSE).await;
+            if let Err(error) = self.resize_one(&mut watches).await {
+                tracing::info!("the autopilot could not change a layout: {error}");
+            }
+        }
+    }
+
+    async fn resize_one(&self, watches: &mut Watches) -> Result<()> {
+        if !self.is_autopilot_on().await? {
+            watches.clear();
+            return Ok(());
+        }
+        let (now, mut former) = (self.cluster().env().now(), std::mem::take(watches));
+        let mut advised = Vec::new();
+        for (record, measures) in self.remarkable_tenants() {
+            // Until its new partitions have carried their load for a while, they seem to need no nodes.
+            if record.splitting && !measures.is_held {
+                self.packing().calm_from = now + CALM_AFTER;
+            }
+            let watch = former.remove(&record.id).filter(|_| !record.splitting);
+            let watch = watches.entry(record.id).or_insert(watch.unwrap_or(Watch::new(now)));
+            let advice = watch.advise(now, &measures).filter(|_| !record.is_moving());
+            advised.extend(advice.map(|advice| (record, measures, advice)));
+        }
+        let neediest = advised.into_iter().max_by(|a, b| a.1.tightest.1.total_cmp(&b.1.tightest.1));
+        let Some((record, measures, advice)) = neediest else { return Ok(()) };
+        let objection = self.follow(&record, &measures, advice).await;
+        let (now, watch) = (self.cluster().env().now(), watches.entry(record.id));
+        let is_news = watch.or_insert(Watch::new(now)).refuse(now, advice);
+        match objection? {
+            None => watches.extend([(record.id, Watch::new(now))]),
+            Some(why) if is_news => {
+                self.log_decision(format!("leave {} alone", record.name), why).await?
+            }
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    fn remarkable_tenants(&self) -> Vec<(Arc<TenantRecord>, Measures)> {
+        let (nodes, now) = (self.nodes_to_pack(), self.cluster().env().wall_clock());
+        let capacities: Vec<_> =
+            nodes.into_iter().filter_map(|node| Some((node.id, node.capacity?))).collect();
+        let ceilings = capacities.iter().filter_map(|(node, capacity)| {
+            let stored = self.packing().outlooks.get(node)?.1.in_use.of(Resource::Storage);
+            capacity.ceilings(stored)
+        });
+        let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
+            return Vec::new();
+        };
+        let (tenants, census) = (self.agent().mirror.tenants(), self.directory.census.lock());
+        let remarkable = |record: Arc<TenantRecord>| {
+            let (nodes, is_held) = (capacities.len(), record.is_held(now));
+            let measures = Measures { nodes, is_held, ..measure(&census, &record, ceilings)? };
+            measures.is_remarkable().then_some((record, measures))
+        };
+        tenants.into_iter().filter_map(remarkable).collect()
+    }
+
+    /// Orders a new layout, or says why not.
+    async fn follow(
+        &self,
+        record: &TenantRecord,
+        measures: &Measures,
+        advice: Advice,
+    ) -> Result<Option<String>> {
+        let Measures { partitions, tightest: (resource, strain), .. } = *measures;
+        let provenance = Rows::snapshot(&self.leader)?.provenance(record.id).await?;
+        if measures.is_held && provenance.is_none_or(|it| it.explanation.is_none()) {
+            return Ok(Some("an operator chose its layout".into()));
+        }
+        let (name, strain) = (&record.name, percent(strain.into()));
+        let (count, action, need) = match advice {
+            Advice::Split(count) => {
+                let need = format!("a partition takes {strain} of a node's ceiling for {resource}");
+                (count, format!("split {name} into {count} partitions"), need)
+            }
+            Advice::Recut => {
+                let need =
+                    format!("{} of its transactions cross", percent(measures.crossing.into()));
+                (partitions, format!("cut {name} again"), need)
+            }
+            Advice::Merge(count) => {
+                let peak = percent(measures.peak_strain.into());
+                (
+                    count,
+                    format!("merge {name} into {count}"),
+                    format!("at most it has taken {peak} of a node"),
+                )
+            }
+        };
+        let (scheme, explanation, reason) = if count == 1 {
+            (Scheme::hashed(vec![PartitionId(0)]), None, need)
+        } else {
+            let Cut { scheme, is_new, explanation } =
+                consult_cutter(self.cluster(), record, Goal::Partitions(count)).await?;
+            let Explanation { predicted, pays, summary, .. } = &explanation;
+            let is_worth = match advice {
+                Advice::Split(_) => *pays || resource == Resource::Storage,
+                Advice::Recut | Advice::Merge(_) => is_new && predicted.is_some(),
+            };
+            if !is_worth {
+                return Ok(Some(format!("the cutter advises it, though {need}. {summary}")));
+            }
+            let hope = predicted
+                .map(|it| format!(", and {} should cross", percent(it.cross_partition_share)));
+            (scheme, Some(explanation), need + &hope.unwrap_or_default())
+        };
+        let author = Author::Autopilot { ordered_at: record.ordered_at };
+        let provenance = Provenance { author, explanation, baseline: None };
+        self.order_split(name, record.id, scheme, &provenance).await?;
+        self.log_decision(action, reason).await.map(|()| None)
+    }
+}
+
+/// All but what is the same for every tenant. `None` until each partition has a profile.
+fn measure(census: &Census, record: &TenantRecord, ceilings: Amounts) -> Option<Measures> {
+    let profiles: Option<Vec<_>> = record.serving().map(|it| census.profile(it.id)).collect();
+    let (profiles, now) = (profiles?, census.now());
+    let rate = |profile: &Profile| profile.mean(now, PRESENT_SECONDS).transactions;
+    let transactions: f32 = profiles.iter().map(|it| rate(it)).sum();
+    let planned = (record.quota.tps as f32 * RATE_PLANNED_FOR / transactions).min(1.0);
+    let strain = |profile: &Profile, load| {
+        let working_set_bytes = profile.working_set_bytes.min(profile.stored_bytes);
+        let demand = Demand::new(profile.stored_bytes, working_set_bytes, [(0, load)].into_iter());
+        demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling).greatest()
+    };
+    let present = |it: &&Profile| {
+        strain(it, it.mean(now, LASTING_SECONDS).max(it.mean(now, PRESENT_SECONDS) * planned))
+    };
+    let strains: Vec<_> = profiles.iter().map(present).collect();
+    let (busiest, all) =
+        (profiles.iter().map(|it| rate(it)).fold(0.0, f32::max), transactions.max(1.0));
+    Some(Measures {
+        partitions: profiles.len(),
+        nodes: 0,
+        is_held: false,
+        tightest: strains.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1))?,
+        strain: strains.iter().map(|it| it.1).sum(),
+        peak_strain: profiles.iter().map(|it| strain(it, it.peak(now)).1).sum(),
+        transactions,
+        crossing: profiles.iter().map(|it| it.crossing * rate(it)).sum::<f32>() / all,
+        unevenness: busiest * profiles.len() as f32 / all,
+    })
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.1}%", 100.0 * share)
+}

@@ -24,6 +24,7 @@ pub mod pgbench;
 pub mod process;
 pub mod race;
 pub mod report;
+pub mod scatter;
 pub mod schema;
 pub mod tenants;
 pub mod tpcc;

@@ -7,7 +7,8 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, tenants, tpcc,
+    chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, scatter, tenants,
+    tpcc,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -27,6 +28,8 @@ enum Command {
     Pgbench(pgbench::Options),
     /// Rookery beside PostgreSQL and PgBouncer, in turn on the same cores.
     Race(race::Options),
+    /// One load, scattered over more and more tenants of a local cluster.
+    Scatter(scatter::Options),
     /// TPC-C, with interactive statements and no think time.
     #[command(subcommand)]
     Tpcc(Box<tpcc::Options>),
@@ -69,6 +72,7 @@ async fn main() -> ExitCode {
 async fn run(command: Command, format: Format) -> Result<()> {
     match command {
         Command::Race(options) => format.publish(&race::run(options).await?),
+        Command::Scatter(options) => format.publish(&scatter::run(options).await?),
         Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
         Command::Tpcc(options) => format.publish(&tpcc::run(*options).await?),
         Command::Tenants(options) => format.publish(&tenants::run(options).await?),

@@ -19,6 +19,7 @@
 //! consensus, since members change one at a time.
 
 mod apply;
+mod checkpoint;
 mod command;
 mod group_commit;
 mod host;

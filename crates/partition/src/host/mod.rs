@@ -11,6 +11,7 @@ use bytes::Bytes;
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 
+use crate::checkpoint::Checkpoints;
 use crate::job::{Application, Outcome, Work};
 use crate::message::{Message, ReplicaMessage};
 use crate::outside::Outside;
@@ -24,9 +25,6 @@ use slots::{Founding, Input, Slot};
 /// How often the shell sends [`Event::Tick`].
 pub const TICK: Duration = Duration::from_millis(100);
 
-/// The store is flushed and the log truncated this often, which bounds the replay after a crash.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
-const CHECKPOINT_LOG_BYTES: usize = 128 << 20;
 const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
 const RECALL_INTERVAL: Duration = Duration::from_millis(500);
@@ -166,6 +164,7 @@ pub struct Host {
     /// Replicas whose rows wait for the log write with this number.
     erasing: VecDeque<(u64, PartitionId)>,
     flushing_store: bool,
+    checkpoints: Checkpoints,
     due: Deadlines,
 }
 
@@ -173,7 +172,7 @@ pub struct Host {
 struct Deadlines {
     pulse: Moment,
     recall: Moment,
-    checkpoint: Moment,
+
     eviction: Moment,
     comparison: Moment,
 }
@@ -194,6 +193,7 @@ impl Host {
             fetching: Vec::new(),
             erasing: VecDeque::new(),
             flushing_store: false,
+            checkpoints: Checkpoints::default(),
             due: Deadlines::default(),
         };
         for (partition, mut record) in survey.records {
@@ -377,13 +377,10 @@ impl Host {
     }
 
     fn checkpoint(&mut self) {
-        let urgent =
-            self.out.flush_wanted || self.out.log.bytes_since_checkpoint >= CHECKPOINT_LOG_BYTES;
-        let due = self.out.now >= self.due.checkpoint && !self.untruncated.is_empty();
-        if self.flushing_store || !(urgent || due) {
+        if self.flushing_store || !(self.out.flush_wanted || self.is_checkpoint_due()) {
             return;
         }
-        self.due.checkpoint = self.out.now + CHECKPOINT_INTERVAL;
+        self.checkpoints.start(self.out.now);
         (self.flushing_store, self.out.flush_wanted) = (true, false);
         self.out.log.bytes_since_checkpoint = 0;
         for partition in &self.untruncated {
@@ -392,6 +389,16 @@ impl Host {
             }
         }
         self.out.run(Work::FlushStore);
+    }
+
+    fn is_checkpoint_due(&mut self) -> bool {
+        let stored_bytes = |partition| match self.slots.get(partition) {
+            Some(Slot::Loaded(replica)) => replica.stored_bytes(),
+            _ => 0,
+        };
+        let stored_bytes = || self.untruncated.iter().map(stored_bytes).sum();
+        let (now, logged_bytes) = (self.out.now, self.out.log.bytes_since_checkpoint);
+        !self.untruncated.is_empty() && self.checkpoints.is_due(now, logged_bytes, stored_bytes)
     }
 
     fn start_fetches(&mut self) {

@@ -375,6 +375,10 @@ impl Replica {
         others.map(|(&id, progress)| (NodeId(id), progress))
     }
 
+    pub fn stored_bytes(&self) -> u64 {
+        self.state.used_bytes()
+    }
+
     pub fn flush_started(&mut self) {
         self.flushing = self.state.applied.index;
     }

@@ -148,3 +148,7 @@ answer was wrong. Found by the first end-to-end test of a learnt layout, whose s
 commit across partitions is acknowledged before it is applied, so the next pass, looking without locks, still saw
 the rows at home. The mover now waits for such commits before it asks where a parent is.
 `a_layout_is_learnt_and_explained_and_new_rows_join_their_families`.
+
+**The directory never left a node that the autopilot was emptying.** Found by the simulator's story of a packed
+fleet, which ended on four nodes. A leader is removed by its heir, whose steward saw four voters and dropped one
+before it had read which nodes were spare. It now reads that first (`sim/src/stack/sql/packing.rs`).

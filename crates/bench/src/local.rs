@@ -159,6 +159,7 @@ pub struct Node {
     pub index: usize,
     pid: Option<i32>,
     pub up: bool,
+    pub waiting_for: Option<String>,
     pub data_dir: PathBuf,
     /// Its own address, which serves every tenant.
     pub sql: String,

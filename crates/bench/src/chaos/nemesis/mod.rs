@@ -223,7 +223,8 @@ impl<'a> Nemesis<'a> {
                 node.pid().context("it stopped of its own accord")?;
             }
             let Some(late) = nodes.iter().find(|node| !node.up) else { break };
-            ensure!(Instant::now() < deadline, "node {} did not catch up", late.index);
+            let awaited = late.waiting_for.as_deref().unwrap_or("nothing that it says");
+            ensure!(Instant::now() < deadline, "node {} still waits for {awaited}", late.index);
             sleep(POLL_PAUSE).await;
         }
         let (healed, tenants) = (Instant::now(), || self.operators.iter().map(|it| it.tenant));

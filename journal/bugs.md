@@ -152,3 +152,6 @@ the rows at home. The mover now waits for such commits before it asks where a pa
 **The directory never left a node that the autopilot was emptying.** Found by the simulator's story of a packed
 fleet, which ended on four nodes. A leader is removed by its heir, whose steward saw four voters and dropped one
 before it had read which nodes were spare. It now reads that first (`sim/src/stack/sql/packing.rs`).
+**`moves_done` fell**, though the counters of `db show` only grow. Found once chaos compared each answer with
+the last. A node that could not reach the directory answered from its mirror. It now says null, as the other
+counters do when their partition is out of reach. `databases_serve_new_connections_while_the_directory_is_down`.

@@ -149,7 +149,7 @@ fn describe(detail: &DatabaseDetail) -> Output {
             or_dash(detail.committed),
             or_dash(detail.committed_cross_partition)
         ),
-        format!("moves      {moves_running} running, {moves_done} done\n"),
+        format!("moves      {moves_running} running, {} done\n", or_dash(*moves_done)),
         table(["PARTITION", "LEADER", "REPLICAS", "SIZE"], partitions),
     ];
     Output::new(detail, text.join("\n"))

@@ -81,7 +81,8 @@ pub struct Database {
     pub size_bytes: u64,
     pub tps: u32,
     pub moves_running: u64,
-    pub moves_done: u64,
+    /// `None` from a node that cannot reach the directory, since what it last heard may be too few.
+    pub moves_done: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

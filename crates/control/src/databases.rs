@@ -58,7 +58,9 @@ impl Control {
 
     /// Answers what it can while the directory or the partition is away.
     pub async fn show_database(&self, name: &str) -> Result<DatabaseDetail> {
-        let record = match (self.mirror.catch_up(REPORT_PATIENCE).await, self.mirror.tenant(name)) {
+        let caught_up = self.mirror.catch_up(REPORT_PATIENCE).await;
+        let is_current = caught_up.is_ok();
+        let record = match (caught_up, self.mirror.tenant(name)) {
             (_, Some(record)) => record,
             (Ok(()), None) => return Err(Error::no_database(name)),
             (Err(error), None) => return Err(error),
@@ -81,7 +83,7 @@ impl Control {
             .map(|(_, home)| home.progress)
             .unwrap_or_default();
         Ok(DatabaseDetail {
-            database: summary(&record),
+            database: Database { moves_done: is_current.then_some(record.moves_done), ..summary(&record) },
             used_bytes: sum(|it| it.used_bytes),
             partitions,
             committed: sum(|it| it.tally.committed),
@@ -193,7 +195,7 @@ pub(crate) fn summary(record: &TenantRecord) -> Database {
         size_bytes: record.quota.size_bytes,
         tps: record.quota.tps,
         moves_running: record.moves_running() as u64,
-        moves_done: record.moves_done,
+        moves_done: Some(record.moves_done),
     }
 }
 

@@ -236,5 +236,6 @@ fn databases_serve_new_connections_while_the_directory_is_down() {
     cluster.restart(5);
     assert_eq!(rows(&cluster.url_at(&url, 5)), "1 3 4 5");
     assert_eq!(cluster.json("db show shop")["tps"], 7);
+    assert!(cluster.json("db show shop")["moves_done"].is_null(), "it might be too few");
     assert_eq!(cluster.json("fleet status")["nodes"].as_array().unwrap().len(), 6);
 }

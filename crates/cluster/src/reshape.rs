@@ -112,10 +112,15 @@ impl Cluster {
     /// Those that could serve at once. A new replica has the whole log long before it has applied
     /// it, and as leader it would keep everybody waiting until it had.
     async fn ready_heirs(&self, leader: &Leader, mut heirs: Vec<NodeId>) -> Vec<NodeId> {
-        let (applied, alive) = (leader.state().applied.index, self.status().await.alive);
-        heirs.retain(|heir| alive.contains(heir));
+        let (applied, partition) = (leader.state().applied.index, leader.partition());
+        // Nor could one that lacks some of the log, and each attempt would restart its snapshot.
+        let keeping_up = self.ask(move |host| {
+            heirs.retain(|&heir| host.is_ready_heir(partition, heir));
+            heirs
+        });
+        let heirs = keeping_up.await;
         self.env.sleep(HEIR_LAG_MAX).await;
-        let request = Bytes::from(format::encode(&leader.partition()));
+        let request = Bytes::from(format::encode(&partition));
         let is_ready = async |heir| {
             let reply = self.network.call(heir, ServiceId::Replication, request.clone()).await;
             let theirs: Option<u64> = format::decode(&reply.ok()?).ok()?;

@@ -83,7 +83,10 @@ impl Control {
             .map(|(_, home)| home.progress)
             .unwrap_or_default();
         Ok(DatabaseDetail {
-            database: Database { moves_done: is_current.then_some(record.moves_done), ..summary(&record) },
+            database: Database {
+                moves_done: is_current.then_some(record.moves_done),
+                ..summary(&record)
+            },
             used_bytes: sum(|it| it.used_bytes),
             partitions,
             committed: sum(|it| it.tally.committed),

@@ -28,6 +28,7 @@ use crate::port;
 /// Short, so that the kernel's own backing off does not delay a link once a cut has healed.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const SECOND_TRY_TIMEOUT: Duration = Duration::from_millis(300);
 const HANDSHAKES_MAX: usize = 1024;
 
 pub type Stream = TlsStream<TcpStream>;
@@ -66,7 +67,14 @@ impl TcpNetwork {
             Ok(stream) => (stream, None),
             // Its machine has answered, so the way is clear.
             Err(error) if matches!(error.kind(), ConnectionRefused | Other) => return Err(error),
-            Err(error) => (self.open_detour(address).await.or(Err(error))?, Some(address.into())),
+            Err(error) => {
+                let detour = self.open_detour(address).await.or(Err(error))?;
+                // More often than not, a detour opens because the whole cut has just healed.
+                match timeout(SECOND_TRY_TIMEOUT, self.open(address)).await {
+                    Ok(Ok(stream)) => (stream, None),
+                    _ => (detour, Some(address.into())),
+                }
+            }
         };
         let greet = async {
             let hello = self.exchange_hellos(&mut stream).await?;

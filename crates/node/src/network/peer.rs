@@ -23,7 +23,7 @@ use super::handshake::{Hello, Stream};
 const TICK: Duration = Duration::from_millis(200);
 /// Silence is counted in ticks that this node lived through, not read off a clock, so a node that
 /// was itself paused does not blame its peers.
-const SILENT_TICKS_MAX: u32 = 6;
+const SILENT_TICKS_MAX: u32 = 5;
 /// This also bounds the tasks and the replies that a peer's requests can cause.
 const OPEN_CALLS_MAX: usize = 1 << 16;
 

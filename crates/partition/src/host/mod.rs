@@ -279,6 +279,12 @@ impl Host {
         Some(replica.applied_index())
     }
 
+    /// Whether `node` could take over at once a partition that this node leads.
+    pub fn is_ready_heir(&self, partition: PartitionId, node: NodeId) -> bool {
+        let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
+        self.out.peers.is_fit(node) && replica.keeps_up(node, &self.out)
+    }
+
     pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {
         let members = self.slots.iter().filter(|(_, it)| it.record().standing == Standing::Member);
         members.map(|(&partition, _)| partition)

@@ -89,7 +89,7 @@ impl Slot {
 impl Host {
     pub(super) fn found(&mut self, partition: PartitionId, voters: Vec<NodeId>) {
         let Position { term: since_term, index: since } = Position::BIRTH;
-        let members = Members { voters, learners: Vec::new(), since, since_term };
+        let members = Members { voters, since, since_term, ..Members::default() };
         if self.create(partition, members.clone()) {
             let others = members.all().filter(|&voter| voter != self.out.me);
             let invited = others.map(|voter| (voter, self.out.peers.incarnation(voter))).collect();

@@ -8,15 +8,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use raft::eraftpb::{self, ConfChange, ConfChangeType, MessageType};
+use raft::ProgressState;
+use raft::eraftpb::{self, MessageType};
 use rookery_runtime::{Moment, NodeId};
 use rookery_storage::Entry;
 
 use super::Replica;
-use crate::Effect;
+use crate::members::{Change, Swap};
 use crate::message::ReplicaMessage;
 use crate::outside::Outside;
 use crate::peers::Incarnation;
+use crate::{Effect, Members};
 
 /// A learner this close to the end of the log can be promoted without stalling commits.
 const PROMOTION_LAG_ENTRIES_MAX: u64 = 1024;
@@ -118,7 +120,9 @@ impl Replica {
         let voters = self
             .followers()
             .filter(|&(node, _)| self.members().voters.contains(&node) && out.peers.is_fit(node));
-        let heir = voters.max_by_key(|&(node, it)| (heirs.contains(&node), it.matched, node));
+        let heir = voters.max_by_key(|&(node, it)| {
+            (self.keeps_up(node, out), heirs.contains(&node), it.matched, node)
+        });
         let heir = heir.map(|(node, _)| node);
         self.advance_leadership(out);
         let Some(leadership) = self.leadership.as_deref_mut() else { return };
@@ -229,50 +233,63 @@ impl Replica {
         if self.raft.raft.has_pending_conf() {
             return;
         }
-        let Some((kind, node)) = self.next_change(goal, out) else { return };
-        if let (ConfChangeType::AddLearnerNode, Some(leadership)) = (kind, &mut self.leadership) {
+        let Some(change) = self.next_change(goal, out) else { return };
+        if let (Change::Invite(node), Some(leadership)) = (change, &mut self.leadership) {
             leadership.invited = Some((node, out.peers.incarnation(node)));
         }
-        let change = ConfChange { change_type: kind, node_id: node.0, ..ConfChange::default() };
-        self.raft.propose_conf_change(Vec::new(), change).expect("no other change is pending");
+        let proposed = self.raft.propose_conf_change(Vec::new(), change.to_raft());
+        proposed.expect("no other change is pending");
+    }
+
+    /// Whether a member could vote, or lead, without anyone's having to wait for it.
+    pub fn keeps_up(&self, node: NodeId, out: &Outside) -> bool {
+        node == out.me
+            || out.is_alive(node)
+                && self.followers().any(|(follower, progress)| {
+                    follower == node
+                        && progress.state != ProgressState::Snapshot
+                        && progress.matched >= self.members().since
+                        && self.last().index - progress.matched <= PROMOTION_LAG_ENTRIES_MAX
+                })
     }
 
     /// Copies before it removes, so that there are never fewer copies than the goal asks for.
-    fn next_change(&self, goal: &[NodeId], out: &Outside) -> Option<(ConfChangeType, NodeId)> {
+    fn next_change(&self, goal: &[NodeId], out: &Outside) -> Option<Change> {
         let members = self.members();
-        let keeps_up = |node: NodeId| {
-            node == out.me
-                || out.is_alive(node)
-                    && self.followers().any(|(follower, progress)| {
-                        follower == node
-                            && progress.matched >= members.since
-                            && self.last().index - progress.matched <= PROMOTION_LAG_ENTRIES_MAX
-                    })
-        };
         // A leader is removed by its heir: Raft would have it go on leading from outside.
-        let extra = members.voters.iter().filter(|&&node| !goal.contains(&node) && node != out.me);
-        let removable = extra.copied().min_by_key(|&node| out.is_alive(node)).filter(|&extra| {
-            let able = members.voters.iter().filter(|&&node| node != extra && keeps_up(node));
-            able.count() > (members.voters.len() - 1) / 2
-        });
-        if let Some(&learner) = members.learners.first() {
+        let is_removable = |&extra: &NodeId| {
+            let able = members.voters.iter().filter(|&&it| it != extra && self.keeps_up(it, out));
+            extra != out.me && able.count() > (members.voters.len() - 1) / 2
+        };
+        if let Some(swap) = members.swap {
+            return is_removable(&swap.leaving).then_some(Change::EndSwap);
+        }
+        let extras = members.voters.iter().copied().filter(|node| !goal.contains(node));
+        let extra = extras.min_by_key(|&node| (node == out.me, out.is_alive(node)));
+        if let Some(&joining) = members.learners.first() {
             // A learner that nobody vouches for might wait for ever to recall, so it starts over.
-            if !goal.contains(&learner) || !self.vouches_for(learner, out) {
-                return Some((ConfChangeType::RemoveNode, learner));
+            if !goal.contains(&joining) || !self.vouches_for(joining, out) {
+                return Some(Change::Remove(joining));
             }
-            // A dead voter goes first. Among four, it and the newcomer would be enough to lose the
-            // quorum for good, and they are often two disks of one failing machine.
-            let dead = removable.filter(|&extra| !out.is_alive(extra));
-            let change = dead.map(|dead| (ConfChangeType::RemoveNode, dead));
-            return keeps_up(learner).then(|| change.unwrap_or((ConfChangeType::AddNode, learner)));
+            let swap = extra.map(|leaving| Change::BeginSwap(Swap { leaving, joining }));
+            return self.keeps_up(joining, out).then(|| swap.unwrap_or(Change::Promote(joining)));
         }
-        let mut missing = goal.iter().filter(|&&node| !members.contains(node)).peekable();
+        let mut missing = goal.iter().copied().filter(|&node| !members.contains(node)).peekable();
         if missing.peek().is_some() {
-            return missing
-                .find(|&&node| out.is_alive(node))
-                .map(|&node| (ConfChangeType::AddLearnerNode, node));
+            return missing.find(|&node| out.is_alive(node)).map(Change::Invite);
         }
-        removable.map(|extra| (ConfChangeType::RemoveNode, extra))
+        extra.filter(is_removable).map(Change::Remove)
+    }
+
+    /// Whether this leader is being swapped out, toward voters that are no longer the goal. The
+    /// layer above hands over only on reaching the goal, and the swap must end before that.
+    fn blocks_swap(&self, me: NodeId) -> bool {
+        let Members { voters, swap, .. } = self.members();
+        let is_reached = |goal: &Vec<NodeId>| {
+            goal.len() + 1 == voters.len() && goal.iter().all(|it| *it != me && voters.contains(it))
+        };
+        let goal = self.leadership.as_ref().and_then(|leadership| leadership.goal.as_ref());
+        swap.is_some_and(|swap| swap.leaving == me) && goal.is_some_and(|goal| !is_reached(goal))
     }
 
     fn is_unanswered(&mut self, now: Moment) -> bool {
@@ -295,6 +312,10 @@ impl Replica {
         {
             self.step_down(out);
             return false;
+        }
+        if phase == Phase::Serving && self.blocks_swap(out.me) {
+            self.hand_over(&[], out);
+            return true;
         }
         let (last, committed) = (self.last().index, self.raft.raft.raft_log.committed);
         let lagging = self.followers().any(|(node, progress)| {

@@ -25,6 +25,7 @@ use rookery_runtime::{Moment, NodeId};
 use rookery_storage::{Entry, GroupId, LogWrite};
 
 use crate::job::{Application, READ_BYTES_MAX, Work};
+use crate::members::{Change, Swap};
 use crate::message::{Message, RaftMessage, ReplicaMessage};
 use crate::outside::Outside;
 use crate::peers::Incarnation;
@@ -284,18 +285,21 @@ impl Replica {
     fn digest(&mut self, entry: &Entry, out: &mut Outside) {
         let record = &mut self.raft.mut_store().record;
         record.digested = entry.index;
+        let swap = record.members.swap;
         let Some(change) = record.members.follow(entry) else { return };
         let (partition, members) = (self.partition, record.members.clone());
         tracing::debug!(%partition, ?members, "the members change");
-        self.raft.apply_conf_change(&change).expect("a leader checked the change");
+        self.raft.apply_conf_change(&change.to_raft()).expect("a leader checked the change");
         self.name_partners(out);
-        let node = NodeId(change.node_id);
-        if !members.contains(node) {
-            if node == out.me {
-                out.removals.push((partition, members));
-            } else {
-                out.send(node, Message::Members { partition, members });
-            }
+        let ((Change::Remove(node), _) | (Change::EndSwap, Some(Swap { leaving: node, .. }))) =
+            (change, swap)
+        else {
+            return;
+        };
+        if node == out.me {
+            out.removals.push((partition, members));
+        } else {
+            out.send(node, Message::Members { partition, members });
         }
     }
 

@@ -88,7 +88,9 @@ impl Replica {
         let (snapshot, raft) = (offer.get_snapshot().get_metadata(), &self.raft.raft);
         let members = snapshot.get_conf_state();
         (offer.term, offer.from) == (raft.term, raft.leader_id)
-            && members.voters.iter().chain(&members.learners).any(|&member| member == raft.id)
+            && [&members.voters, &members.voters_outgoing, &members.learners]
+                .iter()
+                .any(|it| it.contains(&raft.id))
             && snapshot.index > raft.raft_log.committed
             && !raft.raft_log.match_term(snapshot.index, snapshot.term)
     }

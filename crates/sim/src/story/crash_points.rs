@@ -6,7 +6,8 @@
 //! the step was a disk's, it is run once more, and all nodes crash. Each run is then audited, which
 //! takes every lock and looks inside every partition.
 //!
-//! `make test` tries a sample of the steps, and `make crash-points` all of them.
+//! `make test` tries a sample of the steps, with every disk's where there is no SQL to make that slow,
+//! and `make crash-points` all of them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -62,7 +63,10 @@ impl<B: Fn(&Runner, Arc<Fleet>) -> Running, O: Fn(&Runner)> Operation<B, O> {
         let all = std::env::var_os("EVERY_STEP").is_some();
         let stride = if all { 1 } else { steps.len() / SAMPLED_STEPS };
         let (mut outcomes, mut crashes) = (BTreeSet::from([outcome]), 0);
-        for (before, step) in steps.iter().enumerate().step_by(stride) {
+        let is_tried = |&(before, step): &(usize, &Step)| {
+            before % stride == 0 || step.is_disk_job && self.workload == Workload::Kv
+        };
+        for (before, step) in steps.iter().enumerate().filter(is_tried) {
             for everyone in [false, true].into_iter().take(1 + usize::from(step.is_disk_job)) {
                 let _told = TellOnFailure(before, *step, everyone);
                 let crash = |runner: &Runner, fleet: &Fleet| {
@@ -191,4 +195,26 @@ fn a_move_of_a_replica() {
 #[test]
 fn a_move_of_a_replica_by_the_control_plane() {
     move_replica(Workload::Sql);
+}
+
+#[test]
+fn a_zone_is_lost_while_a_replica_moves_within_it() {
+    let begin = |runner: &Runner, fleet: Arc<Fleet>| {
+        runner.outside.run(async move {
+            reshape(&fleet, fleet.stack.partitions(0)[0], &[3, 1, 2]).await;
+            String::new()
+        })
+    };
+    let operation = Operation { workload: Workload::Kv, begin, outlast: |_: &Runner| {} };
+    let (steps, _) = operation.run(usize::MAX, |_, _| {});
+    let jobs: Vec<usize> = (0..steps.len()).filter(|&at| steps[at].is_disk_job).collect();
+    assert!(jobs.len() >= 9, "three replicas each log three changes");
+    for before in jobs {
+        operation.run(before + 1, |runner, _| {
+            runner.play(Command::Crash(vec![0, 3]));
+            runner.play(Command::Wait(DOWNTIME.as_secs_f64()));
+            assert_eq!(runner.play(Command::Append(0, 1, 1)), "committed\n", "after step {before}");
+            runner.play(Command::Start(vec![0, 3]));
+        });
+    }
 }

@@ -75,6 +75,8 @@ enum Command {
     /// Forgets the disk that was wiped, and replaces its replica.
     Repair,
     Move(Vec<usize>),
+    /// Goes on at once, and leaves the move to try for as long as it takes.
+    BeginMove(Vec<usize>),
     /// Gives row `n` a partition of its own, led by machine `n`.
     Split,
     /// Gives each of three partitions, led likewise, a copy of every row.
@@ -285,6 +287,10 @@ impl Stage {
                 fleet.stack.forget(fleet, self.wiped.unwrap()).await.unwrap();
                 fleet.insist("repair", || fleet.stack.repair(fleet, 0)).await;
             }
+            Command::BeginMove(machines) => {
+                let (fleet, home) = (self.crowd.fleet.clone(), fleet.stack.partitions(0)[0]);
+                self.outside.run(async move { reshape(&fleet, home, &machines).await });
+            }
             Command::Move(machines) => {
                 reshape(fleet, fleet.stack.partitions(0)[0], &machines).await
             }
@@ -434,6 +440,7 @@ stories! {
     empty_disk
     sleeping_tenant
     leader_needs_snapshot
+    heir_lags
     debt_to_a_lost_log
     removed_while_away
     removal_outlives_a_power_cut

@@ -165,3 +165,8 @@ It showed once snapshots were paced. A leader now hands over only to an heir tha
 writing chaos's `lose-zone`, which had not yet hit the few milliseconds. The group had four voters, two of
 them in that zone. One voter now replaces another by joint consensus (`partition/src/members.rs`).
 `a_zone_is_lost_while_a_replica_moves_within_it` loses it at every step.
+
+**A node waited for ever for a lost disk that had long been replaced.** Found by chaos's `lose-zone`, twice. It
+had been invited to a partition whose leader then died, so nobody vouched for it and it had to hear from every
+member. It asked only those that had not answered, and so never saw a later list. It now asks the others again
+(P6 in `partition/src/recall.rs`). `a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced`.

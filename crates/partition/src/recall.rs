@@ -12,6 +12,8 @@
 //!     votes only for a candidate whose log is.
 //! P5. A report lapses when its reporter restarts, since that may be on an old disk too, and a log
 //!     that nobody holds would be owed for ever. The replica asks again.
+//! P6. While it waits for one member it keeps asking the others, since that one may have been
+//!     replaced by now.
 //!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
@@ -123,6 +125,8 @@ impl Recall {
         }
         recollection.term = recollection.term.max(promise.term);
         recollection.vouched |= promise.vouches;
+        // A later list may excuse a member, and the reporter's later log stands in for that one's.
+        recollection.logs.retain(|&(reporter, log)| reporter != from || log > promise.last);
         if !recollection.has_heard(from) {
             recollection.logs.push((from, promise.last));
         }
@@ -141,6 +145,13 @@ impl Recall {
             recollection.awaited(self.me, &self.forgotten).next().is_none()
         };
         self.open.extract_if(.., finished).collect()
+    }
+
+    /// Who has reported on which of the partitions that still wait for somebody.
+    pub fn reporters(&self) -> impl Iterator<Item = (NodeId, PartitionId)> {
+        self.open.iter().flat_map(|(&partition, recollection)| {
+            recollection.logs.iter().map(move |&(reporter, _)| (reporter, partition))
+        })
     }
 
     /// What is still to be asked of each node.

@@ -7,7 +7,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 
 use super::slots::{Input, Slot};
-use super::{Host, RECALL_INTERVAL};
+use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, is_due};
 use crate::Envelope;
 use crate::message::{Message, ReplicaMessage};
 use crate::recall::Promise;
@@ -84,7 +84,13 @@ impl Host {
 
     pub(super) fn ask_recall(&mut self) {
         self.due.recall = self.out.now + RECALL_INTERVAL;
-        for (node, partitions) in self.recall.questions() {
+        let mut questions = self.recall.questions();
+        if is_due(&mut self.due.recall_again, self.out.now, RECALL_AGAIN_INTERVAL) {
+            for (node, partition) in self.recall.reporters() {
+                questions.entry(node).or_default().push(partition); // P6
+            }
+        }
+        for (node, partitions) in questions {
             tracing::trace!(%node, ?partitions, "a question is open");
             if self.out.peers.is_alive(node) {
                 let inventory = self.recall.inventories.contains(&node);
@@ -190,7 +196,7 @@ mod tests {
 
     use super::*;
     use crate::record::Record;
-    use crate::{Members, Position, Survey};
+    use crate::{Effect, Members, Position, Survey};
 
     #[test]
     fn a_dropped_replica_does_not_wait_to_recall_because_a_peer_has_yet_to_drop_its_own() {
@@ -206,6 +212,29 @@ mod tests {
             let promises = vec![(partition, Promise::from(record))];
             host.receive_message(from, Message::Recalled { promises, inventory: false });
         }
+        assert!(host.status().caught_up);
+    }
+
+    #[test]
+    fn a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced() {
+        let (partition, [me, leader, dead]) = (PartitionId(7), [1, 2, 3].map(NodeId));
+        let mut host = Host::new(me, false, Survey { records: Vec::new() }, 0, Moment::default());
+        let report = |host: &mut Host, since, voters, learners| {
+            let members = Members { voters, learners, since, ..Members::default() };
+            let promises = vec![(partition, Promise { members, ..Promise::default() })];
+            host.receive_message(leader, Message::Recalled { promises, inventory: false });
+        };
+        host.out.peers.hear(leader, Default::default(), Moment::default());
+        host.out.peers.pulse(leader, true, true);
+        report(&mut host, 1, vec![leader, dead], vec![me]);
+        assert_eq!(host.status().awaited, [dead]);
+
+        host.ask_recall();
+        let is_question = |message: &Message| matches!(message, Message::Recall { .. });
+        assert!(host.flush().iter().any(|effect| {
+            matches!(effect, Effect::Send { envelope, .. } if envelope.messages.iter().any(is_question))
+        }));
+        report(&mut host, 2, vec![leader], Vec::new());
         assert!(host.status().caught_up);
     }
 }

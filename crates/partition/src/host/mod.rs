@@ -28,6 +28,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
 const RECALL_INTERVAL: Duration = Duration::from_millis(500);
+const RECALL_AGAIN_INTERVAL: Duration = Duration::from_secs(3);
 /// A node whose log takes this long over one write gives up leading.
 const LOG_STALL_MAX: Duration = Duration::from_secs(4);
 /// Chunks of snapshots that this node has asked for and not yet written.
@@ -172,7 +173,7 @@ pub struct Host {
 struct Deadlines {
     pulse: Moment,
     recall: Moment,
-
+    recall_again: Moment,
     eviction: Moment,
     comparison: Moment,
 }

@@ -213,7 +213,11 @@ fn a_zone_is_lost_while_a_replica_moves_within_it() {
         operation.run(before + 1, |runner, _| {
             runner.play(Command::Crash(vec![0, 3]));
             runner.play(Command::Wait(DOWNTIME.as_secs_f64()));
-            assert_eq!(runner.play(Command::Append(0, 1, 1)), "committed\n", "after step {before}");
+            assert_eq!(
+                runner.play(Command::Append(0, 1, 1)),
+                "row 0 is [1]\n",
+                "after step {before}"
+            );
             runner.play(Command::Start(vec![0, 3]));
         });
     }

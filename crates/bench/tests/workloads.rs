@@ -115,8 +115,9 @@ fn faults_under_load_break_no_promise() {
     let dir = cluster.dir();
     let faults = "--faults kill,kill-two,kill-all,pause,pause-in-turn,terminate,empty-disk,\
                   old-disk,smeared-disk,old-disk-meets-laggard";
-    let report =
-        passes(&format!("chaos --seed 1 --seconds 20 --clients 4 {faults} {dir} {RECORDS}"));
+    let report = passes(&format!(
+        "chaos --seed 1 --seconds 20 --tenants 4 --clients 4 {faults} {dir} {RECORDS}"
+    ));
     assert!(!report["faults"].as_object().unwrap().is_empty());
 }
 

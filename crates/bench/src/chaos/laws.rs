@@ -8,6 +8,7 @@
 //! A transaction is judged statement by statement, so it makes no difference how it ends.
 
 use super::errors::{Error, Intent};
+use super::flocks;
 use super::session::{Session, Table};
 
 const ACCOUNTS: i64 = 24;
@@ -60,6 +61,7 @@ const LAWS: &[(&str, i64)] = &[
          - (SELECT count(*) FROM chaos_eggs WHERE nest BETWEEN 0 AND 1000))::text",
         0,
     ),
+    (flocks::CENSUS, 0),
 ];
 
 /// Each takes an egg, a nest, and another number below [`NESTS`]. Constraints refuse many of them.
@@ -78,12 +80,13 @@ const MISCHIEF: &[&str] = &[
 
 /// Makes up one transaction, and runs it once.
 pub async fn improvise(session: &mut Session) -> Result<(), Error> {
-    match session.below(12) {
+    match session.below(16) {
         0..3 => transfer(session).await?,
         3..5 => fly(session).await?,
         5..8 => make_mischief(session).await?,
         8 => add_up_slowly(session).await?,
         9 => read_stamps(session).await?,
+        10..14 => flocks::improvise(session).await?,
         _ => {
             let (sql, lawful) = session.pick(LAWS);
             session.intend(Intent::Read, &[]).await?;
@@ -111,6 +114,7 @@ pub async fn audit(session: &mut Session) -> Result<(), Error> {
         "UPDATE chaos_birds SET perch = perch, ring = ring",
         "UPDATE chaos_nests SET id = id, name = name",
         "UPDATE chaos_eggs SET id = id, nest = nest, foster = foster",
+        "UPDATE chaos_flocks SET id = id, cliff = cliff",
     ] {
         session.query(rewrite, &[]).await?;
     }
@@ -194,7 +198,7 @@ async fn read_stamps(session: &mut Session) -> Result<(), Error> {
     expect(session, stamped, &[edition.unwrap_or(-1)], 5).await
 }
 
-async fn expect(
+pub async fn expect(
     session: &mut Session,
     sql: &str,
     arguments: &[i64],

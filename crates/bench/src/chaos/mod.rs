@@ -11,6 +11,7 @@
 
 mod audit;
 mod errors;
+mod flocks;
 mod laws;
 mod lists;
 mod logbook;
@@ -52,12 +53,13 @@ const ERROR_PAUSE: Duration = Duration::from_millis(2);
 const WATCHERS_PER_DOOR: usize = 4;
 const WATCHER_REST_MILLIS: std::ops::Range<u64> = 1_000..3_000;
 const SCHEMA_REST_MILLIS: std::ops::Range<u64> = 200..2_000;
-/// Tenants take these in turn, each with a target rate. The last runs far above its own.
-const KINDS: [(Treatment, u32); 4] = [
+/// Tenants take these in turn, each with a target rate. The fourth runs far above its own.
+const KINDS: [(Treatment, u32); 5] = [
     (Treatment::SplitAgainAndAgain, 100_000),
     (Treatment::SplitOnce, 100_000),
     (Treatment::KeptWhole, 100_000),
     (Treatment::SplitAgainAndAgain, 20),
+    (Treatment::LeftToAutopilot, 100_000),
 ];
 const LOCAL_PATIENCE: Patience = Patience { limit: Duration::from_secs(90), is_promised: true };
 /// A machine that has lost power or is cut off closes no connection.

@@ -2,6 +2,8 @@
 //!
 //! A command may fail because of a fault. Whatever it began must then finish or be given up.
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
@@ -35,6 +37,8 @@ pub enum Treatment {
     SplitAgainAndAgain,
     SplitOnce,
     KeptWhole,
+    /// Not even its replicas are moved, since that would have the autopilot leave it alone.
+    LeftToAutopilot,
 }
 
 pub struct Operator<'a> {
@@ -66,7 +70,7 @@ impl<'a> Operator<'a> {
     async fn meddle_once(&self, treatment: Treatment, dice: &mut StdRng) -> Result<()> {
         let _hands = self.hands.lock().await;
         let shown = self.show().await?;
-        if shown["moves_running"] != 0 {
+        if shown["moves_running"] != 0 || treatment == Treatment::LeftToAutopilot {
             return Ok(());
         }
         let partitions = shown["partitions"].as_array().context("no partitions are shown")?;
@@ -83,10 +87,32 @@ impl<'a> Operator<'a> {
             ("move", format!("move {} --partition {partition} --to {node}", self.tenant.name))
         } else {
             let change = if parts < partitions.len() { "merge" } else { "split" };
-            let by = if dice.random() { "hash" } else { "workload" };
-            (change, format!("split {} --partitions {parts} --by {by}", self.tenant.name))
+            let by = match dice.random_range(0..3) {
+                0 => "--by hash".into(),
+                1 => "--by workload".into(),
+                _ => format!("--layout {}", self.declare_layout(dice)?.display()),
+            };
+            (change, format!("split {} --partitions {parts} {by}", self.tenant.name))
         };
         self.order(change, &order).await
+    }
+
+    /// Rows float, follow their parents or are copied, none of which a hash would have them do.
+    fn declare_layout(&self, dice: &mut StdRng) -> Result<PathBuf> {
+        let by = |column| json!({ "by": { "columns": [column] } });
+        let placements = [
+            ("chaos_chicks", json!({ "with_parent": "chaos_flocks" })),
+            ("chaos_birds", by("ring")),
+            ("chaos_nests", json!("copied")),
+            ("chaos_eggs", by("nest")),
+            ("chaos_items", by("birth")),
+            ("chaos_witnesses", by("attempt")),
+        ];
+        let chosen = placements.into_iter().filter(|_| dice.random_ratio(2, 3));
+        let tables: BTreeMap<_, _> = chosen.chain([("chaos_flocks", by("cliff"))]).collect();
+        let file = self.cluster.dir.join(format!("{}.json", self.tenant.name));
+        std::fs::write(&file, json!({ "tables": tables }).to_string())?;
+        Ok(file)
     }
 
     async fn order(&self, change: &str, order: &str) -> Result<()> {

@@ -1,7 +1,7 @@
 //! One database under test, and what its clients share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ pub struct Tenant {
     pub rounds: Rounds,
     pub attempts: AtomicU64,
     pub commits: AtomicU64,
+    /// The id that was last seen to come from its sequence.
+    pub latest_flock: AtomicI64,
     progress: Mutex<Progress>,
 }
 
@@ -50,6 +52,7 @@ impl Tenant {
             rounds: Rounds::new(),
             attempts: AtomicU64::new(0),
             commits: AtomicU64::new(0),
+            latest_flock: AtomicI64::new(0),
             progress: Mutex::new(Progress { latest_write: None, longest_stall: Duration::ZERO }),
         })
     }

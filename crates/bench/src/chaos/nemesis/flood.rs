@@ -20,11 +20,17 @@ const STATEMENTS: [&str; 6] = [
 ];
 
 impl Nemesis<'_> {
-    pub(super) async fn flood(&mut self, nodes: &[Node]) -> Result<()> {
-        let (status, name) =
-            (self.cluster.status().await?, format!("flood_{}", rand::random::<u32>()));
-        let database = status.api().create(&name, SIZE_BYTES, TPS)?;
+    /// Before the first fault, since a fleet that is busy takes no new tenant.
+    pub(super) async fn create_flooder(&mut self) -> Result<()> {
+        let name = format!("flood_{}", rand::random::<u32>());
+        let database = self.cluster.status().await?.api().create(&name, SIZE_BYTES, TPS)?;
         database.connect().await?.batch_execute("CREATE TABLE flood (water text)").await?;
+        self.flooder = Some(database);
+        Ok(())
+    }
+
+    pub(super) async fn flood(&mut self, nodes: &[Node]) -> Result<()> {
+        let database = self.flooder.clone().expect("it was created for the floods");
         let mut flooders = JoinSet::new();
         for statement in STATEMENTS {
             for node in nodes.iter().cycle().take(CLIENTS_PER_STATEMENT) {
@@ -32,9 +38,7 @@ impl Nemesis<'_> {
             }
         }
         self.wait(CALM_MILLIS).await;
-        self.outage(nodes).await?;
-        flooders.shutdown().await;
-        self.cluster.operate(&status, &format!("db drop {name}")).await.map(drop)
+        self.outage(nodes).await
     }
 }
 

@@ -30,6 +30,7 @@ use super::laws;
 use super::logbook::Logbook;
 use super::operator::Operator;
 use super::session::{RECOVERY_MAX, Session};
+use crate::database::Database;
 use crate::local::{LocalCluster, Node};
 
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -121,6 +122,7 @@ pub struct Nemesis<'a> {
     copies: TempDir,
     /// By the present fault.
     killed: Vec<usize>,
+    flooder: Option<Database>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -133,10 +135,13 @@ impl<'a> Nemesis<'a> {
     ) -> Result<Nemesis<'a>> {
         let copies = TempDir::with_prefix_in("old-disks-", &cluster.dir)?;
         let (dice, killed) = (StdRng::seed_from_u64(seed), Vec::new());
-        Ok(Nemesis { cluster, rig, operators, logbook, dice, copies, killed })
+        Ok(Nemesis { cluster, rig, operators, logbook, dice, copies, killed, flooder: None })
     }
 
     pub async fn run(mut self, plan: &Plan) -> Result<()> {
+        if plan.faults.contains(&Fault::Flood) {
+            self.create_flooder().await?;
+        }
         let mut deck = Vec::new();
         for _ in (0..plan.strikes_max).take_while(|_| Instant::now() < plan.deadline) {
             if deck.is_empty() {
@@ -291,7 +296,8 @@ impl<'a> Nemesis<'a> {
 
     /// One tenant is moved out of the way first, and must go on.
     async fn kill_control_plane(&mut self, nodes: &[Node]) -> Result<()> {
-        let operator = self.operators.choose(&mut self.dice).context("there is no tenant")?;
+        let moved = &self.operators[..self.operators.len().min(super::KINDS.len() - 1)];
+        let operator = moved.choose(&mut self.dice).context("there is no tenant")?;
         let (_hands_off, holders) = operator.move_off_directory().await?;
         let (doomed, spared): (Vec<_>, Vec<_>) =
             nodes.iter().cloned().partition(|node| holders.contains(&node.index));

@@ -41,7 +41,7 @@ impl Flight {
 
     async fn moves_done(&self) -> u64 {
         let list = self.stack.control(&self.fleet, |it| async move { it.list_databases().await });
-        list.await.unwrap().unwrap().iter().map(|database| database.moves_done).sum()
+        list.await.unwrap().unwrap().iter().filter_map(|database| database.moves_done).sum()
     }
 
     async fn switch(&self, on: Option<bool>) -> bool {

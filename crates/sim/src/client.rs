@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::{Mutex, MutexGuard};
 use rookery_history::{Answer, AttemptId, Counter, Failure, History, Key, LISTS, Mark, Step};
 use tracing::debug;
@@ -17,6 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const STEPS_MAX: usize = 6;
 /// Long enough for a reader to give way, and for a fault to come and go.
 const IDLING: std::ops::Range<Duration> = Duration::from_millis(2)..Duration::from_secs(4);
+/// About as long as a writer waits before it has a reader give way.
+const GLANCING: std::ops::Range<Duration> = Duration::from_millis(4)..Duration::from_millis(40);
 /// How many idempotency keys and transaction ids count as recent.
 const RECENT: usize = 4;
 /// Rows, and bytes in each, of a transaction that must spill.
@@ -116,7 +118,8 @@ impl Crowd {
         join_all(reads.collect::<Vec<_>>()).await;
     }
 
-    /// Clients that go for one row without a pause, so that each commit has others queued behind it.
+    /// Clients that go for one row without a pause, so that each commit has others queued behind it,
+    /// and two that keep reading in their way, so that snapshots are taken among those commits.
     pub async fn stampede(self: &Arc<Self>, tenant: usize) {
         let key = self.any_key();
         let clients = (0..STAMPEDE.0).map(async |_| {
@@ -125,7 +128,28 @@ impl Crowd {
                 drop(client.jostle(key).await);
             }
         });
-        join_all(clients.collect::<Vec<_>>()).await;
+        let watchers = (0..2).map(async |_| {
+            let mut client = Client::new(self, tenant);
+            for _ in 0..STAMPEDE.1 {
+                let pause = self.fleet.outside.sleep(self.fleet.dice().spread(GLANCING));
+                drop(client.read_around(key, pause).await);
+            }
+        });
+        join(join_all(clients.collect::<Vec<_>>()), join_all(watchers.collect::<Vec<_>>())).await;
+    }
+
+    /// H2. A reader idles through `fault`, and through a commit to every row after it, and reads on.
+    pub async fn ambush(self: &Arc<Self>, tenant: usize, fault: impl Future<Output = ()>) {
+        let overwrite = async {
+            fault.await;
+            let mut writer = Client::new(self, tenant);
+            let append = |key| Step::Append { key, list: 0, mark: self.mark() };
+            writer.begin(false);
+            if writer.write((0..self.scenario.keys).map(append).collect()).await.is_ok() {
+                drop(writer.commit().await);
+            }
+        };
+        drop(Client::new(self, tenant).read_around(self.any_key(), overwrite).await);
     }
 
     fn any_key(&self) -> Key {
@@ -204,6 +228,24 @@ impl Client {
         self.manner.unwrap_or_else(any)
     }
 
+    /// Reads one row, and the others after `interlude`.
+    async fn read_around(
+        &mut self,
+        key: Key,
+        interlude: impl Future<Output = ()>,
+    ) -> Result<(), Failure> {
+        let crowd = self.crowd.clone();
+        let (dice, get) = (crowd.fleet.dice(), |key| Step::Get { key, lists: [true; LISTS] });
+        self.manner = Some(Manner::Plain);
+        self.begin(false);
+        self.step(get(key)).await?;
+        interlude.await;
+        for key in dice.several(STEPS_MAX, 0..crowd.scenario.keys) {
+            self.step(get(key)).await?;
+        }
+        self.commit().await
+    }
+
     /// One short transaction on a row that everybody wants.
     async fn jostle(&mut self, key: Key) -> Result<(), Failure> {
         let crowd = self.crowd.clone();
@@ -219,8 +261,8 @@ impl Client {
             4..6 => return self.alone(get).await.map(drop),
             6 => vec![Step::Insert { key, birth: crowd.mark() }, append],
             7 => vec![crowd.any_step(&[]), append],
-            8 => vec![append, crowd.any_step(&[])],
-            9 => vec![append, get],
+            8 => vec![append, get],
+            9 | 10 => vec![append, crowd.any_append(), crowd.any_append()],
             _ => vec![append],
         };
         self.begin(false);

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{OptionFuture, join, join_all};
 use parking_lot::Mutex;
 use rookery_layout::PartitionId;
@@ -60,6 +61,8 @@ pub enum Fault {
     FrozenLeader,
     /// Clients crowd one row, and a leader is lost or slowed in their midst.
     Stampede,
+    /// A leader is lost between two reads of one transaction.
+    Ambush,
     /// Only whole nodes have these three.
     SchemaChange,
     Drain,
@@ -70,7 +73,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 21] = {
+    pub const ALL: [Fault; 22] = {
         use Fault::*;
         [
             Storm,
@@ -94,6 +97,7 @@ impl Fault {
             LongOutage,
             FrozenLeader,
             Stampede,
+            Ambush,
         ]
     };
 }
@@ -243,6 +247,9 @@ impl Nemesis {
             Fault::Stampede => {
                 join(self.crowd.stampede(tenant), self.strike_leader(partition)).await.0
             }
+            Fault::Ambush => {
+                self.crowd.ambush(tenant, self.strike_leader(partition).map(drop)).await
+            }
             Fault::SchemaChange => drop(self.change_schema(tenant).await),
             Fault::Drain => drop(self.drain(machine).await),
             Fault::Squeeze => drop(self.squeeze(machine).await),
@@ -316,13 +323,26 @@ impl Nemesis {
     async fn strike_leader(&self, partition: PartitionId) -> Option<()> {
         self.wait(MOMENT).await;
         let (machine, _) = self.fleet.leader_of(partition)?;
-        match self.dice().below(4) {
+        match self.dice().below(5) {
             0 => self.cut_power(vec![machine]).await,
             1 => self.cut(self.around(&[machine])).await,
             2 => self.cut_power(self.fleet.machines().collect()).await,
+            3 => self.outlive_leader(machine).await,
             _ => self.reshape(partition, false).await,
         }
         Some(())
+    }
+
+    /// R2 at its limit. The other disks fall behind, the power fails, and the leader's disk is lost.
+    async fn outlive_leader(&self, leader: usize) {
+        let (fleet, slowness) = (&self.fleet, self.dice().spread(SLOW_JOB));
+        let others = || fleet.machines().filter(move |&machine| machine != leader);
+        let nodes = others().filter_map(|machine| fleet.node(machine));
+        nodes.for_each(|node| node.process.set_job_time_max(slowness));
+        self.wait(MOMENT).await;
+        others().for_each(|machine| fleet.crash(machine));
+        let restarts = join_all(others().map(|machine| self.restart_later(machine)));
+        join(self.empty_disk(leader), restarts).await;
     }
 
     /// In a run that splits, it often meets a move, whose steps take only moments.

@@ -122,8 +122,8 @@ down after ten seconds without a majority's answer, and the simulator bounds the
 **`db show` could miss a commit across partitions that had just been acknowledged.** Found by
 `a_declared_layout_keeps_each_family_in_one_partition` on a busy machine. The client is told once all have
 prepared, and the count rises with the decision. A report now waits for the decisions that are under way.
-**A long reader held a handover up for a second, and was then aborted.** `rookery-bench moves` showed a
-pause as long as its whole-table sum. The drain waited for every open transaction, and the end of a
+**A long reader held a handover up for a second, and was then aborted.** Found by reading the
+drain, in search of a pause that `rookery-bench moves` showed. The drain waited for every open transaction, and the end of a
 leadership ended them all, though one that reads a snapshot needs no leader. See
 [handing-over.md](handing-over.md). Test
 `readers_keep_their_view_and_a_slow_writer_its_locks_while_their_replicas_leave`.
@@ -170,3 +170,11 @@ them in that zone. One voter now replaces another by joint consensus (`partition
 had been invited to a partition whose leader then died, so nobody vouched for it and it had to hear from every
 member. It asked only those that had not answered, and so never saw a later list. It now asks the others again
 (P6 in `partition/src/recall.rs`). `a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced`.
+**Half a snapshot outlived its dropped tenant.** The simulator dropped a tenant while a new replica was
+being filled, and crashed that node before the erasure was flushed. The survey at the next start erased
+only partitions that had a state, and a snapshot's state comes with its last chunk. It now looks for any
+key. Test `half_a_snapshot_of_a_dropped_partition_does_not_outlive_a_restart`.
+
+**The pause of a replica's move grew with its size,** to half a second at 2 GB. The heir had the whole log,
+but had yet to apply all that was committed while it was being filled. A leader now asks before it drains.
+Only `rookery-bench moves` would show it again, since no test asserts a speed.

@@ -208,7 +208,7 @@ fn install(installation: Installation, store: &dyn Store) -> storage::Result<Out
 }
 
 /// Range tombstones slow every read, and a node that is being filled would write thousands.
-fn erase_if_used(
+pub(crate) fn erase_if_used(
     prefix: &Prefix,
     store: &dyn Store,
     batch: &mut StoreBatch,

@@ -9,6 +9,7 @@ use rookery_layout::PartitionId;
 use rookery_storage::{self as storage, Log, Store, StoreBatch};
 
 use crate::State;
+use crate::job::erase_if_used;
 use crate::record::{Record, Standing};
 use crate::state::{Prefix, decode};
 
@@ -26,7 +27,8 @@ impl Survey {
             let mut record: Record = decode(&bytes, "the record", partition)?;
             let state = State::read(partition, &*snapshot)?;
             if record.standing != Standing::Member || record.is_blank() {
-                state.inspect(|_| Prefix::partition(partition).erase(&mut leftovers));
+                // Half a snapshot is rows without a state.
+                erase_if_used(&Prefix::partition(partition), store, &mut leftovers)?;
             } else if let Some(repaired) = reconcile(&mut record, state) {
                 tracing::warn!(%partition, "the log and the store disagree; catching up from peers");
                 repairs.extend(repaired.rewrite(partition));
@@ -59,4 +61,24 @@ fn reconcile(record: &mut Record, state: Option<State>) -> Option<Record> {
     record.digested = record.digested.max(applied.index);
     record.commit = record.commit.max(applied.index);
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_storage::{MemoryLog, MemoryStore, Reach, StoreWrite};
+
+    use super::*;
+
+    #[test]
+    fn half_a_snapshot_of_a_dropped_partition_does_not_outlive_a_restart() {
+        let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
+        let (partition, mut chunk) = (PartitionId(7), StoreBatch::default());
+        let key = Prefix::partition(partition).then(b"\0row");
+        chunk.push(StoreWrite::Put { key: key.bytes(), value: b"" });
+        store.write(chunk).unwrap();
+        let tombstone = Record { standing: Standing::Dropped, ..Record::default() };
+        log.write(tombstone.rewrite(partition).into()).unwrap();
+        Survey::take(&log, &store).unwrap();
+        assert_eq!(store.snapshot().get(key.bytes(), Reach::Disk).unwrap(), None);
+    }
 }

@@ -2,9 +2,9 @@
 
 **Problem.** Locks live in a leader's memory, so a leader that moves first *drains*: it takes no new
 transactions until the open ones have ended. That is a pause for the whole partition. It waited up to a
-second, and then aborted what was left. `rookery-bench moves` sums a table all the time, and on a 200 MB
-tenant the pause was already 175 ms. It would have reached the full second at about 1 GB, and every
-larger sum would have died there. So the pause grew with the data, by a route that nobody had thought of.
+second, and then aborted what was left. `rookery-bench moves` showed a pause of 175 ms on a 200 MB tenant,
+whose table it sums all the time. The drain would wait for such a sum, and abort one that took over a second.
+That was a real fault, and the wrong guess about this pause, which stayed at 160 ms once it was mended.
 
 **Options.** Only the last was built.
 
@@ -26,3 +26,9 @@ cannot come back later, so it still waits a second, once.
 
 **What it costs.** One entry in a set for each snapshot reader. A reader that never ends pins its view
 for good, as it would in PostgreSQL.
+
+**The heir was the cause.** The pause grew with the data: 150 ms at 300 MB and
+520 ms at 2 GB. A learner is promoted when it *has* the log, and all that was committed during its copy is
+then still to be applied, which a new leader must do before it serves. The leader now asks its heirs how
+far they have applied, and drains only when one is within 30 ms. The slowest transaction of a move then took
+36 ms at 500 MB and 59 ms at 2 GB.

@@ -18,3 +18,9 @@ and not the transaction that came before it.
 
 **The price.** A snapshot needs every partition of the tenant. If one is down, a reader that is asked
 to give way gets 40001 instead.
+
+**A read-only scan of a whole large table takes its snapshot first.** Its range locks would be in a writer's
+way at once, and that writer would wait 5 ms, then for the scan's present call, and only then for the gates.
+With `--disk fsync=2ms`, a writer that met an idle or a running reader waited 9 to 16 ms on four partitions,
+and 12 to 16 ms on one (24 trials each). The gates must first empty, so with commits in flight on a slower
+disk the wait is longer, by up to two flushes.

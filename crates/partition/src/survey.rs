@@ -76,7 +76,8 @@ mod tests {
         let key = Prefix::partition(partition).then(b"\0row");
         chunk.push(StoreWrite::Put { key: key.bytes(), value: b"" });
         store.write(chunk).unwrap();
-        let tombstone = Record { standing: Standing::Dropped, ..Record::default() };
+        let mut tombstone = Record::default();
+        tombstone.standing = Standing::Dropped;
         log.write(tombstone.rewrite(partition).into()).unwrap();
         Survey::take(&log, &store).unwrap();
         assert_eq!(store.snapshot().get(key.bytes(), Reach::Disk).unwrap(), None);

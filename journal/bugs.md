@@ -178,3 +178,14 @@ key. Test `half_a_snapshot_of_a_dropped_partition_does_not_outlive_a_restart`.
 **The pause of a replica's move grew with its size,** to half a second at 2 GB. The heir had the whole log,
 but had yet to apply all that was committed while it was being filled. A leader now asks before it drains.
 Only `rookery-bench moves` would show it again, since no test asserts a speed.
+
+**A split tenant's long statement could wait for ever for its turn.** Found by `rookery-bench chaos` in `make test`,
+before fair shares landed. A call to a partition on the same node runs inside its caller's task. Both took turns, so
+the step waited for a permit that had been granted to the call, which only the step could poll. Such a call is now
+paced by its step alone. `long_statements_of_a_split_tenant_take_turns_and_all_end`.
+
+**A tenant could grow far past its size.** Found by reading, and by the first test of 53100. Open transactions each
+compared themselves with the size that they had first seen. On a split tenant every partition allowed all the room
+that was left, going by a census that was empty after three idle seconds. The size is now checked again at commit, and
+a split tenant's at the anchor (`coordinator/src/size.rs`).
+`past_its_size_a_tenant_cannot_grow_but_reads_and_deletes_whole_or_split`.

@@ -100,7 +100,7 @@ fn a_tenant_s_sorts_and_connections_end_at_its_share_and_leave_room_for_others()
         cluster.url_at(&url, 0)
     });
     let sort = |mebibytes: usize| {
-        let rows = mebibytes * 1000;
+        let rows = mebibytes * 1750;
         format!("SELECT repeat('x', 400) || n FROM generate_series(1, {rows}) n ORDER BY 1")
     };
     let [mut first, mut second] = [(); 2].map(|()| connect(&hog).unwrap());

@@ -31,7 +31,8 @@ for a tenth of a flush, and a decision for half of one, unless somebody waits fo
 that arrives starts the flush at once. Disks that flush in under 1.5 ms do without.
 
 That cost a little with 16 clients, as the table shows, where the log is never idle. So an entry that finds
-a write under way no longer lingers.
+a write under way no longer lingers. The ratios were then 1.41, 1.43 and 1.68 with one client, 1.05 to 1.14
+with four, and 1.19, 1.29 and 1.61 with sixteen. Runs of two seconds on a busy machine scatter that much.
 
 **Not built.** Several flushes in flight at once would cure this and shorten every commit under load. But
 the log tells a torn write from damage by there being only one (see

@@ -189,3 +189,26 @@ compared themselves with the size that they had first seen. On a split tenant ev
 that was left, going by a census that was empty after three idle seconds. The size is now checked again at commit, and
 a split tenant's at the anchor (`coordinator/src/size.rs`).
 `past_its_size_a_tenant_cannot_grow_but_reads_and_deletes_whole_or_split`.
+**A layout that named a table just created or renamed was refused.** 2 of 200 seeds of `rookery-bench
+compare`. A commit across partitions is acknowledged once it is prepared, and the layout was resolved
+against the home's catalog before that had applied it. Statements already waited for such commits, and
+now this and the cutter do too. The scripts on split tenants lay tables out right after creating them.
+
+**`NOWAIT` and `pg_try_advisory_lock` could be refused a lock whose holder had already been told that it
+had ended.** Found by `advisory_locks.slt` on a split tenant. A transaction's other parts are ended by
+a notice that nobody waits for. Before a lock is refused, its holder's anchor is now asked.
+`a_lock_is_free_as_soon_as_its_holder_is_told_that_it_has_ended`.
+
+**One statement could stop a whole node.** Found by `rookery-bench fuzz`: `jsonb ?| text[]` took quadratic
+time. So, by reading, did regular expressions, and any row could cost minutes without a chance to cancel.
+See [long-computations.md](long-computations.md). Each shape is a line of `bench/src/fuzz/excess.txt`.
+
+**A million nested comments kept a thread for hours.** Found by the same list. PostgreSQL's lexer reads
+ahead over all operator characters at each `/*`. The guard now counts that cost before parsing.
+`comments_that_would_take_the_lexer_hours_are_refused`.
+
+**A request or reply that could not be read left its transaction's locks for ever.** Found by
+`rookery-sim --workload garbled`. Whoever cannot read one now breaks the link, which ends the transaction.
+
+**Renaming a column was refused while deferred checks were pending.** Found by `rookery-bench compare`.
+`tests/sql/concurrent_ddl.slt`.

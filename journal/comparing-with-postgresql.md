@@ -28,6 +28,6 @@ that committed undone writes. I had expected wrong rows from the planner, from o
 correlated subqueries above all. There were none. Every bug was at a seam: between a savepoint and a
 commit, or between a commit's acknowledgement and its application.
 
-**What it cannot see.** It has one session, so no concurrency. It uses no sequence, since a repeated
-transaction draws other numbers. It does not shrink a failing script, but saves it with its layouts.
+**What it cannot see.** It has one session, so no concurrency. It replaces each drawn id at once, since
+a repeated transaction draws other numbers. It does not shrink a failing script, but saves it with its layouts.
 It also found that PostgreSQL 15 cannot retype an array column under a foreign key (XX000).

@@ -25,8 +25,10 @@ each match would refuse splitting a 50 KB text at its spaces. So in a long text 
 goes ahead one byte at a time, and is charged for each, times the number of places in the pattern. That is
 the engine's worst case, so a wide pattern on a long text is refused that PostgreSQL might have finished.
 
-**A call still cannot be interrupted,** and may take a few seconds. Calls on more than 32 KiB therefore
-first hand the thread's other tasks to another thread (tokio's `block_in_place`).
+**A call still cannot be interrupted,** and may take a few seconds. Calls on more than 256 KiB, and long
+searches, therefore first hand the thread's other tasks to another thread (tokio's `block_in_place`). That
+lifts the limit that the number of threads set on their memory, so together they may work on 256 MiB,
+and one more gets 40001.
 
 **Messages between nodes** are fuzzed in the simulator, and only into what cannot be read: a peer
 that lies in good form is beyond Raft. I expected nothing from it, and 10 of the first 21 seeds hung. A

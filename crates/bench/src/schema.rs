@@ -9,7 +9,7 @@ use serde_json::{Map, Value, json};
 use crate::wire::{Row, Wire};
 
 const COLUMNS: &str = "
-    select attrelid::regclass, quote_ident(attname), format_type(atttypid, null), attgenerated
+    select attrelid::regclass, quote_ident(attname), format_type(atttypid, null), concat(attgenerated, attidentity)
     from pg_attribute join pg_class on pg_class.oid = attrelid
     where relkind = 'r' and relpersistence <> 't' and attnum > 0 and not attisdropped
         and relnamespace = (select oid from pg_namespace where nspname = current_schema())
@@ -39,6 +39,7 @@ pub struct Column {
     pub name: String,
     pub ty: String,
     pub is_generated: bool,
+    pub is_identity: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -57,7 +58,12 @@ impl Schema {
             if tables.last().is_none_or(|last| last.name != table) {
                 tables.push(Table { name: table, ..Table::default() });
             }
-            let column = Column { name, ty, is_generated: !generated.is_empty() };
+            let column = Column {
+                name,
+                ty,
+                is_generated: generated.contains('s'),
+                is_identity: generated.contains('d'),
+            };
             tables.last_mut().expect("it was just added").columns.push(column);
         }
         for [table, name, kind, definition] in wire.rows(CONSTRAINTS)?.into_iter().map(cells) {

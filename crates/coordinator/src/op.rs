@@ -14,6 +14,7 @@ use serde_bytes::ByteBuf;
 use crate::Coordinator;
 use crate::foresight::{self, Sighting};
 use crate::fresh::Ceilings;
+use crate::participant::Request;
 
 /// Goes to every part of a transaction, in order, and cannot fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,7 +232,7 @@ impl Op {
                 Ok(Answer::Rows(evaluate(at, &mut scan, &fragment).await?, scan.range))
             }
             Op::Lock(it, wait) => {
-                at.lock(it.index, &it.key, it.access, wait).await.map(Answer::Flag)
+                Box::pin(lock(at, &it, wait, coordinator)).await.map(Answer::Flag)
             }
             Op::LockRange(index, range, access) => {
                 at.lock_range(index, &range, access).await.map(done)
@@ -290,6 +291,29 @@ impl Op {
         }
         result
     }
+}
+
+/// A client is told that its transaction has ended before all of its parts are. So before a lock
+/// is refused, its holders' anchors are asked whether they still want it.
+async fn lock(
+    at: &mut LocalTransaction,
+    &Lookup { index, ref key, access, .. }: &Lookup,
+    wait: Wait,
+    coordinator: &Coordinator,
+) -> kv::Result<bool> {
+    if at.lock(index, key, access, wait).await? {
+        return Ok(true);
+    }
+    let here = at.leader().partition();
+    for holder in at.holders(index, key, access)? {
+        let request = Request::IsOpen(holder);
+        if holder.anchor == here || coordinator.ask(holder.anchor, &request).await != Ok(false) {
+            return Ok(false);
+        }
+        let site = coordinator.sites.lock().get(&here).cloned();
+        site.inspect(|site| site.end_guest(holder));
+    }
+    at.lock(index, key, access, wait).await
 }
 
 async fn get(at: &mut LocalTransaction, lookup: &Lookup) -> kv::Result<Answer> {

@@ -24,6 +24,8 @@ use crate::{Coordinator, glance};
 pub(crate) enum Request {
     Work(Work),
     Interrupt(Owner),
+    /// To a transaction's anchor.
+    IsOpen(Owner),
     Prepare(Owner, Vec<PartitionId>),
     Inquire(Owner),
     Decide(Owner, bool),
@@ -113,6 +115,7 @@ impl LeaderService for Services {
                 None => Err(kv::Error::LeaderLost),
             }),
             Request::Interrupt(owner) => reply(leader.interrupt(owner)),
+            Request::IsOpen(owner) => reply(Ok(coordinator.anchored.lock().contains_key(&owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
             Request::Waits => reply(Ok(leader.waits(Duration::ZERO))),

@@ -8,6 +8,7 @@
 //! statement succeeds does not depend on the machine.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -15,6 +16,8 @@ const TURN_STEPS: usize = 1 << 20;
 const STEPS_MAX: usize = 1 << 30;
 /// Work on a smaller value is taken to be part of its row's.
 const SMALL_STEPS_MAX: usize = 256;
+const ROOM_BYTES: usize = 256 << 20;
+const ASIDE_CALLS_MAX: usize = 128;
 
 static STEPPING_ASIDE: OnceLock<fn(&mut dyn FnMut())> = OnceLock::new();
 
@@ -23,15 +26,41 @@ pub fn step_aside_by(means: fn(&mut dyn FnMut())) {
     STEPPING_ASIDE.get_or_init(|| means);
 }
 
-/// Does work that cannot pause. If it may be long, the thread's other tasks do not wait for it.
+/// Does work on `bytes` that cannot pause. If it may be long, the thread's other tasks do not wait.
 #[inline]
-pub fn aside_if<T>(may_be_long: bool, mut work: impl FnMut() -> T) -> T {
+pub fn aside_if<T>(
+    may_be_long: bool,
+    bytes: usize,
+    mut work: impl FnMut() -> Result<T>,
+) -> Result<T> {
     let Some(step_aside) = may_be_long.then(|| STEPPING_ASIDE.get()).flatten() else {
         return work();
     };
-    let mut result = None;
+    let (_room, mut result) = (Room::take(bytes)?, None);
     step_aside(&mut || result = Some(work()));
     result.expect("it runs the closure")
+}
+
+/// Each call that steps aside has a thread, and may need several times its arguments' memory.
+struct Room(usize);
+
+static ROOM_TAKEN_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+impl Room {
+    fn take(bytes: usize) -> Result<Room> {
+        let room = Room(bytes.clamp(ROOM_BYTES / ASIDE_CALLS_MAX, ROOM_BYTES / 2));
+        if ROOM_TAKEN_BYTES.fetch_add(room.0, Relaxed) + room.0 <= ROOM_BYTES {
+            return Ok(room);
+        }
+        let message = "too many large values are being computed just now";
+        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Try again."))
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        ROOM_TAKEN_BYTES.fetch_sub(self.0, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -40,8 +69,10 @@ pub struct Effort {
 }
 
 impl Effort {
-    /// A call on more than this may take milliseconds, since some take quadratic time.
-    pub const LARGE_STEPS_MIN: usize = 32 << 10;
+    /// A call on this much may take milliseconds,
+    pub const LARGE_STEPS_MIN: usize = 256 << 10;
+    /// and so may a search that makes this many comparisons.
+    pub(crate) const LONG_SEARCH_STEPS_MIN: usize = 1 << 22;
 
     #[inline]
     pub fn spend(&mut self, steps: usize) -> Result<()> {

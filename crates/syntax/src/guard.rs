@@ -17,6 +17,7 @@ const NESTING_MAX: usize = 1_000;
 const RUN_MAX: usize = 50_000;
 /// Joins and set operations. They chain across commas, and each is a level of the plan as well.
 const COMBINATIONS_MAX: usize = 500;
+const REREAD_BYTES_MAX: usize = 1 << 28;
 /// As in the wire protocol.
 const PARAMETERS_MAX: usize = u16::MAX as usize;
 /// Messages within messages. An operator takes two, and a subquery four to eight.
@@ -43,7 +44,15 @@ pub(crate) fn check_text(text: &str) -> Result<Measure> {
     let mut combinations = 0;
     let mut level = Level::default();
     let mut outer = Vec::new();
+    let mut rereading = Rereading::default();
     for token in Lexer::new(text) {
+        rereading.pass(text, token.start, true)?;
+        match token.text.starts_with("/*") {
+            false if token.text.len() > 1 => {
+                (rereading.at, rereading.starts) = (token.start + token.text.len(), 0)
+            }
+            never_ends => rereading.pass(text, token.start + token.text.len(), never_ends)?,
+        }
         match token.kind {
             Kind::Comma => level = Level { longest: level.longest, ..Level::default() },
             Kind::Close => {
@@ -68,7 +77,34 @@ pub(crate) fn check_text(text: &str) -> Result<Measure> {
             within(combinations, COMBINATIONS_MAX, "joins and set operations")?;
         }
     }
-    Ok(measure)
+    rereading.pass(text, text.len(), true).map(|()| measure)
+}
+
+/// At the start of each operator and comment, nested ones too, PostgreSQL's lexer reads on over all
+/// the operator characters that follow, and then steps back. This counts what that would cost.
+#[derive(Default)]
+struct Rereading {
+    at: usize,
+    /// Within the present run of such characters.
+    starts: usize,
+    bytes: usize,
+}
+
+impl Rereading {
+    fn pass(&mut self, text: &str, end: usize, is_comment: bool) -> Result<()> {
+        for at in std::mem::replace(&mut self.at, end)..end {
+            let rest = &text.as_bytes()[at..];
+            self.starts = match b"~!@#^&|`?+-*/%<>=".contains(&rest[0]) {
+                true => self.starts + usize::from(!is_comment || rest.starts_with(b"/*")),
+                false => 0,
+            };
+            self.bytes += self.starts;
+        }
+        if self.bytes > REREAD_BYTES_MAX {
+            return Err(too_complex("it has too many operators or comments with no space between"));
+        }
+        Ok(())
+    }
 }
 
 fn parameter_number(token: &str) -> Result<usize> {

@@ -134,3 +134,12 @@ fn splitting_agrees_with_the_real_parser() {
     }
     assert!(valid > 2_000, "only {valid} texts were valid");
 }
+
+#[test]
+fn comments_that_would_take_the_lexer_hours_are_refused() {
+    let nested = format!("select {}{} 1", "/*".repeat(100_000), "*/".repeat(100_000));
+    assert_eq!(state_of(nested, STACK_BYTES), Some(SqlState::STATEMENT_TOO_COMPLEX));
+    assert!(
+        parse(&format!("select '{}' /*{}*/", "/*".repeat(100_000), "*".repeat(100_000))).is_ok()
+    );
+}

@@ -343,6 +343,12 @@ impl LocalTransaction {
         Ok(claimed.max(last.map(|(key, _)| key)).unwrap_or_default())
     }
 
+    /// The transactions whose locks stand in the way of this one.
+    pub fn holders(&self, index: IndexId, key: &[u8], access: Access) -> kv::Result<Vec<Owner>> {
+        let (shared, claim) = (self.leader.lock()?, Claim::key(index, key, access));
+        Ok(shared.locks.holders(self.owner, &claim).map(|(holder, _)| holder).collect())
+    }
+
     /// Takes a lock only if nobody, not even a reader, is in the way. If so, a read will not wait.
     pub async fn try_lock(
         &mut self,

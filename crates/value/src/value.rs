@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Date, Error, Interval, Json, Numeric, Result, SqlState, Time, Timestamp, Type};
 
-const ARRAY_BYTES_MAX: usize = 128 << 20;
+pub(crate) const ARRAY_BYTES_MAX: usize = 128 << 20;
 /// Each level doubles the quotes in a record's text, so deep ones would exhaust memory.
 const RECORD_DEPTH_MAX: usize = 6;
 

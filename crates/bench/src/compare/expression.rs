@@ -40,7 +40,7 @@ impl Kind {
             'm' => &["timestamp"],
             'a' => &["int[]"],
             'j' => &["jsonb"],
-            _ => &["text", "varchar(20)"],
+            _ => &["text", "text", "varchar(20)", "char(8)"],
         }
     }
 }

@@ -6,6 +6,7 @@ use super::expression::{Kind, Scope};
 const JOINS: [&str; 6] = ["join", "join", "left join", "left join", "right join", "full join"];
 const SET_OPERATIONS: [&str; 6] =
     ["union", "union all", "intersect", "intersect all", "except", "except all"];
+const GROUPINGS: [&str; 8] = ["#", "#", "#", "#", "#", "#", "rollup (#)", "cube (#)"];
 const DIRECTIONS: [&str; 6] = ["", "", " desc", " desc", " nulls first", " desc nulls last"];
 const FRAMES: [&str; 7] = [
     "",
@@ -26,6 +27,16 @@ impl Author {
         self.views.truncate(views);
         let order = self.maybe(0.5, |author| author.ending(kinds.len()));
         (format!("{with}{body}{order}"), !order.is_empty())
+    }
+
+    /// A query that locks its rows, which nobody else wants.
+    pub fn locking_query(&mut self) -> String {
+        let table = self.table();
+        self.afford(&table.name);
+        let (filter, count) = (self.condition(&scope_of(&table, "locked.")), table.columns.len());
+        let (ending, how) = (self.ending(count), self.pick(&["", " nowait", " skip locked"]));
+        let strength = self.pick(&["update", "no key update", "share", "key share"]);
+        format!("select * from {} locked where {filter}{ending} for {strength}{how}", table.name)
     }
 
     pub fn kinds(&mut self) -> Vec<Kind> {
@@ -147,7 +158,8 @@ impl Author {
         let outputs = kinds.iter().map(|&kind| output(kind)).collect();
         let mut tail = String::new();
         if !keys.is_empty() {
-            tail = format!(" group by {}", self.each(&keys, |_, key| key.0.clone()));
+            let list = self.each(&keys, |_, key| key.0.clone());
+            tail = format!(" group by {}", self.pick(&GROUPINGS).replace('#', &list));
         }
         let having = self.maybe(0.25, |author| {
             let (tested, test) = (author.aggregate(Kind::INTEGER, own, ""), author.comparison());

@@ -4,10 +4,16 @@ use super::author::{Author, scope_of};
 use super::expression::{Kind, Scope};
 use crate::schema::{Column, Table};
 
+/// Above every id that a script chooses. Those drawn are 15 apart, so alike in all remainders taken.
+pub const IDENTITY_START: usize = 10_000;
+
 impl Author {
     pub fn write(&mut self) -> String {
         let table = self.table();
         self.afford(&table.name);
+        if table.columns.len() > 1 && table.columns[0].is_identity && self.chance(0.3) {
+            return self.insert_drawn(&table);
+        }
         let statement = match self.below(10) {
             0..3 => self.insert(&table),
             3 => self.insert_selected(&table),
@@ -73,7 +79,7 @@ impl Author {
             }
             (_, Kind::INTEGER) if is_key => self.below(30).to_string(),
             (_, Kind('t')) if is_key => format!("'{}'", char::from(b'a' + self.below(26) as u8)),
-            _ if !is_key && self.chance(0.05) => "default".to_owned(),
+            _ if !is_key && !column.is_identity && self.chance(0.05) => "default".to_owned(),
             (_, kind) => self.constant(kind),
         }
     }
@@ -84,6 +90,17 @@ impl Author {
             columns.pop();
         }
         self.values(table, &columns, rows) + &self.on_conflict(table)
+    }
+
+    /// Draws an id, and at once replaces it: how far a sequence has got is not promised.
+    fn insert_drawn(&mut self, table: &Table) -> String {
+        let (name, id, columns) = (&table.name, &table.columns[0].name, writable(table));
+        let insert = match &columns[1..] {
+            [] => format!("insert into {name} default values"),
+            others => self.values(table, others, 1),
+        };
+        let new = self.below(60);
+        format!("{insert}; update {name} set {id} = {new} where {id} >= {IDENTITY_START}")
     }
 
     fn insert_selected(&mut self, table: &Table) -> String {

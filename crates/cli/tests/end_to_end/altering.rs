@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::harness::{Cluster, connect, eventually, sql, try_sql};
 
 /// Runs a story on a whole tenant, and on a split one.
-fn on_both(story: impl Fn(&str)) {
+pub fn on_both(story: impl Fn(&str)) {
     let cluster = Cluster::start();
     let urls = ["whole", "split"].map(|name| cluster.create(name));
     cluster.run("db split split --partitions 3 --by hash --wait");

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use crate::altering::on_both;
 use crate::harness::{Cluster, connect, sql};
 
 const SHOP: &str = "
@@ -150,4 +151,21 @@ fn work_that_is_sent_to_the_partitions_gives_the_same_answers() {
     }
     assert_eq!(rows_fetched("select shop, sum(price) from sale group by shop"), 0);
     assert!(rows_fetched("select id from sale order by price limit 3") < 100);
+}
+
+#[test]
+fn a_lock_is_free_as_soon_as_its_holder_is_told_that_it_has_ended() {
+    on_both(|url| {
+        sql(
+            url,
+            "create table job (id int primary key); insert into job values (1), (2), (3), (4)",
+        );
+        let mut clients = [connect(url).unwrap(), connect(url).unwrap()];
+        for round in 0..200 {
+            let take = "begin; select from job for update nowait";
+            let ending = ["commit", "rollback"][round / 2 % 2];
+            clients[round % 2].batch_execute(take).unwrap();
+            clients[round % 2].batch_execute(ending).unwrap();
+        }
+    });
 }

@@ -38,6 +38,9 @@ impl Editor<'_, '_> {
         definition: &'d ast::ColumnDef,
     ) -> Result<Rest<'d>> {
         let type_name = tree::given(definition.type_name.as_ref())?;
+        if !definition.fdwoptions.is_empty() {
+            return Err(Error::unsupported("OPTIONS of a column"));
+        }
         let serial = serial_type(type_name)?;
         let (ty, typmod) = match serial {
             Some(ty) => (ty, Typmod::NONE),

@@ -6,6 +6,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use super::editor::Editor;
 use super::job::{Job, Task};
+use super::table::admit_tablespace;
 use crate::bind::Clause;
 use crate::catalog::{
     Action, Check, ForeignKey, Index, IndexPart, KeyConstraint, Oid, PartSource, Table, Timing,
@@ -21,6 +22,7 @@ impl Editor<'_, '_> {
         if constraint.without_overlaps || constraint.fk_with_period || constraint.pk_with_period {
             return Err(Error::unsupported("a temporal constraint"));
         }
+        admit_tablespace(&constraint.indexspace)?;
         admit_one_more(self.catalog.table(table))?;
         match constraint.contype() {
             ConstrType::ConstrCheck | ConstrType::ConstrForeign if !constraint.is_enforced => {

@@ -13,7 +13,7 @@ use super::editor::Editor;
 use super::formula::require_immutable;
 use super::job::{Fill, Job, Task};
 use super::naming::admit_constraint_name;
-use super::table::admit_storage_options;
+use super::table::{admit_storage_options, admit_tablespace};
 use crate::bind::Clause;
 use crate::catalog::{Index, IndexPart, Method, Oid, PartSource, Relation, Table, Timing};
 use crate::system::other_class_named;
@@ -31,6 +31,7 @@ impl Editor<'_, '_> {
             return Err(Error::unsupported(format!("a unique index of method \"{name}\"")));
         }
         let options = admit_storage_options(&create.options)?;
+        admit_tablespace(&create.table_space)?;
         let table = match self.find(tree::given(create.relation.as_ref())?)? {
             Relation::Table(table) => table.clone(),
             other => return Err(other.is_not("a table or materialized view")),
@@ -177,6 +178,9 @@ impl Editor<'_, '_> {
     }
 
     pub fn reindex(&mut self, reindex: &ast::ReindexStmt) -> Result<()> {
+        for option in each!(DefElem in reindex.params).filter(|it| it.defname == "tablespace") {
+            admit_tablespace(&tree::option_text(option).unwrap_or_default())?;
+        }
         let Some(name) = &reindex.relation else {
             return Err(Error::unsupported("REINDEX of more than a table"));
         };

@@ -160,7 +160,7 @@ impl Editor<'_, '_> {
         if_not_exists: bool,
         arguments: Arguments<'_>,
     ) -> Result<Option<u64>> {
-        admit_storage_options(&into.options)?;
+        admit_destination(into)?;
         let (query, bound) = {
             let declared: Vec<Option<Type>> = arguments.types.iter().copied().map(Some).collect();
             let binder = Binder::new(&self.catalog, self.context.search_path(), &declared);
@@ -323,4 +323,16 @@ pub fn admit_storage_options(options: &[ast::Node]) -> Result<Vec<String>> {
         }
     }
     Ok(spelled)
+}
+
+pub fn admit_tablespace(name: &str) -> Result<()> {
+    if matches!(name, "" | "pg_default") { Ok(()) } else { Err(Error::unsupported("TABLESPACE")) }
+}
+
+pub fn admit_destination(into: &ast::IntoClause) -> Result<()> {
+    if !matches!(&*into.access_method, "" | "heap") {
+        return Err(Error::unsupported("a table access method"));
+    }
+    admit_tablespace(&into.table_space_name)?;
+    admit_storage_options(&into.options)
 }

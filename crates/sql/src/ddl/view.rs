@@ -9,7 +9,7 @@ use rookery_value::{Error, Result, SqlState};
 use super::column::{admit_column_type, append};
 use super::drop::require_kind;
 use super::editor::Editor;
-use super::table::admit_storage_options;
+use super::table::admit_destination;
 use super::{destination, formula};
 use crate::bind::Bound;
 use crate::catalog::{Entry, Materialized, Oid, Relation, View, ViewColumn, ViewSource};
@@ -80,7 +80,7 @@ impl Editor<'_, '_> {
         select: &ast::SelectStmt,
         if_not_exists: bool,
     ) -> Result<Option<u64>> {
-        admit_storage_options(&into.options)?;
+        admit_destination(into)?;
         let ((query, bound), name) = (self.bind_view(select)?, tree::given(into.rel.as_ref())?);
         let columns = columns_of(&query.outputs, &tree::names(&into.col_names))?;
         let Some(oid) = self.new_table(name, if_not_exists, into.on_commit())? else {

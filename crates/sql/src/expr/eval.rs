@@ -138,7 +138,8 @@ impl Op {
             _ => values.iter().map(Effort::steps_over).sum(),
         };
         spend(steps, context)?;
-        let result = aside_if(steps >= Effort::LARGE_STEPS_MIN, || self.outcome(values, context))?;
+        let result =
+            aside_if(steps >= Effort::LARGE_STEPS_MIN, steps, || self.outcome(values, context))?;
         pass_over(&result, context).map(|()| result)
     }
 

@@ -7,12 +7,15 @@ use crate::{Error, Result, SqlState, Text};
 
 /// A short literal such as `1e100000` stands for a great many digits, so what they add is bounded.
 const NUMBER_BYTES_MAX: usize = 16 << 20;
+/// Two bytes of text can make a value, which takes sixteen times that.
+const VALUES_MAX: usize = 1 << 22;
 
 struct Parser<'a> {
     scanner: Scanner<'a>,
     /// If not, only the grammar is checked, so any number and any `\u` escape will do.
     building: bool,
     number_bytes: usize,
+    values: usize,
 }
 
 fn invalid(detail: impl Into<String>) -> Error {
@@ -26,12 +29,13 @@ fn is_word(byte: u8) -> bool {
 
 impl Json {
     pub fn parse(text: &str) -> Result<Json> {
-        Parser { scanner: Scanner::new(text), building: true, number_bytes: 0 }.document()
+        Parser { scanner: Scanner::new(text), building: true, number_bytes: 0, values: 0 }
+            .document()
     }
 
     /// Whether `text` will do for the json type, which allows more than jsonb.
     pub(crate) fn check(text: &str) -> Result<()> {
-        Parser { scanner: Scanner::new(text), building: false, number_bytes: 0 }
+        Parser { scanner: Scanner::new(text), building: false, number_bytes: 0, values: 0 }
             .document()
             .map(drop)
     }
@@ -65,6 +69,11 @@ impl Parser<'_> {
     }
 
     fn value(&mut self, depth: usize) -> Result<Json> {
+        self.values += 1;
+        if self.values > VALUES_MAX {
+            let message = format!("a JSON document can hold at most {VALUES_MAX} values");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
         self.skip_spaces();
         match self.scanner.peek() {
             Some(b'[' | b'{') if depth == DEPTH_MAX => Err(too_deep()),

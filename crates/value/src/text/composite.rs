@@ -2,6 +2,7 @@
 
 use super::{parse, write, write_integer};
 use crate::scan::{Scanner, is_space};
+use crate::value::ARRAY_BYTES_MAX;
 use crate::{Array, Error, Result, Settings, SqlState, Type, Value};
 
 pub(super) fn parse_array(text: &str, element: Type, settings: &Settings) -> Result<Value> {
@@ -29,7 +30,11 @@ pub(super) fn parse_array(text: &str, element: Type, settings: &Settings) -> Res
         if !items.is_empty() && !scanner.eat(b',') {
             return Err(malformed(&unexpected(scanner.take_char())));
         }
-        items.push(take_item(&mut scanner).map_err(|found| malformed(&unexpected(found)))?);
+        let item = take_item(&mut scanner).map_err(|found| malformed(&unexpected(found)))?;
+        // One too many is enough for the array to be refused.
+        if items.len() <= ARRAY_BYTES_MAX / size_of::<Value>() {
+            items.push(item);
+        }
     }
     scanner.skip_spaces();
     if !scanner.is_done() {

@@ -71,8 +71,11 @@ fn register_unary(r: &mut Registry) {
     unary("sinh", pure!(|a: f64| a.sinh()));
     unary("cosh", pure!(|a: f64| a.cosh()));
     unary("tanh", pure!(|a: f64| a.tanh()));
-    unary("asinh", pure!(|a: f64| a.asinh()));
-    unary("acosh", pure!(|a: f64| in_domain(a, f64::acosh)?));
+    unary("asinh", pure!(|a: f64| if a.abs() < HUGE { a.asinh() } else { ln_of_twice(a) }));
+    unary(
+        "acosh",
+        pure!(|a: f64| if a < HUGE { in_domain(a, f64::acosh)? } else { ln_of_twice(a) }),
+    );
     unary("atanh", pure!(|a: f64| in_domain(a, f64::atanh)?));
 }
 
@@ -137,4 +140,11 @@ fn width_bucket(x: f64, from: f64, to: f64, count: i32) -> Result<i64> {
         _ if x >= to => count + 1,
         _ => ((count as f64 * (x - from) / (to - from)) as i64).min(count - 1) + 1,
     })
+}
+
+/// From here on, the inverse hyperbolic functions are [`ln_of_twice`], and their formulas overflow.
+const HUGE: f64 = 1e150;
+
+fn ln_of_twice(a: f64) -> f64 {
+    (a.abs().ln() + std::f64::consts::LN_2).copysign(a)
 }

@@ -26,7 +26,6 @@ const NESTING_MAX: u32 = 40;
 /// A search keeps every group's bounds for every state, so their product is bounded too.
 const AUTOMATON_BYTES_TIMES_GROUPS_MAX: usize = 32 << 20;
 const SEARCH_STEPS: usize = 64;
-const INLINE_STEPS_MAX: usize = 1 << 22;
 const COMPILING_STEPS_PER_BYTE: usize = 4;
 /// In a shorter rest of a text, a search is taken to read to the end.
 const SCOUTED_BYTES_MIN: usize = 256;
@@ -157,8 +156,9 @@ impl Pattern {
     }
 
     pub fn is_match(&self, text: &str, effort: &mut Effort) -> Result<bool> {
-        effort.spend(self.steps_per_byte.saturating_mul(text.len()))?;
-        Ok(aside_if(effort.is_turn_over(), || self.first.is_match(text)))
+        let worst = self.steps_per_byte.saturating_mul(text.len());
+        effort.spend(worst)?;
+        aside_if(worst >= Effort::LONG_SEARCH_STEPS_MIN, 0, || Ok(self.first.is_match(text)))
     }
 
     pub fn groups(&self) -> usize {
@@ -174,7 +174,9 @@ impl Pattern {
     ) -> impl Iterator<Item = Result<Captures>> {
         std::iter::from_fn(move || {
             let worst = text.len().saturating_sub(from).saturating_mul(self.steps_per_byte);
-            let found = aside_if(worst > INLINE_STEPS_MAX, || self.next_match(text, from, effort));
+            let found = aside_if(worst >= Effort::LONG_SEARCH_STEPS_MIN, 0, || {
+                self.next_match(text, from, effort)
+            });
             let found = found.transpose()?;
             let span = found.as_ref().ok().and_then(Captures::get_match);
             from = span.map_or(usize::MAX, |span| match span.is_empty() {

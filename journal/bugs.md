@@ -212,3 +212,14 @@ ahead over all operator characters at each `/*`. The guard now counts that cost 
 
 **Renaming a column was refused while deferred checks were pending.** Found by `rookery-bench compare`.
 `tests/sql/concurrent_ddl.slt`.
+
+**Changing a key from 2.0 to 2 set off no foreign key's action.** 1 of 70 seeds of `rookery-bench compare`.
+The keys were compared for equality, and PostgreSQL compares their bytes. `tests/sql/foreign_keys.slt`.
+
+**`TABLESPACE` on an index and on `CREATE TABLE AS` was ignored.** Found by trying 110 rare clauses by hand.
+`tests/sql/rookery/unsupported.slt`.
+
+**`NOWAIT` failed, and `SKIP LOCKED` skipped rows, that only the mover had locked.** 2 of 45 seeds of
+`rookery-bench compare`, on the moving tenant. Both now wait out Rookery's own short transactions, as they
+already did a commit that is under way. Still open: `SKIP LOCKED` looks without locks, so it can miss a
+row at both ends of its move. `locking_without_waiting_is_not_refused_for_a_move`.

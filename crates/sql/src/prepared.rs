@@ -128,11 +128,7 @@ impl Context<'_> {
                 .map_err(|error| context.polish(error, &statement.text))
         };
         let mut prepared = plan(self)?;
-        if !prepared.bound.unsampled.is_empty() {
-            for &oid in &prepared.bound.unsampled {
-                let table = prepared.catalog.table(oid);
-                self.cache.learn(table.rows, Box::pin(Statistics::gather(self.kv, table)).await?);
-            }
+        if !prepared.bound.unsampled.is_empty() && Box::pin(self.sample(&prepared)).await? {
             prepared = plan(self)?;
         }
         let prepared = Arc::new(prepared);
@@ -140,6 +136,23 @@ impl Context<'_> {
             self.generation().keep(&prepared);
         }
         Ok(prepared)
+    }
+
+    /// Learns what a plan would have liked to know, and says whether there may be any news.
+    async fn sample(&mut self, prepared: &Prepared) -> Result<bool> {
+        let mut has_news = self.kv.spread().is_some();
+        if let Some(spread) = self.kv.spread() {
+            spread.recount().await;
+        }
+        for table in prepared.bound.unsampled.iter().map(|&oid| prepared.catalog.table(oid)) {
+            let rows = self.kv.size(table.rows).rows;
+            let known = self.cache.statistics(table.rows);
+            if rows >= Statistics::ROWS_MIN && known.is_none_or(|known| !known.fit(rows)) {
+                self.cache.learn(table.rows, Statistics::gather(self.kv, table).await?);
+                has_news = true;
+            }
+        }
+        Ok(has_news)
     }
 
     /// Runs a statement with values of the types that [`Prepared::parameters`] gave. One whose type

@@ -376,11 +376,14 @@ impl LocalTransaction {
             shared.locks.clear_readers(owner, &claim);
             let granted = shared.locks.try_acquire(owner, claim.clone()).is_ok();
             leader.announce(shared);
-            let leaving =
-                |(holder, writes): (Owner, bool)| !writes || shared.prepared.contains_key(&holder);
+            let leaving = |(holder, writes): (Owner, bool)| {
+                !writes || shared.prepared.contains_key(&holder) || shared.errands.contains(&holder)
+            };
             let mut holders = shared.locks.holders(owner, &claim).peekable();
-            let (passing, now) =
-                (holders.peek().is_some() && holders.all(leaving), leader.env.now());
+            // With no holder in the way, it is someone who waits.
+            let errand_waits = || shared.errands.iter().any(|it| shared.waiting.contains_key(it));
+            let passing = (holders.peek().is_some() || errand_waits()) && holders.all(leaving);
+            let now = leader.env.now();
             (granted || !passing || now >= *give_up.get_or_insert(now + PASSING_MAX))
                 .then_some(granted)
         };

@@ -192,7 +192,9 @@ impl Run<'_> {
     ) -> Result<bool> {
         'attempts: for attempt in 0..ATTEMPTS_MAX {
             // A transaction that takes longer than a move would meet one every time.
-            let _still = (attempt > 1).then(|| stillness.lock());
+            // And SKIP LOCKED may skip a row that is on its way: see docs/compatibility.md.
+            let skips = episode.statements.iter().any(|it| it.sql.ends_with("skip locked"));
+            let _still = (attempt > 1 || skips).then(|| stillness.lock());
             for expected in &episode.statements {
                 writeln!(record, "{};", expected.sql)?;
                 let given =

@@ -169,3 +169,27 @@ fn a_lock_is_free_as_soon_as_its_holder_is_told_that_it_has_ended() {
         }
     });
 }
+
+#[test]
+fn locking_without_waiting_is_not_refused_for_a_move() {
+    let cluster = Cluster::start();
+    let url = cluster.create("jobs");
+    sql(
+        &url,
+        "create table job (id int primary key); insert into job select generate_series(1, 3000)",
+    );
+    std::thread::scope(|scope| {
+        let split =
+            |count| cluster.run(&format!("db split jobs --partitions {count} --by hash --wait"));
+        let moves = scope.spawn(move || [3, 2].map(split));
+        let mut client = connect(&url).unwrap();
+        for id in (1..=3000).step_by(7).cycle().take_while(|_| !moves.is_finished()) {
+            let taken =
+                client.batch_execute(&format!("select from job where id = {id} for update nowait"));
+            assert_ne!(
+                taken.err().and_then(|it| it.code().cloned()).as_ref().map(|it| it.code()),
+                Some("55P03")
+            );
+        }
+    });
+}

@@ -84,7 +84,7 @@ impl Planner<'_> {
     fn statistics(&self, source: &TableSource) -> Option<Arc<Statistics>> {
         let (table, rows) = (&source.row.table, self.rows(source));
         let known = self.knowledge?.1.statistics(table.rows).filter(|it| it.fit(rows));
-        if known.is_none() && self.is_ordering.get() && rows >= Statistics::ROWS_MIN {
+        if known.is_none() && self.is_ordering.get() {
             self.unsampled.borrow_mut().insert(table.oid);
         }
         known

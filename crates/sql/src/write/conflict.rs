@@ -71,11 +71,6 @@ impl OnConflict {
             }
             None => target.table.valid_indexes().filter(|index| index.unique).collect(),
         };
-        if arbiters.iter().any(|index| index.timing() != Timing::NotDeferrable) {
-            let message = "ON CONFLICT does not support deferrable unique constraints/exclusion \
-                           constraints as arbiters";
-            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
-        }
         let arbiters = arbiters.iter().map(|index| index.oid).collect();
         if !updates {
             return Ok(OnConflict { arbiters, update: None });
@@ -151,6 +146,11 @@ impl OnConflict {
         target: &TableRow,
         index: &IndexWriter,
     ) -> Result<Option<Vec<u8>>> {
+        if index.index.timing() != Timing::NotDeferrable {
+            let message = "ON CONFLICT does not support deferrable unique constraints/exclusion \
+                           constraints as arbiters";
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
         let mut key = Vec::new();
         let entry = index.entry(context, frame.row(target), &[], &mut key)?;
         if entry.is_none_or(|entry| entry.uniqueness != Uniqueness::ByKey) {

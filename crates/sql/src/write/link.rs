@@ -19,6 +19,7 @@ use crate::bind::Binder;
 use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Table, Timing, row};
 use crate::error::KvResult;
 use crate::execute::Frame;
+use crate::expr::is_identical;
 
 const CHILDREN_PER_READ: usize = 256;
 const CHILD_STEPS: usize = 512;
@@ -154,7 +155,9 @@ impl Link {
     ) -> Result<()> {
         let key_of = |row: &[Value]| self.pairs.iter().map(|&(_, at)| row[at].clone()).collect();
         let (old, new): (Vec<Value>, _) = (key_of(old), new.map(key_of));
-        if old.iter().any(Value::is_null) || new.as_ref() == Some(&old) {
+        // As in PostgreSQL, 2.0 to 2 is a change, which a cascade passes on.
+        let is_same = |new: &Vec<Value>| new.iter().zip(&old).all(|(a, b)| is_identical(a, b));
+        if old.iter().any(Value::is_null) || new.as_ref().is_some_and(is_same) {
             return Ok(());
         }
         let (table, constraint) = (self.child.oid, self.key.oid);

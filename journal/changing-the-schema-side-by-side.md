@@ -34,3 +34,15 @@ one short exclusive lock all writers keep the index up, and one scan is enough.
 
 That short lock was the difficulty. Locks are fair, so waiting for it behind one long transaction
 stops every later writer. Each step therefore waits 40 ms at most, gives up, and tries again 200 ms later.
+
+Measured once, on a table of a million rows with four clients updating it, on a machine that was heavily
+shared (so the idle figures are poor too):
+
+| the longest wait of a writer, and the statement's time | whole | in three partitions |
+| --- | --- | --- |
+| nothing else running | 150 ms | 28 ms |
+| `ADD COLUMN ... NOT NULL DEFAULT 7` | 34 ms, 0.03 s | 47 ms, 0.01 s |
+| `CREATE INDEX` | 4,805 ms, 4.8 s | 8,232 ms, 8.0 s |
+| `CREATE INDEX CONCURRENTLY` | 214 ms, 43 s | 126 ms, 66 s |
+
+No writer got an error. The concurrent build is eight or nine times slower, since it commits every 512 rows.

@@ -334,5 +334,5 @@ pub fn admit_destination(into: &ast::IntoClause) -> Result<()> {
         return Err(Error::unsupported("a table access method"));
     }
     admit_tablespace(&into.table_space_name)?;
-    admit_storage_options(&into.options)
+    admit_storage_options(&into.options).map(drop)
 }

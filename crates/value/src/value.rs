@@ -14,6 +14,7 @@ use crate::{Date, Error, Interval, Json, Numeric, Result, SqlState, Time, Timest
 pub(crate) const ARRAY_BYTES_MAX: usize = 128 << 20;
 /// Each level doubles the quotes in a record's text, so deep ones would exhaust memory.
 const RECORD_DEPTH_MAX: usize = 6;
+const RECORD_TEXT_BYTES_MAX: usize = 512 << 20;
 
 /// A string that is held inline up to 23 bytes, and shared beyond that.
 pub type Text = smol_str::SmolStr;
@@ -124,9 +125,14 @@ impl Value {
         names: Option<FieldNames>,
     ) -> Result<Value> {
         let record = Value::Record(fields.into_iter().collect(), names);
-        if record.depth() > RECORD_DEPTH_MAX {
+        let depth = record.depth();
+        if depth > RECORD_DEPTH_MAX {
             let message = format!("rows and arrays may be nested at most {RECORD_DEPTH_MAX} deep");
             return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+        }
+        if record.memory_bytes() > RECORD_TEXT_BYTES_MAX >> depth {
+            let message = "a row of values is too large to be nested so deeply";
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         Ok(record)
     }

@@ -33,3 +33,8 @@ its tail, which is TPC-C's delivery against its new orders.
 
 **Since then.** Locks are freed just after the swap and not with it (`the-leaders-mutex.md`), a span
 grows with its load, and a hot row is passed on before its flush (`lending-hot-rows.md`).
+
+**A span that grows.** Taking and merging locks was 44% of COPY's work, so a span now stretches to the next
+key if the gap is free. The first version searched all of the transaction's locks for its span, which made
+`pgbench -i -s 100` slower than before, since it had locked 1,100 small rows first. At scale 20, one run
+each on a busy machine, COPY took 10.5 s with that mistake and 6.8 s without.

@@ -475,6 +475,8 @@ impl LockTable {
             holdings.spanned.push(span.class());
         }
         self.record(owner, span);
+        // To the front, where `stretch` finds it at once however much else the owner holds.
+        self.holdings.entry(owner).or_default().claims.rotate_right(1);
     }
 
     /// A bulk load mostly goes up through the keys, so its span grows to the next if that is free.

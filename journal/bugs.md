@@ -223,3 +223,8 @@ The keys were compared for equality, and PostgreSQL compares their bytes. `tests
 `rookery-bench compare`, on the moving tenant. Both now wait out Rookery's own short transactions, as they
 already did a commit that is under way. Still open: `SKIP LOCKED` looks without locks, so it can miss a
 row at both ends of its move. `locking_without_waiting_is_not_refused_for_a_move`.
+
+**A leader on a very slow disk kept its tenants waiting for minutes.** Found by chaos's `slow-disk`: at 2.5 s a
+flush, during a split, statements had no answer in 90 s. A node gave up leading only if one write took 4 s. Now
+three slow writes in a row have it hand each partition to a voter whose log is quick, if there is one.
+`a_log_crawls_when_it_is_slow_again_and_again_and_not_for_one_hiccup`, and `slow-disk` in `make chaos`.

@@ -17,6 +17,11 @@ use crate::{Effect, Job, Part};
 const LINGERING_FLUSHES: std::ops::Range<Duration> =
     Duration::from_micros(1500)..Duration::from_millis(20);
 
+const QUICK_WRITE_MAX: Duration = Duration::from_millis(60);
+/// A log *crawls* once this many writes in a row have each taken this long.
+const CRAWLING_WRITES_MIN: u32 = 3;
+const CRAWLING_WRITE_MIN: Duration = Duration::from_millis(300);
+
 #[derive(Default)]
 pub(crate) struct GroupCommit {
     waiting: Vec<LogWrite>,
@@ -29,6 +34,7 @@ pub(crate) struct GroupCommit {
     pub writing_since: Option<Moment>,
     /// How long the last few writes took.
     flush: Duration,
+    slow_writes_in_a_row: u32,
     /// Writes are numbered from one.
     started: u64,
     pub durable: u64,
@@ -85,7 +91,17 @@ impl GroupCommit {
     pub fn finish(&mut self, now: Moment) -> Vec<PartitionId> {
         let took = now - self.writing_since.take().expect("a write was started");
         (self.durable, self.flush) = (self.started, (self.flush * 3 + took) / 4);
+        self.slow_writes_in_a_row =
+            if took >= CRAWLING_WRITE_MIN { self.slow_writes_in_a_row + 1 } else { 0 };
         std::mem::take(&mut self.writing_for)
+    }
+
+    pub fn crawls(&self) -> bool {
+        self.slow_writes_in_a_row >= CRAWLING_WRITES_MIN
+    }
+
+    pub fn is_quick(&self, now: Moment) -> bool {
+        self.flush.max(now - self.writing_since.unwrap_or(now)) <= QUICK_WRITE_MAX
     }
 }
 
@@ -97,6 +113,19 @@ mod tests {
 
     fn at(micros: u64) -> Moment {
         Moment(Duration::from_micros(micros))
+    }
+
+    #[test]
+    fn a_log_crawls_when_it_is_slow_again_and_again_and_not_for_one_hiccup() {
+        let (mut log, mut now) = (GroupCommit::default(), 0);
+        let mut write = |millis: u64| {
+            assert!(arrives(&mut log, at(now), Part::Whole, 1));
+            now += millis * 1000;
+            log.finish(at(now));
+            (log.crawls(), log.is_quick(at(now)))
+        };
+        assert_eq!([2, 3000, 2].map(&mut write), [(false, true), (false, false), (false, false)]);
+        assert_eq!([700, 700, 700, 2].map(|millis| write(millis).0), [false, false, true, false]);
     }
 
     /// Whether a write starts when this entry arrives.

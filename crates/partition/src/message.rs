@@ -25,6 +25,8 @@ pub(crate) enum Message {
         hears_you: bool,
         /// Whether the sender is able and willing to lead.
         fit: bool,
+        /// Whether its log is quick just now.
+        quick: bool,
     },
     /// Asks for the receiver's promises for `partitions`, and with `inventory`, for all others of
     /// which the sender is a member.

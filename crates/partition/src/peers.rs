@@ -29,6 +29,7 @@ struct Peer {
     heard: bool,
     hears_us: bool,
     fit: bool,
+    quick: bool,
 }
 
 impl Peers {
@@ -43,9 +44,9 @@ impl Peers {
         restarted
     }
 
-    pub fn pulse(&mut self, node: NodeId, hears_us: bool, fit: bool) {
+    pub fn pulse(&mut self, node: NodeId, hears_us: bool, fit: bool, quick: bool) {
         let peer = self.0.entry(node).or_default();
-        (peer.hears_us, peer.fit) = (hears_us, fit);
+        (peer.hears_us, peer.fit, peer.quick) = (hears_us, fit, quick);
     }
 
     /// Gives up on peers that are silent or no longer linked, and returns whether there were any.
@@ -75,6 +76,10 @@ impl Peers {
 
     pub fn is_fit(&self, node: NodeId) -> bool {
         self.is_alive(node) && self.0[&node].fit
+    }
+
+    pub fn is_quick(&self, node: NodeId) -> bool {
+        self.is_fit(node) && self.0[&node].quick
     }
 
     /// Whether the peer was heard lately enough that it may well come back.

@@ -48,13 +48,16 @@ impl Host {
     }
 
     pub(super) fn pulse(&mut self, to: NodeId) {
-        let pulse = Message::Pulse { hears_you: self.out.peers.is_heard(to), fit: self.out.fit };
+        let (fit, quick) = (self.out.fit, self.out.log.is_quick(self.out.now));
+        let pulse = Message::Pulse { hears_you: self.out.peers.is_heard(to), fit, quick };
         self.out.send(to, pulse);
     }
 
     fn receive_message(&mut self, from: NodeId, message: Message) {
         match message {
-            Message::Pulse { hears_you, fit } => self.out.peers.pulse(from, hears_you, fit),
+            Message::Pulse { hears_you, fit, quick } => {
+                self.out.peers.pulse(from, hears_you, fit, quick)
+            }
             Message::Recall { partitions, inventory } => {
                 self.answer_recall(from, partitions, inventory)
             }
@@ -225,7 +228,7 @@ mod tests {
             host.receive_message(leader, Message::Recalled { promises, inventory: false });
         };
         host.out.peers.hear(leader, Default::default(), Moment::default());
-        host.out.peers.pulse(leader, true, true);
+        host.out.peers.pulse(leader, true, true, true);
         report(&mut host, 1, vec![leader, dead], vec![me]);
         assert_eq!(host.status().awaited, [dead]);
 

@@ -361,6 +361,13 @@ impl Host {
                 self.with(partition, Replica::step_down);
             }
         }
+        if self.out.log.crawls() {
+            let heirs =
+                self.replicas().map(|(partition, it, out)| (partition, it.quicker_heirs(out)));
+            for (partition, heirs) in heirs.filter(|it| !it.1.is_empty()).collect::<Vec<_>>() {
+                self.with(partition, |replica, out| replica.hand_over(&heirs, out));
+            }
+        }
         if is_due(&mut self.due.pulse, now, PULSE_INTERVAL - TICK / 2) {
             let me = self.out.me;
             linked.iter().filter(|&&node| node != me).for_each(|&node| self.pulse(node));

@@ -135,6 +135,13 @@ impl Replica {
         heir.inspect(|heir| self.raft.transfer_leader(heir.0));
     }
 
+    /// The voters that would serve at once, and better than a leader whose log crawls. If their
+    /// disks are no quicker, as under a bulk load, a change would only cost the running transactions.
+    pub fn quicker_heirs(&self, out: &Outside) -> Vec<NodeId> {
+        let voters = self.members().voters.iter().copied().filter(|_| self.is_serving());
+        voters.filter(|&node| out.peers.is_quick(node) && self.keeps_up(node, out)).collect()
+    }
+
     pub fn end_leadership(&mut self, out: &mut Outside) {
         if self.is_serving() {
             out.effects.push(Effect::Deposed { partition: self.partition });

@@ -156,7 +156,7 @@ before it had read which nodes were spare. It now reads that first (`sim/src/sta
 the last. A node that could not reach the directory answered from its mirror. It now says null, as the other
 counters do when their partition is out of reach. `databases_serve_new_connections_while_the_directory_is_down`.
 
-**A move to a replica that lagged kept it from ever catching up.** Found by chaos, in five runs of eight, as a
+**A move to a replica that lagged kept it from ever catching up.** Found by chaos, in four runs of six, as a
 node that was not `up` 90 s after a restart and came up when the load stopped. The leader handed over to an heir
 that was merely alive; that failed, cost a term, and had the heir begin its snapshot again, every two seconds.
 It showed once snapshots were paced. A leader now hands over only to an heir that keeps up. Story `heir_lags`.

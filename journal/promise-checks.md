@@ -1,0 +1,50 @@
+# The promises, checked on real processes
+
+`docs/promises.md` says what is promised and what checks it. This is the record of the long runs of
+`rookery-bench chaos`, failures included, in order. They were made by someone who had not written the
+code under test, though the fixes that they led to are that person's. `bugs.md` has each finding.
+
+Every run had splits, merges, moves and schema changes going on. A seed fixes the faults, and not how
+the processes interleave. Transactions are those attempted; about four in five commit, and most of the
+rest are meant to fail. **No run gave a wrong answer or lost a commit.** Every failure was one of service.
+
+## While the faults were being added
+On a shared 32-core machine, mostly overloaded, one run at a time for each shape of 3 to 6 nodes.
+
+| runs | faults | which | transactions | outcome |
+| --- | --- | --- | --- | --- |
+| 2 | 51 | kills, pauses, old and empty disks | 562,245 | **both failed:** a dropped partition is recalled for ever |
+| 3 | 57 | cuts and clocks; power and disks; zones and the control plane | 239,203 | passed |
+| 1 | 7 | rot | 34,743 | **failed:** the node stops, and stays down |
+| 1 | 18 | rot, floods | 87,005 | passed |
+| 1 | 4 | all | 62,845 | **failed:** a cut between two nodes stops a split tenant |
+| 1 | 1 | `lying-disks` | 1,232 | failed, as it must |
+| 16 | 509 | all, but one with kills and power loss only | 2,174,068 | **12 failed:** a lagging heir (4), a replaced disk is awaited (2), `moves_done` falls (the rest, and some of those) |
+| 3 | 116 | all | 233,591 | passed |
+
+## On virtual machines of four cores, a local cluster on each
+| runs | faults | transactions | outcome |
+| --- | --- | --- | --- |
+| 6 | 238 | 1,787,473 | 5 passed. One ended early, because a busy fleet rightly refused to create the flooding tenant; the test now creates it first |
+| 6 | 251 | 2,314,905 | passed |
+| 6 | 179 | 1,393,766 | 5 passed. **One failed:** a leader at 2.5 s a flush leaves statements unanswered for 90 s |
+
+## On separate machines
+Five nodes of two cores, started with `rookery node`, and a sixth machine for `rookery-bench chaos --url ...
+--addresses ...`. Two tenants were whole, one of them moving; one was split; one was split again and again.
+
+| faults | which | transactions | outcome |
+| --- | --- | --- | --- |
+| 42 | real power loss of one node (7) and of all (4), cuts (19), pauses (8), loss and delay (4) | 364,176 | passed; no tenant went more than 4.2 s without a commit |
+
+## Fault tests that were changed, and whether they are as strict
+- `damage_to_any_log_file_is_reported_and_left_as_found`. Only its present form is in the history, so the
+  change is known from its comment: 25 more writes, so that there is a closed log file to damage. That
+  adds a case, asserts that it exists, and weakens no check. It flips only byte 45 of each file; chaos
+  flips any.
+- The simulator's crash points went from after every disk job to a sample of every poll. That was *less*
+  strict within `make test`, so every disk job is back, beside the sample.
+- A story's `commit` now waits for the cuts that follow it. The scripts and their answers are unchanged,
+  and a race is gone: as strict.
+- `faults_under_load_break_no_promise` keeps its seed, its length and its ten faults, now by name. Its
+  clients have gained the flocks, and its operator more kinds of split.

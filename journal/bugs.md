@@ -228,3 +228,7 @@ row at both ends of its move. `locking_without_waiting_is_not_refused_for_a_move
 flush, during a split, statements had no answer in 90 s. A node gave up leading only if one write took 4 s. Now
 three slow writes in a row have it hand each partition to a voter whose log is quick, if there is one.
 `a_log_crawls_when_it_is_slow_again_and_again_and_not_for_one_hiccup`, and `slow-disk` in `make chaos`.
+
+**A node whose store had failed went on saying that it was up**, and stopped only at its next write, when the
+disk had room again. Found by chaos's `full-disk` on all nodes. The flush that failed was the mirror's, which
+only logged it. Any failed flush now stops the node. `a_flush_that_fails_raises_the_alarm_whoever_asked_for_it`.

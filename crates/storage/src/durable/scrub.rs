@@ -21,12 +21,12 @@ const PASS_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
 pub struct Scrubber {
     pub(super) store: Arc<DurableStore>,
-    /// From any read that fails a checksum, the scrubber's own included.
+    /// From any read that fails a checksum, the scrubber's own included, or a flush that fails.
     pub(super) reports: Mutex<Receiver<Error>>,
 }
 
 impl Scrubber {
-    /// Blocks until the store is known to be damaged.
+    /// Blocks until the store is known to be damaged, or to have failed.
     pub fn await_damage(self) -> Error {
         let mut next = Vec::new();
         loop {

@@ -263,7 +263,9 @@ impl Store for DurableStore {
 
     fn flush(&self) -> Result<()> {
         let stamp = self.stamp();
-        self.shared.db.flush()?;
+        // RocksDB takes no more writes after this fails, and whoever asked may not stop the node.
+        let flushed = self.shared.db.flush().map_err(Error::from);
+        flushed.inspect_err(|error| _ = self.shared.damage.try_send(error.clone()))?;
         self.progress.store_flushed.fetch_max(stamp, Ordering::AcqRel);
         Ok(())
     }

@@ -84,6 +84,16 @@ fn a_missing_part_is_damage() {
 }
 
 #[test]
+fn a_flush_that_fails_raises_the_alarm_whoever_asked_for_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::create(directory.path(), options()).unwrap();
+    commit(&storage, 1);
+    fs::remove_dir_all(directory.path().join("store")).unwrap();
+    let failure = storage.store.flush().unwrap_err();
+    assert_eq!(storage.scrubber.await_damage(), failure);
+}
+
+#[test]
 fn rot_in_rows_that_nobody_reads_is_found() {
     let directory = tempfile::tempdir().unwrap();
     let storage = Storage::create(directory.path(), options()).unwrap();

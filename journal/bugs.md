@@ -221,7 +221,7 @@ The keys were compared for equality, and PostgreSQL compares their bytes. `tests
 
 **`NOWAIT` failed, and `SKIP LOCKED` skipped rows, that only the mover had locked.** 2 of 45 seeds of
 `rookery-bench compare`, on the moving tenant. Both now wait out Rookery's own short transactions, as they
-already did a commit that is under way. Still open: `SKIP LOCKED` looks without locks, so it can miss a
+already did a commit that is under way, and get 40001 if that is itself waiting for them. Still open: `SKIP LOCKED` looks without locks, so it can miss a
 row at both ends of its move. `locking_without_waiting_is_not_refused_for_a_move`.
 
 **A leader on a very slow disk kept its tenants waiting for minutes.** Found by chaos's `slow-disk`: at 2.5 s a

@@ -371,7 +371,7 @@ impl LocalTransaction {
         let (leader, owner, mut give_up) = (&self.leader, self.owner, None);
         let attempt = |shared: &mut Shared| {
             if shared.locks.try_acquire(owner, claim.clone()).is_ok() {
-                return Some(true);
+                return Some(Ok(true));
             }
             shared.locks.clear_readers(owner, &claim);
             let granted = shared.locks.try_acquire(owner, claim.clone()).is_ok();
@@ -384,10 +384,20 @@ impl LocalTransaction {
             let errand_waits = || shared.errands.iter().any(|it| shared.waiting.contains_key(it));
             let passing = (holders.peek().is_some() || errand_waits()) && holders.all(leaving);
             let now = leader.env.now();
-            (granted || !passing || now >= *give_up.get_or_insert(now + PASSING_MAX))
-                .then_some(granted)
+            if granted || !passing {
+                return Some(Ok(granted));
+            }
+            // A change of layout may be waiting for this very transaction. That is no reason to
+            // tell the client that another has its row.
+            let is_moving =
+                shared.locks.holders(owner, &claim).all(|it| shared.errands.contains(&it.0));
+            (now >= *give_up.get_or_insert(now + PASSING_MAX)).then_some(if is_moving {
+                Err(kv::Error::StaleLayout)
+            } else {
+                Ok(false)
+            })
         };
-        leader.until(attempt).await
+        leader.until(attempt).await?
     }
 
     async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {

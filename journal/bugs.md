@@ -232,3 +232,10 @@ three slow writes in a row have it hand each partition to a voter whose log is q
 **A node whose store had failed went on saying that it was up**, and stopped only at its next write, when the
 disk had room again. Found by chaos's `full-disk` on all nodes. The flush that failed was the mirror's, which
 only logged it. Any failed flush now stops the node. `a_flush_that_fails_raises_the_alarm_whoever_asked_for_it`.
+**`array_to_json(array_agg(t))` gave the keys `f1`, `f2`** in place of the columns' names, and so did any row
+that reached a JSON function through a subquery, a CASE or another row. Found by trying common idioms on both
+databases. The names were passed beside a function's own arguments; now a record carries them.
+`select_reports.slt`.
+
+**`pg_dump --format=custom` failed**, so nothing could be carried out with `pg_restore`. Only the plain format
+had a test. `a_database_moves_in_and_out_again_unchanged`.

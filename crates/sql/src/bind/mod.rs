@@ -8,7 +8,7 @@
 //!
 //! The `position` of an error from here counts bytes, from one.
 //!
-//! Left out: frame exclusion, collations other than "C",
+//! Left out: collations other than "C",
 //! arrays of several dimensions, and system columns but `ctid` and a system table's `tableoid`.
 
 mod call;

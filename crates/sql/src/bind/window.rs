@@ -12,7 +12,7 @@ use super::select::{comparable, sort_key};
 use super::{Binder, Clause, fault};
 use crate::expr::Expr;
 use crate::plan::{
-    FrameEdge, FrameUnit, Relation, SortKey, Stage, Window, WindowCall, WindowFunction,
+    Exclusion, FrameEdge, FrameUnit, Relation, SortKey, Stage, Window, WindowCall, WindowFunction,
 };
 use crate::tree::{self, each};
 
@@ -24,7 +24,7 @@ mod option {
     pub const CURRENT_ROW: i32 = 0x200;
     pub const PRECEDING: i32 = 0x800;
     pub const FOLLOWING: i32 = 0x2000;
-    pub const EXCLUSION: i32 = 0x38000;
+    pub const EXCLUDE_CURRENT_ROW: i32 = 0x8000; pub const EXCLUDE_GROUP: i32 = 0x10000; pub const EXCLUDE_TIES: i32 = 0x20000;
 }
 
 struct Overload(Signature, WindowFunction);
@@ -184,9 +184,7 @@ impl Binder<'_> {
 
     fn window(&mut self, definition: &WindowDef) -> Result<Window> {
         let options = definition.frame_options;
-        if options & option::EXCLUSION != 0 {
-            return Err(Error::unsupported("EXCLUDE in a window frame"));
-        }
+        let exclusion = Exclusion { current: options & (option::EXCLUDE_CURRENT_ROW | option::EXCLUDE_GROUP) != 0, peers: options & (option::EXCLUDE_TIES | option::EXCLUDE_GROUP) != 0, };
         let (mut partition, mut order) = (Vec::new(), Vec::new());
         for node in &definition.partition_clause {
             partition.push(comparable(self.typed(node)?)?);
@@ -216,7 +214,7 @@ impl Binder<'_> {
         }
         let start = self.frame_edge(options, &definition.start_offset, unit, &order)?;
         let end = self.frame_edge(options >> 1, &definition.end_offset, unit, &order)?;
-        Ok(Window { partition, order, unit, start, end, calls: Vec::new() })
+        Ok(Window { partition, order, unit, start, end, exclusion, calls: Vec::new() })
     }
 
     fn frame_edge(
@@ -309,7 +307,7 @@ impl Binder<'_> {
 
 impl Window {
     fn has_rows_of(&self, other: &Window) -> bool {
-        (&self.partition, &self.order, self.unit, &self.start, &self.end)
-            == (&other.partition, &other.order, other.unit, &other.start, &other.end)
+        (&self.partition, &self.order, self.unit, &self.start, &self.end, self.exclusion)
+            == (&other.partition, &other.order, other.unit, &other.start, &other.end, other.exclusion)
     }
 }

@@ -12,7 +12,7 @@ use super::frame::Charge;
 use super::sort::compare;
 use super::{Cursor, Frame, Operator, all_hold, values};
 use crate::context::Context;
-use crate::plan::{FrameEdge, FrameUnit, Over, Window, WindowCall, WindowFunction};
+use crate::plan::{Exclusion, FrameEdge, FrameUnit, Over, Window, WindowCall, WindowFunction};
 
 pub(super) struct Windowing {
     plan: Arc<Over<Window>>,
@@ -109,7 +109,7 @@ impl Operator for Windowing {
         frame.fill(&self.plan.carried, row.carried.iter().cloned());
         let start = partition.edge(window, false, at, context, frame).await?;
         let rows = start..partition.edge(window, true, at, context, frame).await?.max(start);
-        for (number, WindowCall { function, slot, .. }) in window.calls.iter().enumerate() {
+        let rows = partition.without(window.exclusion, at, rows); for (number, WindowCall { function, slot, .. }) in window.calls.iter().enumerate() {
             frame[*slot] = match function {
                 WindowFunction::Aggregate(call) => {
                     partition.aggregate(call, number, rows.clone(), context, frame).await?
@@ -172,13 +172,19 @@ impl Partition {
         })
     }
 
-    /// Goes on from the last row's frame if this one only adds to it, and otherwise starts over.
+    /// The stretches of `rows` that lie before the excluded ones, among them, and after them.
+fn without(&self, exclusion: Exclusion, at: usize, rows: Range<usize>) -> [Range<usize>; 3] {
+let peers = self.rows[at].peers;
+let gap = match exclusion { Exclusion { peers: true, .. } => self.starts[peers]..self.starts[peers + 1], Exclusion { current: true, .. } => at..at + 1, _ => return [rows, 0..0, 0..0], };
+let within = |place: usize| place.clamp(rows.start, rows.end);
+let own = if exclusion.current { 0..0 } else { within(at)..within(at + 1) };
+[rows.start..within(gap.start), own, within(gap.end)..rows.end] }
+
+/// Goes on from the last row's frame if this one only adds to it, and otherwise starts over.
     async fn aggregate(
         &mut self,
         call: &Call,
-        number: usize,
-        rows: Range<usize>,
-        context: &mut Context<'_>,
+        number: usize, [rows, own, after]: [Range<usize>; 3], context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<Value> {
         let extends =
@@ -187,14 +193,14 @@ impl Partition {
             Some(running) => running,
             None => (call.accumulator()?, rows.start..rows.start),
         };
-        for row in &self.rows[taken.end..rows.end] {
+        let is_whole = own.is_empty() && after.is_empty(); for row in [taken.end..rows.end, own, after].into_iter().flat_map(|stretch| &self.rows[stretch]) {
             if let Some(arguments) = &row.arguments[number] {
                 accumulator.add(arguments, context.functions().settings())?;
             }
             frame.take_turns(context).await;
         }
         let result = accumulator.finish();
-        self.running[number] = Some((accumulator, rows));
+        self.running[number] = is_whole.then_some((accumulator, rows));
         result
     }
 
@@ -202,9 +208,7 @@ impl Partition {
         &self,
         function: &WindowFunction,
         number: usize,
-        at: usize,
-        rows: Range<usize>,
-    ) -> Result<Value> {
+        at: usize, [before, own, after]: [Range<usize>; 3], ) -> Result<Value> { let mut rows = before.chain(own).chain(after);
         let arguments = |at: usize| self.rows[at].arguments[number].as_deref().unwrap_or_default();
         let value_at = |at: Option<usize>| at.map(|at| arguments(at)[0].clone());
         let (total, peers) = (self.rows.len(), self.rows[at].peers);
@@ -230,11 +234,11 @@ impl Partition {
                 let other = at.checked_add_signed(steps as isize).filter(|&other| other < total);
                 value_at(other).or_else(|| rest.get(1).cloned()).into()
             }
-            (WindowFunction::FirstValue, _) => value_at(rows.min()).into(),
-            (WindowFunction::LastValue, _) => value_at(rows.max()).into(),
+            (WindowFunction::FirstValue, _) => value_at(rows.next()).into(),
+            (WindowFunction::LastValue, _) => value_at(rows.next_back()).into(),
             (WindowFunction::NthValue, [_, Value::Int(nth)]) => {
                 let state = SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION;
-                value_at({ rows }.nth(positive(*nth, "nth_value", state)? - 1)).into()
+                value_at(rows.nth(positive(*nth, "nth_value", state)? - 1)).into()
             }
             _ => Value::Null,
         })

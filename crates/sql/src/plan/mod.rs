@@ -27,7 +27,7 @@ pub use path::{Choice, Edge, Path, Span};
 pub use planner::Planner;
 pub use relation::{IndexShape, JoinKind, Relation, Source, TableRow, TableSource};
 pub use stage::{
-    AggregateCall, Claim, Contention, Expansion, FrameEdge, FrameUnit, Grouping, Limit, SetCall,
+    AggregateCall, Claim, Contention, Exclusion, Expansion, FrameEdge, FrameUnit, Grouping, Limit, SetCall,
     SortKey, Stage, Window, WindowCall, WindowFunction,
 };
 pub use step::{

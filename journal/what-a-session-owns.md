@@ -1,0 +1,34 @@
+# Advisory locks and temporary tables, when the leader keeps no session
+
+**Problem.** A session lives at its gateway and outlives any leader. These two features are a session's own,
+but live in the database. Migration tools take advisory locks before anything else, and SQLAlchemy's tests of
+reflection all share a fixture that makes a temporary table.
+
+## Locks
+One for a transaction is an ordinary lock on a key that has no row. One for a session had three designs,
+weighed on paper:
+
+| | after a failover | a dead gateway's locks | cost |
+| --- | --- | --- | --- |
+| a table of locks in the leader's memory | lost | freed with its link | a second lock manager, blind to row locks |
+| rows, replicated | kept | freed by a timeout, so each transaction of a holder must check its rows | a commit for each lock, and polling |
+| **an idle transaction for each key** | lost | freed with its link | none new |
+
+The second is kinder to a session that holds a lock for days, and is the one to build if that comes to matter.
+The third was chosen because it conflicts with transactions' locks, on any layout, with no new protocol.
+
+Losing a lock silently would let two holders commit. So a holder's steps all go to one partition, and each
+confirms its locks *after* its work and before its commit: by then it has all its row locks, so it comes before
+whoever gets the advisory lock next. If one is lost the connection ends, as PostgreSQL's would in a crash.
+
+Two things were wrong at first, and were found by reading:
+- I used the transaction's `confirm`, which asks only once in its life. A split had then taken the lock away and
+  nobody was told. `a_split_that_takes_a_lock_away_ends_its_session` covers it.
+- A gateway repeats a failed first step, which would have counted a lock twice. A step's changes now stand only
+  if its reply reports them.
+
+## Tables
+Keeping them in the leader's memory would be faster, but would lose them in a failover that the session
+survives, and would need a second implementation of everything that a table does. They are ordinary tables in
+a schema of the session's own. The price is that creating one is a change of the schema, which is replicated
+and empties the tenant's cache of plans: fine for a nightly job, and slow for one in every request.

@@ -38,7 +38,7 @@ start_servers() {
     ROOKERY_API=$(jq -r .api <<<"$status") ROOKERY_TOKEN=$(jq -r .token <<<"$status")
     export ROOKERY_API ROOKERY_TOKEN
     # It would merge the split tenants again.
-    "$rookery" fleet autopilot off &>/dev/null || true
+    "$rookery" fleet autopilot off >/dev/null
 }
 
 stop_servers() {

@@ -1,7 +1,6 @@
 """Scores the recorded outcomes: of the tests that pass on PostgreSQL, how many pass on Rookery?
 
-A test that Rookery answered with 0A000 was refused. Any other failure counts as a wrong answer,
-unless differences.txt names it and says why it is not one.
+A test that Rookery answered with 0A000 was refused. Any other failure counts as a wrong answer.
 """
 
 import json
@@ -22,14 +21,9 @@ def outcomes(directory, part, kind):
     return found
 
 
-def explained():
-    lines = Path(__file__).with_name("differences.txt").read_text().splitlines()
-    return {line.strip() for line in lines if line.startswith("    ")}
-
-
 def main(directory, kinds, *parts):
     kinds = [kind for kind in kinds.split() if kind != "postgres"]
-    reasons, faults, known = Counter(), [], explained()
+    reasons, faults = Counter(), []
     print(f"{'':14}{'PostgreSQL':>11}" + "".join(f"{kind:>16}" for kind in kinds))
     for part in parts:
         reference = outcomes(directory, part, "postgres").values()
@@ -45,8 +39,6 @@ def main(directory, kinds, *parts):
                     passed += 1
                 elif line["state"] == UNSUPPORTED:
                     reasons[kind, line["message"]] += 1
-                elif test in known:
-                    reasons[kind, "explained in differences.txt"] += 1
                 else:
                     faults.append(f"{kind}: {test}: {line['state'] or ''} {line['message']:.160}")
             row += f"{passed:8}{passed / len(wanted):8.1%}"

@@ -24,7 +24,9 @@ mod option {
     pub const CURRENT_ROW: i32 = 0x200;
     pub const PRECEDING: i32 = 0x800;
     pub const FOLLOWING: i32 = 0x2000;
-    pub const EXCLUDE_CURRENT_ROW: i32 = 0x8000; pub const EXCLUDE_GROUP: i32 = 0x10000; pub const EXCLUDE_TIES: i32 = 0x20000;
+    pub const EXCLUDE_CURRENT_ROW: i32 = 0x8000;
+    pub const EXCLUDE_GROUP: i32 = 0x10000;
+    pub const EXCLUDE_TIES: i32 = 0x20000;
 }
 
 struct Overload(Signature, WindowFunction);
@@ -184,7 +186,10 @@ impl Binder<'_> {
 
     fn window(&mut self, definition: &WindowDef) -> Result<Window> {
         let options = definition.frame_options;
-        let exclusion = Exclusion { current: options & (option::EXCLUDE_CURRENT_ROW | option::EXCLUDE_GROUP) != 0, peers: options & (option::EXCLUDE_TIES | option::EXCLUDE_GROUP) != 0, };
+        let exclusion = Exclusion {
+            current: options & (option::EXCLUDE_CURRENT_ROW | option::EXCLUDE_GROUP) != 0,
+            peers: options & (option::EXCLUDE_TIES | option::EXCLUDE_GROUP) != 0,
+        };
         let (mut partition, mut order) = (Vec::new(), Vec::new());
         for node in &definition.partition_clause {
             partition.push(comparable(self.typed(node)?)?);
@@ -308,6 +313,13 @@ impl Binder<'_> {
 impl Window {
     fn has_rows_of(&self, other: &Window) -> bool {
         (&self.partition, &self.order, self.unit, &self.start, &self.end, self.exclusion)
-            == (&other.partition, &other.order, other.unit, &other.start, &other.end, other.exclusion)
+            == (
+                &other.partition,
+                &other.order,
+                other.unit,
+                &other.start,
+                &other.end,
+                other.exclusion,
+            )
     }
 }

@@ -109,7 +109,8 @@ impl Operator for Windowing {
         frame.fill(&self.plan.carried, row.carried.iter().cloned());
         let start = partition.edge(window, false, at, context, frame).await?;
         let rows = start..partition.edge(window, true, at, context, frame).await?.max(start);
-        let rows = partition.without(window.exclusion, at, rows); for (number, WindowCall { function, slot, .. }) in window.calls.iter().enumerate() {
+        let rows = partition.without(window.exclusion, at, rows);
+        for (number, WindowCall { function, slot, .. }) in window.calls.iter().enumerate() {
             frame[*slot] = match function {
                 WindowFunction::Aggregate(call) => {
                     partition.aggregate(call, number, rows.clone(), context, frame).await?
@@ -173,18 +174,25 @@ impl Partition {
     }
 
     /// The stretches of `rows` that lie before the excluded ones, among them, and after them.
-fn without(&self, exclusion: Exclusion, at: usize, rows: Range<usize>) -> [Range<usize>; 3] {
-let peers = self.rows[at].peers;
-let gap = match exclusion { Exclusion { peers: true, .. } => self.starts[peers]..self.starts[peers + 1], Exclusion { current: true, .. } => at..at + 1, _ => return [rows, 0..0, 0..0], };
-let within = |place: usize| place.clamp(rows.start, rows.end);
-let own = if exclusion.current { 0..0 } else { within(at)..within(at + 1) };
-[rows.start..within(gap.start), own, within(gap.end)..rows.end] }
+    fn without(&self, exclusion: Exclusion, at: usize, rows: Range<usize>) -> [Range<usize>; 3] {
+        let peers = self.rows[at].peers;
+        let gap = match exclusion {
+            Exclusion { peers: true, .. } => self.starts[peers]..self.starts[peers + 1],
+            Exclusion { current: true, .. } => at..at + 1,
+            _ => return [rows, 0..0, 0..0],
+        };
+        let within = |place: usize| place.clamp(rows.start, rows.end);
+        let own = if exclusion.current { 0..0 } else { within(at)..within(at + 1) };
+        [rows.start..within(gap.start), own, within(gap.end)..rows.end]
+    }
 
-/// Goes on from the last row's frame if this one only adds to it, and otherwise starts over.
+    /// Goes on from the last row's frame if this one only adds to it, and otherwise starts over.
     async fn aggregate(
         &mut self,
         call: &Call,
-        number: usize, [rows, own, after]: [Range<usize>; 3], context: &mut Context<'_>,
+        number: usize,
+        [rows, own, after]: [Range<usize>; 3],
+        context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<Value> {
         let extends =
@@ -193,7 +201,10 @@ let own = if exclusion.current { 0..0 } else { within(at)..within(at + 1) };
             Some(running) => running,
             None => (call.accumulator()?, rows.start..rows.start),
         };
-        let is_whole = own.is_empty() && after.is_empty(); for row in [taken.end..rows.end, own, after].into_iter().flat_map(|stretch| &self.rows[stretch]) {
+        let is_whole = own.is_empty() && after.is_empty();
+        for row in
+            [taken.end..rows.end, own, after].into_iter().flat_map(|stretch| &self.rows[stretch])
+        {
             if let Some(arguments) = &row.arguments[number] {
                 accumulator.add(arguments, context.functions().settings())?;
             }
@@ -208,7 +219,10 @@ let own = if exclusion.current { 0..0 } else { within(at)..within(at + 1) };
         &self,
         function: &WindowFunction,
         number: usize,
-        at: usize, [before, own, after]: [Range<usize>; 3], ) -> Result<Value> { let mut rows = before.chain(own).chain(after);
+        at: usize,
+        [before, own, after]: [Range<usize>; 3],
+    ) -> Result<Value> {
+        let mut rows = before.chain(own).chain(after);
         let arguments = |at: usize| self.rows[at].arguments[number].as_deref().unwrap_or_default();
         let value_at = |at: Option<usize>| at.map(|at| arguments(at)[0].clone());
         let (total, peers) = (self.rows.len(), self.rows[at].peers);

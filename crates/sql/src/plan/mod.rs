@@ -27,8 +27,8 @@ pub use path::{Choice, Edge, Path, Span};
 pub use planner::Planner;
 pub use relation::{IndexShape, JoinKind, Relation, Source, TableRow, TableSource};
 pub use stage::{
-    AggregateCall, Claim, Contention, Exclusion, Expansion, FrameEdge, FrameUnit, Grouping, Limit, SetCall,
-    SortKey, Stage, Window, WindowCall, WindowFunction,
+    AggregateCall, Claim, Contention, Exclusion, Expansion, FrameEdge, FrameUnit, Grouping, Limit,
+    SetCall, SortKey, Stage, Window, WindowCall, WindowFunction,
 };
 pub use step::{
     Append, CacheId, Combine, Computed, FullJoin, Hashed, Join, Locks, Output, Over, Plan, Query,

@@ -65,7 +65,8 @@ pub struct Window {
     pub order: Vec<SortKey>,
     pub unit: FrameUnit,
     pub start: FrameEdge,
-    pub end: FrameEdge, pub exclusion: Exclusion,
+    pub end: FrameEdge,
+    pub exclusion: Exclusion,
     pub calls: Vec<WindowCall>,
 }
 
@@ -78,7 +79,10 @@ pub enum FrameUnit {
 
 /// What a frame leaves out, of the current row and its peers.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Exclusion { pub current: bool, pub peers: bool, }
+pub struct Exclusion {
+    pub current: bool,
+    pub peers: bool,
+}
 
 #[derive(Clone, PartialEq)]
 pub enum FrameEdge {

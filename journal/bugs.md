@@ -239,3 +239,13 @@ databases. The names were passed beside a function's own arguments; now a record
 
 **`pg_dump --format=custom` failed**, so nothing could be carried out with `pg_restore`. Only the plain format
 had a test. `a_database_moves_in_and_out_again_unchanged`.
+**A lost disk was struck off the roster while it was still a voter,** so that `fleet forget` no longer
+knew it by its machine's name, and replicas that had restarted waited for it. Found by the `sql`
+workload, in one seed of 1,592. The disk had just been promoted when it was lost, and the steward gave
+the move another goal, after which no record named it. A record now keeps the nodes that its move has
+abandoned until that move ends. `a_node_that_a_move_is_turned_away_from_still_counts_as_a_holder`.
+
+**A split copied an index that was being dropped,** and the new partitions kept its entries for good.
+Found by the `sql` workload's look inside the partitions, in one seed of 1,465. A move copied the tables
+before it locked the catalog, and an unsplit tenant drops an index without locking its rows. The catalog
+now comes first. `an_index_that_is_dropped_during_a_split_is_not_copied`.

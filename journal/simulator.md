@@ -27,7 +27,7 @@ sweep without saying which seed it was.
 ## A crash at every step
 A step is now one poll of one task, since code between two awaits cannot be told apart from outside. The
 node that took the step crashes, and after a disk job, also all nodes. `make crash-points` tries every
-one, and `make test` about twenty of each. While the victim of a commit is still down, a client must be
+one, and `make test` about twenty of each, with every disk job of those below SQL. While the victim of a commit is still down, a client must be
 able to take every lock.
 
 | operation | steps | crashes tried |
@@ -44,6 +44,16 @@ able to take every lock.
 None of the 5,308 failed, on the first run. It took 76 s on three threads of a shared machine.
 
 This is one schedule of each operation. Two faults in one operation are left to the random seeds.
+
+## Speed
+The aim was 100,000 seeds in ten minutes on 24 cores, which is seven a second on each. It was missed.
+On twelve threads of a shared machine, each ran 5.0 seeds a second of `kv`, 3.4 of `split` and 1.25 of
+`sql`. A seed is about 200 simulated seconds.
+
+Dice and clocks lost their locks, a message became a timer instead of two tasks, and SQL clients got a
+pool, since hashing passwords was a tenth of that workload. `World::step` fell from 10% of a profile to
+about 1%. The new faults and the deeper audit took the gain back. What is left is flat, but for copying
+the 9 MB transactions that a third of the seeds have, and those are the only ones that spill.
 
 **A wrong guess.** That sweeps find what review would. A stale sequence needs a leader that is replaced
 and unaware, with values reserved, and an anchor that still routes to it. No seed had all three, and

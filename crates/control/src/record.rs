@@ -36,6 +36,8 @@ pub struct PartitionRecord {
     pub replicas: Vec<NodeId>,
     /// Written before the move starts, so that whoever leads the directory next can finish it.
     pub moving: Option<Box<Move>>,
+    /// Nodes that the move has been turned away from. They may have become voters by then.
+    pub abandoned: Vec<NodeId>,
     /// When its last row left.
     pub retired_at: Option<UnixMicros>,
 }
@@ -90,8 +92,15 @@ impl PartitionRecord {
 
     /// The nodes that may hold a replica.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
-        let voters = self.moving.iter().flat_map(|moving| &moving.voters);
+        let voters = self.moving.iter().flat_map(|moving| &moving.voters).chain(&self.abandoned);
         self.replicas.iter().chain(voters.filter(|node| !self.replicas.contains(node))).copied()
+    }
+
+    /// Starts a move, or gives the one that is under way another goal.
+    pub fn steer(&mut self, to: Move) {
+        let is_left = |node: &NodeId| !to.voters.contains(node) && !self.replicas.contains(node);
+        self.abandoned = self.holders().filter(is_left).collect();
+        self.moving = Some(Box::new(to));
     }
 
     /// Whether `node` is meant to hold a replica both now and after any move.
@@ -178,5 +187,22 @@ impl Change {
             Change::Member(member) => Subject::Member(member.info.id),
             Change::Removed { subject, .. } => subject.clone(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_a_move_is_turned_away_from_still_counts_as_a_holder() {
+        let to = |voters: [u64; 3]| Move { voters: voters.map(NodeId).into(), lead: None };
+        let (id, replicas) = (PartitionId(1), to([1, 2, 3]).voters);
+        let mut record =
+            PartitionRecord { id, replicas, moving: None, abandoned: Vec::new(), retired_at: None };
+        for goal in [[1, 2, 4], [1, 2, 5], [1, 2, 6], [1, 2, 5]] {
+            record.steer(to(goal));
+        }
+        assert_eq!(Vec::from_iter(record.holders()), [1, 2, 3, 5, 6, 4].map(NodeId));
     }
 }

@@ -74,7 +74,10 @@ impl Office {
         }
         let replicas = fleet.place(id, &self.packing().copysets)?;
         let reservation = Reservation::new(self.clone(), replicas.clone());
-        Ok((PartitionRecord { id, replicas, moving: None, retired_at: None }, reservation))
+        Ok((
+            PartitionRecord { id, replicas, moving: None, abandoned: Vec::new(), retired_at: None },
+            reservation,
+        ))
     }
 
     pub(super) async fn found(&self, partition: &PartitionRecord) -> Result<()> {
@@ -149,7 +152,7 @@ impl Office {
                 rows.conclude(Err(refusal)).await
             }
             (Ok(wanted), None) => {
-                partition.moving = Some(Box::new(wanted));
+                partition.steer(wanted);
                 record.ordered_at = self.cluster().env().wall_clock();
                 rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
                 self.nudge_steward();

@@ -229,6 +229,7 @@ impl Office {
             return Ok(());
         };
         (partition.replicas, partition.moving) = (wanted.voters, None);
+        partition.abandoned.clear();
         record.moves_done += 1;
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
@@ -250,7 +251,7 @@ impl Office {
         let is_new = |voter: &&NodeId| partition.holders().all(|holder| holder != **voter);
         let newcomers = wanted.voters.iter().filter(is_new).copied().collect();
         let reservation = Reservation::new(self.clone(), newcomers);
-        partition.moving = Some(Box::new(wanted.clone()));
+        partition.steer(wanted.clone());
         let planned = partition.clone();
         rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
         reservation.hand_to_mirror();

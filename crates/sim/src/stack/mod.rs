@@ -87,6 +87,8 @@ pub trait Stack: Send + Sync {
 
 #[async_trait]
 pub trait Operator: Send + Sync {
+    async fn run_script(&self, fleet: &Arc<Fleet>, tenant: usize, script: &str) -> Option<()>;
+
     /// Makes some change that no client's statement minds.
     async fn change_schema(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()>;
 

@@ -175,3 +175,21 @@ fn a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced() {
         mend(&fleet, 0);
     });
 }
+
+/// The audit finds copies that only some partitions have.
+#[test]
+fn an_index_that_is_dropped_during_a_split_is_not_copied() {
+    perform((Workload::Sql, 0), |runner| {
+        let fleet = runner.stage.blocking_lock().crowd.fleet.clone();
+        runner.outside.world.block_on(&runner.outside, async move {
+            let run = |script| fleet.stack.operator().unwrap().run_script(&fleet, 0, script);
+            run("CREATE INDEX doomed ON items (twin)").await.unwrap();
+            let dropping = run("BEGIN; DROP INDEX doomed; SELECT pg_sleep(0.5); COMMIT");
+            let splitting = async {
+                fleet.outside.sleep(Duration::from_millis(100)).await;
+                spread(&fleet, Place::Copied).await;
+            };
+            futures::future::join(dropping, splitting).await.0.unwrap();
+        });
+    });
+}

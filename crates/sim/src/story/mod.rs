@@ -452,10 +452,10 @@ stories! {
     rollback_reaches_every_partition
     copies_commit_together
     writer_meets_a_copy
+    row_dodges_a_lookup
 }
 
 stories! {
     Sql:
     borrowed_row
-    row_dodges_a_lookup
 }

@@ -265,7 +265,7 @@ impl Office {
         }
         let partition = record.partition_mut(id).expect("it is as it was seen");
         tracing::debug!(partition = %id, ?voters, "the autopilot moves a partition");
-        partition.moving = Some(Box::new(Move { lead: Some(voters[0]), voters }));
+        partition.steer(Move { lead: Some(voters[0]), voters });
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 

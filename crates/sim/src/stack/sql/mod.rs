@@ -259,10 +259,14 @@ impl Stack for SqlStack {
 
 #[async_trait]
 impl Operator for SqlStack {
+    async fn run_script(&self, fleet: &Arc<Fleet>, tenant: usize, script: &str) -> Option<()> {
+        SqlSession::new(fleet, &self.listing, tenant).run_script(script).await.ok()
+    }
+
     async fn change_schema(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()> {
         let change = fleet.dice().pick(&schema::CHANGES);
         info!(tenant, change, "a change of schema begins");
-        SqlSession::new(fleet, &self.listing, tenant).run_script(change).await.ok()?;
+        self.run_script(fleet, tenant, change).await?;
         info!(tenant, "a schema has changed");
         Some(())
     }

@@ -1,0 +1,47 @@
+# Twenty bugs, planted to show that the simulator can fail
+
+**Problem.** A sweep that finds nothing says little, unless it would have found something.
+
+**How.** `make mutants` copies the source, makes the one-line changes in `crates/sim/planted-bugs`, each
+behind a switch, and builds that once under another name. With no switch on, the stories and a short
+sweep must pass. Then each bug is switched on alone, and looked for by random seeds from zero and by the
+stories. Nothing of this is in the shipped source. A patch and a build for each bug was the first plan,
+and would have taken twenty builds. A change that no longer fits its line stops the run and says which.
+
+**Results,** with 25 s of seeds on four threads of a busy machine for each. The seeds' numbers change
+whenever the code does.
+
+| bug | first seed that found it | a story that found it |
+| --- | --- | --- |
+| acknowledging before the fsync | kv 2, `LostWrite` | none |
+| reading without confirming leadership | kv 43, `Cycle` | `a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced` |
+| believing a witness of a later term | **none** of 114 | `only_a_voter_that_has_seen_no_later_term_is_a_witness` |
+| no range locks | kv 2, `Cycle` | `writer_meets_a_copy` |
+| read locks freed early | kv 2, `Cycle` | `reader_gives_way` |
+| a move's fence does not wait | split 2, a stranded row | `writer_meets_a_copy` |
+| a move skips its last catch-up | split 7, a miscounted index | `a_move_of_rows` |
+| H1, voting from an old disk | kv 79, `LostWrite` | `old_disk_meets_laggard` |
+| H2, a doomed reader reads on | **none** of 290 | `doomed_reader` |
+| H3, an abort reported in doubt | split 19, `AppliedAfterAll` | `commit_in_doubt` |
+| commits pass a closed gate | **none** of 273 | `a_snapshot_is_void_if_a_gate_gave_way_or_its_leader_may_have_been_replaced` |
+| H4, a new leader's gate is empty | **none** of 171 | `a_new_leader_starts_with_unfinished_commits_inside_its_gate` |
+| a new leader drops a prepare's locks | split 19, `AppliedAfterAll` | `a_commit_across_three_partitions` |
+| H5, a borrowed row is shown too soon | kv 27, `Cycle` | `borrowed_row` |
+| H6, whole rows are logged | split 0, an assertion of the product's | `two_columns_of_one_row` |
+| H7, a miss locks nothing | split 9, `Phantom` | `row_dodges_a_lookup` |
+| H8, a write leaves a copy out | split 1, a patch without its row | `copies_commit_together` |
+| H8, a used id is taken for fresh | sql 5, a miscounted index | none |
+| H9, `aborted` is said too soon | kv 3, `WrongStatus` | `outcomes_survive_moves` |
+| a lost reply is taken for an abort | sql 10, `DoubledWrite` | `a_commit_through_a_gateway` |
+
+All twenty were found. Four were found only by stories, so for those a clean sweep of that size is no evidence.
+
+**What planting them found in the simulator.**
+- *Acknowledging before the fsync survived 600 seeds.* A leader applies only what it has flushed itself,
+  and a follower that restarts owes the longest log that it hears of, so one durable copy was enough. The
+  bug shows only if the power fails while followers lag, and the leader's disk is lost as well. That is
+  now a fault, and the third seed finds it.
+- *The story for H7 could not fail.* It passed with its bug on, when it ran through SQL, whose planner is
+  free to scan three rows instead of looking one up. It now runs below SQL, and fails as it should.
+- *Readers that idle through a failover, and readers in a stampede,* were added for H2 and the gates.
+  They were not enough for a few hundred seeds to find those.

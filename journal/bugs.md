@@ -243,9 +243,15 @@ had a test. `a_database_moves_in_and_out_again_unchanged`.
 knew it by its machine's name, and replicas that had restarted waited for it. Found by the `sql`
 workload, in one seed of 1,592. The disk had just been promoted when it was lost, and the steward gave
 the move another goal, after which no record named it. A record now keeps the nodes that its move has
-abandoned until that move ends. `a_node_that_a_move_is_turned_away_from_still_counts_as_a_holder`.
+abandoned until that move ends. Another seed showed the same of a learner of the directory, so learners
+now count too, and no move ends before its own are gone. That half has no test but the sweeps. `a_node_that_a_move_is_turned_away_from_still_counts_as_a_holder`.
 
 **A split copied an index that was being dropped,** and the new partitions kept its entries for good.
 Found by the `sql` workload's look inside the partitions, in one seed of 1,465. A move copied the tables
 before it locked the catalog, and an unsplit tenant drops an index without locking its rows. The catalog
 now comes first. `an_index_that_is_dropped_during_a_split_is_not_copied`.
+
+**A node was not `up` while a partition that it had left was without its leader.** Found by the story
+`removed_while_away`, under a new schedule. A late message from that leader made the node ask it about the
+partition, and it waited for the answer although it held nothing. It now gives such a question up when the
+peer falls silent.

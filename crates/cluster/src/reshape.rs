@@ -91,7 +91,8 @@ impl Cluster {
         self.tell(Event::Reshape { partition, term, voters: goal.clone() });
         while self.env.now() < deadline {
             let voters = leader.voters();
-            let joined = goal.iter().all(|node| voters.contains(node));
+            let joined = goal.iter().all(|node| voters.contains(node))
+                && leader.state().members.learners.is_empty();
             if joined && voters.iter().all(|node| goal.contains(node) || *node == me) {
                 if goal.contains(&me) && lead.is_none_or(|lead| lead == me) {
                     return true;

@@ -225,7 +225,8 @@ impl Party {
             .extend(copied(&scheme).into_iter().map(|index| (index, Placement::Copied)));
         let version = LayoutVersion(old.version.0 + 1);
         let new = Layout { version, order, scheme, leaving: Some(leaving) };
-        for index in copied(&new.scheme).into_iter().chain([IndexId::CATALOG]) {
+        // The catalog first: its lock keeps an index from being dropped once it has been copied.
+        for index in [IndexId::CATALOG].into_iter().chain(copied(&new.scheme)) {
             self.fill_copies(index, &new.partitions()).await?;
         }
         self.raise_fences(&new.partitions()).await?;

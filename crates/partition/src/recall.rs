@@ -106,6 +106,12 @@ impl Recall {
         }
     }
 
+    /// Stops consulting nodes that fell silent before anybody had listed the members. We hold no such
+    /// replica, and if we should, whoever leads or campaigns next will speak to us.
+    pub fn give_up_consulting(&mut self, is_alive: impl Fn(NodeId) -> bool) {
+        self.open.retain(|_, it| it.members.since > 0 || it.members.all().any(&is_alive));
+    }
+
     pub fn cancel(&mut self, partition: PartitionId) {
         self.open.remove(&partition);
     }

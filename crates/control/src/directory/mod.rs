@@ -194,7 +194,7 @@ impl Office {
         for (&node, reserved) in self.directory.reserved.lock().iter() {
             *load.entry(node).or_default() += reserved;
         }
-        self.leader.voters().into_iter().for_each(|node| *load.entry(node).or_default() += 1);
+        self.leader.state().members.all().for_each(|node| *load.entry(node).or_default() += 1);
         let health = self.agent().health(self.directory.steward.lost());
         let mut fleet =
             Fleet::new(members, health, |node| load.get(&node).copied().unwrap_or_default());

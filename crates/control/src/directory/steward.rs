@@ -164,7 +164,7 @@ impl Office {
     async fn round(&self, fleet: &Fleet) -> bool {
         let voters = self.leader.voters();
         let mended = fleet.mend(&voters);
-        let mut found_work = mended != voters;
+        let mut found_work = mended != voters || !self.leader.state().members.learners.is_empty();
         if found_work {
             self.launch_directory_move(mended).await;
         }

@@ -356,6 +356,7 @@ impl Host {
         self.out.fit = !stalled && !self.retiring;
         if self.out.peers.expire(linked, now) || stalled {
             self.recall.inventories.retain(|&node| self.out.peers.is_alive(node));
+            self.recall.give_up_consulting(|node| self.out.peers.is_alive(node));
             let unable = self.replicas().filter(|(_, it, out)| stalled || it.is_stranded(out));
             for partition in unable.map(|(partition, ..)| partition).collect::<Vec<_>>() {
                 self.with(partition, Replica::step_down);

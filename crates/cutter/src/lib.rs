@@ -77,7 +77,7 @@ pub enum Answer {
 pub fn answer(request: &Request) -> Answer {
     let evidence = Evidence::new(&request.schema, &request.traces, &request.rows);
     let cut = match request.goal {
-        Goal::Review => Ok(search::review(request, &evidence)),
+        Goal::Review => search::review(request, &evidence),
         Goal::Partitions(partitions) => search::run(request, &evidence, partitions),
     };
     cut.map_or_else(Answer::Wants, |cut| {

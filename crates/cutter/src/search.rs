@@ -61,16 +61,22 @@ struct Candidate {
     cost: f64,
 }
 
-pub(crate) fn review(request: &Request, evidence: &Evidence<'_>) -> Cut {
+pub(crate) fn review(request: &Request, evidence: &Evidence<'_>) -> Result<Cut, Vec<RowKey>> {
     let (judge, all) = (Judge::new(evidence, request.present.clone()), &evidence.transactions);
     let latest = &all[all.len() - (all.len() / HELD_BACK).min(HELD_BACK_MAX)..];
+    if request.may_want
+        && request.present.partitions.len() > 1
+        && let Some(parents) = Kin::new(evidence, latest).unseen_parents(evidence)
+    {
+        return Err(parents);
+    }
     let judged: Vec<_> = Evidence::thinned(latest, TOUCHES_JUDGED).collect();
     let explanation = Explanation {
         tables: explanation::tables(evidence, judge.scheme(), None),
         crossings: explanation::crossings(&judge, &judged),
         ..Explanation::default()
     };
-    Cut { scheme: judge.scheme().clone(), is_new: false, explanation }
+    Ok(Cut { scheme: judge.scheme().clone(), is_new: false, explanation })
 }
 
 pub(crate) fn run<'a>(

@@ -40,7 +40,8 @@ use crate::site::Site;
 
 /// Several batches of rows' worth. Those that are forgotten are claimed the slow way.
 const VOUCHERS_MAX: usize = 4096;
-/// A ceiling that is in the way is surveyed again this often, since its key may have gone.
+/// A ceiling that lets nothing pass for this long is surveyed again, since its key may have gone.
+/// Doing so sooner would keep itself going, as the slow claims meanwhile raise the other ceilings.
 const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The values that a transaction has made and not yet used as keys.
@@ -64,6 +65,7 @@ struct Ceiling {
     /// When its survey began, which also tells it from any that takes its place.
     since: Moment,
     is_surveyed: bool,
+    in_the_way_since: Option<Moment>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,26 +123,36 @@ impl Ceilings {
     }
 
     fn admit(&self, lookup: &Lookup, origins: &[Origin], version: LayoutVersion) -> bool {
-        origins.contains(&Origin::Chance)
-            || self.0.lock().get(&lookup.index).is_some_and(|it| {
-                it.is_surveyed
-                    && it.version == version
-                    && origins.contains(&Origin::Sequence(it.streak))
-                    && it.key[..] < lookup.key[..]
-            })
+        let mut ceilings = self.0.lock();
+        let passed = ceilings.get_mut(&lookup.index).filter(|it| {
+            it.is_surveyed
+                && it.version == version
+                && origins.contains(&Origin::Sequence(it.streak))
+                && it.key[..] < lookup.key[..]
+        });
+        passed.map(|it| it.in_the_way_since = None).is_some() || origins.contains(&Origin::Chance)
     }
 
     /// Says whether a survey is due. Ceilings are raised from now on, and used once it is done.
     fn open(&self, index: IndexId, streak: Streak, version: LayoutVersion, now: Moment) -> bool {
         let mut ceilings = self.0.lock();
-        let is_due = ceilings.get(&index).is_none_or(|it| {
-            now - it.since >= SURVEY_PAUSE
+        let is_due = ceilings.get_mut(&index).is_none_or(|it| {
+            now - *it.in_the_way_since.get_or_insert(now) >= SURVEY_PAUSE
                 || it.is_surveyed && now > it.since && (it.streak, it.version) != (streak, version)
         });
         if is_due {
             let key = Vec::new();
-            ceilings
-                .insert(index, Ceiling { streak, version, key, since: now, is_surveyed: false });
+            ceilings.insert(
+                index,
+                Ceiling {
+                    streak,
+                    version,
+                    key,
+                    since: now,
+                    is_surveyed: false,
+                    in_the_way_since: None,
+                },
+            );
         }
         is_due
     }

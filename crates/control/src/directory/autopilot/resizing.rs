@@ -133,7 +133,7 @@ impl Office {
                 Advice::Recut | Advice::Merge(_) => is_new && predicted.is_some(),
             };
             if !is_worth {
-                return Ok(Some(format!("the cutter advises it, though {need}. {summary}")));
+                return Ok(Some(format!("no layout is worth it, though {need}. {summary}")));
             }
             let hope = predicted
                 .map(|it| format!(", and {} should cross", percent(it.cross_partition_share)));

@@ -39,6 +39,7 @@ pub struct Reading {
     pub tally: Tally,
     pub stored_bytes: u64,
     pub working_set_bytes: Option<u64>,
+    pub is_staging: bool,
 }
 
 /// The clocks as they stood when the node was last asked.
@@ -61,6 +62,7 @@ impl Agent {
                 usage,
                 tally: leader.tally(),
                 stored_bytes: state.used_bytes(),
+                is_staging: state.is_staging(),
                 working_set_bytes: leader.meter().working_set_bytes(),
             })
         });

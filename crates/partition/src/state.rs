@@ -41,6 +41,11 @@ impl State {
         self.sizes.values().map(|size| size.bytes.max(0) as u64).sum()
     }
 
+    /// Whether a large transaction has written here, and has yet to end.
+    pub fn is_staging(&self) -> bool {
+        !self.staged.is_empty()
+    }
+
     /// Where an index's rows are.
     pub(crate) fn prefix(&self, partition: PartitionId, index: IndexId) -> Prefix {
         let rows = Prefix::rows(partition, self.generation);

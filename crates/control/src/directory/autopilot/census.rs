@@ -58,6 +58,8 @@ struct Counted {
     leader: Option<NodeId>,
     /// Its transactions, and those that crossed partitions, at the last reading.
     tally: Option<(u64, u64)>,
+    /// When it last had a large transaction open.
+    staged_at: Second,
 }
 
 impl Census {
@@ -74,6 +76,12 @@ impl Census {
     /// The node that was last seen to lead it.
     pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
         self.partitions.get(&partition)?.leader
+    }
+
+    /// Whether it is in the midst of large transactions, which a move would throw away.
+    pub fn is_loading(&self, partition: PartitionId) -> bool {
+        let is_lately = |at: Second| (0.0..PRESENT_SECONDS).contains(&(self.now.0 - at.0));
+        self.partitions.get(&partition).is_some_and(|counted| is_lately(counted.staged_at))
     }
 
     pub fn capacity(&self, node: NodeId) -> Option<Capacity> {
@@ -128,6 +136,9 @@ impl Counted {
         let before = self.tally.replace(tally).unwrap_or(tally);
         let (transactions, crossed) =
             (tally.0.saturating_sub(before.0), tally.1.saturating_sub(before.1));
+        if reading.is_staging {
+            self.staged_at = now;
+        }
         let profile = &mut self.profile;
         profile.stored_bytes = stored_bytes;
         profile.working_set_bytes = working_set_bytes.unwrap_or(profile.working_set_bytes);

@@ -134,7 +134,9 @@ impl Office {
         let each =
             tenants.iter().flat_map(|record| record.partitions.iter().map(move |it| (record, it)));
         each.map(|(record, partition)| {
-            let is_busy = partition.moving.is_some() || partition.retired_at.is_some();
+            let is_busy = partition.moving.is_some()
+                || partition.retired_at.is_some()
+                || census.is_loading(partition.id);
             let profile = census.profile(partition.id);
             let partition = packer::Partition {
                 id: partition.id,

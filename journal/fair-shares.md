@@ -47,6 +47,9 @@ Worst p99 in ms, 10 s each, on a shared machine at a load of 80 to 110, where th
   afterwards, a refused sort pauses for a second, and beginnings may owe 3 MiB of log while long statements may owe none.
 - **A credit of 2 ms was too small.** TPC-C at 80% of its rate showed an appetite of 1.1 to 1.7 on a slow machine, and would
   have been rationed with the flood. It is 5 ms.
+- **Strain was declared too late for orders.** At a thread wait of 0.4 ms and commits of 15 ms, the order tenant had 61 and 55 ms
+  beside the flood. At 0.2 and 10 it had 40 and 39, in alternating runs, and the flood got 6,600 and 4,100 tps for 5,200 and 5,400.
+  The second build also had 25 minutes of other commits in it.
 - **Yielding did not yield.** A task that wakes itself keeps tokio's thread from its sockets for 61 turns. `Env::wake_later`.
 - **Turns deadlocked** on calls to the same node; see [bugs.md](bugs.md).
 - **A wrong guess:** that a flood would be the worst neighbour. Its 256 connections bound the queue that it makes, and small

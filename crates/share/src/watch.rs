@@ -22,9 +22,9 @@ const PROBES_PER_ROUND: u32 = 10;
 /// A timer may be this late on a node that has nothing else to do.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// The mean wait for a thread. An order makes a hundred such waits, and has 50 ms for them.
-const THREAD_WAIT_MAX: Duration = Duration::from_micros(400);
+const THREAD_WAIT_MAX: Duration = Duration::from_micros(200);
 /// The mean time of a small commit, unless the disk is so slow that the quickest take a third of it.
-const COMMIT_MAX: Duration = Duration::from_millis(15);
+const COMMIT_MAX: Duration = Duration::from_millis(10);
 const COMMIT_PER_QUICKEST: u32 = 3;
 /// The quickest commit is forgotten by this much each round, in case the disk has changed.
 const QUICKEST_DRIFT: Duration = Duration::from_micros(10);

@@ -31,3 +31,8 @@ commit, or between a commit's acknowledgement and its application.
 **What it cannot see.** It has one session, so no concurrency. It replaces each drawn id at once, since
 a repeated transaction draws other numbers. It does not shrink a failing script, but saves it with its layouts.
 It also found that PostgreSQL 15 cannot retype an array column under a foreign key (XX000).
+
+**Left open.** Seed 2033 gave up after a minute on a split tenant, on a heavily loaded machine. It deletes
+1,649 of 5,000 rows that refer to their own table without an index, so each deletion reads the whole table
+from four partitions. PostgreSQL reads as many rows, in 0.6 s. Checking a statement's deleted keys in
+one pass would mend it.

@@ -25,6 +25,9 @@ Predictions hold: 2.1% against 2.2% measured, 3.1% against 3.0%, and on `pgbench
   fewer than half. Agreeing at least once in 85% of transactions now counts too.
 - *The clearest change in the trace is the drift.* After a total drift and then one of 10%, the first hid the
   second, and two re-cuts got only from 16% to a predicted 13% and 11%. It now takes the latest change.
+- *The strongest bond names the right parent.* Comments went beside their authors in some runs and beside their
+  tasks in others, 2.9% against 1.8%. I first blamed repeated surveys of ceilings, and mending that changed nothing;
+  `db explain` showed the cause at a glance. Each other parent is now tried and judged.
 - *The planner does not matter.* It guessed 100 children to a parent, so two hops made a scan of a third table
   look cheap, and 8% of a shop's transactions locked every partition for it. It now guesses 10.
 

@@ -46,7 +46,7 @@ A first lookup that misses at its anchor probes the others, and the statement st
 The gateway notes that in one byte, without the key, since a wrong note is no worse than none.
 
 **Measured** with `rookery-bench cuts orm` at 4 and 8 partitions: 1.8% and 2.2% cross, where the best possible
-is 1.7% and 2.0%. See [docs/cutting.md](../docs/cutting.md).
+is 1.7% and 2.0%. See [docs/benchmarks.md](../docs/benchmarks.md).
 
 **Left as it is.** Each gateway learns for itself, so in the first half minute after a cut about half of the
 transactions probe. An id that the client chose, and a unique column such as an address, are still checked

@@ -150,6 +150,27 @@ impl Plan {
         })
     }
 
+    /// The plan with a table that is beside one parent put beside each of its others in that map.
+    pub fn with_parents(&self, evidence: &Evidence<'_>, kin: &Kin, table: usize) -> Vec<Plan> {
+        let Seat::Beside(present) = &self.seats[table].0 else { return Vec::new() };
+        let parent = |&child: &usize| match &self.seats[child].0 {
+            Seat::Beside(link) => Some(link.parent),
+            _ => None,
+        };
+        let fits = |link: &Link| {
+            link != present
+                && self.map_of(link.parent) == self.map_of(table)
+                && std::iter::successors(Some(link.parent), parent).all(|it| it != table)
+                && link.columns.iter().all(|&column| evidence.is_stable(Site { table, column }))
+        };
+        let reseated = |(link, bond): (&Link, Bond)| {
+            let (mut plan, reason) = (self.clone(), Reason::Follows { table: link.parent, bond });
+            plan.seats[table] = (Seat::Beside(link.clone()), reason);
+            plan
+        };
+        kin.parents(table).filter(|it| fits(it.0)).map(reseated).collect()
+    }
+
     /// The plan with each of the other lodgings that an index of `table` could have.
     pub fn with_lodgings(&self, kin: &Kin, table: usize, index: &Index) -> Vec<Plan> {
         let parents = leading_links(kin, table, index).cloned().map(Lodging::WithParent);

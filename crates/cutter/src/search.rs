@@ -283,6 +283,9 @@ impl<'a> Search<'a> {
             if let Some(copied) = best.plan.with_copy(self.evidence, table) {
                 consider(&mut best, copied);
             }
+            for reseated in best.plan.with_parents(self.evidence, kin, table) {
+                consider(&mut best, reseated);
+            }
             for index in &self.request.schema.tables[table].indexes[1..] {
                 for relodged in best.plan.with_lodgings(kin, table, index) {
                     consider(&mut best, relodged);

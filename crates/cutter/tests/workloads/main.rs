@@ -141,6 +141,28 @@ fn surrogate_keys_are_followed_to_a_grouping_two_tables_away() {
 }
 
 #[test]
+fn a_row_with_two_parents_goes_beside_the_one_that_it_is_read_with() {
+    let mut it = Stage::new();
+    let users = it.table("users", "id team", 1, 1_000_000);
+    let tasks = it.table("tasks", "id team", 1, 1_000_000);
+    let comments = it.table("comments", "id author task", 1, 10_000_000);
+    it.link(comments, &[1], users);
+    it.link(comments, &[2], tasks);
+    for id in 10_000..14_000 {
+        let (task, guest) = (it.dice.random_range(0..1000), it.dice.random_range(0..1000));
+        let author = if id % 10 == 0 { guest } else { task % 100 + guest / 100 * 100 };
+        let comment = [id, 1000 + author, 2000 + task];
+        it.update(users, &[1000 + author, author % 100]);
+        for _ in 0..2 {
+            it.update(tasks, &[2000 + task, task % 100]);
+            it.update(comments, &comment);
+            it.commit();
+        }
+    }
+    assert_placed(&it.cut(4), &[("comments", "with its parent in tasks")]);
+}
+
+#[test]
 fn parents_that_no_transaction_touched_are_asked_for_and_lead_to_the_grouping() {
     let mut it = Stage::new();
     let shops = it.table("shops", "id region", 1, 1_000_000);

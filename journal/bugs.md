@@ -255,3 +255,7 @@ now comes first. `an_index_that_is_dropped_during_a_split_is_not_copied`.
 `removed_while_away`, under a new schedule. A late message from that leader made the node ask it about the
 partition, and it waited for the answer although it held nothing. It now gives such a question up when the
 peer falls silent.
+
+**Rows outlived their tenant on a disk whose store was newer than its log.** Found by the `sql` workload,
+which ends by dropping every tenant. The survey at startup looked only at partitions that the log knew of.
+It now walks the store too. `rows_of_which_an_older_log_knows_nothing_are_erased`.

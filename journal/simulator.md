@@ -47,8 +47,8 @@ This is one schedule of each operation. Two faults in one operation are left to 
 
 ## Speed
 The aim was 100,000 seeds in ten minutes on 24 cores, which is seven a second on each. It was missed.
-On twelve threads of a shared machine, each ran 5.0 seeds a second of `kv`, 3.4 of `split` and 1.25 of
-`sql`. A seed is about 200 simulated seconds.
+On twelve threads of a shared machine, each ran 4.9 to 5.6 seeds a second of `kv`, 3.1 to 3.7 of `split`
+and 1.2 of `sql`, in three runs. A seed is about 200 simulated seconds.
 
 Dice and clocks lost their locks, a message became a timer instead of two tasks, and SQL clients got a
 pool, since hashing passwords was a tenth of that workload. `World::step` fell from 10% of a profile to

@@ -4,9 +4,11 @@
 //! moments. The survey brings each replica's record into line with its rows, so that afterwards
 //! the log always continues where the store ends.
 
-use rookery_layout::PartitionId;
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
-use rookery_storage::{self as storage, Log, Store, StoreBatch};
+use rookery_layout::PartitionId;
+use rookery_storage::{self as storage, Log, Order, Reach, Snapshot, Store, StoreBatch};
 
 use crate::State;
 use crate::job::erase_if_used;
@@ -36,6 +38,15 @@ impl Survey {
             }
             records.push((partition, record));
         }
+        let recorded: BTreeSet<_> = records.iter().map(|(partition, _)| *partition).collect();
+        let mut from = PartitionId(0);
+        while let Some(stored) = next_stored(&*snapshot, from)? {
+            // The log is older than the store. Nothing else would ever erase these rows.
+            if !recorded.contains(&stored) {
+                Prefix::partition(stored).erase(&mut leftovers);
+            }
+            from = PartitionId(stored.0 + 1);
+        }
         if !repairs.is_empty() {
             log.write(repairs)?;
         }
@@ -44,6 +55,16 @@ impl Survey {
         }
         Ok(Survey { records })
     }
+}
+
+/// The first partition from `from` on that has rows. Keys from `0xff` on are the control plane's.
+fn next_stored(store: &dyn Snapshot, from: PartitionId) -> storage::Result<Option<PartitionId>> {
+    let (start, mut found) = (Prefix::partition(from), None);
+    store.scan(start.bytes()..&[0xff][..], Order::Ascending, Reach::Disk, &mut |key, _| {
+        found = key.first_chunk().map(|id| PartitionId(u64::from_be_bytes(*id)));
+        ControlFlow::Break(())
+    })?;
+    Ok(found)
 }
 
 /// Returns a record to replace the whole log, if the log does not continue from the store.
@@ -65,9 +86,22 @@ fn reconcile(record: &mut Record, state: Option<State>) -> Option<Record> {
 
 #[cfg(test)]
 mod tests {
-    use rookery_storage::{MemoryLog, MemoryStore, Reach, StoreWrite};
+    use rookery_storage::{MemoryLog, MemoryStore, StoreWrite};
 
     use super::*;
+
+    #[test]
+    fn rows_of_which_an_older_log_knows_nothing_are_erased() {
+        let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
+        let (orphan, mut rows) =
+            (Prefix::partition(PartitionId(7)).then(b"\0row"), StoreBatch::default());
+        let keys = [orphan.bytes(), b"\xffthe mirror's"];
+        keys.iter().for_each(|key| rows.push(StoreWrite::Put { key, value: b"" }));
+        store.write(rows).unwrap();
+        Survey::take(&log, &store).unwrap();
+        let is_kept = |key| store.snapshot().get(key, Reach::Disk).unwrap().is_some();
+        assert_eq!(keys.map(is_kept), [false, true]);
+    }
 
     #[test]
     fn half_a_snapshot_of_a_dropped_partition_does_not_outlive_a_restart() {

@@ -32,6 +32,9 @@ pub use router::RouteError;
 
 /// How long a node that is stopping waits for its transactions to end before it hands over.
 const RETIRING_DRAIN_MAX: Duration = Duration::from_secs(1);
+/// Between one handover and the next. Thousands at once would keep the heirs too busy to answer the
+/// transactions that are being waited for.
+const RETIRING_INTERVAL: Duration = Duration::from_micros(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// One node's part in the cluster.
@@ -142,12 +145,14 @@ impl Cluster {
     pub async fn retire(&self) {
         self.tell(Event::Retire);
         let leaders = self.leaders();
-        let hand_over = async |leader: &Leader| {
+        let hand_over = async |turn: u32, leader: &Leader| {
+            self.env.sleep(RETIRING_INTERVAL * turn).await;
             let draining = leader.drain();
             draining.finish(RETIRING_DRAIN_MAX).await;
             self.hand_over(leader, Vec::new()).await;
         };
-        futures::future::join_all(leaders.iter().map(|leader| hand_over(leader))).await;
+        let turns = (0..).zip(&leaders);
+        futures::future::join_all(turns.map(|(turn, leader)| hand_over(turn, leader))).await;
         // The heirs need the last entries and the word to campaign before this node goes.
         self.env.sleep(2 * rookery_partition::TICK).await;
     }

@@ -259,3 +259,8 @@ peer falls silent.
 **Rows outlived their tenant on a disk whose store was newer than its log.** Found by the `sql` workload,
 which ends by dropping every tenant. The survey at startup looked only at partitions that the log knew of.
 It now walks the store too. `rows_of_which_an_older_log_knows_nothing_are_erased`.
+
+**Stopping a node that led 8,961 tenants aborted a short transaction elsewhere.** Found by `rookery-bench
+outage`. All were handed over at once, and it seems that the heirs were too busy for one drain to end within its
+second. Handovers are now spaced out, and the same command, with 9,000, showed no error. It is too large for
+`make test`.

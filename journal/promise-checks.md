@@ -28,6 +28,9 @@ On a shared 32-core machine, mostly overloaded, one run at a time for each shape
 | 6 | 238 | 1,787,473 | 5 passed. One ended early, because a busy fleet rightly refused to create the flooding tenant; the test now creates it first |
 | 6 | 251 | 2,314,905 | passed |
 | 6 | 179 | 1,393,766 | 5 passed. **One failed:** a leader at 2.5 s a flush leaves statements unanswered for 90 s |
+| 6 | 175 | 1,245,275 | from here on with flocks, declared layouts and a tenant left to the autopilot. 5 passed. **One failed:** a node stops late, after its disk was full |
+| 5 | 125 | 1,096,481 | passed. Three had slow disks only, and all tenants were served within 6 s of asking |
+| 4 | 127 | 1,109,765 | passed |
 
 ## On separate machines
 Five nodes of two cores, started with `rookery node`, and a sixth machine for `rookery-bench chaos --url ...
@@ -36,6 +39,24 @@ Five nodes of two cores, started with `rookery node`, and a sixth machine for `r
 | faults | which | transactions | outcome |
 | --- | --- | --- | --- |
 | 42 | real power loss of one node (7) and of all (4), cuts (19), pauses (8), loss and delay (4) | 364,176 | passed; no tenant went more than 4.2 s without a commit |
+
+## How soon tenants commit again
+`rookery-bench outage --quiet-tenants 9000`, on three nodes of three cores of a machine that others were using.
+Six busy tenants, half of them split, kept 96 clients in closed loops, at 7,000 to 12,000 commits a second. The
+figure is the p99, over the tenants that the node led, from the fault to a commit that was sent after it.
+
+| fault | tenants led | p99 | |
+| --- | --- | --- | --- |
+| kill | 3,002; 3,003 | 0.54 s; 0.64 s | |
+| pause | 3,003 | 1.53 s | |
+| pause | 5,033; 5,990 | 1.97 s; **2.10 s** | |
+| cut | 5,474; 5,261 | 2.00 s; 1.84 s | not measured with 3,000 |
+| SIGTERM, all handovers at once | 6,004; 3,762; 8,961; 8,907 | 0.70 s; 0.27 s; 1.49 s; 1.22 s | **one error**, with 8,961 |
+| SIGTERM, spaced out | 3,934; 9,000 | 0.23 s; 0.68 s | no error |
+
+Without the quiet tenants, a kill took 0.05 s, a pause 1.27 s, a cut 1.33 s, and three SIGTERMs caused no error.
+Most of a pause or a cut is the time to notice it. After the first figure of each pair, a link's patience went
+from six ticks of 200 ms to five.
 
 ## Fault tests that were changed, and whether they are as strict
 - `damage_to_any_log_file_is_reported_and_left_as_found`. Only its present form is in the history, so the

@@ -38,7 +38,7 @@ Five nodes of two cores, started with `rookery node`, and a sixth machine for `r
 
 | faults | which | transactions | outcome |
 | --- | --- | --- | --- |
-| 42 | real power loss of one node (7) and of all (4), cuts (19), pauses (8), loss and delay (4) | 364,176 | passed; no tenant went more than 4.2 s without a commit |
+| 42 | real power loss of one node (7) and of all (4), cuts (18), pauses (9), loss and delay (4) | 364,176 | passed; no tenant went more than 4.2 s without a commit |
 
 ## How soon tenants commit again
 `rookery-bench outage --quiet-tenants 9000`, on three nodes of three cores of a machine that others were using.

@@ -2,7 +2,7 @@
 //!
 //! A transaction runs at the leader of one partition, its *anchor*. In a tenant with one partition
 //! that is all there is to it. In a split tenant the anchor routes each read and write by the
-//! layout (`split`, `merge`, `foresight`) to a `party` of ordinary local transactions, one at each partition that
+//! layout (`split`, `router`, `merge`, `foresight`) to a `party` of ordinary local transactions, one at each partition that
 //! it touches (`member`, `participant`, `op`). They hold the locks and the writes, so two-phase locking works
 //! across partitions as it does within one. What is left is what no one partition can do:
 //!
@@ -32,6 +32,7 @@ mod participant;
 mod party;
 mod relayout;
 mod report;
+mod router;
 mod sequence;
 mod site;
 mod size;

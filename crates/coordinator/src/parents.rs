@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::op::Op;
 use crate::party::Party;
-use crate::split::{Router, lookup};
+use crate::router::{Router, lookup};
 
 const PARENTS_MAX: usize = 4096;
 

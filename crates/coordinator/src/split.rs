@@ -1,8 +1,5 @@
 //! A transaction in a split tenant: each read and write goes to the partitions that own its key.
-//!
-//! Where several may own a key, the row is first *found* without locking where it is not. A hit is
-//! locked where it is, and that settles the matter, since a key is in one place. A miss must lock
-//! the key at all of them, or the row could slip from one not yet asked to one already asked (H7).
+//! The `router` works out which those are.
 
 use std::sync::Arc;
 
@@ -10,29 +7,26 @@ use async_trait::async_trait;
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
-    TransactionStatus, Wait, cells,
+    TransactionStatus, Wait,
 };
-use rookery_layout::{Destination, Layout, Owners, PartitionId};
+use rookery_layout::{Destination, Owners, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Drawn, Owner, Receipt};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rookery_transaction::{Owner, Receipt};
 use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 
-use crate::foresight::{Foresight, Found, Wanted};
 use crate::fresh::{self, Origin, Vouchers};
 use crate::merge::Merge;
 use crate::op::{Answer, Lookup, Mark, Op};
-use crate::parents::Parents;
 use crate::participant::Request;
 use crate::party::Party;
+use crate::router::{Mooring, Router, lookup, post_each};
 use crate::sequence::Spares;
 use crate::site::Site;
 use crate::size::Growth;
 use crate::snapshot::Cell;
 use crate::{Coordinator, Detour};
 
-const WHEREABOUTS_MAX: usize = 4096;
 const MERGES_MAX: usize = 4;
 const LOCKED_SCAN_ROWS_MAX: i64 = 10_000;
 
@@ -56,33 +50,6 @@ enum Unsent {
     Mark(Mark),
     Discard(IndexId),
     Abandon,
-}
-
-pub(crate) struct Router {
-    pub layout: Arc<Layout>,
-    pub anchor: PartitionId,
-    /// Where rows are that have several possible owners. They are locked, so they stay there.
-    whereabouts: FxHashMap<(IndexId, Vec<u8>), PartitionId>,
-    /// The statement has deleted such a row, so its own query may still see it where it was.
-    displaced: bool,
-    merges: Vec<Merge>,
-    foresight: Foresight,
-    mooring: Mooring,
-    detour: Option<Detour>,
-    /// The one value that was drawn while it could still start elsewhere.
-    drawn: Option<(SequenceId, Drawn)>,
-    pub vouchers: Vouchers,
-    /// The key that was last found to be fresh, until it is used.
-    fresh: Option<(IndexId, Vec<u8>)>,
-    pub parents: Parents,
-}
-
-/// A transaction that has done nothing yet would rather start where its first row is.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Mooring {
-    Loose,
-    Fast,
-    BetterAt(PartitionId),
 }
 
 impl SplitTransaction {
@@ -317,7 +284,7 @@ impl Party {
     }
 
     /// Which of its old owner and its new one has a row, as far as the anchor can tell by itself.
-    async fn guess_holder(
+    pub async fn guess_holder(
         &mut self,
         owners: [PartitionId; 2],
         index: IndexId,
@@ -333,7 +300,7 @@ impl Party {
     }
 
     /// Asks the anchor, and then the other owners at once, until one has a row.
-    async fn find(
+    pub async fn find(
         &mut self,
         owners: &[PartitionId],
         op: Op,
@@ -356,7 +323,7 @@ impl Party {
     }
 
     /// Write locks are taken in one order everywhere, or two transactions would deadlock over them.
-    async fn lock_each(
+    pub async fn lock_each(
         &mut self,
         owners: &[PartitionId],
         access: Access,
@@ -374,7 +341,7 @@ impl Party {
     }
 
     /// Reads a copy, which makes the transaction depend on no partition in particular.
-    async fn read_copy(&mut self, op: Op) -> kv::Result<Answer> {
+    pub async fn read_copy(&mut self, op: Op) -> kv::Result<Answer> {
         let anchor = self.anchor();
         let marks =
             self.members.get(&anchor).map(|it| (it.touched, it.visited)).unwrap_or_default();
@@ -382,317 +349,6 @@ impl Party {
         self.members.entry(anchor).and_modify(|it| (it.touched, it.visited) = marks);
         answer
     }
-}
-
-impl Router {
-    fn route(&mut self, owners: &[PartitionId]) -> kv::Result<()> {
-        self.mooring = match (self.mooring, owners) {
-            (Mooring::Loose, &[owner]) if owner != self.anchor => Mooring::BetterAt(owner),
-            (Mooring::BetterAt(_), _) => self.mooring,
-            _ => Mooring::Fast,
-        };
-        if self.mooring == Mooring::Fast { Ok(()) } else { Err(kv::Error::StaleLayout) }
-    }
-
-    /// Also notes what a detour would be owed to.
-    fn route_key(&mut self, owners: &[PartitionId], index: IndexId, key: &[u8]) -> kv::Result<()> {
-        if self.mooring == Mooring::Fast {
-            return Ok(());
-        }
-        let scheme = &self.layout.scheme;
-        let locator = scheme.locator(index, key);
-        // A second try may draw another value, and so need yet another partition.
-        if let (Mooring::Loose, Some((_, drawn)), Some(locator)) =
-            (self.mooring, self.drawn, &locator)
-            && locator.ends_with(&fresh::key_of(drawn.value))
-        {
-            self.mooring = Mooring::Fast;
-        }
-        let locator = locator.or_else(|| scheme.placement(index).floats().then(|| key.to_vec()));
-        self.route(owners).inspect_err(|_| {
-            let layout = self.layout.clone();
-            self.detour = locator.map(|locator| Detour { layout, index, locator });
-        })
-    }
-
-    /// [`Router::route_key`] for a row that is expected to exist. One that floats or moves is
-    /// found first.
-    async fn route_to_row(
-        &mut self,
-        party: &mut Party,
-        owners: &[PartitionId],
-        (index, key): (IndexId, &[u8]),
-    ) -> kv::Result<()> {
-        let holder = match *owners {
-            _ if self.mooring != Mooring::Loose || self.layout.is_copied(index) => None,
-            [_, _, ..] if self.layout.scheme.placement(index).floats() => {
-                Box::pin(party.probe(index, key)).await?
-            }
-            [one, other] => Some(Box::pin(party.guess_holder([one, other], index, key)).await?),
-            _ => None,
-        };
-        self.route_key(holder.as_ref().map_or(owners, std::slice::from_ref), index, key)
-    }
-
-    fn may_be_fresh(&self, Lookup { index, key, access, sees }: &Lookup) -> bool {
-        *sees == Sees::Everything
-            && *access != Access::UNLOCKED
-            && self.vouchers.has(key)
-            && self.layout.leaving.is_none()
-            && self.layout.scheme.placement(*index).can_be_parent()
-    }
-
-    /// Where a row is that the transaction has locked, if that could have been elsewhere.
-    pub fn whereabouts(&self, index: IndexId, key: &[u8]) -> Option<PartitionId> {
-        self.whereabouts.get(&(index, key.to_vec())).copied()
-    }
-
-    /// For a row that is no longer where it was.
-    pub fn forget(&mut self, index: IndexId, key: &[u8]) {
-        self.whereabouts.remove(&(index, key.to_vec()));
-        self.foresight.forget(index, key);
-        self.displaced = true;
-    }
-
-    fn reads_copy(&self, index: IndexId, access: Access) -> bool {
-        access.writes().is_empty() && self.layout.is_copied(index)
-    }
-
-    fn remember(&mut self, index: IndexId, key: &[u8], partition: PartitionId) {
-        if self.whereabouts.len() >= WHEREABOUTS_MAX {
-            self.whereabouts.clear();
-        }
-        self.whereabouts.insert((index, key.to_vec()), partition);
-    }
-
-    fn may_remember(&self, index: IndexId, access: Access, sees: Sees) -> bool {
-        access != Access::UNLOCKED
-            && (sees == Sees::Everything || !self.displaced)
-            && !self.layout.is_copied(index)
-    }
-
-    async fn get(&mut self, party: &mut Party, lookup: Lookup) -> kv::Result<Found> {
-        if self.may_be_fresh(&lookup) {
-            party.intend_to_write().await?;
-            if Box::pin(party.claim_fresh(&lookup, &self.vouchers)).await? {
-                self.fresh = Some((lookup.index, lookup.key.into_vec()));
-                return Ok(None);
-            }
-        }
-        self.get_plainly(party, lookup).await
-    }
-
-    pub async fn get_plainly(&mut self, party: &mut Party, lookup: Lookup) -> kv::Result<Found> {
-        let Lookup { index, access, sees, .. } = lookup;
-        if self.reads_copy(index, access) {
-            return Ok(party
-                .read_copy(Op::Get(lookup))
-                .await?
-                .into_row()
-                .map(|row| (self.anchor, row)));
-        }
-        let owners = self.owners_of_key(party, index, &lookup.key, (access, sees)).await?;
-        self.route_to_row(party, &owners, (index, &lookup.key)).await?;
-        if let Some(found) = self.foresight.get(&lookup).filter(|_| access != Access::UNLOCKED) {
-            return Ok(found.clone());
-        }
-        if !access.writes().is_empty() {
-            party.intend_to_write().await?;
-        }
-        let mut found = None;
-        if owners.len() > 1 && !self.layout.is_copied(index) {
-            let known = self.whereabouts(index, &lookup.key);
-            let asked = known.as_ref().map_or(&owners[..], std::slice::from_ref);
-            found = party.find(asked, Op::Find(lookup.clone())).await?;
-        }
-        if found.is_none() {
-            let answers = party.lock_each(&owners, access, Op::Get(lookup.clone())).await?;
-            found =
-                owners.iter().zip(answers).find_map(|(&it, answer)| Some((it, answer.into_row()?)));
-        }
-        if owners.len() > 1 || self.layout.scheme.placement(index).floats() {
-            self.place(&lookup, found.as_ref().map(|it| it.0));
-        }
-        Ok(found)
-    }
-
-    async fn foresee(&mut self, party: &mut Party, reads: Vec<Read>) -> kv::Result<()> {
-        // Both are cleared now if they might otherwise be in the middle of these rows.
-        self.foresight.make_room();
-        if self.whereabouts.len() >= WHEREABOUTS_MAX / 2 {
-            self.whereabouts.clear();
-        }
-        let (mut wanted, mut listed) = (Vec::new(), FxHashSet::default());
-        for &Read { index, ref key, access, sees, expects_row } in &reads {
-            if self.reads_copy(index, access) || key.len() > kv::KEY_BYTES_MAX {
-                continue;
-            }
-            let lookup = lookup(index, key, access, sees);
-            let parent = self.layout.scheme.placement(index).parent_of_key(key);
-            let owners = match parent.filter(|_| self.relies_on_parents(access, sees)) {
-                _ if !expects_row && self.may_be_fresh(&lookup) => continue,
-                None => self.layout.owners_of_key(index, key),
-                Some((parent, key)) => match self.whereabouts(parent, key) {
-                    Some(partition) => [partition][..].into(),
-                    None => continue,
-                },
-            };
-            match expects_row {
-                true => self.route_to_row(party, &owners, (index, key)).await?,
-                false => self.route_key(&owners, index, key)?,
-            }
-            if !access.writes().is_empty() {
-                party.intend_to_write().await?;
-            }
-            if let Some(found) = self.foresight.get(&lookup) {
-                self.place(&lookup, found.as_ref().map(|it| it.0));
-            } else if owners[..] != [self.anchor] && listed.insert((index, key)) {
-                let sought = expects_row && owners.len() > 1 && !self.layout.is_copied(index);
-                wanted.push(Wanted { lookup, owners, sought });
-            }
-        }
-        for (lookup, found) in party.look_ahead(wanted).await? {
-            self.place(&lookup, found.as_ref().map(|it| it.0));
-            self.foresight.note(lookup, found);
-        }
-        Ok(())
-    }
-
-    /// Remembers where a lookup found its row, if that could have been elsewhere.
-    fn place(&mut self, lookup: &Lookup, holder: Option<PartitionId>) {
-        let Lookup { index, ref key, access, sees } = *lookup;
-        if let Some(holder) = holder
-            && self.may_remember(index, access, sees)
-            && self.layout.owners_of_key(index, key).len() > 1
-        {
-            self.remember(index, key, holder);
-        }
-    }
-
-    /// The partitions that have a row which is known to exist.
-    async fn holders(
-        &mut self,
-        party: &mut Party,
-        index: IndexId,
-        key: &[u8],
-    ) -> kv::Result<Owners> {
-        let owners =
-            self.owners_of_key(party, index, key, (Access::EXISTS, Sees::Everything)).await?;
-        self.route_key(&owners, index, key)?;
-        if owners.len() == 1 || self.layout.is_copied(index) {
-            return Ok(owners);
-        }
-        if let Some(known) = self.whereabouts(index, key) {
-            return Ok([known][..].into());
-        }
-        let found =
-            self.get_plainly(party, lookup(index, key, Access::EXISTS, Sees::Everything)).await?;
-        Ok(found.map(|(partition, _)| partition).into_iter().collect())
-    }
-
-    async fn insert(
-        &mut self,
-        party: &mut Party,
-        index: IndexId,
-        key: &[u8],
-        row: Vec<u8>,
-    ) -> kv::Result<()> {
-        let is_fresh = self.fresh.take().is_some_and(|it| (it.0, &it.1[..]) == (index, key));
-        self.vouchers.spend(key);
-        let partitions = self.destination(party, index, key, &row).await?;
-        self.route_key(&partitions, index, key)?;
-        self.foresight.forget(index, key);
-        let op = Op::Insert { index, key: key.to_vec().into(), row: row.into() };
-        post_each(party, &partitions, op).await?;
-        if let ([partition], 2..) = (&partitions[..], self.layout.owners_of_key(index, key).len()) {
-            self.remember(index, key, *partition);
-        }
-        if self.is_parent(index) {
-            self.parents.note((index, key), partitions[0]);
-            if !is_fresh {
-                Box::pin(self.gather(party, (index, key), partitions[0])).await?;
-            }
-        }
-        Ok(())
-    }
-
-    fn is_parent(&self, index: IndexId) -> bool {
-        let scheme = &self.layout.scheme;
-        scheme.placement(index).can_be_parent() && scheme.under(index).next().is_some()
-    }
-
-    async fn destination(
-        &mut self,
-        party: &mut Party,
-        index: IndexId,
-        key: &[u8],
-        row: &[u8],
-    ) -> kv::Result<Owners> {
-        if let Some(parent) = self.layout.scheme.placement(index).parent_of_key(key) {
-            return self.place_under(party, parent).await;
-        }
-        let mut destination = self.layout.scheme.destination(index, key, row);
-        if let Destination::Beside(parent, key) = &destination
-            && let Some(known) = self.whereabouts(*parent, key)
-            && self.layout.scheme.partitions.contains(&known)
-        {
-            destination = Destination::Partition(known);
-        }
-        party.destination(destination).await
-    }
-
-    /// Takes a row to the family that a patch gives it. Returns false if it is there already.
-    async fn rehome(
-        &mut self,
-        party: &mut Party,
-        index: IndexId,
-        key: &[u8],
-        patch: &[u8],
-    ) -> kv::Result<bool> {
-        let claim = lookup(index, key, Access::EXCLUSIVE, Sees::Everything);
-        let Some((holder, old)) = self.get_plainly(party, claim.clone()).await? else {
-            return Ok(false);
-        };
-        let row = cells::merge(&old, patch);
-        if self.destination(party, index, key, &row).await?[..] == [holder] {
-            return Ok(false);
-        }
-        // Rule F1 of `fresh`.
-        party.lock_each(&self.layout.partitions(), claim.access, Op::Get(claim)).await?;
-        self.delete(party, index, key, &old).await?;
-        self.insert(party, index, key, row).await.map(|()| true)
-    }
-
-    async fn delete(
-        &mut self,
-        party: &mut Party,
-        index: IndexId,
-        key: &[u8],
-        old: &[u8],
-    ) -> kv::Result<()> {
-        let holders = self.holders(party, index, key).await?;
-        self.forget(index, key);
-        if let Some(&holder) = holders.first().filter(|_| self.is_parent(index)) {
-            self.parents.note((index, key), holder);
-        }
-        post_each(
-            party,
-            &holders,
-            Op::Delete { index, key: key.to_vec().into(), old: old.to_vec().into() },
-        )
-        .await
-    }
-}
-
-pub(crate) fn lookup(index: IndexId, key: &[u8], access: Access, sees: Sees) -> Lookup {
-    Lookup { index, key: key.to_vec().into(), access, sees }
-}
-
-async fn post_each(party: &mut Party, partitions: &[PartitionId], op: Op) -> kv::Result<()> {
-    for (&partition, op) in partitions.iter().zip(std::iter::repeat_n(op, partitions.len())) {
-        party.post(partition, op).await?;
-    }
-    Ok(())
 }
 
 #[async_trait]

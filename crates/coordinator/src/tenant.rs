@@ -12,7 +12,8 @@ use rookery_transaction::{Leader, LocalTransaction, Owner, Receipt};
 use crate::Coordinator;
 use crate::op::{Mark, Op};
 use crate::party::Party;
-use crate::split::{Mooring, SplitTransaction};
+use crate::router::Mooring;
+use crate::split::SplitTransaction;
 
 /// Dropping it rolls it back. The methods are those of [`LocalTransaction`].
 pub struct TenantTransaction(Kind);

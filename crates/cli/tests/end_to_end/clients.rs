@@ -14,7 +14,7 @@ use crate::harness::{Cluster, connect, eventually, sql, success};
 use crate::wire::Wire;
 
 #[test]
-fn pgbench_runs_every_script_in_every_mode_and_the_balances_agree() {
+fn pgbench_passes_every_script_in_every_mode_and_the_balances_agree() {
     let cluster = Cluster::start();
     let url = cluster.create("bench");
     let pgbench = |words: &str| success(Command::new("pgbench").args(words.split(' ')).arg(&url));

@@ -264,3 +264,10 @@ It now walks the store too. `rows_of_which_an_older_log_knows_nothing_are_erased
 outage`. All were handed over at once, and it seems that the heirs were too busy for one drain to end within its
 second. Handovers are now spaced out, and the same command, with 9,000, showed no error. It is too large for
 `make test`.
+
+**`SET a[2147483647] = 1` made an array that could not be read back.** Found by
+`every_function_survives_extreme_arguments`. The assignment built its array without the check of bounds that
+every other way has. It now uses that check.
+
+**The simulator's audit waited for a partition that the autopilot had merged away** (`sql` seed 200653). The
+product was right. The audit now passes over a partition once the tenant no longer lists it.

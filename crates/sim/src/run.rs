@@ -148,7 +148,10 @@ async fn compare_replicas(crowd: &Arc<Crowd>, tenant: usize) -> (Vec<Row>, usize
     for turn in 0..crowd.scenario.replicas {
         for partition in fleet.stack.partitions(tenant) {
             let hand_over = || async move {
-                let mut voters = fleet.stack.voters(fleet, partition).await?;
+                let Some(mut voters) = fleet.stack.voters(fleet, partition).await else {
+                    // The autopilot may have merged it away. Its rows are then read where they went.
+                    return (!fleet.stack.partitions(tenant).contains(&partition)).then_some(());
+                };
                 voters.sort();
                 let lead = *voters.get(turn)?;
                 fleet.stack.reshape(fleet, partition, voters, Some(lead)).await

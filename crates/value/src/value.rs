@@ -68,7 +68,7 @@ pub struct Array {
 impl Array {
     /// Gathers an array whose bounds and items a client chose. Short input can stand for large
     /// items, such as `1e100000`, so it stops as soon as they are too much.
-    pub(crate) fn gather(
+    pub fn gather(
         lower_bound: i32,
         element: Type,
         results: impl Iterator<Item = Result<Value>>,

@@ -250,5 +250,5 @@ fn assign(
     let old = |at: i64| array?.items.get(usize::try_from(at - lower).ok()?).cloned();
     let items =
         (first..=last).map(|at| if at == subscript { item.clone() } else { old(at).into() });
-    Ok(Value::array_from(first as i32, element, items.collect()))
+    Array::gather(first as i32, element, items.map(Ok))
 }

@@ -19,11 +19,12 @@ clients: build
 suites: build
 	@scripts/suites $(SUITES)
 
-# A long sweep of the simulator. For other seeds: make sim SIM="--from 5000 --seeds 100000"
+# A long sweep of the simulator. For other seeds, the first and how many: make sim SIM="5000 100000"
+SIM = 0 2000
 sim: build
-	target/release/rookery-sim --workload kv $(SIM)
-	target/release/rookery-sim --workload split $(SIM)
-	target/release/rookery-sim --workload sql $(SIM)
+	scripts/sweep kv $(SIM)
+	scripts/sweep split $(SIM)
+	scripts/sweep sql $(SIM)
 
 # A crash after every step of a commit and of a move. `make test` tries a sample of them.
 crash-points: build

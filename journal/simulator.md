@@ -59,3 +59,6 @@ the 9 MB transactions that a third of the seeds have, and those are the only one
 and unaware, with values reserved, and an anchor that still routes to it. No seed had all three, and
 reading the requests against R1 took minutes. It went the other way too: the worst bug here, a rollback
 that never reached a partition, was read past, and failed one seed in five.
+
+**A sweep runs in batches.** The first sweep of several thousand `sql` seeds took 122 GB and was killed. A simulated
+node's parts refer to each other, so a seed's nodes are never freed. `scripts/sweep` gives each process 50 seeds.

@@ -69,3 +69,28 @@ from six ticks of 200 ms to five.
   and a race is gone: as strict.
 - `faults_under_load_break_no_promise` keeps its seed, its length and its ten faults, now by name. Its
   clients have gained the flocks, and its operator more kinds of split.
+
+## The check at 3ec1747
+Run with new seeds, by someone who wrote neither the product nor the test. All 23 runs passed, and none was repeated.
+The only later change to the server is a check of an array's bounds.
+
+| where | faults | transactions (committed) |
+| --- | --- | --- |
+| five separate machines | 40: 10 real losses of power (6 of all nodes), 20 cuts, 6 pauses, 4 of loss and delay | 381,647 (302,167) |
+| 22 clusters of 3, 4 or 6 nodes, each on a machine of its own | 1,180, of 28 kinds | 14,490,562 (11,898,764) |
+
+**Near misses** of the 90 s that chaos allows, on machines that were 80% busy. None has been explained.
+
+- During one `cut-one-link` it took 83 s to serve every tenant (seed 1195829081), and 50 and 39 s during `clock-jumps`.
+- Ten of 110 tenants went over 30 s without a commit, the worst 71 s (seed 2609762061). Nine were the tenant that is
+  far above its rate and is split again and again.
+- Recovering from an empty, old or smeared disk slows as a run goes on, from a median of 5 s to 17 s, and once took 58 s.
+  One `rotten-store` took 79 s. A longer run may well fail.
+
+**Changed tests.** `remains.rs` and the story of H7 are stricter than what they replaced, and
+`faults_under_load_break_no_promise` is as strict. The test of the shared address had come to skip a pause's first
+second. It now waits only until the node's threads have stopped, as the reviewer proposed.
+
+## The simulator at 4a740fa
+`scripts/sweep` on new seeds: 4,000 of `sql` from 200000, 23,450 of `split` from 300000 and 9,050 of `kv` from 400000.
+None failed. The last two sweeps were stopped for want of time, so this is 36,500 seeds and not the 100,000 that are wanted.

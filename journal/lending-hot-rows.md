@@ -34,6 +34,6 @@ answer goes out only if all give the same. There are as many as commits in one f
 | after, with one thread a node | 1,440 to 1,490 |
 
 What is left is two round trips of the client's between its update and its commit, and those are mostly
-the waking of threads. `first-figures.md` has the figures from an idle machine.
+the waking of threads. `first-figures.md` has later figures, beside PostgreSQL's.
 
 **Left out.** Split tenants do not lend or borrow. A prepare must never lend, and the rest has not been done.

@@ -155,8 +155,10 @@ impl Peer {
 impl Drop for Peer {
     fn drop(&mut self) {
         // The data is about to be deleted, so nothing need be written out.
-        for server in self.servers.iter_mut().rev() {
-            let _ = kill_process(Pid::from_child(server), Signal::QUIT);
+        // PgBouncer ignores QUIT if it descends from a shell's background job.
+        for (place, server) in self.servers.iter_mut().enumerate().rev() {
+            let signal = if place > STANDBYS.len() { Signal::TERM } else { Signal::QUIT };
+            let _ = kill_process(Pid::from_child(server), signal);
             let _ = server.wait();
         }
     }

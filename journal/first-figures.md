@@ -30,3 +30,13 @@ PgBouncer pools whole sessions here, so that clients keep their prepared stateme
   to 60,033 to 86,717 as it warmed. Reading on the task's own thread was tried (b79cb1b), gained too little, and was removed (c26585d).
 
 Warm, it is at 0.42 of direct and 0.81 of PgBouncer. The gap is not closed. The next thing to try is threads that own their connections.
+
+## 9,000 tenants on three nodes
+`rookery-bench tenants`, at 4a740fa, while the tests ran beside it. Creating one took 12.5 ms at p99, and 14.4 ms for the last
+thousand. Connecting to a sleeping tenant and a first query took 14.3 ms at p99, and 11.7 ms after a restart; an earlier run on a far busier
+machine gave 20.6 and 19.9 ms.
+
+| after the load | share of a core | KiB a tenant, all counted | above an empty node |
+| --- | --- | --- | --- |
+| the first 30 s, which include its last flush | 3.7 to 5.1% | 17.6 to 18.8 | 13.6 to 14.7 |
+| from then to 80 s, when replicas have left memory | 0.8 to 1.8% | 12.6 to 13.4 | 8.6 to 9.3 |

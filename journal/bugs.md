@@ -270,4 +270,5 @@ second. Handovers are now spaced out, and the same command, with 9,000, showed n
 every other way has. It now uses that check.
 
 **The simulator's audit waited for a partition that the autopilot had merged away** (`sql` seed 200653). The
-product was right. The audit now passes over a partition once the tenant no longer lists it.
+product was right. The audit now passes over a partition once the tenant no longer lists it, and then gives
+every replica its turn again: a review showed that it could otherwise miss replicas that differ.

@@ -145,8 +145,9 @@ pub(crate) async fn audit(crowd: &Arc<Crowd>) {
 /// Has each replica lead in turn, and returns the rows that they all hold, and how many witnesses.
 async fn compare_replicas(crowd: &Arc<Crowd>, tenant: usize) -> (Vec<Row>, usize) {
     let (fleet, mut copies) = (&*crowd.fleet, Vec::new());
-    for turn in 0..crowd.scenario.replicas {
-        for partition in fleet.stack.partitions(tenant) {
+    let (mut turn, mut partitions) = (0, fleet.stack.partitions(tenant));
+    while turn < crowd.scenario.replicas {
+        for &partition in &partitions {
             let hand_over = || async move {
                 let Some(mut voters) = fleet.stack.voters(fleet, partition).await else {
                     // The autopilot may have merged it away. Its rows are then read where they went.
@@ -159,6 +160,10 @@ async fn compare_replicas(crowd: &Arc<Crowd>, tenant: usize) -> (Vec<Row>, usize
             fleet.insist(&format!("hand {partition} over"), hand_over).await;
         }
         copies.push(fleet.insist("read every row", || read_all(crowd, tenant)).await);
+        // Rows that have moved meanwhile are on replicas that have already had their turn.
+        let before = std::mem::replace(&mut partitions, fleet.stack.partitions(tenant));
+        turn = if before == partitions { turn + 1 } else { 0 };
+        assert!(copies.len() <= 4 * crowd.scenario.replicas, "tenant {tenant} keeps being cut");
     }
     assert!(copies.iter().all(|it| *it == copies[0]), "the replicas of tenant {tenant} differ");
     let [Answer::Rows(rows), Answer::Witnesses(witnesses)] = &copies[0] else {

@@ -5,12 +5,13 @@ use std::fmt;
 pub use rookery_cutter::{Crossing, Figures, Rival, TableNote};
 pub use rookery_layout::Declaration;
 pub use rookery_packer::{Bounds, Capacity, Load};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The header that makes a repeated `POST /v1/databases` return the database that it first made.
 pub const REQUEST_KEY_HEADER: &str = "idempotency-key";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CreateDatabase {
     pub name: String,
     pub size_bytes: u64,
@@ -18,27 +19,27 @@ pub struct CreateDatabase {
 }
 
 /// What is left out stays as it is.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ResizeDatabase {
     pub size_bytes: Option<u64>,
     pub tps: Option<u32>,
 }
 
 /// Asks for a partition to be led from a node, which gets a replica first if it has none.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct MovePartition {
     pub partition: u64,
     pub to: NodeName,
 }
 
 /// Asks for a database's rows to be spread over this many partitions. One merges them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SplitDatabase {
     pub partitions: usize,
     pub by: Cut,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cut {
     /// Every key by its own hash.
@@ -48,7 +49,7 @@ pub enum Cut {
     Workload,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct StartedSplit {
     #[serde(flatten)]
     pub database: Database,
@@ -57,7 +58,7 @@ pub struct StartedSplit {
 }
 
 /// How a database's rows are placed, why, and how well that works.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Explained {
     pub name: String,
     pub partitions: usize,
@@ -75,7 +76,7 @@ pub struct Explained {
 }
 
 /// What the directory knows of a database.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Database {
     pub name: String,
     pub size_bytes: u64,
@@ -85,7 +86,7 @@ pub struct Database {
     pub moves_done: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CreatedDatabase {
     /// The only time that the password is told.
     pub url: String,
@@ -94,7 +95,7 @@ pub struct CreatedDatabase {
 }
 
 /// A database and what its partitions say. What an unreachable one would have said is `None`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct DatabaseDetail {
     #[serde(flatten)]
     pub database: Database,
@@ -111,7 +112,7 @@ pub struct DatabaseDetail {
     pub split_rows: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PartitionDetail {
     pub id: u64,
     pub leader: Option<NodeName>,
@@ -123,14 +124,14 @@ pub struct PartitionDetail {
     pub committed: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
     /// The nodes that hold a replica. The others can be switched off.
     pub nodes_in_use: usize,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct NodeStatus {
     pub id: NodeName,
     /// It runs and has caught up, so the next node may safely go.
@@ -144,19 +145,19 @@ pub struct NodeStatus {
     pub waiting_for: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Autopilot {
     pub on: bool,
     /// The latest, oldest first.
     pub decisions: Vec<Decision>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SwitchAutopilot {
     pub on: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Decision {
     pub unix_seconds: i64,
     pub action: String,
@@ -164,7 +165,7 @@ pub struct Decision {
 }
 
 /// What a database has been measured to use.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct DatabaseProfile {
     /// The autopilot leaves it as an operator has put it.
     pub held: bool,
@@ -172,7 +173,7 @@ pub struct DatabaseProfile {
     pub partitions: Vec<PartitionProfile>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PartitionProfile {
     pub id: u64,
     pub leader: Option<String>,
@@ -185,7 +186,7 @@ pub struct PartitionProfile {
 }
 
 /// What the autopilot would do next.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FleetPlan {
     pub autopilot: bool,
     /// Until then it relieves nodes, and empties none.
@@ -203,7 +204,7 @@ pub struct FleetPlan {
     pub moves: Vec<PlannedMove>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct NodePlan {
     pub node: String,
     pub replicas: usize,
@@ -218,7 +219,7 @@ pub struct NodePlan {
 }
 
 /// In the worst time slot and after the worst failure. At one, the node is relieved.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Fullness {
     pub cpu: f32,
     pub disk_writes: f32,
@@ -226,7 +227,7 @@ pub struct Fullness {
     pub storage: f32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PlannedMove {
     /// `None` for the directory.
     pub database: Option<String>,
@@ -238,7 +239,7 @@ pub struct PlannedMove {
     pub reason: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Forgotten {
     pub node: NodeName,
     pub told: Vec<NodeName>,
@@ -247,13 +248,13 @@ pub struct Forgotten {
     pub risk: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Failure {
     pub error: String,
 }
 
 /// What operators call a machine. The nodes of a local cluster are numbers, in JSON too.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(untagged)]
 pub enum NodeName {
     Index(u32),

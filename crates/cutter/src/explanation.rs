@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rookery_layout::{FamilyMap, KeyColumn, Placement, Rule, Scheme};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::deal::Method;
@@ -28,7 +29,7 @@ pub struct Explanation {
     pub crossings: Vec<Crossing>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct TableNote {
     pub name: String,
     pub placement: String,
@@ -36,13 +37,13 @@ pub struct TableNote {
     pub reason: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Rival {
     pub name: String,
     pub figures: Figures,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Crossing {
     pub statement: String,
     /// Of all transactions, those that first need a second partition with this statement.

@@ -7,6 +7,7 @@
 use rookery_kv::IndexId;
 use rookery_layout::{KeyColumn, Layout, Owners, Placement, Scheme};
 use rustc_hash::FxHashMap;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Evidence, RowId, Touch, Transaction, scrambled};
@@ -25,7 +26,7 @@ const SLIGHT_IMBALANCE_COST: f64 = 0.25;
 /// One bit for each slot.
 type Slots = u128;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Figures {
     pub cross_partition_share: f64,
     /// The busiest partition's load, over the mean.

@@ -22,11 +22,12 @@
 
 use std::collections::BTreeMap;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Slot;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Declaration {
     pub maps: BTreeMap<String, DeclaredMap>,
@@ -34,7 +35,7 @@ pub struct Declaration {
     pub tables: BTreeMap<String, DeclaredPlacement>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum DeclaredPlacement {
     /// Without a map, families are hashed evenly, and alike in all such tables.
@@ -48,7 +49,7 @@ pub enum DeclaredPlacement {
     Whole(Slot),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct DeclaredMap {
     /// Without one, families are hashed evenly.
@@ -57,7 +58,7 @@ pub struct DeclaredMap {
     pub families: Vec<DeclaredFamily>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DeclaredRule {
     /// The partition of each hash bucket.
@@ -67,7 +68,7 @@ pub enum DeclaredRule {
     Ranges(Vec<DeclaredFamily>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeclaredFamily {
     pub values: Vec<Literal>,
@@ -75,7 +76,8 @@ pub struct DeclaredFamily {
 }
 
 /// A value as SQL would read it from a string. In JSON an integer needs no quotes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, JsonSchema)]
+#[schemars(extend("type" = ["string", "integer"]))]
 pub struct Literal(pub String);
 
 impl<'de> Deserialize<'de> for Literal {

@@ -1,6 +1,7 @@
 //! Families, and the maps that deal them out to partitions.
 
 use rookery_kv::KeyRange;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use xxhash_rust::xxh3::xxh3_64;
@@ -10,7 +11,9 @@ use xxhash_rust::xxh3::xxh3_64;
 pub type Family = Vec<u8>;
 
 /// A place in a scheme's list of partitions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 pub struct Slot(pub u8);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

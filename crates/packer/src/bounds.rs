@@ -1,12 +1,13 @@
 //! Counts of nodes to hold a plan against. Each takes every node to be as large as the largest, and
 //! partitions to be divisible at will.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::bin::{Bin, Role};
 use crate::{Amounts, Demand, FILL, Fleet, Resource};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Bounds {
     /// With nodes filled as far as the packer fills them, and none failing.
     pub at_least: usize,

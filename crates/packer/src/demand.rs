@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::{AddAssign, SubAssign};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::profile::{Load, Profile, SLOTS, Second};
@@ -84,7 +85,7 @@ impl Amounts {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Capacity {
     pub cores: f32,
     pub cache_bytes: u64,

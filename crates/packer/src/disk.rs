@@ -15,6 +15,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Load;
@@ -51,7 +52,7 @@ pub(crate) fn log_bytes_on_disk(load: &Load) -> f32 {
     load.log_bytes + load.commits * ENTRY_OVERHEAD_BYTES
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct DiskModel {
     pub bytes_per_second: f64,
     /// All bytes written, for each that goes to the log.

@@ -6,6 +6,7 @@
 
 use std::ops::{AddAssign, Mul};
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 const WINDOW_SECONDS: f64 = 5.0;
@@ -23,7 +24,7 @@ const NEGLIGIBLE_LOG_BYTES: f32 = 50.0;
 pub struct Second(pub f64);
 
 /// Each is an amount per second.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Load {
     /// What the leader spends on statements, beyond `replica_cores`.
     pub leader_cores: f32,

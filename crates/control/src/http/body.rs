@@ -1,0 +1,55 @@
+//! The bodies of requests and of failures, and how each is described.
+
+use aide::generate::GenContext;
+use aide::openapi::Operation;
+use aide::{OperationInput, OperationOutput};
+use axum::Json;
+use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use schemars::JsonSchema;
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+use crate::api::Failure;
+
+/// JSON, whatever the content type says, since `curl -d` says the wrong one.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = Response;
+
+    async fn from_request(request: Request, state: &S) -> Result<Body<T>, Response> {
+        let bytes = Bytes::from_request(request, state).await.map_err(|refusal| {
+            (refusal.status(), Json(Failure { error: refusal.body_text() })).into_response()
+        })?;
+        match Json::from_bytes(&bytes) {
+            Ok(Json(value)) => Ok(Body(value)),
+            Err(refusal) => Err(Error::Invalid(refusal.body_text()).into_response()),
+        }
+    }
+}
+
+impl<T: JsonSchema> OperationInput for Body<T> {
+    fn operation_input(context: &mut GenContext, operation: &mut Operation) {
+        Json::<T>::operation_input(context, operation);
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self {
+            Error::Invalid(_) => StatusCode::BAD_REQUEST,
+            Error::NotFound(_) => StatusCode::NOT_FOUND,
+            Error::Refused(_) => StatusCode::CONFLICT,
+            Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(Failure { error: self.to_string() })).into_response()
+    }
+}
+
+/// Any call may fail, so `openapi` says so once for all of them.
+impl OperationOutput for Error {
+    type Inner = Failure;
+}

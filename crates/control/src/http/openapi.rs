@@ -1,0 +1,64 @@
+//! The API's description in OpenAPI 3.1, made from the table of routes.
+
+use std::sync::LazyLock;
+
+use aide::openapi::{OpenApi, ReferenceOr, SecurityScheme};
+use aide::operation::{ParamLocation, parameters_from_schema};
+use aide::transform::{TransformOpenApi, TransformOperation, TransformPathItem};
+use axum::Json;
+use schemars::json_schema;
+
+use super::routes;
+use crate::api::Failure;
+
+const TOKEN: &str = "token";
+const FAILURES: &str = "400, 401, 404 and 409 mean that nothing changed. After 503 the call may or \
+                        may not have been carried out, and is safe to repeat.";
+
+/// Says in a few words what a route is for. Its handler's types say the rest.
+pub fn does(summary: &'static str) -> impl Fn(TransformOperation) -> TransformOperation {
+    move |operation| operation.summary(summary)
+}
+
+pub fn description() -> &'static OpenApi {
+    static DESCRIPTION: LazyLock<OpenApi> = LazyLock::new(|| {
+        let mut api = OpenApi::default();
+        let guarded = routes::guarded().with_path_items(need_token);
+        _ = guarded.merge(routes::open()).finish_api_with(&mut api, introduce);
+        declare_path_parameters(&mut api);
+        api
+    });
+    &DESCRIPTION
+}
+
+fn need_token(path: TransformPathItem) -> TransformPathItem {
+    path.security_requirement(TOKEN)
+}
+
+fn introduce(api: TransformOpenApi) -> TransformOpenApi {
+    let bearer = SecurityScheme::Http {
+        scheme: "bearer".into(),
+        bearer_format: None,
+        description: Some("What `rookery init` or `rookery local up` printed".into()),
+        extensions: Default::default(),
+    };
+    api.title("Rookery")
+        .version(env!("CARGO_PKG_VERSION"))
+        .summary("Databases and the fleet that they run on. Every node answers every call.")
+        .security_scheme(TOKEN, bearer)
+        .default_response_with::<Json<Failure>, _>(|response| response.description(FAILURES))
+}
+
+/// A handler's `Path<String>` does not know its name, but the route's `{name}` does.
+fn declare_path_parameters(api: &mut OpenApi) {
+    for (path, item) in api.paths.iter_mut().flat_map(|paths| &mut paths.paths) {
+        let ReferenceOr::Item(item) = item else { continue };
+        for name in path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}')) {
+            let text = json_schema!({"properties": {name: {"type": "string"}}, "required": [name]});
+            let declared = aide::generate::in_context(|context| {
+                parameters_from_schema(context, text, ParamLocation::Path)
+            });
+            item.parameters.extend(declared.into_iter().map(ReferenceOr::Item));
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The table of calls, and their handlers, each of which only hands over to [`Control`].
+
+use std::sync::Arc;
+
+use aide::axum::ApiRouter;
+use aide::axum::routing::{delete_with, get_with, patch_with, post_with, put_with};
+use axum::Json;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::http::HeaderMap;
+use axum::response::NoContent;
+
+use super::Shared;
+use super::body::Body;
+use super::openapi::does;
+use crate::api::*;
+use crate::{Control, Result};
+
+const LAYOUT_BYTES_MAX: usize = 32 << 20;
+
+type Routes = ApiRouter<Arc<Control>>;
+type Name = Path<String>;
+type Answer<T> = Result<Json<T>>;
+
+/// The calls that need a token.
+pub fn guarded() -> Routes {
+    databases().merge(fleet())
+}
+
+/// The calls that anyone may make.
+pub fn open() -> Routes {
+    let ping = async || NoContent;
+    Routes::new().api_route("/ping", get_with(ping, does("Show that this process is not paused")))
+}
+
+#[rustfmt::skip]
+fn databases() -> Routes {
+    let large = DefaultBodyLimit::max(LAYOUT_BYTES_MAX);
+    Routes::new()
+        .api_route("/v1/databases", get_with(list, does("List the databases")))
+        .api_route("/v1/databases", post_with(create, does("Create a database, once for each Idempotency-Key")))
+        .api_route("/v1/databases/{name}", get_with(show, does("Show a database and its partitions")))
+        .api_route("/v1/databases/{name}", patch_with(resize, does("Change a database's size or rate")))
+        .api_route("/v1/databases/{name}", delete_with(drop_database, does("Drop a database, for good")))
+        .api_route("/v1/databases/{name}/explanation", get_with(explain, does("Say how rows are placed, and why")))
+        .api_route("/v1/databases/{name}/moves", post_with(move_partition, does("Move a partition's leader")))
+        .api_route("/v1/databases/{name}/splits", post_with(split, does("Split or merge a database")).layer(large))
+        .api_route("/v1/databases/{name}/profile", get_with(profile, does("Show what a database uses")))
+}
+
+#[rustfmt::skip]
+fn fleet() -> Routes {
+    Routes::new()
+        .api_route("/v1/init", post_with(init, does("Turn freshly started nodes into a cluster")))
+        .api_route("/v1/node", get_with(node_status, does("Show the node that answers")))
+        .api_route("/v1/fleet", get_with(fleet_status, does("Show every node")))
+        .api_route("/v1/fleet/plan", get_with(fleet_plan, does("Show what the autopilot would do next")))
+        .api_route("/v1/fleet/autopilot", get_with(autopilot, does("Show the autopilot's latest decisions")))
+        .api_route("/v1/fleet/autopilot", put_with(switch_autopilot, does("Switch the autopilot on or off")))
+        .api_route("/v1/fleet/{node}/drain", post_with(drain, does("Start to empty a node")))
+        .api_route("/v1/fleet/{node}/drain", delete_with(undrain, does("Let a node hold replicas again")))
+        .api_route("/v1/fleet/{node}/forget", post_with(forget, does("Stop waiting for a node that is gone")))
+}
+
+async fn list(State(control): Shared) -> Answer<Vec<Database>> {
+    control.list_databases().await.map(Json)
+}
+
+async fn create(
+    State(control): Shared,
+    headers: HeaderMap,
+    Body(order): Body<CreateDatabase>,
+) -> Answer<CreatedDatabase> {
+    let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
+    control.create_database(order, request_key).await.map(Json)
+}
+
+async fn show(State(control): Shared, Path(name): Name) -> Answer<DatabaseDetail> {
+    control.show_database(&name).await.map(Json)
+}
+
+async fn resize(
+    State(control): Shared,
+    Path(name): Name,
+    Body(order): Body<ResizeDatabase>,
+) -> Answer<Database> {
+    control.resize_database(&name, order).await.map(Json)
+}
+
+async fn drop_database(State(control): Shared, Path(name): Name) -> Answer<Database> {
+    control.drop_database(&name).await.map(Json)
+}
+
+async fn explain(State(control): Shared, Path(name): Name) -> Answer<Explained> {
+    control.explain_database(&name).await.map(Json)
+}
+
+async fn move_partition(
+    State(control): Shared,
+    Path(name): Name,
+    Body(order): Body<MovePartition>,
+) -> Answer<Database> {
+    control.move_partition(&name, order).await.map(Json)
+}
+
+async fn split(
+    State(control): Shared,
+    Path(name): Name,
+    Body(order): Body<SplitDatabase>,
+) -> Answer<StartedSplit> {
+    control.split_database(&name, order).await.map(Json)
+}
+
+async fn profile(State(control): Shared, Path(name): Name) -> Answer<DatabaseProfile> {
+    control.profile(&name).await.map(Json)
+}
+
+async fn init(State(control): Shared) -> Answer<()> {
+    control.init().await.map(Json)
+}
+
+async fn node_status(State(control): Shared) -> Json<NodeStatus> {
+    Json(control.node_status().await)
+}
+
+async fn fleet_status(State(control): Shared) -> Json<FleetStatus> {
+    Json(control.fleet_status().await)
+}
+
+async fn fleet_plan(State(control): Shared) -> Answer<FleetPlan> {
+    control.fleet_plan().await.map(Json)
+}
+
+async fn autopilot(State(control): Shared) -> Answer<Autopilot> {
+    control.autopilot(None).await.map(Json)
+}
+
+async fn switch_autopilot(
+    State(control): Shared,
+    Body(switch): Body<SwitchAutopilot>,
+) -> Answer<Autopilot> {
+    control.autopilot(Some(switch.on)).await.map(Json)
+}
+
+async fn drain(State(control): Shared, Path(node): Name) -> Answer<()> {
+    control.set_draining(&node, true).await.map(Json)
+}
+
+async fn undrain(State(control): Shared, Path(node): Name) -> Answer<()> {
+    control.set_draining(&node, false).await.map(Json)
+}
+
+async fn forget(State(control): Shared, Path(node): Name) -> Answer<Forgotten> {
+    control.forget(&node).await.map(Json)
+}

@@ -2,21 +2,32 @@
 //!
 //! One address may stand for many nodes, of which some are paused or dying. So each call first
 //! pings over the connection that it will use, and takes another if that stays silent.
+//!
+//! Every connection is TLS, whichever scheme the URL names, so there is nothing to downgrade to.
 
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use rookery_control::api::{Failure, REQUEST_KEY_HEADER};
+use rookery_guard::TokenHash;
+use rustls::ClientConfig;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::Agent;
 use ureq::http::{Method, Request, StatusCode, Uri, header};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{Connector, TcpConnector};
+
+use crate::tls::{self, Tls};
 
 const PING_TIMEOUT_FIRST: Duration = Duration::from_millis(200);
 const PING_TIMEOUT_STEP: Duration = Duration::from_millis(50);
 const PINGS_MAX: u32 = 20;
+/// A node may not yet have heard of a token that is new, so a few others are tried.
+const UNPROVEN_PINGS_MAX: u32 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Longer than a node takes to give up on the directory, so that it can say why.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -42,9 +53,12 @@ impl Endpoint {
     pub fn client_with(&self, token: &str) -> Result<Client> {
         let api = self.api.as_deref().context("give --api, or set ROOKERY_API")?;
         let api = if api.contains("://") { api.to_owned() } else { format!("http://{api}") };
-        if !api.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http")) {
+        let uri = api.parse().unwrap_or_else(|_| Uri::default());
+        let (Some(host), Some(scheme @ ("http" | "https"))) = (uri.host(), uri.scheme_str()) else {
             bail!("{api:?} is not the URL of an API, such as http://127.0.0.1:6544");
-        }
+        };
+        let port = uri.port_u16().unwrap_or(if scheme == "http" { 80 } else { 443 });
+        let api = format!("https://{host}:{port}{}", uri.path());
         Ok(Client::new(&api, token.trim()))
     }
 }
@@ -53,6 +67,10 @@ impl Endpoint {
 pub enum Error {
     #[error("cannot reach the API at {api}: {cause}")]
     NotSent { api: String, cause: ureq::Error },
+    #[error(
+        "{0} does not know this token, so it was not sent: either it is not that cluster's, or something else answers there"
+    )]
+    Unproven(String),
     #[error("lost the API's reply ({0}), so the request may or may not have been carried out")]
     Lost(ureq::Error),
     #[error("{message}")]
@@ -60,6 +78,11 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn is_about_the_token(&self) -> bool {
+        let statuses = [StatusCode::UNAUTHORIZED, StatusCode::TOO_MANY_REQUESTS];
+        matches!(self, Error::Unproven(_)) || statuses.into_iter().any(|it| self.has_status(it))
+    }
+
     pub fn has_status(&self, wanted: StatusCode) -> bool {
         matches!(self, Error::Answered { status, .. } if *status == wanted)
     }
@@ -68,11 +91,13 @@ impl Error {
 pub struct Client {
     api: String,
     token: String,
+    tls: Arc<ClientConfig>,
 }
 
 impl Client {
     pub fn new(api: &str, token: &str) -> Client {
-        Client { api: api.trim_end_matches('/').to_owned(), token: token.to_owned() }
+        let tls = TokenHash::of(token).api_client();
+        Client { api: api.trim_end_matches('/').to_owned(), token: token.to_owned(), tls }
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
@@ -106,7 +131,7 @@ impl Client {
 
     /// One try, for a node that may well be paused or dead.
     pub fn probe<T: DeserializeOwned>(&self, path: &[&str], limit: Duration) -> Result<T, Error> {
-        send(&agent(), &self.request(Method::GET, path, &()), limit)
+        send(&self.agent(), &self.request(Method::GET, path, &()), limit)
     }
 
     /// Gets `path` until `outcome` has one, sitting out times when the cluster is unavailable.
@@ -131,15 +156,25 @@ impl Client {
     fn connect(&self) -> Result<Agent, Error> {
         let mut pings = 0;
         loop {
-            let (agent, limit) = (agent(), PING_TIMEOUT_FIRST + PING_TIMEOUT_STEP * pings);
+            let (agent, limit) = (self.agent(), PING_TIMEOUT_FIRST + PING_TIMEOUT_STEP * pings);
             let ping = agent.get(format!("{}/ping", self.api)).config().timeout_global(Some(limit));
             pings += 1;
             match ping.build().call() {
                 Ok(_) => return Ok(agent),
+                Err(error) if tls::is_unproven(&error) && pings >= UNPROVEN_PINGS_MAX => {
+                    return Err(Error::Unproven(self.api.clone()));
+                }
                 Err(_) if pings < PINGS_MAX => sleep(RETRY_PAUSE),
                 Err(cause) => return Err(Error::NotSent { api: self.api.clone(), cause }),
             }
         }
+    }
+
+    fn agent(&self) -> Agent {
+        let config =
+            Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
+        let connector = ().chain(TcpConnector::default()).chain(Tls(self.tls.clone()));
+        Agent::with_parts(config.build(), connector, DefaultResolver::default())
     }
 
     fn request(&self, method: Method, path: &[&str], body: &impl Serialize) -> Request<Vec<u8>> {
@@ -157,10 +192,6 @@ impl Client {
             .body(body)
             .expect("the URL was checked, and all else is escaped")
     }
-}
-
-fn agent() -> Agent {
-    Agent::config_builder().http_status_as_error(false).proxy(None).build().into()
 }
 
 fn send<T: DeserializeOwned>(

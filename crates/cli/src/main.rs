@@ -10,6 +10,7 @@ mod local;
 mod node;
 mod output;
 mod secret;
+mod tls;
 
 use std::io::{self, Write};
 use std::process::ExitCode;

@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Args};
-use rookery_node::{CertificateFiles, Config, DiskSpec, SharedPorts};
+use rookery_guard::Circle;
+use rookery_node::{CertificateFiles, Config, DiskSpec, Plaintext, SharedPorts};
 use rustix::process::{getpid, getsid, setsid};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
@@ -52,12 +53,19 @@ pub struct Options {
     /// The HOST:PORT in databases' URLs, such as a load balancer's [default: this node's]
     #[arg(long, value_name = "ADDRESS")]
     public_address: Option<String>,
-    /// The certificate chain that SQL clients are shown, in PEM [default: a self-signed one]
+    /// The certificate chain that clients are shown, in PEM. It is read again when it changes [default: a self-signed one]
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_chain: Option<PathBuf>,
     /// The private key of --tls-chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_chain")]
     tls_key: Option<PathBuf>,
+    /// Who may use SQL without TLS: nobody, machine (this one), private (networks) or anyone
+    /// [default: private, or machine with --tls-chain]
+    #[arg(long, value_name = "WHO")]
+    plain_sql: Option<Circle>,
+    /// Who may use the API without TLS, likewise
+    #[arg(long, value_name = "WHO", default_value = "machine")]
+    plain_api: Circle,
     /// Simulate a slower disk, such as fsync=2ms,iops=500,mib=100
     #[arg(long, value_name = "SPEC")]
     disk: Option<DiskSpec>,
@@ -99,8 +107,11 @@ impl Options {
             anyhow::Ok(SocketAddr::new(self.listen.ip(), port))
         };
         let certificate = self.tls_chain.zip(self.tls_key);
+        // Some drivers use TLS only with a certificate that they can verify.
+        let plain_sql = if certificate.is_some() { Circle::Machine } else { Circle::Private };
         Ok(Config {
-            secret: self.secret.read()?,
+            plaintext: Plaintext { sql: self.plain_sql.unwrap_or(plain_sql), api: self.plain_api },
+            secret_file: self.secret.secret_file,
             sql_listen: self.sql_listen.map_or_else(|| above_listen(1), Ok)?,
             api_listen: self.api_listen.map_or_else(|| above_listen(2), Ok)?,
             shared: self.shared.map(|both| SharedPorts { sql: both[0], api: both[1] }),

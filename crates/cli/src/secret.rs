@@ -1,13 +1,13 @@
 //! The commands for whoever holds the cluster's secret.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use clap::Args;
-use rookery_control::operator_token;
+use rookery_guard::Secret;
+use rookery_node::read_secret;
 use serde_json::json;
-use ureq::http::{Method, StatusCode};
+use ureq::http::Method;
 
 use crate::client::Endpoint;
 use crate::output::Output;
@@ -16,20 +16,16 @@ use crate::output::Output;
 pub struct SecretFile {
     /// A file that every node has a copy of, such as the output of `openssl rand -hex 32`
     #[arg(long, value_name = "FILE")]
-    secret_file: PathBuf,
+    pub secret_file: PathBuf,
 }
 
 impl SecretFile {
-    pub fn read(&self) -> Result<Vec<u8>> {
-        read(&self.secret_file)
-    }
-
     /// The token is derived from the secret, so presenting it proves the secret without sending it.
     pub fn init(&self, endpoint: &Endpoint) -> Result<Output> {
-        let client = endpoint.client_with(&operator_token(&self.read()?))?;
+        let client = endpoint.client_with(&operator_token(&self.secret_file)?)?;
         match client.call_once::<()>(Method::POST, &["init"]) {
             Ok(()) => self.token(),
-            Err(error) if error.has_status(StatusCode::UNAUTHORIZED) => {
+            Err(error) if error.is_about_the_token() => {
                 bail!("{} is not the secret that the node has", self.secret_file.display())
             }
             Err(error) => Err(error.into()),
@@ -37,15 +33,11 @@ impl SecretFile {
     }
 
     pub fn token(&self) -> Result<Output> {
-        let token = operator_token(&self.read()?);
+        let token = operator_token(&self.secret_file)?;
         Ok(Output::new(&json!({ "token": token }), &token))
     }
 }
 
-/// White space at either end does not count, since editors add and remove it.
-pub fn read(path: &Path) -> Result<Vec<u8>> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let secret = bytes.trim_ascii();
-    ensure!(!secret.is_empty(), "{} is empty; fill it with `openssl rand -hex 32`", path.display());
-    Ok(secret.to_vec())
+pub fn operator_token(secret_file: &Path) -> Result<String> {
+    Ok(Secret::stretch(&read_secret(secret_file)?).operator_token())
 }

@@ -13,6 +13,7 @@ use crate::api::{
     CreateDatabase, CreatedDatabase, Database, DatabaseDetail, MovePartition, NodeName,
     PartitionDetail, ResizeDatabase,
 };
+use crate::credentials::Password;
 use crate::directory::{self, Request};
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result, agent};
@@ -40,15 +41,21 @@ impl Control {
         let env = self.cluster.env();
         let mut random_key = [0; 32];
         env.fill_random(&mut random_key);
-        let password = self.keys.password(&name, request_key.unwrap_or(&random_key));
+        let password =
+            Password::derive(&self.keyring.current(), &name, request_key.unwrap_or(&random_key));
         let (text, verifier) =
             env.offload(move || (password.text.clone(), password.verifier())).await;
         let request = Request::Create { name, quota: Quota { size_bytes, tps }, verifier };
         let record: TenantRecord = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
         self.introduce(&record).await;
-        let url =
-            format!("postgres://{}:{text}@{}/{}", record.user(), self.public_address, record.name);
-        Ok(CreatedDatabase { url, database: summary(&record) })
+        Ok(self.with_url(&record, &text))
+    }
+
+    pub(crate) fn with_url(&self, record: &TenantRecord, password: &str) -> CreatedDatabase {
+        let (user, address, name) = (record.user(), &self.public_address, &record.name);
+        let options = if self.urls_require_tls { "?sslmode=require" } else { "" };
+        let url = format!("postgres://{user}:{password}@{address}/{name}{options}");
+        CreatedDatabase { url, database: summary(record) }
     }
 
     pub async fn list_databases(&self) -> Result<Vec<Database>> {

@@ -11,6 +11,7 @@
 //! The directory's leader also runs the autopilot, which moves tenants by what each node's
 //! `machine` reports them to use.
 
+mod access;
 mod agent;
 pub mod api;
 mod credentials;
@@ -33,25 +34,26 @@ use std::sync::Arc;
 
 use rookery_cluster::Cluster;
 use rookery_coordinator::Coordinator;
+use rookery_guard::Keyring;
 use rookery_runtime::ServiceId;
 use rookery_storage::Store;
 
-pub use credentials::operator_token;
+pub use access::Bearer;
 pub use error::{Error, Result};
 pub use machine::Machine;
 pub use tenants::{Tenant, Tenants};
 
 use crate::agent::Agent;
-use crate::credentials::Keys;
 use crate::directory::Directory;
 use crate::mirror::Mirror;
 use crate::shelf::Shelf;
 
 pub struct Settings {
     /// The same on every node. Passwords and the operator's token are derived from it.
-    pub secret: Vec<u8>,
+    pub keyring: Keyring,
     /// The `host:port` in the URLs that customers are given.
     pub public_address: String,
+    pub urls_require_tls: bool,
     /// The nodes that this one was told to join, and has no link to at the moment.
     pub absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
     pub machine: Arc<dyn Machine>,
@@ -63,8 +65,9 @@ pub struct Control {
     coordinator: Arc<Coordinator>,
     mirror: Arc<Mirror>,
     agent: Arc<Agent>,
-    keys: Keys,
+    keyring: Keyring,
     public_address: String,
+    urls_require_tls: bool,
 }
 
 impl Control {
@@ -92,7 +95,8 @@ impl Control {
             coordinator,
             mirror,
             agent,
-            keys: Keys::new(&settings.secret),
+            keyring: settings.keyring,
+            urls_require_tls: settings.urls_require_tls,
             public_address: settings.public_address,
         }))
     }

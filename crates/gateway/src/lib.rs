@@ -16,7 +16,6 @@ mod command;
 mod extended;
 mod held;
 mod lanes;
-mod lobby;
 mod message;
 mod outcome;
 mod portal;
@@ -36,16 +35,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use rookery_cluster::Cluster;
 use rookery_control::Tenants;
+use rookery_guard::{Certificates, Lobby, Origin};
 use rookery_runtime::{ServiceId, SharedEnv};
 use rookery_share::Shares;
 use rookery_value::Error;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::TlsAcceptor;
 
 use atlas::Atlas;
 use client::Client;
 use lanes::Lanes;
-use lobby::Lobby;
 use roster::Roster;
 use session::Session;
 
@@ -64,9 +62,9 @@ pub struct Gateway {
     env: SharedEnv,
     cluster: Arc<Cluster>,
     tenants: Arc<Tenants>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Certificates>,
     shares: Arc<Shares>,
-    lobby: Lobby,
+    lobby: Arc<Lobby>,
     roster: Arc<Roster>,
     lanes: Lanes,
     atlas: Atlas,
@@ -80,7 +78,7 @@ impl Gateway {
         cluster: Arc<Cluster>,
         tenants: Arc<Tenants>,
         shares: Arc<Shares>,
-        tls: Option<Arc<rustls::ServerConfig>>,
+        tls: Option<Certificates>,
     ) -> Arc<Gateway> {
         let env = cluster.env().clone();
         let sessions_max = shares.resources().memory_bytes / MEMORY_BYTES_PER_SESSION;
@@ -89,8 +87,8 @@ impl Gateway {
         cluster.network().serve(ServiceId::Gateway, roster.clone());
         let boot = env.random_u64();
         Arc::new(Gateway {
-            tls: tls.map(TlsAcceptor::from),
-            lobby: Lobby::new(sessions_max / SESSIONS_PER_STRANGER),
+            tls,
+            lobby: Lobby::new(env.clone(), sessions_max / SESSIONS_PER_STRANGER, boot),
             shares,
             lanes: Lanes::new(boot),
             boot,
@@ -106,10 +104,13 @@ impl Gateway {
     pub async fn serve(
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        origin: Origin,
     ) {
         let client = Client::new(Box::new(stream));
-        let admission = self.env.timeout(STARTUP_LIMIT, Box::pin(startup::admit(&self, client)));
-        let Some(Ok(Some((client, admission)))) = self.lobby.host(admission).await else { return };
+        let admission = Box::pin(startup::host(&self, client, origin));
+        let Ok(Some((client, admission))) = self.env.timeout(STARTUP_LIMIT, admission).await else {
+            return;
+        };
         let mut session = Session::new(self.clone(), client, admission);
         let ending = AssertUnwindSafe(session.converse()).catch_unwind().await;
         let bug = || Some(Error::internal("the session met a bug in Rookery"));

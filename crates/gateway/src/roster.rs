@@ -96,12 +96,15 @@ impl Roster {
     }
 }
 
-/// Returns once the session has been told. Like PostgreSQL, it does not say whether there was one.
-pub async fn cancel(network: &dyn Network, pid: i32, secret: i32) {
+/// Says whether there was such a session, once it has been told. The client must not learn that.
+pub async fn cancel(network: &dyn Network, pid: i32, secret: i32) -> bool {
+    let mut was_found = false;
     for node in network.linked().iter().filter(|node| node_bits(node.id) == pid >> SERIAL_BITS) {
-        let _ =
-            network.call(node.id, ServiceId::Gateway, format::encode(&(pid, secret)).into()).await;
+        let reply =
+            network.call(node.id, ServiceId::Gateway, format::encode(&(pid, secret)).into());
+        was_found |= reply.await.is_ok_and(|reply| format::decode(&reply) == Ok(true));
     }
+    was_found
 }
 
 #[async_trait]
@@ -112,8 +115,9 @@ impl Service for Roster {
             && offered == *secret
         {
             signal.cancel();
+            return format::encode(&true).into();
         }
-        Bytes::new()
+        format::encode(&false).into()
     }
 }
 

@@ -1,19 +1,27 @@
-//! The server's side of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding.
+//! The server's side of SCRAM-SHA-256 (RFC 5802 and 7677).
 //!
-//! The server knows only a verifier, from which the password cannot be recovered.
+//! The server knows only a verifier, from which the password cannot be recovered. Under TLS the
+//! client may also sign the certificate that it was shown, and so find out if that is not ours.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use ring::{digest, hmac};
 use subtle::ConstantTimeEq;
 
-pub const MECHANISM: &str = "SCRAM-SHA-256";
+const MECHANISM: &str = "SCRAM-SHA-256";
+const BOUND_HEADER: &str = "p=tls-server-end-point,,";
 const KEY_BYTES: usize = 32;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Refusal {
     Malformed,
+    /// The client saw another certificate, or was kept from seeing that it could bind to ours.
+    Intercepted,
     WrongPassword,
+}
+
+pub fn mechanisms(binding: Option<&[u8]>) -> Vec<String> {
+    binding.map(|_| format!("{MECHANISM}-PLUS")).into_iter().chain([MECHANISM.into()]).collect()
 }
 
 pub struct Verifier {
@@ -39,22 +47,30 @@ impl Verifier {
     }
 
     /// Takes the client's first message. `entropy` makes the exchange impossible to replay.
-    pub fn challenge(self, client_first: &[u8], entropy: &[u8]) -> Result<Challenge, Refusal> {
+    pub fn challenge(
+        self,
+        client_first: &[u8],
+        binding: Option<&[u8]>,
+        entropy: &[u8],
+    ) -> Result<Challenge, Refusal> {
         let message = str::from_utf8(client_first).map_err(|_| Refusal::Malformed)?;
-        let (header, bare) = message.split_at_checked(3).ok_or(Refusal::Malformed)?;
+        let (header, bare) = message.split_at(message.find(",,").ok_or(Refusal::Malformed)? + 2);
+        let channel = match (header, binding) {
+            (BOUND_HEADER, Some(binding)) => [header.as_bytes(), binding].concat(),
+            ("n,,", _) | ("y,,", None) => header.into(),
+            ("y,,", Some(_)) => return Err(Refusal::Intercepted),
+            _ => return Err(Refusal::Malformed),
+        };
         // The name inside is ignored, as in PostgreSQL: the startup message has already given it.
         let client_nonce = bare.split(',').nth(1).and_then(|field| field.strip_prefix("r="));
-        let (Some(client_nonce), "n,," | "y,,") = (client_nonce, header) else {
-            return Err(Refusal::Malformed);
-        };
-        if !bare.starts_with("n=") {
-            return Err(Refusal::Malformed);
-        }
+        let client_nonce =
+            client_nonce.filter(|_| bare.starts_with("n=")).ok_or(Refusal::Malformed)?;
         let nonce = format!("{client_nonce}{}", BASE64.encode(entropy));
         Ok(Challenge {
             server_first: format!("r={nonce},s={},i={}", self.salt, self.iterations),
             client_first_bare: bare.to_owned(),
-            client_final_start: format!("c={},r={nonce}", BASE64.encode(header)),
+            channel: format!("c={},", BASE64.encode(channel)),
+            nonce: format!("r={nonce}"),
             verifier: self,
         })
     }
@@ -63,8 +79,9 @@ impl Verifier {
 pub struct Challenge {
     pub server_first: String,
     client_first_bare: String,
-    /// What the client's last message must repeat.
-    client_final_start: String,
+    /// What the client's last message must repeat, in this order.
+    channel: String,
+    nonce: String,
     verifier: Verifier,
 }
 
@@ -74,7 +91,8 @@ impl Challenge {
         let message = str::from_utf8(client_final).map_err(|_| Refusal::Malformed)?;
         let (signed, proof) = message.rsplit_once(",p=").ok_or(Refusal::Malformed)?;
         let mut client_key = decode_key(proof).ok_or(Refusal::Malformed)?;
-        let extensions = signed.strip_prefix(&self.client_final_start).ok_or(Refusal::Malformed)?;
+        let rest = signed.strip_prefix(&self.channel).ok_or(Refusal::Intercepted)?;
+        let extensions = rest.strip_prefix(&self.nonce).ok_or(Refusal::Malformed)?;
         if !extensions.is_empty() && !extensions.starts_with(',') {
             return Err(Refusal::Malformed);
         }
@@ -101,13 +119,17 @@ mod tests {
 
     /// The exchange of RFC 7677, for the password "pencil".
     fn challenge() -> Challenge {
+        challenge_to("n,,", None).unwrap()
+    }
+
+    fn challenge_to(header: &str, binding: Option<&[u8]>) -> Result<Challenge, Refusal> {
         let verifier = "SCRAM-SHA-256$4096:W22ZaJ0SNY7soEsUEjb6gQ==$\
             WG5d8oPm3OtcPnkdi4Uo7BkeZkBFzpcXkuLmtbsT4qY=:wfPLwcE6nTWhTAmQ7tl2KeoiWGPlZqQxSrmfPwDl2dU=";
-        let first = format!("n,,n=user,r={NONCE}");
+        let first = format!("{header}n=user,r={NONCE}");
         let mut challenge =
-            Verifier::parse(verifier).unwrap().challenge(first.as_bytes(), &[]).unwrap();
+            Verifier::parse(verifier).unwrap().challenge(first.as_bytes(), binding, &[])?;
         challenge.client_first_bare = "n=user,r=rOprNGfwEbeRWgbNEkqO".into();
-        challenge
+        Ok(challenge)
     }
 
     const NONCE: &str = "rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0";
@@ -117,6 +139,15 @@ mod tests {
     fn the_right_proof_earns_the_servers() {
         let reply = challenge().verify(format!("c=biws,r={NONCE},p={PROOF}").as_bytes());
         assert_eq!(reply.unwrap(), "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=");
+    }
+
+    #[test]
+    fn a_login_that_was_relayed_from_under_another_certificate_is_refused() {
+        let theirs = BASE64.encode(format!("{BOUND_HEADER}theirs"));
+        let relayed = format!("c={theirs},r={NONCE},p={PROOF}");
+        let challenge = challenge_to(BOUND_HEADER, Some(b"ours")).unwrap();
+        assert_eq!(challenge.verify(relayed.as_bytes()), Err(Refusal::Intercepted));
+        assert_eq!(challenge_to("y,,", Some(b"ours")).err(), Some(Refusal::Intercepted));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! From a connection's first byte to an authenticated client.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, BytesMut};
 use pgwire::messages::startup::{
@@ -8,8 +9,10 @@ use pgwire::messages::startup::{
 };
 use rookery_backend::settings::{self, Settings};
 use rookery_control::Tenant;
+use rookery_guard::{Certificate, Origin, Visit};
 use rookery_share::Errand;
 use rookery_value::{Error, Result, SqlState};
+use tokio_rustls::TlsAcceptor;
 
 use crate::Gateway;
 use crate::client::{Client, violation};
@@ -29,57 +32,102 @@ pub struct Admission {
 }
 
 /// `None` if the connection is over, because it was refused or was only a cancel request.
-pub async fn admit(gateway: &Gateway, mut client: Client) -> Option<(Client, Admission)> {
-    let (mut asked_tls, mut asked_gss) = (false, false);
-    let refusal = loop {
-        let mut packet = match client.opening().await {
-            Ok(packet) => packet,
-            Err(error) => break Some(error),
-        };
-        match (&packet[..]).get_u32() {
-            SSL_REQUEST if !std::mem::replace(&mut asked_tls, true) => {
-                client.output.put_u8(if gateway.tls.is_some() { b'S' } else { b'N' });
-                client.flush().await.ok()?;
-                if let Some(tls) = &gateway.tls {
-                    client = Client::new(Box::new(tls.accept(client.into_stream()?).await.ok()?));
-                }
-            }
-            GSSENC_REQUEST if !std::mem::replace(&mut asked_gss, true) => {
-                client.output.put_u8(b'N');
-                client.flush().await.ok()?;
-            }
-            CANCEL_REQUEST => {
-                packet.advance(4);
-                let (pid, secret) = (packet.try_get_i32().ok()?, packet.try_get_i32().ok()?);
-                roster::cancel(&**gateway.cluster.network(), pid, secret).await;
-                break None;
-            }
-            _ => match start(gateway, &mut client, packet).await {
-                Ok(admission) => return Some((client, admission)),
-                Err(error) => break Some(error),
-            },
-        }
-    };
-    client.part(&*gateway.env, refusal).await;
-    None
+pub async fn host(
+    gateway: &Gateway,
+    client: Client,
+    origin: Origin,
+) -> Option<(Client, Admission)> {
+    let visit = gateway.lobby.enter(origin.address);
+    visit.host(Stranger { gateway, origin, visit: &visit, tls: None }.admit(client)).await?
 }
 
-async fn start(gateway: &Gateway, client: &mut Client, packet: BytesMut) -> Result<Admission> {
-    let mut parameters = negotiate(client, packet)?;
-    let user = parameters.remove("user").filter(|user| !user.is_empty()).ok_or_else(|| {
-        let message = "no PostgreSQL user name specified in startup packet";
-        Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
-    })?;
-    let database = parameters.remove("database").filter(|name| !name.is_empty());
-    let database = database.unwrap_or_else(|| user.clone());
-    let tenant = find(gateway, &database, &user).await?;
-    let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
-    let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
-    tab.admit(Errand::Login).await.map_err(too_fast)?;
-    authenticate(gateway, client, &tenant, &user).await?;
-    let settings = initial_settings(parameters)?.with("session_authorization", Some(&user))?;
-    let seat = gateway.roster.seat(tenant.account.tenant, gateway.env.random_u64() as i32)?;
-    Ok(Admission { tenant, settings, seat })
+struct Stranger<'a> {
+    gateway: &'a Gateway,
+    origin: Origin,
+    visit: &'a Visit,
+    /// What it was shown, if it has asked for TLS.
+    tls: Option<Arc<Certificate>>,
+}
+
+impl Stranger<'_> {
+    async fn admit(mut self, mut client: Client) -> Option<(Client, Admission)> {
+        let (gateway, mut asked_tls, mut asked_gss) = (self.gateway, false, false);
+        let refusal = loop {
+            let mut packet = match client.opening().await {
+                Ok(packet) => packet,
+                Err(error) => break Some(error),
+            };
+            self.visit.take_turn().await;
+            match (&packet[..]).get_u32() {
+                SSL_REQUEST if !std::mem::replace(&mut asked_tls, true) => {
+                    self.tls = gateway.tls.as_ref().map(|latest| latest.borrow().clone());
+                    client.output.put_u8(if self.tls.is_some() { b'S' } else { b'N' });
+                    client.flush().await.ok()?;
+                    if let Some(certificate) = &self.tls {
+                        let tls = TlsAcceptor::from(certificate.sql_server.clone());
+                        client =
+                            Client::new(Box::new(tls.accept(client.into_stream()?).await.ok()?));
+                    }
+                }
+                GSSENC_REQUEST if !std::mem::replace(&mut asked_gss, true) => {
+                    client.output.put_u8(b'N');
+                    client.flush().await.ok()?;
+                }
+                // Needs no TLS, since libpq before version 17 never uses it for these.
+                CANCEL_REQUEST => {
+                    packet.advance(4);
+                    let (pid, secret) = (packet.try_get_i32().ok()?, packet.try_get_i32().ok()?);
+                    if roster::cancel(&**gateway.cluster.network(), pid, secret).await {
+                        self.visit.welcome();
+                    }
+                    break None;
+                }
+                _ => match self.start(&mut client, packet).await {
+                    Ok(admission) => return Some((client, admission)),
+                    Err(error) => break Some(self.explain(error).await),
+                },
+            }
+        };
+        client.part(&*gateway.env, refusal).await;
+        None
+    }
+
+    async fn start(&self, client: &mut Client, packet: BytesMut) -> Result<Admission> {
+        let gateway = self.gateway;
+        let mut parameters = negotiate(client, packet)?;
+        if self.origin.needs_tls && self.tls.is_none() {
+            let message = "this server takes no connections without TLS from your address";
+            return Err(Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+                .with_hint("Connect with sslmode=require, or see the node's --plain-sql."));
+        }
+        let user = parameters.remove("user").filter(|user| !user.is_empty()).ok_or_else(|| {
+            let message = "no PostgreSQL user name specified in startup packet";
+            Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+        })?;
+        let database = parameters.remove("database").filter(|name| !name.is_empty());
+        let database = database.unwrap_or_else(|| user.clone());
+        let tenant = find(gateway, &database, &user).await?;
+        let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
+        authenticate(gateway, client, &tenant, &user, binding).await?;
+        self.visit.welcome();
+        // Not before: a stranger must not be able to spend a tenant's share.
+        let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
+        let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
+        tab.admit(Errand::Login).await.map_err(too_fast)?;
+        let settings = initial_settings(parameters)?.with("session_authorization", Some(&user))?;
+        let seat = gateway.roster.seat(tenant.account.tenant, gateway.env.random_u64() as i32)?;
+        Ok(Admission { tenant, settings, seat })
+    }
+
+    async fn explain(&self, refusal: Error) -> Error {
+        let guesses = [SqlState::INVALID_PASSWORD, SqlState::INVALID_CATALOG_NAME];
+        if guesses.contains(&refusal.state) && self.visit.rebuke().await {
+            return refusal.with_detail(
+                "Too many logins from your address have failed, so they are being slowed down.",
+            );
+        }
+        refusal
+    }
 }
 
 /// Reads the startup message, and tells a client that asked for more that it gets protocol 3.0.
@@ -120,9 +168,15 @@ async fn authenticate(
     client: &mut Client,
     tenant: &Tenant,
     user: &str,
+    binding: Option<&[u8]>,
 ) -> Result<()> {
     let refuse = |refusal| match refusal {
         Refusal::Malformed => violation("malformed SCRAM message"),
+        Refusal::Intercepted => {
+            let message = "SCRAM channel binding check failed";
+            Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+                .with_hint("Something between you and the server may be decrypting the connection.")
+        }
         Refusal::WrongPassword => {
             let message = format!("password authentication failed for user \"{user}\"");
             Error::new(SqlState::INVALID_PASSWORD, message)
@@ -130,17 +184,18 @@ async fn authenticate(
     };
     let verifier = Verifier::parse(&tenant.verifier);
     let verifier = verifier.ok_or_else(|| Error::internal("the stored password is damaged"))?;
-    client.output.send(Authentication::SASL(vec![scram::MECHANISM.to_owned()]));
+    let mechanisms = scram::mechanisms(binding);
+    client.output.send(Authentication::SASL(mechanisms.clone()));
     client.flush().await?;
 
     let first: SASLInitialResponse = message::decode(client.password().await?)?;
-    if first.auth_method != scram::MECHANISM {
+    if !mechanisms.contains(&first.auth_method) {
         return Err(violation("client selected an invalid SASL authentication mechanism"));
     }
     let mut entropy = [0; 18];
     gateway.env.fill_random(&mut entropy);
     let challenge =
-        verifier.challenge(&first.data.unwrap_or_default(), &entropy).map_err(refuse)?;
+        verifier.challenge(&first.data.unwrap_or_default(), binding, &entropy).map_err(refuse)?;
     client.output.send(Authentication::SASLContinue(challenge.server_first.clone().into()));
     client.flush().await?;
 

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use rookery_guard::Circle;
 use rookery_storage::DiskSpec;
 
 pub struct Config {
@@ -11,8 +12,8 @@ pub struct Config {
     /// What operators call this machine. By default, its advertised address.
     pub name: Option<String>,
     pub zone: Option<String>,
-    /// The same on every node of a cluster. Whoever knows it is a node.
-    pub secret: Vec<u8>,
+    /// Holds the same on every node of a cluster. Whoever knows that is a node.
+    pub secret_file: PathBuf,
     /// Where other nodes connect.
     pub listen: SocketAddr,
     /// `HOST` or `HOST:PORT`, as other nodes reach `listen`.
@@ -25,8 +26,9 @@ pub struct Config {
     pub public_address: Option<String>,
     /// In a local cluster, the ports that every node listens on at once.
     pub shared: Option<SharedPorts>,
-    /// Without one, SQL clients are shown a self-signed certificate kept in `data_dir`.
+    /// Without one, clients are shown a self-signed certificate kept in `data_dir`.
     pub certificate: Option<CertificateFiles>,
+    pub plaintext: Plaintext,
     /// The default simulates nothing.
     pub disk: DiskSpec,
     /// By default, all that the process may use.
@@ -41,6 +43,13 @@ pub struct Config {
 pub struct SharedPorts {
     pub sql: SocketAddr,
     pub api: SocketAddr,
+}
+
+/// Who may do without TLS. Other nodes never may.
+#[derive(Clone, Copy, Debug)]
+pub struct Plaintext {
+    pub sql: Circle,
+    pub api: Circle,
 }
 
 /// Both in PEM.

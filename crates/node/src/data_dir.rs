@@ -5,7 +5,8 @@
 //! identity          who this is, and of which cluster
 //! log/, store/      what it has promised, and its rows
 //! peers             addresses at which it has met other nodes
-//! certificate.pem   for SQL clients, unless the operator gave one
+//! secrets           fingerprints of the cluster's latest secrets
+//! certificate.pem   for clients, unless the operator gave one
 //! damaged           present if the last run found damage
 //! set-aside-N/      an earlier identity's files, kept for the operator
 //! ```
@@ -22,15 +23,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use rookery_guard::Fingerprint;
 use rookery_runtime::NodeId;
 use rookery_runtime::format::{self, FormatError};
 use rookery_storage::{Error, Storage, StorageOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::secret::Fingerprint;
-
 const IDENTITY: &str = "identity";
 const DAMAGED: &str = "damaged";
+const SECRETS: &str = "secrets";
 const PEERS: &str = "peers";
 /// The identity is first, so that a crash while they are being set aside leaves none.
 const PARTS: [&str; 4] = [IDENTITY, "log", "store", DAMAGED];
@@ -74,11 +75,13 @@ impl DataDir {
     /// Opens what the directory holds, or starts afresh. `options` is given the identity's salt.
     pub fn open(
         &self,
-        cluster: Fingerprint,
+        secrets: &[Fingerprint],
         options: impl Fn([u8; 16]) -> StorageOptions,
     ) -> Result<Opened> {
         let open_or_create = || {
-            let damage = match self.identity(cluster)? {
+            let identity = self.identity(secrets)?;
+            self.remember_secrets(secrets)?;
+            let damage = match identity {
                 None => "its identity is missing or unreadable".to_owned(),
                 Some(identity) => match self.reopen(options(identity.salt)) {
                     Ok(storage) => {
@@ -90,7 +93,7 @@ impl DataDir {
             };
             self.set_aside(&damage)?; // I2
             let node = NodeId(rand::random_range(1..=u64::MAX));
-            let identity = Identity { node, cluster, salt: rand::random() };
+            let identity = Identity { node, cluster: secrets[0], salt: rand::random() };
             let storage = Storage::create(&self.path, options(identity.salt))?;
             self.path.parent().map_or(Ok(()), sync_directory)?;
             let mut bytes = format::encode(&identity);
@@ -102,13 +105,16 @@ impl DataDir {
             .with_context(|| format!("cannot use the data directory {}", self.path.display()))
     }
 
-    fn identity(&self, cluster: Fingerprint) -> Result<Option<Identity>> {
+    fn identity(&self, secrets: &[Fingerprint]) -> Result<Option<Identity>> {
         let Some(bytes) = self.read(IDENTITY)? else { return Ok(None) };
         let (body, checksum) = bytes.split_at(bytes.len().saturating_sub(SHA256_OUTPUT_LEN));
         match format::decode::<Identity>(&bytes) {
             Err(newer @ FormatError::Newer(_)) => bail!(newer),
             Ok(identity) if digest(&SHA256, body).as_ref() == checksum => {
-                if identity.cluster != cluster {
+                let latest = self.read(SECRETS)?.unwrap_or_default();
+                let is_ours =
+                    |it: &Fingerprint| *it == identity.cluster || latest.as_chunks().0.contains(it);
+                if !secrets.iter().any(is_ours) {
                     bail!(
                         "it belongs to another cluster; give that cluster's secret, or an empty directory"
                     );
@@ -149,6 +155,14 @@ impl DataDir {
             aside.display()
         );
         Ok(())
+    }
+
+    /// Lets the directory be opened with any of these from now on, and with the one it was made under.
+    pub fn remember_secrets(&self, secrets: &[Fingerprint]) -> io::Result<()> {
+        if self.read(SECRETS)?.as_deref() == Some(secrets.as_flattened()) {
+            return Ok(());
+        }
+        self.write(SECRETS, secrets.as_flattened())
     }
 
     /// They are only hints, so a file that cannot be read holds none.
@@ -197,7 +211,7 @@ mod tests {
             memory_bytes: 64 << 20,
             cores: 1,
         };
-        let opened = DataDir::lock(path)?.open([cluster; 32], options)?;
+        let opened = DataDir::lock(path)?.open(&[[cluster; 32]], options)?;
         Ok((opened.node, opened.newborn))
     }
 

@@ -3,21 +3,23 @@
 //! It takes no protocol decisions. [`run`] supplies a real `Env`, `Network`, log and store to
 //! [`Node::assemble`], and the simulator supplies its own to the same function.
 
-mod certificate;
+mod api;
 mod config;
+mod credentials;
 mod cutter;
 mod data_dir;
+mod doors;
 mod env;
 mod machine;
 mod network;
 mod node;
 mod port;
 mod process;
-mod secret;
 mod server;
 mod shared_ports;
 
-pub use config::{CertificateFiles, Config, SharedPorts};
+pub use config::{CertificateFiles, Config, Plaintext, SharedPorts};
+pub use credentials::read_secret;
 pub use cutter::serve_cut;
 pub use node::{Node, Parts};
 pub use rookery_share::Resources;

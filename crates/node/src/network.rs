@@ -10,6 +10,7 @@ mod discovery;
 mod frame;
 mod handshake;
 mod peer;
+mod secure;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::RwLock;
+use rookery_guard::Keyring;
 use rookery_runtime::{
     CallError, Caller, Link, Network, NodeId, NodeInfo, Service, ServiceId, SharedEnv,
 };
@@ -29,12 +31,11 @@ use self::discovery::AddressBook;
 use self::handshake::Hello;
 use self::peer::Peer;
 use crate::env::poll_vital;
-use crate::secret::Credentials;
 
 pub struct TcpNetwork {
     env: SharedEnv,
     hello: Hello,
-    credentials: Credentials,
+    keyring: Keyring,
     book: AddressBook,
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     services: RwLock<BTreeMap<ServiceId, Arc<dyn Service>>>,
@@ -48,13 +49,13 @@ impl TcpNetwork {
         env: SharedEnv,
         info: NodeInfo,
         address: String,
-        credentials: Credentials,
+        keyring: Keyring,
         seeds: Vec<String>,
     ) -> Arc<TcpNetwork> {
         Arc::new(TcpNetwork {
             env,
             hello: Hello { info, address },
-            credentials,
+            keyring,
             book: AddressBook::new(seeds),
             peers: RwLock::default(),
             services: RwLock::default(),

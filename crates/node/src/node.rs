@@ -7,6 +7,7 @@ use rookery_cluster::Cluster;
 use rookery_control::{Control, Settings};
 use rookery_coordinator::Coordinator;
 use rookery_gateway::Gateway;
+use rookery_guard::Certificates;
 use rookery_runtime::{SharedEnv, SharedNetwork};
 use rookery_share::{Resources, Shares};
 use rookery_storage::{Log, Store};
@@ -23,7 +24,7 @@ pub struct Parts {
     pub settings: Settings,
     pub resources: Resources,
     /// Offered to SQL clients.
-    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub tls: Option<Certificates>,
     pub cutter: Cutter,
 }
 

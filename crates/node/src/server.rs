@@ -1,32 +1,32 @@
 //! A node's process, from its start to its end.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::serve::Listener;
 use futures::future::pending;
-use rookery_control::{Settings, http};
+use rookery_control::Settings;
+use rookery_guard::Circle;
 use rookery_runtime::{Network, NodeInfo, SharedEnv};
 use rookery_share::Resources;
 use rookery_storage::{Error, Storage, StorageOptions, Store};
-use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::api::Api;
+use crate::credentials::Credentials;
 use crate::data_dir::{DataDir, Opened};
+use crate::doors::{Doors, Reception};
 use crate::env::{TokioEnv, runtime};
 use crate::machine::RealMachine;
 use crate::network::TcpNetwork;
 use crate::port::{self, Port};
-use crate::secret::Credentials;
 use crate::shared_ports::Sharing;
-use crate::{Config, Node, Parts, SharedPorts, certificate, process};
+use crate::{Config, Node, Parts, SharedPorts, process};
 
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
 const RETIREMENT_MAX: Duration = Duration::from_secs(30);
@@ -46,14 +46,8 @@ pub fn run(config: Config) -> Result<()> {
     outcome
 }
 
-/// The ports on which a node meets customers.
-struct Doors {
-    sql: Port,
-    api: Port,
-}
-
 struct Server {
-    node: Arc<Node>,
+    reception: Arc<Reception>,
     network: Arc<TcpNetwork>,
     store: Arc<dyn Store>,
     directory: Arc<DataDir>,
@@ -71,30 +65,29 @@ impl Server {
         let node_port = Port::claim("node", config.listen)?;
         let sql = Port::claim("SQL", config.sql_listen)?;
         let own = Doors { sql, api: Port::claim("API", config.api_listen)? };
-        let given_tls = config.certificate.as_ref().map(certificate::given).transpose()?;
         let resources = resources(&config, cores)?;
-        let credentials = Credentials::derive(&config.secret)?;
+        let credentials = Credentials::load(&config, directory.clone())?;
         let Opened {
             node: id,
             newborn,
             storage: Storage { log, store, scrubber, gauge, cache_bytes },
         } = open(&directory, &config, &credentials, resources)?;
         let (host, _) = port::split(&config.advertise);
-        let tls = given_tls.map_or_else(|| certificate::self_signed(&directory, host), Ok)?;
+        let (keyring, certificates) =
+            (credentials.keyring.clone(), credentials.certificates.clone());
+        std::thread::spawn(|| credentials.follow_files());
 
         let listening = node_port.address();
         let complete = |address: &String| port::complete(address, listening.port());
         let address = complete(&config.advertise);
         let name = config.name.unwrap_or_else(|| address.clone());
         let (sql, api) = (own.sql.address(), own.api.address());
-        tracing::info!(
-            "node {name} ({id}): nodes at {listening}, SQL at {sql}, API at http://{api}"
-        );
+        tracing::info!("node {name} ({id}): nodes at {listening}, SQL at {sql}, API at {api}");
 
         let env: SharedEnv = Arc::new(TokioEnv::current());
         let info = NodeInfo { id, name, zone: config.zone };
         let seeds = config.join.iter().map(complete).collect();
-        let network = TcpNetwork::new(env.clone(), info, address, credentials, seeds);
+        let network = TcpNetwork::new(env.clone(), info, address, keyring.clone(), seeds);
         let public_address = config.public_address.unwrap_or_else(|| match config.shared {
             Some(shared) => shared.sql.to_string(),
             None => port::complete(host, sql.port()),
@@ -103,7 +96,9 @@ impl Server {
             RealMachine::start(cores, cache_bytes, config.data_dir, config.disk.size_bytes, gauge);
         let asked = network.clone();
         let absent_seeds = Box::new(move || asked.absent_seeds());
-        let settings = Settings { secret: config.secret, public_address, absent_seeds, machine };
+        let urls_require_tls = config.plaintext.sql < Circle::Private;
+        let settings =
+            Settings { keyring, public_address, urls_require_tls, absent_seeds, machine };
         let parts = Parts {
             cutter: crate::cutter::in_child,
             env,
@@ -113,15 +108,20 @@ impl Server {
             newborn,
             settings,
             resources,
-            tls: Some(tls),
+            tls: Some(certificates.clone()),
         };
         let node =
             Node::assemble(parts).inspect_err(|error| start_over_if_damaged(&directory, error))?;
         let (found, damage) = oneshot::channel();
         std::thread::spawn(|| found.send(scrubber.await_damage()));
         network.connect(node_port.open()?, directory.peers());
+        let api = Api::new(&node, certificates);
         Ok(Server {
-            node: Arc::new(node),
+            reception: Arc::new(Reception {
+                node: Arc::new(node),
+                api,
+                plaintext: config.plaintext,
+            }),
             network,
             store,
             directory,
@@ -133,7 +133,8 @@ impl Server {
     }
 
     async fn serve(self) -> Result<()> {
-        let Server { node, network, store, directory, own, shared, damage, seeds } = self;
+        let Server { reception, network, store, directory, own, shared, damage, seeds } = self;
+        let node = &reception.node;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         tokio::spawn(remember_peers(network.clone(), directory.clone()));
@@ -151,7 +152,7 @@ impl Server {
             let (joined, [sql, api]) =
                 spawn_blocking(move || Sharing::join(ports, is_cut_off)).await??;
             sharing = Some(joined);
-            tokio::spawn(serve_doors(node.clone(), sql, api));
+            tokio::spawn(reception.clone().serve(sql, api));
             pending::<Result<Infallible>>().await
         };
         tokio::select! {
@@ -163,7 +164,7 @@ impl Server {
             }
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
-            Err(error) = own.serve(&node) => return Err(error),
+            Err(error) = own.serve(reception.clone()) => return Err(error),
             Err(error) = serve_shared => return Err(error),
         }
         spawn_blocking(|| sharing.map(Sharing::leave)).await?;
@@ -178,27 +179,6 @@ impl Server {
         tracing::info!("stopped");
         process::exit_at_once(i32::from(!clean))
     }
-}
-
-impl Doors {
-    /// Dropping this closes the ports, and leaves the connections that they accepted.
-    async fn serve(self, node: &Arc<Node>) -> Result<Infallible> {
-        Ok(serve_doors(node.clone(), self.sql.open()?, self.api.open()?).await)
-    }
-}
-
-async fn serve_doors<L>(node: Arc<Node>, mut sql: L, api: L) -> Infallible
-where
-    L: Listener<Io = TcpStream, Addr = SocketAddr>,
-{
-    let serve_sql = async {
-        loop {
-            // Not through the `Env`: a panic here ends one connection, not the process.
-            tokio::spawn(node.gateway.clone().serve(sql.accept().await.0));
-        }
-    };
-    let serve_api = axum::serve(api, http::router(node.control.clone())).into_future();
-    tokio::join!(serve_sql, serve_api).0
 }
 
 fn resources(config: &Config, cores: usize) -> Result<Resources> {
@@ -217,7 +197,7 @@ fn open(
     Resources { cores, memory_bytes, .. }: Resources,
 ) -> Result<Opened> {
     let (merge, disk) = (rookery_kv::cells::merge, config.disk);
-    directory.open(credentials.fingerprint, |salt| StorageOptions {
+    directory.open(&credentials.fingerprints(), |salt| StorageOptions {
         merge,
         salt,
         disk,

@@ -17,10 +17,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use rookery_control::operator_token;
+use rookery_guard::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::secret;
+use crate::secret::operator_token;
 
 const SHAPE_FILE: &str = "cluster.json";
 const SECRET_FILE: &str = "secret";
@@ -112,13 +112,13 @@ impl Home {
         let shape: Shape = serde_json::from_slice(&shape)
             .with_context(|| format!("{} is damaged", path.display()))?;
         shape.check()?;
-        let token = operator_token(&secret::read(&dir.join(SECRET_FILE))?);
+        let token = operator_token(&dir.join(SECRET_FILE))?;
         Ok(Home { dir: std::path::absolute(dir)?, shape, token })
     }
 
     pub fn create(dir: &Path, shape: Shape) -> Result<Home> {
         let secret = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
-        let token = operator_token(secret.as_bytes());
+        let token = Secret::stretch(secret.as_bytes()).operator_token();
         let home = Home { dir: std::path::absolute(dir)?, shape, token };
         let mut ours = home.shape.indexes().map(|index| home.data_dir(index));
         if let Some(taken) = ours.find(|path| path.exists()) {

@@ -40,7 +40,7 @@ impl Home {
     }
 
     pub fn client(&self, index: u16) -> Client {
-        Client::new(&format!("http://{}", self.shape.node(index).api), &self.token)
+        Client::new(&format!("https://{}", self.shape.node(index).api), &self.token)
     }
 
     /// What each node says of itself, if it answers.

@@ -35,12 +35,13 @@ pub fn router(control: Arc<Control>) -> Router {
         .with_state(control)
 }
 
-async fn require_token(State(control): Shared, request: Request, next: Next) -> Response {
+async fn require_token(State(control): Shared, mut request: Request, next: Next) -> Response {
     let header = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
     let bearer = header.and_then(|it| it.split_once(' '));
     let token = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    if token.is_some_and(|(_, token)| control.keys.accepts_token(token.trim())) {
-        return next.run(request).await;
+    if let Some(bearer) = token.and_then(|(_, token)| control.recognize(token.trim())) {
+        request.extensions_mut().insert(bearer.clone());
+        return (axum::Extension(bearer), next.run(request).await).into_response();
     }
     let error = "the token is missing, or is not this cluster's".into();
     let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];

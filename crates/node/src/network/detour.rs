@@ -14,16 +14,18 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use super::TcpNetwork;
-use super::handshake::{HANDSHAKE_TIMEOUT, Stream, receive, send};
+use super::handshake::{HANDSHAKE_TIMEOUT, receive, send};
+use super::secure::Secured;
 
 const DIRECT_TRY_PAUSE: Duration = Duration::from_secs(2);
 
 impl TcpNetwork {
     /// A secure stream that leads to `address`, through any one peer.
-    pub(super) async fn open_detour(&self, address: &str) -> io::Result<Stream> {
+    pub(super) async fn open_detour(&self, address: &str) -> io::Result<Secured> {
         let peers: Vec<_> = self.peers.read().values().map(|it| it.hello.address.clone()).collect();
         let helper = peers.into_iter().filter(|it| it != address).choose(&mut rand::rng());
-        let mut stream = self.open(&helper.ok_or(io::ErrorKind::HostUnreachable)?).await?;
+        let Secured { mut stream, secret } =
+            self.open(&helper.ok_or(io::ErrorKind::HostUnreachable)?).await?;
         let ask = async {
             send(&mut stream, &[]).await?;
             send(&mut stream, address.as_bytes()).await?;
@@ -31,19 +33,23 @@ impl TcpNetwork {
             stream.read_u8().await
         };
         timeout(HANDSHAKE_TIMEOUT, ask).await??;
-        Ok(stream)
+        Ok(Secured { stream, secret })
     }
 
     /// Answers a caller that sent an empty hello.
-    pub(super) async fn pass_on(&self, mut caller: Stream) -> io::Result<()> {
+    pub(super) async fn pass_on(&self, caller: Secured) -> io::Result<()> {
+        let (Secured { stream: mut caller, secret }, keyring) = (caller, self.keyring.clone());
         let address = String::from_utf8(receive(&mut caller).await?).map_err(io::Error::other)?;
-        let mut called = self.open(&address).await?;
+        let mut called = self.open(&address).await?.stream;
         caller.write_u8(1).await?;
         caller.flush().await?;
         // It ends when either end hangs up, as each does when the other falls silent.
-        self.env.spawn(
-            async move { _ = tokio::io::copy_bidirectional(&mut caller, &mut called).await },
-        );
+        self.env.spawn(async move {
+            tokio::select! {
+                _ = tokio::io::copy_bidirectional(&mut caller, &mut called) => {}
+                () = keyring.withdrawn(&secret) => {}
+            }
+        });
         Ok(())
     }
 

@@ -12,17 +12,17 @@ use std::io::ErrorKind::{ConnectionRefused, Other};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_guard::{Lobby, Secret, Visit};
 use rookery_runtime::{Network, NodeId, NodeInfo, format};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_rustls::TlsStream;
 
 use super::TcpNetwork;
 use super::frame::Kind;
 use super::peer::Peer;
+use super::secure::{self, Secured, Stream};
 use crate::port;
 
 /// Short, so that the kernel's own backing off does not delay a link once a cut has healed.
@@ -30,8 +30,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const SECOND_TRY_TIMEOUT: Duration = Duration::from_millis(300);
 const HANDSHAKES_MAX: usize = 1024;
-
-pub type Stream = TlsStream<TcpStream>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
@@ -42,72 +40,61 @@ pub struct Hello {
 
 impl TcpNetwork {
     pub(super) async fn admit_all(self: Arc<Self>, listener: TcpListener) {
-        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        let lobby = Lobby::new(self.env.clone(), HANDSHAKES_MAX, self.env.random_u64());
+        loop {
             let (network, connection) = (self.clone(), port::accept(&listener).await);
+            let Ok(caller) = connection.peer_addr() else { continue };
+            let visit = lobby.enter(caller.ip());
             self.env.spawn(async move {
-                let handshake = async {
-                    let mut stream = network.credentials.acceptor.accept(connection).await?.into();
-                    match network.exchange_hellos(&mut stream).await? {
-                        hello if hello.is_empty() => network.pass_on(stream).await,
-                        hello => network.adopt(stream, &hello, None).await.map(drop),
-                    }
-                };
-                if let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
+                let handshake = timeout(HANDSHAKE_TIMEOUT, network.admit(connection, &visit));
+                if let Some(Ok(Err(error))) = visit.host(handshake).await {
                     tracing::debug!("refused a connection to the node port: {error}");
                 }
-                drop(permit);
             });
+        }
+    }
+
+    async fn admit(self: &Arc<Self>, connection: TcpStream, visit: &Visit) -> io::Result<()> {
+        visit.take_turn().await;
+        let mut secured = secure::accept(connection, &self.keyring).await?;
+        visit.welcome();
+        match self.exchange_hellos(&mut secured.stream).await? {
+            hello if hello.is_empty() => self.pass_on(secured).await,
+            hello => self.adopt(secured, &hello, None).await.map(drop),
         }
     }
 
     /// Says who is at `address`. There is probably a link to that node afterwards.
     pub(super) async fn dial(self: &Arc<Self>, address: &str) -> io::Result<NodeId> {
-        let (mut stream, detour_to) = match self.open(address).await {
-            Ok(stream) => (stream, None),
+        let (mut secured, detour_to) = match self.open(address).await {
+            Ok(direct) => (direct, None),
             // Its machine has answered, so the way is clear.
             Err(error) if matches!(error.kind(), ConnectionRefused | Other) => return Err(error),
             Err(error) => {
                 let detour = self.open_detour(address).await.or(Err(error))?;
                 // More often than not, a detour opens because the whole cut has just healed.
                 match timeout(SECOND_TRY_TIMEOUT, self.open(address)).await {
-                    Ok(Ok(stream)) => (stream, None),
+                    Ok(Ok(direct)) => (direct, None),
                     _ => (detour, Some(address.into())),
                 }
             }
         };
         let greet = async {
-            let hello = self.exchange_hellos(&mut stream).await?;
-            self.adopt(stream, &hello, detour_to).await
+            let hello = self.exchange_hellos(&mut secured.stream).await?;
+            self.adopt(secured, &hello, detour_to).await
         };
         timeout(HANDSHAKE_TIMEOUT, greet).await?
     }
 
-    pub(super) async fn open(&self, address: &str) -> io::Result<Stream> {
-        let mut failure = io::Error::other("the name has no address");
-        for resolved in tokio::net::lookup_host(address).await? {
-            match timeout(CONNECT_TIMEOUT, TcpStream::connect(resolved)).await {
-                Ok(Ok(connection)) => {
-                    return timeout(HANDSHAKE_TIMEOUT, self.secure(connection)).await?;
-                }
-                Ok(Err(error)) => failure = error,
-                Err(elapsed) => failure = elapsed.into(),
+    /// The newest secret is tried first, so that the link outlasts the older one.
+    pub(super) async fn open(&self, address: &str) -> io::Result<Secured> {
+        for secret in self.keyring.all().into_iter().rev() {
+            let securing = secure::connect(reach(address).await?, secret);
+            if let Some(secured) = timeout(HANDSHAKE_TIMEOUT, securing).await?? {
+                return Ok(secured);
             }
         }
-        Err(failure)
-    }
-
-    async fn secure(&self, connection: TcpStream) -> io::Result<Stream> {
-        connection.set_nodelay(true)?;
-        let securing =
-            self.credentials.connector.connect(self.credentials.name.clone(), connection);
-        let stream = securing.await.map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidData => {
-                io::Error::other("it does not have this cluster's secret")
-            }
-            _ => error,
-        })?;
-        Ok(stream.into())
+        Err(io::Error::other("it does not have this cluster's secret"))
     }
 
     async fn exchange_hellos(&self, stream: &mut Stream) -> io::Result<Vec<u8>> {
@@ -117,7 +104,7 @@ impl TcpNetwork {
 
     async fn adopt(
         self: &Arc<Self>,
-        mut stream: Stream,
+        mut secured: Secured,
         hello: &[u8],
         detour_to: Option<String>,
     ) -> io::Result<NodeId> {
@@ -126,20 +113,22 @@ impl TcpNetwork {
         let peer = Arc::new(Peer::new(hello));
         if self.me() < node {
             if Arc::ptr_eq(self.peers.write().entry(node).or_insert_with(|| peer.clone()), &peer) {
-                self.env.spawn(self.clone().keep(peer, stream, detour_to));
+                self.env.spawn(self.clone().keep(peer, secured, detour_to));
             }
-        } else if self.me() > node && stream.read_u8().await.is_ok() {
+        } else if self.me() > node && secured.stream.read_u8().await.is_ok() {
             // The other end has already given up any older link.
             if let Some(older) = self.peers.write().insert(node, peer.clone()) {
                 older.link.sever();
             }
-            self.env.spawn(self.clone().keep(peer, stream, detour_to));
+            self.env.spawn(self.clone().keep(peer, secured, detour_to));
         }
         Ok(node)
     }
 
     /// Runs a link that has been entered in `peers`, and takes it out again at its end.
-    async fn keep(self: Arc<Self>, peer: Arc<Peer>, mut stream: Stream, detour_to: Option<String>) {
+    async fn keep(self: Arc<Self>, peer: Arc<Peer>, secured: Secured, detour_to: Option<String>) {
+        let Secured { mut stream, secret } = secured;
+        self.env.spawn(self.clone().sever_when_withdrawn(peer.clone(), secret));
         let NodeInfo { id, name, .. } = &peer.hello.info;
         let way = if detour_to.is_some() { ", by a detour" } else { "" };
         tracing::info!("linked to node {name} ({id}){way}");
@@ -162,6 +151,26 @@ impl TcpNetwork {
         peer.close();
         tracing::info!("lost the link to node {name} ({id}): {error}");
     }
+
+    /// Whoever is at the other end must then prove to know the secret that took its place.
+    async fn sever_when_withdrawn(self: Arc<Self>, peer: Arc<Peer>, secret: Arc<Secret>) {
+        tokio::select! {
+            () = peer.link.broken() => {}
+            () = self.keyring.withdrawn(&secret) => peer.link.sever(),
+        }
+    }
+}
+
+async fn reach(address: &str) -> io::Result<TcpStream> {
+    let mut failure = io::Error::other("the name has no address");
+    for resolved in tokio::net::lookup_host(address).await? {
+        match timeout(CONNECT_TIMEOUT, TcpStream::connect(resolved)).await {
+            Ok(Ok(connection)) => return Ok(connection),
+            Ok(Err(error)) => failure = error,
+            Err(elapsed) => failure = elapsed.into(),
+        }
+    }
+    Err(failure)
 }
 
 pub async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {

@@ -18,7 +18,8 @@ use tokio::sync::{Notify, oneshot};
 
 use super::TcpNetwork;
 use super::frame::{CallId, Inbox, Kind, Outbox, TURN_BYTES_MAX};
-use super::handshake::{Hello, Stream};
+use super::handshake::Hello;
+use super::secure::Stream;
 
 const TICK: Duration = Duration::from_millis(200);
 /// Silence is counted in ticks that this node lived through, not read off a clock, so a node that

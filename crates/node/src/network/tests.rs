@@ -9,6 +9,7 @@ use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rookery_guard::{Keyring, Secret};
 use rookery_runtime::ServiceId::{Agent, Backend};
 use rookery_runtime::{CallError, Caller, Link, Network, NodeId, NodeInfo, Service};
 use tokio::runtime::Runtime;
@@ -17,7 +18,6 @@ use tokio::sync::Notify;
 use super::TcpNetwork;
 use crate::env::{TokioEnv, runtime};
 use crate::port::Port;
-use crate::secret::Credentials;
 
 struct Node {
     network: Arc<TcpNetwork>,
@@ -62,7 +62,7 @@ impl Node {
             Arc::new(TokioEnv::current()),
             NodeInfo { id: NodeId(id), name: id.to_string(), zone: None },
             port.address().to_string(),
-            Credentials::derive(secret.as_bytes()).unwrap(),
+            Keyring::new(vec![Secret::stretch(secret.as_bytes())]),
             seeds.iter().map(|seed| seed.address()).collect(),
         );
         let echo = Arc::new(Echo::default());
@@ -203,16 +203,49 @@ fn a_node_with_another_secret_is_refused_in_both_directions() {
         assert_eq!(refusal.to_string(), "it does not have this cluster's secret");
     }
     // Trusting the node is not enough: a caller must show a certificate of its own.
-    let mut anonymous = (**one.network.credentials.connector.config()).clone();
-    let theirs = stranger.network.credentials.connector.config();
+    let mut anonymous = (*one.network.keyring.current().link_client()).clone();
+    let theirs = stranger.network.keyring.current().link_client();
     anonymous.client_auth_cert_resolver = theirs.client_auth_cert_resolver.clone();
     let heard = stranger.runtime.block_on(async {
         let connection = tokio::net::TcpStream::connect(one.address()).await?;
         let connector = tokio_rustls::TlsConnector::from(Arc::new(anonymous));
         let mut stream =
-            connector.connect(one.network.credentials.name.clone(), connection).await?;
+            connector.connect(one.network.keyring.current().server_name(), connection).await?;
         tokio::io::AsyncReadExt::read_u8(&mut stream).await
     });
     assert!(heard.is_err());
     one.await_links(&[1, 2]);
+}
+
+#[test]
+fn a_link_ends_with_its_secret_and_only_those_with_the_next_come_back() {
+    let (one, two) = pair();
+    let thief = Node::start(3, &[&one]);
+    one.await_links(&[1, 2, 3]);
+    let honour = |node: &Node, texts: &[&str]| {
+        node.network
+            .keyring
+            .replace(texts.iter().map(|it| Secret::stretch(it.as_bytes())).collect());
+    };
+    honour(&one, &["secret", "next"]);
+    honour(&two, &["secret", "next"]);
+    honour(&one, &["next"]);
+    one.await_links(&[1, 2]);
+    eventually(|| two.call(1, "hello").is_ok());
+    honour(&two, &["next"]);
+    thief.await_links(&[3]);
+    two.await_links(&[1, 2]);
+}
+
+#[test]
+fn silent_strangers_do_not_keep_a_node_out() {
+    let one = Node::start(1, &[]);
+    crate::process::raise_open_file_limit();
+    let silent =
+        Vec::from_iter((0..1100).map(|_| std::net::TcpStream::connect(one.address()).unwrap()));
+    let _two = Node::start(2, &[&one]);
+    one.await_links(&[1, 2]);
+    // It was let in while they were still there, rather than once they had timed out.
+    silent[1099].set_nonblocking(true).unwrap();
+    assert_eq!(silent[1099].peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rookery_cluster::Cluster;
 use rookery_control::api::{CreateDatabase, MovePartition, NodeName, PartitionDetail};
 use rookery_control::{Control, Error, Settings};
+use rookery_guard::{Keyring, Origin, Secret};
 use rookery_history::Row;
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
@@ -61,7 +62,8 @@ impl Listing {
     pub fn dial(&self, fleet: &Fleet, machine: usize) -> Option<DuplexStream> {
         let (near, far) = tokio::io::duplex(STREAM_BYTES);
         let process = fleet.node(machine)?.process;
-        process.run(self.nodes.lock()[&machine].gateway.clone().serve(far));
+        let origin = Origin { address: [127, 0, 0, 1].into(), needs_tls: false };
+        process.run(self.nodes.lock()[&machine].gateway.clone().serve(far, origin));
         Some(near)
     }
 }
@@ -118,10 +120,10 @@ async fn voters_of(fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>>
 impl Stack for SqlStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
         let Hardware { env, network, log, store, newborn } = hardware;
-        let (secret, public_address) = (b"a secret".to_vec(), "rookery:5432".into());
         let settings = Settings {
-            secret,
-            public_address,
+            keyring: Keyring::new(vec![Secret::from_key([7; 32])]),
+            public_address: "rookery:5432".into(),
+            urls_require_tls: false,
             absent_seeds: Box::new(Vec::new),
             machine: self.listing.machines.lock().entry(machine).or_default().clone(),
         };

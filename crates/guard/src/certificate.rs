@@ -1,0 +1,61 @@
+//! The certificate that drivers and browsers are shown.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use ring::digest::{self, SHA256, SHA384, SHA512};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, alg_id};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use tokio::sync::watch;
+
+use crate::keys::cryptography;
+
+/// Whichever is in force. A connection keeps the one that it began with.
+pub type Certificates = watch::Receiver<Arc<Certificate>>;
+
+pub struct Certificate {
+    pub(crate) key: Arc<CertifiedKey>,
+    pub sql_server: Arc<ServerConfig>,
+    /// What SCRAM-SHA-256-PLUS ties a login to (RFC 5929, section 4), so that the password also
+    /// proves that nobody is in the middle. It is not defined for every kind of signature.
+    pub binding: Option<Vec<u8>>,
+}
+
+impl Certificate {
+    pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Certificate, Box<dyn Error + Send + Sync>> {
+        let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
+        let key = PrivateKeyDer::from_pem_slice(key)?;
+        let key = Arc::new(CertifiedKey::from_der(chain, key, &cryptography())?);
+        let mut sql_server = ServerConfig::builder_with_provider(cryptography())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(key.clone())));
+        sql_server.alpn_protocols = vec![b"postgresql".to_vec()];
+        let binding = binding(key.end_entity_cert()?);
+        Ok(Certificate { key, sql_server: Arc::new(sql_server), binding })
+    }
+
+    /// A new certificate, followed by its key.
+    pub fn self_signed_pem(host: &str) -> Result<String, rcgen::Error> {
+        let made = rcgen::generate_simple_self_signed([host.to_owned(), "localhost".to_owned()])?;
+        Ok(made.cert.pem() + &made.signing_key.serialize_pem())
+    }
+}
+
+/// The certificate's hash, by the function that its signature uses. None of these identifiers can
+/// stand for a public key, so whichever is found in the certificate is its signature's.
+fn binding(certificate: &[u8]) -> Option<Vec<u8>> {
+    let signatures = [
+        (alg_id::ECDSA_SHA256, &SHA256),
+        (alg_id::ECDSA_SHA384, &SHA384),
+        (alg_id::ECDSA_SHA512, &SHA512),
+        (alg_id::RSA_PKCS1_SHA256, &SHA256),
+        (alg_id::RSA_PKCS1_SHA384, &SHA384),
+        (alg_id::RSA_PKCS1_SHA512, &SHA512),
+    ];
+    let names = |id: &[u8]| certificate.windows(id.len()).any(|window| window == id);
+    let (_, function) = signatures.into_iter().find(|(id, _)| names(id))?;
+    Some(digest::digest(function, certificate).as_ref().to_vec())
+}

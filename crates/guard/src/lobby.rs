@@ -1,0 +1,236 @@
+//! Connections that have yet to prove whose they are, and so cannot be charged to a tenant.
+//!
+//! They are charged to their address instead, and only if they fail. An address that has failed too
+//! often is *suspect*, and its connections take turns with those of all other suspects.
+//!
+//! L1. No failure is held against a database or a token, and no right credential is ever refused.
+//! L2. Suspects get one handshake or guess between them every [`TURN`]. Nobody else waits.
+//! L3. A full lobby shows its oldest the door: refusing newcomers would let anyone who opens sockets
+//!     and says nothing keep everybody out. Suspects cannot take more than half of it from others.
+//! L4. Failures are kept in a table of fixed size. Addresses that share a slot share their record.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rookery_runtime::{Moment, SharedEnv};
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// How many failures an address may have unforgiven, and not be suspect.
+const FAILURES_MAX: u32 = 20;
+/// One failure is forgiven this often.
+const FORGIVENESS: Duration = Duration::from_secs(6);
+const TURN: Duration = Duration::from_millis(2);
+/// How long a suspect waits to hear that it has failed again.
+const REBUKE_DELAY: Duration = Duration::from_secs(1);
+const SLOTS: u64 = 4096;
+
+pub struct Lobby {
+    env: SharedEnv,
+    capacity: usize,
+    /// Keeps an attacker from choosing whose slot to share.
+    seed: u64,
+    state: Mutex<State>,
+    next_turn: tokio::sync::Mutex<Moment>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By order of arrival, each with the means to evict it.
+    strangers: BTreeMap<u64, Arc<Notify>>,
+    suspects: BTreeMap<u64, Arc<Notify>>,
+    arrivals: u64,
+    /// By slot: when all its failures will have been forgiven.
+    forgiven_at: BTreeMap<u64, Moment>,
+}
+
+/// One connection's stay. If it took a turn, and ends without a verdict, it has failed.
+pub struct Visit {
+    lobby: Arc<Lobby>,
+    slot: u64,
+    arrival: u64,
+    eviction: Arc<Notify>,
+    has_had_turn: AtomicBool,
+    has_verdict: AtomicBool,
+}
+
+impl Lobby {
+    pub fn new(env: SharedEnv, capacity: usize, seed: u64) -> Arc<Lobby> {
+        let (state, next_turn) = Default::default();
+        Arc::new(Lobby { env, capacity, seed, state, next_turn })
+    }
+
+    pub fn enter(self: &Arc<Self>, address: IpAddr) -> Visit {
+        let network = match address.to_canonical() {
+            IpAddr::V4(address) => u64::from(address.to_bits()),
+            // Whoever has one of these has all that begin like it.
+            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
+        };
+        let slot = xxh3_64_with_seed(&network.to_be_bytes(), self.seed) % SLOTS;
+        let (is_suspect, eviction) = (self.suspects(slot), Arc::<Notify>::default());
+        let State { strangers, suspects, arrivals, .. } = &mut *self.state.lock();
+        if strangers.len() + suspects.len() >= self.capacity {
+            let crowd =
+                if suspects.len() > strangers.len() { &mut *suspects } else { &mut *strangers };
+            crowd.pop_first().inspect(|(_, oldest)| oldest.notify_one());
+        }
+        *arrivals += 1;
+        (if is_suspect { suspects } else { strangers }).insert(*arrivals, eviction.clone());
+        let (has_had_turn, has_verdict) = Default::default();
+        Visit { lobby: self.clone(), slot, arrival: *arrivals, eviction, has_had_turn, has_verdict }
+    }
+
+    fn suspects(&self, slot: u64) -> bool {
+        let limit = self.env.now() + FORGIVENESS * FAILURES_MAX;
+        self.state.lock().forgiven_at.get(&slot).is_some_and(|&at| at > limit)
+    }
+
+    fn blame(&self, slot: u64) {
+        let (now, state) = (self.env.now(), &mut *self.state.lock());
+        let at = state.forgiven_at.entry(slot).or_default();
+        // However much it has failed, an address is clear a minute or two after it stops.
+        *at = ((*at).max(now) + FORGIVENESS).min(now + FORGIVENESS * FAILURES_MAX * 2);
+    }
+}
+
+impl Visit {
+    /// Runs the connection, unless it is evicted first.
+    pub async fn host<T>(&self, connection: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            outcome = connection => Some(outcome),
+            () = self.eviction.notified() => {
+                self.has_verdict.store(true, Relaxed);
+                self.lobby.blame(self.slot);
+                None
+            }
+        }
+    }
+
+    /// Comes before anything costly, and before any credential is looked at. It waits only once.
+    pub async fn take_turn(&self) {
+        let Lobby { env, next_turn, .. } = &*self.lobby;
+        if !self.has_had_turn.swap(true, Relaxed) && self.lobby.suspects(self.slot) {
+            let mut next_turn = next_turn.lock().await;
+            let turn = env.now().max(*next_turn);
+            env.sleep(turn - env.now().min(turn)).await;
+            *next_turn = turn + TURN;
+        }
+    }
+
+    pub fn welcome(&self) {
+        self.has_verdict.store(true, Relaxed);
+    }
+
+    /// For a wrong credential. Says whether the address has failed too often, after a delay if so.
+    /// The connection must not be given another try.
+    pub async fn rebuke(&self) -> bool {
+        self.has_verdict.store(true, Relaxed);
+        self.lobby.blame(self.slot);
+        let is_suspect = self.lobby.suspects(self.slot);
+        if is_suspect {
+            self.lobby.env.sleep(REBUKE_DELAY).await;
+        }
+        is_suspect
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        if *self.has_had_turn.get_mut() && !*self.has_verdict.get_mut() {
+            self.lobby.blame(self.slot);
+        }
+        let mut state = self.lobby.state.lock();
+        state.strangers.remove(&self.arrival);
+        state.suspects.remove(&self.arrival);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+    use rookery_runtime::{Env, UnixMicros};
+
+    use super::*;
+
+    /// Sleeping moves it on at once.
+    #[derive(Default)]
+    struct Clock(Mutex<Duration>);
+
+    impl Env for Clock {
+        fn now(&self) -> Moment {
+            Moment(*self.0.lock())
+        }
+
+        fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+            *self.0.lock() += duration;
+            Box::pin(ready(()))
+        }
+
+        fn wall_clock(&self) -> UnixMicros {
+            UnixMicros::default()
+        }
+
+        fn spawn_boxed(&self, _: BoxFuture<'static, ()>) {}
+        fn offload_boxed(&self, _: Box<dyn FnOnce() + Send>) {}
+        fn fill_random(&self, _: &mut [u8]) {}
+    }
+
+    const ATTACKER: [u8; 4] = [203, 0, 113, 9];
+    const CLIENT: [u8; 4] = [198, 51, 100, 7];
+
+    fn lobby() -> Arc<Lobby> {
+        Lobby::new(Arc::new(Clock::default()), 100, 1)
+    }
+
+    /// How long it takes an address to have a thousand turns.
+    fn turns(lobby: &Arc<Lobby>, address: [u8; 4], ending: fn(&Visit)) -> Duration {
+        let start = lobby.env.now();
+        for _ in 0..1000 {
+            let visit = lobby.enter(address.into());
+            visit.take_turn().now_or_never().unwrap();
+            ending(&visit);
+        }
+        lobby.env.now() - start
+    }
+
+    #[test]
+    fn an_address_that_keeps_failing_is_paced_and_no_other_is() {
+        let lobby = lobby();
+        assert_eq!(turns(&lobby, ATTACKER, |_| {}), TURN * (1000 - FAILURES_MAX - 2));
+        assert_eq!(turns(&lobby, CLIENT, Visit::welcome), Duration::ZERO);
+        assert_eq!(turns(&lobby, ATTACKER, Visit::welcome), TURN * 1000);
+        lobby.env.sleep(FORGIVENESS * FAILURES_MAX).now_or_never();
+        assert_eq!(turns(&lobby, ATTACKER, Visit::welcome), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_flood_from_a_suspect_evicts_only_its_own() {
+        let lobby = lobby();
+        turns(&lobby, ATTACKER, |_| {});
+        let client = lobby.enter(CLIENT.into());
+        let flood = Vec::from_iter((0..1000).map(|_| lobby.enter(ATTACKER.into())));
+        let is_inside = |visit: &Visit| visit.host(pending::<()>()).now_or_never().is_none();
+        assert!(is_inside(&client));
+        assert_eq!(flood.iter().filter(|visit| is_inside(visit)).count(), 99);
+    }
+
+    #[test]
+    fn failures_from_any_number_of_addresses_take_bounded_memory() {
+        let lobby = lobby();
+        for address in 0..100_000_u32 {
+            lobby.enter(address.to_be_bytes().into()).take_turn().now_or_never();
+        }
+        let state = lobby.state.lock();
+        assert_eq!(state.forgiven_at.len() as u64, SLOTS);
+        assert!(state.strangers.is_empty() && state.suspects.is_empty());
+    }
+}

@@ -1,0 +1,125 @@
+//! The cluster's secret, and what is derived from it.
+//!
+//! Every node derives the same key for its links, and certifies it with itself. That certificate is
+//! the only one that nodes trust, in either direction, so finishing a TLS handshake proves knowledge
+//! of the secret. While the secret is being replaced a node has two, and a caller names the one it
+//! means as the server's name.
+
+use std::num::NonZeroU32;
+use std::sync::{Arc, OnceLock};
+
+use ring::pbkdf2;
+use rustls::pki_types::ServerName;
+use rustls::server::WebPkiClientVerifier;
+use rustls::sign::SingleCertAndKey;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::sync::watch;
+
+use crate::keys::{certify, cryptography, hex, sign};
+
+const DOMAIN: &str = "node.rookery.invalid";
+/// Anyone who watches a link being made could test guesses at the secret against what they see.
+const STRETCHING_ROUNDS: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
+
+/// Names a secret without giving it away.
+pub type Fingerprint = [u8; 32];
+
+pub struct Secret {
+    key: [u8; 32],
+    link: OnceLock<(Arc<ServerConfig>, Arc<ClientConfig>)>,
+}
+
+impl Secret {
+    /// From what an operator chose. It computes for some milliseconds.
+    pub fn stretch(text: &[u8]) -> Secret {
+        let (mut key, algorithm) = ([0; 32], pbkdf2::PBKDF2_HMAC_SHA256);
+        pbkdf2::derive(algorithm, STRETCHING_ROUNDS, DOMAIN.as_bytes(), text, &mut key);
+        Secret::from_key(key)
+    }
+
+    pub fn from_key(key: [u8; 32]) -> Secret {
+        Secret { key, link: OnceLock::new() }
+    }
+
+    /// A key that tells nothing of the secret, nor of the key for any other purpose.
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        sign(&self.key, purpose.as_bytes())
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.derive("fingerprint")
+    }
+
+    /// Any node can check this one while the directory is down, which is when `fleet forget` is needed.
+    pub fn operator_token(&self) -> String {
+        format!("rk_{}", hex(&self.derive("operator token")))
+    }
+
+    /// What to call a node, in order to be answered under this secret.
+    pub fn server_name(&self) -> ServerName<'static> {
+        let name = format!("s{}.{DOMAIN}", hex(&self.derive("server name")[..8]));
+        name.try_into().expect("letters, digits and dots make a name")
+    }
+
+    pub fn link_server(&self) -> Arc<ServerConfig> {
+        self.link().0.clone()
+    }
+
+    pub fn link_client(&self) -> Arc<ClientConfig> {
+        self.link().1.clone()
+    }
+
+    fn link(&self) -> &(Arc<ServerConfig>, Arc<ClientConfig>) {
+        self.link.get_or_init(|| self.configure_link().expect("`ring` has all that this takes"))
+    }
+
+    fn configure_link(&self) -> Option<(Arc<ServerConfig>, Arc<ClientConfig>)> {
+        let key = certify(self.derive("links"), &self.server_name().to_str());
+        let mut roots = RootCertStore::empty();
+        roots.add(key.cert[0].clone()).ok()?;
+        let (roots, key) = (Arc::new(roots), Arc::new(SingleCertAndKey::from(key)));
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), cryptography());
+        let server = ServerConfig::builder_with_provider(cryptography());
+        let mut server = (server.with_protocol_versions(&[&TLS13]).ok()?)
+            .with_client_cert_verifier(verifier.build().ok()?)
+            .with_cert_resolver(key.clone());
+        server.send_tls13_tickets = 0;
+        let client = ClientConfig::builder_with_provider(cryptography());
+        let client = (client.with_protocol_versions(&[&TLS13]).ok()?)
+            .with_root_certificates(roots)
+            .with_client_cert_resolver(key);
+        Some((Arc::new(server), Arc::new(client)))
+    }
+}
+
+/// The secrets that a node honours at the moment: the cluster's, and then any that is to replace it.
+#[derive(Clone)]
+pub struct Keyring(watch::Sender<Vec<Arc<Secret>>>);
+
+impl Keyring {
+    pub fn new(secrets: Vec<Secret>) -> Keyring {
+        let keyring = Keyring(watch::Sender::default());
+        keyring.replace(secrets);
+        keyring
+    }
+
+    pub fn replace(&self, secrets: Vec<Secret>) {
+        assert!(!secrets.is_empty(), "a node always has a secret");
+        self.0.send_replace(secrets.into_iter().map(Arc::new).collect());
+    }
+
+    pub fn all(&self) -> Vec<Arc<Secret>> {
+        self.0.borrow().clone()
+    }
+
+    pub fn current(&self) -> Arc<Secret> {
+        self.0.borrow()[0].clone()
+    }
+
+    /// Returns once `secret` is no longer honoured.
+    pub async fn withdrawn(&self, secret: &Secret) {
+        let is_gone = |all: &Vec<Arc<Secret>>| all.iter().all(|it| it.key != secret.key);
+        _ = self.0.subscribe().wait_for(is_gone).await;
+    }
+}

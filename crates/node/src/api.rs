@@ -1,0 +1,126 @@
+//! One connection to the API: TLS or not, by its first byte, and then HTTP.
+//!
+//! Plain HTTP from outside the operator's chosen circle gets health checks answered, and nothing
+//! else. A caller that sent a token is refused rather than redirected: if following the redirect
+//! made its script work, it would go on sending the token in the clear, and nobody would notice.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{HeaderValue, Request, StatusCode, header};
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::{Json, Router};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rookery_control::api::Failure;
+use rookery_control::{Bearer, http};
+use rookery_guard::{Certificates, Lobby, Origin, TokenHash, Visit};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use crate::Node;
+
+const CONNECTIONS_MAX: usize = 2048;
+/// For the first byte, for the handshake, and for the head of each request.
+const PATIENCE: Duration = Duration::from_secs(30);
+const HEAD_BYTES_MAX: usize = 32 << 10;
+const TLS_FIRST_BYTE: u8 = 0x16;
+const HEALTH_CHECKS: [&str; 3] = ["/ping", "/healthz", "/readyz"];
+
+pub struct Api {
+    router: TowerToHyperService<Router>,
+    tls: TlsAcceptor,
+    lobby: Arc<Lobby>,
+}
+
+impl Api {
+    pub fn new(node: &Node, certificates: Certificates) -> Api {
+        let (control, env) = (node.control.clone(), node.cluster.env());
+        Api {
+            router: TowerToHyperService::new(http::router(control.clone())),
+            tls: TokenHash::api_server(certificates, move |id| control.token_hash(id)).into(),
+            lobby: Lobby::new(env.clone(), CONNECTIONS_MAX, env.random_u64()),
+        }
+    }
+
+    /// A connection stays in the lobby to its end, since each request has to bear a token anew.
+    pub async fn serve(&self, stream: TcpStream, origin: Origin) {
+        let visit = self.lobby.enter(origin.address);
+        let conversation = async {
+            let mut first = [0];
+            timeout(PATIENCE, stream.peek(&mut first)).await.ok()?.ok()?;
+            if first != [TLS_FIRST_BYTE] {
+                return self.converse(stream, origin, &visit).await;
+            }
+            visit.take_turn().await;
+            let stream = timeout(PATIENCE, self.tls.accept(stream)).await.ok()?.ok()?;
+            self.converse(stream, Origin { needs_tls: false, ..origin }, &visit).await
+        };
+        visit.host(conversation).await;
+    }
+
+    async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        origin: Origin,
+        visit: &Visit,
+    ) -> Option<()> {
+        let answer =
+            |request| async move { Ok::<_, Infallible>(self.answer(request, origin, visit).await) };
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(HEAD_BYTES_MAX);
+        http.serve_connection(TokioIo::new(stream), service_fn(answer)).await.ok()
+    }
+
+    async fn answer(&self, request: Request<Incoming>, origin: Origin, visit: &Visit) -> Response {
+        if origin.needs_tls && !HEALTH_CHECKS.contains(&request.uri().path()) {
+            return last(demand_tls(&request));
+        }
+        let bears_token = request.headers().contains_key(header::AUTHORIZATION);
+        if bears_token {
+            visit.take_turn().await;
+        }
+        let Ok(response) = self.router.call(request).await;
+        if response.extensions().get::<Bearer>().is_some() {
+            visit.welcome();
+        }
+        match response.status() {
+            StatusCode::UNAUTHORIZED if bears_token && visit.rebuke().await => last(refusal(
+                StatusCode::TOO_MANY_REQUESTS,
+                "the token is wrong, as too many from your address have been",
+            )),
+            StatusCode::UNAUTHORIZED => last(response),
+            _ => response,
+        }
+    }
+}
+
+fn demand_tls(request: &Request<Incoming>) -> Response {
+    let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
+    match (host, request.uri().path_and_query()) {
+        (Some(host), Some(path)) if !request.headers().contains_key(header::AUTHORIZATION) => {
+            Redirect::permanent(&format!("https://{host}{path}")).into_response()
+        }
+        _ => refusal(
+            StatusCode::FORBIDDEN,
+            "this API needs TLS: use https:// on the same port, or the `rookery` command. The token \
+             that you sent was not looked at, but others may have seen it",
+        ),
+    }
+}
+
+fn refusal(status: StatusCode, error: &str) -> Response {
+    (status, Json(Failure { error: error.into() })).into_response()
+}
+
+/// Closes the connection after `response`.
+fn last(mut response: Response) -> Response {
+    response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    response
+}

@@ -272,3 +272,16 @@ every other way has. It now uses that check.
 **The simulator's audit waited for a partition that the autopilot had merged away** (`sql` seed 200653). The
 product was right. The audit now passes over a partition once the tenant no longer lists it, and then gives
 every replica its turn again: a review showed that it could otherwise miss replicas that differ.
+
+**`DROP TYPE` could commit beside a new check, default or view that named the enum,** which then failed for good. Found by
+reading. A change of schema locks what it rests on, and that list came from columns' types alone. It now comes from all
+stored SQL too. `an_enum_is_not_dropped_from_under_an_expression_that_names_it`.
+
+**A deadlock between a session's advisory lock and a row lock lasted for ever.** Found by reading. Such a lock is a transaction
+of its own, which never waits, so the cycle had a gap. A session's transactions are now bound together in the graph that finds
+deadlocks across partitions. `a_deadlock_between_a_sessions_lock_and_a_row_is_found`.
+
+**The autopilot ended sessions that held advisory locks.** It now waits for them (what-a-session-owns.md).
+`the_autopilot_takes_no_advisory_lock_from_a_session`.
+
+**`VACUUM` took any option,** since it has nothing to do with them. They are now checked as PostgreSQL does. `schema.slt`.

@@ -32,3 +32,10 @@ Keeping them in the leader's memory would be faster, but would lose them in a fa
 survives, and would need a second implementation of everything that a table does. They are ordinary tables in
 a schema of the session's own. The price is that creating one is a change of the schema, which is replicated
 and empties the tenant's cache of plans: fine for a nightly job, and slow for one in every request.
+
+## Later: the autopilot took locks away
+A planned handover lost a lock just as a crash does, so a migration could be cut off because a node was being emptied.
+Carrying the lock needs the second design above: the heir would have to hold it for a gateway that it has no link to,
+and so by a timeout. Instead the holder *pleads*. The packer counts the partition as fixed, and an order that was already
+under way stops short of its handover or fence, since a copy can take minutes and the lock may be newer than the plan.
+Operators' orders and repairs do not wait. Nor does the autopilot after an hour, or any tenant could pin itself to a node.

@@ -7,6 +7,7 @@
 //! A2. Its locks are confirmed after each step's work. If one is lost, the step fails with an
 //!     error that ends the connection, so nothing is read or committed under a lock that is gone.
 //! A3. What a step does to them counts only if its reply says so. The gateway repeats other steps.
+//! A4. While it holds any, it pleads with the autopilot to leave its leader alone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,12 +16,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rookery_coordinator::{Begun, TenantTransaction};
+use rookery_coordinator::{Begun, Bond, TenantTransaction};
 use rookery_kv::{self as kv, Wait};
 use rookery_layout::{Account, TenantId};
 use rookery_runtime::{Caller, Link};
 use rookery_sql::{AdvisoryLock, kv_error};
-use rookery_transaction::Leader;
+use rookery_transaction::{Leader, Owner, Plea};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
@@ -32,6 +33,7 @@ pub(crate) struct Holdings {
     leader: Arc<Leader>,
     link: Link,
     keys: BTreeMap<(bool, i64), Holding>,
+    _plea: Plea,
 }
 
 struct Holding {
@@ -59,6 +61,8 @@ pub(crate) struct Keeper<'a> {
     pub session: u64,
     pub holdings: Option<Box<Holdings>>,
     pub prolonged: Vec<Holder>,
+    /// The session's own transaction, once the step has it.
+    pub transaction: Option<Owner>,
 }
 
 impl Holdings {
@@ -94,6 +98,15 @@ impl Keeper<'_> {
         self.holdings.as_deref().filter(|holdings| !holdings.is_orphan()).ok_or_else(lost)
     }
 
+    /// Lets a deadlock be found that runs through these locks and through the session's transaction.
+    pub fn attend(&mut self, transaction: Owner, prolonged: &[Holder]) -> Option<Bond> {
+        self.transaction = Some(transaction);
+        let held = self.holdings.iter().flat_map(|holdings| holdings.keys.values());
+        let holders = held.map(|holding| &holding.transaction).chain(prolonged);
+        let idle = Vec::from_iter(holders.filter_map(|it| Some(it.try_lock().ok()?.owner())));
+        (!idle.is_empty()).then(|| self.backend.coordinator.bind(self.leader, idle, transaction))
+    }
+
     /// A2.
     pub async fn confirm(&self) -> Result<()> {
         let holdings = self.require()?;
@@ -121,6 +134,8 @@ impl Keeper<'_> {
         {
             let _waiting = (wait == Wait::Yes).then(|| self.wait_for(lock)).transpose()?;
             let mut transaction = transaction.lock().await;
+            let own = Vec::from_iter(self.transaction);
+            let _bond = self.backend.coordinator.bind(self.leader, own, transaction.owner());
             transaction.set_lock_timeout(limit);
             let is_taken = lock.take(transaction.kv(), wait).await?;
             transaction.confirm().await.map_err(kv_error)?;
@@ -129,9 +144,9 @@ impl Keeper<'_> {
             }
         }
         let (leader, link) = (self.leader.clone(), self.caller.link.clone());
-        let holdings = self
-            .holdings
-            .get_or_insert_with(|| Box::new(Holdings { leader, link, keys: BTreeMap::new() }));
+        let holdings = self.holdings.get_or_insert_with(|| {
+            Box::new(Holdings { _plea: leader.plead(), leader, link, keys: BTreeMap::new() })
+        });
         let new = Holding { transaction, is_shared: true, counts: [0; 2], told: [0; 2] };
         let holding = holdings.keys.entry(lock.key).or_insert(new);
         holding.is_shared = lock.is_shared;
@@ -190,8 +205,8 @@ impl Keeper<'_> {
         }
     }
 
-    /// The lock table cannot tell that a session's idle transactions wait when the session does. So
-    /// sessions that wait for each other are found here.
+    /// Sessions that wait only for each other's keys are found here, at once. The lock table names
+    /// one blocker to a waiter, which for a shared key may be a holder that has no part in it.
     fn wait_for(&self, lock: AdvisoryLock) -> Result<Waiting<'_>> {
         let keys = self.holdings.iter().flat_map(|holdings| &holdings.keys);
         let held: Vec<_> = keys

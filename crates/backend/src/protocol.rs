@@ -216,7 +216,7 @@ pub enum Fate {
 pub struct Effects {
     /// The statement's text made no sense, which PostgreSQL would have said in answer to Parse.
     pub rejected: bool,
-    /// It waited for its tenant's share in vain, so the gateway should not try it again.
+    /// The gateway should not try it again, say because it waited for its tenant's share in vain.
     pub refused: bool,
     /// If it committed, it may hold its locks, that of its ticket's lane too, a moment longer.
     pub lingers: bool,

@@ -64,6 +64,7 @@ impl Backend {
             session,
             holdings,
             prolonged: Vec::new(),
+            transaction: None,
         };
         let reply = Bytes::from(self.conclude(&mut keeper, step).await);
         let is_told =
@@ -127,6 +128,7 @@ impl Backend {
             None => self.begin(leader, caller, account, &step).await?,
         };
         let owner = open.kv.owner();
+        let _bond = keeper.attend(owner, &open.prolonged);
         let mut session = Session::new(&*self.env, step.session, keeper)?;
         // A step that only ends the transaction is never held up (R10).
         let mut tab = open.tab.take_if(|_| !matches!(step.work, Work::Nothing));
@@ -165,7 +167,10 @@ impl Backend {
             }
             // These are cured only by starting over. A gateway does that itself at the first step.
             Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => Err(error.into()),
-            Err(error) if error.state == SqlState::DEADLOCK_DETECTED && begins => Err(error.into()),
+            // Starting over frees no advisory lock, so a deadlock through one would only come back.
+            Err(error) if error.state == SqlState::DEADLOCK_DETECTED && begins => {
+                Err(failure(error, holds_locks))
+            }
             result => {
                 if matches!(&result, Err(error) if error.state == SqlState::QUERY_CANCELED) {
                     // The last message may be half written.
@@ -235,7 +240,7 @@ impl Backend {
             biased;
             admitted = tab.admit(errand) => admitted.map_err(|error| {
                 let refused = matches!(error, kv::Error::Overloaded(_));
-                Reply { effects: Effects { refused, ..Effects::default() }, ..kv_error(error).into() }
+                failure(kv_error(error), refused)
             })?,
             () = self.shelf.cancelled(step.id) => return Err(cancelled().into()),
         }
@@ -256,6 +261,10 @@ impl Backend {
         }
         reply
     }
+}
+
+fn failure(error: Error, refused: bool) -> Reply {
+    Reply { effects: Effects { refused, ..Effects::default() }, ..error.into() }
 }
 
 fn encoded(reply: &Reply) -> Vec<u8> {

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use rookery_layout::PartitionId;
 use rookery_partition::Event;
 use rookery_runtime::{Caller, NodeId, ServiceId, format};
-use rookery_transaction::Leader;
+use rookery_transaction::{Insistence, Leader};
 use serde::{Deserialize, Serialize};
 
 use crate::door::{Found, Knock, Verdict};
@@ -28,6 +28,7 @@ const DRAINS_BEFORE_FORCE: u32 = 8;
 struct Shape {
     voters: Vec<NodeId>,
     lead: Option<NodeId>,
+    insistence: Insistence,
 }
 
 impl Cluster {
@@ -45,7 +46,9 @@ impl Cluster {
                 self.knock(founder, ServiceId::Membership, request.clone()).await?
             {
                 self.routes.set(partition, founder);
-                return self.reshape(partition, voters, voters, None, patience).await;
+                return self
+                    .reshape(partition, voters, voters, None, Insistence::Firm, patience)
+                    .await;
             }
         }
         Err(RouteError::Unavailable)
@@ -65,10 +68,12 @@ impl Cluster {
         hints: &[NodeId],
         voters: &[NodeId],
         lead: Option<NodeId>,
+        insistence: Insistence,
         patience: Duration,
     ) -> Result<(), RouteError> {
         assert!(!voters.is_empty() && lead.is_none_or(|lead| voters.contains(&lead)));
-        let request = Bytes::from(format::encode(&Shape { voters: voters.to_vec(), lead }));
+        let request =
+            Bytes::from(format::encode(&Shape { voters: voters.to_vec(), lead, insistence }));
         let (hints, deadline) = ([hints, voters].concat(), self.env.now() + patience);
         loop {
             let patience = deadline - self.env.now();
@@ -85,7 +90,8 @@ impl Cluster {
     }
 
     /// Works toward `shape` for a while, and returns whether the partition has it.
-    async fn approach(&self, leader: &Arc<Leader>, Shape { voters: goal, lead }: Shape) -> bool {
+    async fn approach(&self, leader: &Arc<Leader>, shape: Shape) -> bool {
+        let Shape { voters: goal, lead, insistence } = shape;
         let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
         let (partition, term) = (leader.partition(), leader.term());
         self.tell(Event::Reshape { partition, term, voters: goal.clone() });
@@ -97,9 +103,13 @@ impl Cluster {
                 if goal.contains(&me) && lead.is_none_or(|lead| lead == me) {
                     return true;
                 }
+                if leader.is_spared_by(insistence) {
+                    self.env.sleep(DRAIN_RETRY).await;
+                    return false;
+                }
                 let heirs = self.ready_heirs(leader, lead.map_or(goal, |lead| vec![lead])).await;
                 if !heirs.is_empty() {
-                    self.try_to_hand_over(leader, heirs).await;
+                    self.try_to_hand_over(leader, heirs, insistence).await;
                 }
                 return false;
             }
@@ -131,9 +141,16 @@ impl Cluster {
     }
 
     /// Lets new transactions in again, rather than keep them waiting for one that is slow.
-    async fn try_to_hand_over(&self, leader: &Arc<Leader>, heirs: Vec<NodeId>) {
+    async fn try_to_hand_over(
+        &self,
+        leader: &Arc<Leader>,
+        heirs: Vec<NodeId>,
+        insistence: Insistence,
+    ) {
         let draining = leader.drain();
-        if draining.finish(DRAIN_PATIENCE).await || draining.predecessors() >= DRAINS_BEFORE_FORCE {
+        let may_force =
+            || draining.predecessors() >= DRAINS_BEFORE_FORCE && !leader.is_spared_by(insistence);
+        if draining.finish(DRAIN_PATIENCE).await || may_force() {
             return self.hand_over(leader, heirs).await;
         }
         drop(draining);

@@ -40,6 +40,8 @@ pub struct Reading {
     pub stored_bytes: u64,
     pub working_set_bytes: Option<u64>,
     pub is_staging: bool,
+    /// How long it asks to be left where it is, for the sake of sessions' advisory locks.
+    pub reprieve: Duration,
 }
 
 /// The clocks as they stood when the node was last asked.
@@ -63,6 +65,7 @@ impl Agent {
                 tally: leader.tally(),
                 stored_bytes: state.used_bytes(),
                 is_staging: state.is_staging(),
+                reprieve: leader.reprieve(),
                 working_set_bytes: leader.meter().working_set_bytes(),
             })
         });

@@ -4,8 +4,12 @@
 //! and looks for a cycle. Every leader picks the same wait in a cycle to break, and only the one that
 //! has that wait breaks it. Locks are held to the end, so waits seen at different moments still make
 //! a true cycle, unless somebody has given up meanwhile; the cost is then one needless retry.
+//!
+//! Nor can a lock table see that a session's advisory locks, each a transaction of its own, wait
+//! whenever the session does. A [`Bond`] adds those waits to the graph.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -13,14 +17,46 @@ use rookery_transaction::{Leader, Owner, Reason, Wait};
 
 use crate::Coordinator;
 use crate::participant::Request;
+use crate::site::Site;
 
 const SUSPICION_AFTER: Duration = Duration::from_millis(15);
 /// A partition that is slower than this to answer is left out of this look.
 const GATHER_MAX: Duration = Duration::from_millis(200);
 
+/// While it lives, some transactions are taken to wait for another of their session.
+pub struct Bond(Arc<Site>, Vec<(Owner, Owner)>);
+
+impl Drop for Bond {
+    fn drop(&mut self) {
+        let mut bonds = self.0.bonds.lock();
+        self.1.iter().for_each(|pair| _ = bonds.remove(pair));
+    }
+}
+
+impl Site {
+    /// Who waits for whom here, if anybody has waited for `age`.
+    pub fn waits(&self, age: Duration) -> Vec<Wait> {
+        let mut waits = self.leader.waits(age);
+        if age.is_zero() || !waits.is_empty() {
+            let reason = Reason::SameSession;
+            let wait = |&(waiter, blocker)| Wait { waiter, blocker, reason, writes: true };
+            waits.extend(self.bonds.lock().iter().map(wait));
+        }
+        waits
+    }
+}
+
 impl Coordinator {
-    pub(crate) async fn break_deadlocks(&self, leader: &Leader) {
-        let own = leader.waits(SUSPICION_AFTER);
+    /// Says that `idle` cannot end before `active` has done what it is doing. All are anchored here.
+    pub fn bind(self: &Arc<Self>, leader: &Arc<Leader>, idle: Vec<Owner>, active: Owner) -> Bond {
+        let (site, pairs) =
+            (self.site(leader), Vec::from_iter(idle.iter().map(|&it| (it, active))));
+        site.bonds.lock().extend(&pairs);
+        Bond(site, pairs)
+    }
+
+    pub(crate) async fn break_deadlocks(&self, site: &Site) {
+        let (leader, own) = (&site.leader, site.waits(SUSPICION_AFTER));
         if own.is_empty() {
             return;
         }
@@ -36,8 +72,10 @@ impl Coordinator {
         {
             graph.entry(wait.waiter).or_default().push(wait);
         }
-        for wait in own {
-            let Some(cycle) = cycle_through(wait, &graph) else { continue };
+        let is_for_lock = |wait: &Wait| wait.reason != Reason::SameSession;
+        for wait in own.into_iter().filter(is_for_lock) {
+            let Some(mut cycle) = cycle_through(wait, &graph) else { continue };
+            cycle.retain(is_for_lock);
             // A reader in it will give way by itself. Letting somebody jump a queue is free too.
             let chosen =
                 cycle.iter().max_by_key(|it| (it.reason == Reason::QueuedEarlier, it.waiter));

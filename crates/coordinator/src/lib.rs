@@ -54,6 +54,7 @@ use rookery_share::Shares;
 use rookery_transaction::Owner;
 use serde::de::DeserializeOwned;
 
+pub use deadlock::Bond;
 use participant::{Notice, Request};
 pub use relayout::Progress;
 pub use report::{PartitionReport, Report};

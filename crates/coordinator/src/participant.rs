@@ -10,7 +10,7 @@ use rookery_cluster::LeaderService;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
 use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::{Caller, NodeId, Service, format};
-use rookery_transaction::{Drawn, Leader, Owner, Tally};
+use rookery_transaction::{Drawn, Insistence, Leader, Owner, Tally};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -30,6 +30,7 @@ pub(crate) enum Request {
     Inquire(Owner),
     Decide(Owner, bool),
     Waits,
+    IsSpared,
     Sizes,
     Report,
     Survey(Survey),
@@ -45,7 +46,7 @@ pub(crate) enum Request {
     SequenceState(SequenceId),
     SequenceSet(SequenceId, SequenceState),
     StatusOf(TransactionId),
-    Relayout(Scheme, u64),
+    Relayout(Scheme, u64, Insistence),
     // And this to a partition that has rows to give up.
     Move {
         version: LayoutVersion,
@@ -118,7 +119,8 @@ impl LeaderService for Services {
             Request::IsOpen(owner) => reply(Ok(coordinator.anchored.lock().contains_key(&owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
             Request::Decide(owner, commits) => reply(leader.decide(owner, commits).await),
-            Request::Waits => reply(Ok(leader.waits(Duration::ZERO))),
+            Request::Waits => reply(Ok(site.waits(Duration::ZERO))),
+            Request::IsSpared => reply(Ok(leader.is_spared_by(Insistence::Sparing))),
             Request::Sizes => {
                 reply(leader.await_rows().await.map(|()| leader.state().sizes.clone()))
             }
@@ -141,8 +143,8 @@ impl LeaderService for Services {
             }
             Request::SequenceSet(id, state) => reply(leader.sequence_set(id, state).await),
             Request::StatusOf(id) => reply(leader.status_of(id).await),
-            Request::Relayout(target, order) => {
-                reply(coordinator.pursue(&site, target, order).await)
+            Request::Relayout(target, order, insistence) => {
+                reply(coordinator.pursue(&site, target, order, insistence).await)
             }
             Request::Move { .. } if leader.is_draining() => {
                 reply(Err::<(), _>(kv::Error::LeaderLost))

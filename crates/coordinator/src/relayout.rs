@@ -15,11 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot};
 use rookery_runtime::NodeId;
+use rookery_transaction::Insistence;
 use serde::{Deserialize, Serialize};
 
 use crate::mover::Moved;
@@ -50,6 +52,8 @@ pub struct Progress {
 #[derive(Default)]
 pub(crate) struct Pursuit {
     running: bool,
+    /// That of the latest order, so that an operator's does not wait behind the autopilot's.
+    insistence: Insistence,
     pub progress: Progress,
 }
 
@@ -62,10 +66,11 @@ impl Coordinator {
         &self,
         target: &Scheme,
         order: u64,
+        insistence: Insistence,
         hints: &[NodeId],
     ) -> Result<Progress, RouteError> {
         assert_eq!(target.check(), Ok(()));
-        let request = Request::Relayout(target.clone(), order);
+        let request = Request::Relayout(target.clone(), order, insistence);
         let (_, progress) = self.locate(target.partitions[0], hints, &request, SEARCH_MAX).await?;
         progress.map_err(|_| RouteError::Unavailable)
     }
@@ -75,9 +80,11 @@ impl Coordinator {
         site: &Arc<Site>,
         target: Scheme,
         order: u64,
+        insistence: Insistence,
     ) -> kv::Result<Progress> {
         let (_, layout) = site.leader.settled_state().await?;
         let mut pursuit = site.pursuit.lock();
+        pursuit.insistence = insistence;
         let done = !pursuit.running && layout.leaving.is_none() && layout.order == order;
         if !done && !std::mem::replace(&mut pursuit.running, true) {
             pursuit.progress = Progress::default();
@@ -100,6 +107,9 @@ impl Coordinator {
     ) -> kv::Result<()> {
         let (mut begun, mut emptied) = (None, None);
         loop {
+            while self.must_spare(site).await? {
+                self.env.sleep(FENCE_RETRY).await;
+            }
             let cell = self.own_party(site).await?.enrol();
             let mut party = cell.party.lock().await;
             let layout = party.layout.clone();
@@ -116,6 +126,16 @@ impl Coordinator {
                 }
             }
         }
+    }
+
+    /// Whether a fence would take advisory locks from a session, for a move that can wait.
+    async fn must_spare(&self, site: &Site) -> kv::Result<bool> {
+        if site.pursuit.lock().insistence == Insistence::Firm || site.leader.is_deposed() {
+            return Ok(false);
+        }
+        let all = site.leader.layout().partitions();
+        let pleas = all.iter().map(|&partition| self.ask::<bool>(partition, &Request::IsSpared));
+        Ok(try_join_all(pleas).await?.contains(&true))
     }
 
     /// A transaction for Rookery's own work.
@@ -290,8 +310,11 @@ impl Party {
         // Leaders are found and woken before anything is held up.
         self.broadcast(all, Op::Flush).await?;
         for attempt in 0.. {
-            let raise =
-                Op::RaiseFence { patience: FENCE_PATIENCE, force: attempt >= FENCES_BEFORE_FORCE };
+            let force = attempt >= FENCES_BEFORE_FORCE;
+            if force && self.terms.coordinator.must_spare(&self.terms.site).await? {
+                return Err(kv::Error::LockTimeout);
+            }
+            let raise = Op::RaiseFence { patience: FENCE_PATIENCE, force };
             if self.broadcast(all, raise).await?.iter().all(Answer::is_true) {
                 break;
             }

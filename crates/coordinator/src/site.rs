@@ -37,6 +37,8 @@ pub(crate) struct Site {
     /// The parts of transactions that are anchored elsewhere.
     guests: Mutex<BTreeMap<Owner, Guest>>,
     settling: Mutex<BTreeSet<Owner>>,
+    /// The waiter and the blocker of each [`crate::Bond`].
+    pub bonds: Mutex<BTreeSet<(Owner, Owner)>>,
     /// The sizes of the tenant's other partitions, as last heard.
     census: Mutex<BTreeMap<PartitionId, Sizes>>,
     /// A transaction has anchored here since the last census.
@@ -149,6 +151,7 @@ impl Coordinator {
             leader: leader.clone(),
             guests,
             settling,
+            bonds: Mutex::default(),
             census,
             anchoring,
             ids,
@@ -180,7 +183,7 @@ impl Coordinator {
                 census_at = now + CENSUS_INTERVAL;
                 self.env.spawn(self.clone().take_census(site.clone()));
             }
-            self.break_deadlocks(&site.leader).await;
+            self.break_deadlocks(&site).await;
             if !site.leader.is_idle() {
                 busy_at = now;
             }

@@ -4,10 +4,15 @@
 //! transactions, and waits for those that hold locks. One that reads a single view needs no leader
 //! once it has been confirmed, and goes on at this node for as long as it likes. So readers that are
 //! slow to end are asked to give way, and the drain does not wait for them.
+//!
+//! A session's advisory lock may be held for hours, and no drain can wait for that. Its holder
+//! makes a [`Plea`] instead, which puts off the moves that nobody is waiting for.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_runtime::Moment;
+use serde::{Deserialize, Serialize};
 
 use crate::{Leader, Owner};
 
@@ -17,6 +22,27 @@ const READERS_PATIENCE: Duration = Duration::from_millis(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// If it takes longer, readers that have yet to be confirmed are lost, and the handover is not.
 const CONFIRMATION_MAX: Duration = Duration::from_millis(100);
+/// How long an unbroken run of pleas is heard. After that a tenant could pin itself to a node.
+const SPARING_MAX: Duration = Duration::from_secs(3600);
+
+/// How a move treats a leader that has a [`Plea`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Insistence {
+    /// An operator or a repair is waiting for it, so it goes ahead.
+    #[default]
+    Firm,
+    /// The autopilot thought of it, so it waits.
+    Sparing,
+}
+
+/// While it lives, the leader holds locks that a handover or a change of layout would take away.
+pub struct Plea(Arc<Leader>);
+
+impl Drop for Plea {
+    fn drop(&mut self) {
+        self.0.shared().drain.pleas -= 1;
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Drain {
@@ -24,6 +50,8 @@ pub(crate) struct Drain {
     /// An operator's move and the node's own stop may come at once.
     pub askers: u32,
     given_up: u32,
+    pleas: u32,
+    pleading_since: Moment,
 }
 
 /// While it lasts, no new work should be sent to the leader.
@@ -81,6 +109,27 @@ impl Leader {
         shared.drain.askers += 1;
         self.bulletin.post(&shared);
         Draining(self)
+    }
+
+    pub fn plead(self: &Arc<Self>) -> Plea {
+        let drain = &mut self.shared().drain;
+        if drain.pleas == 0 {
+            drain.pleading_since = self.env.now();
+        }
+        drain.pleas += 1;
+        Plea(self.clone())
+    }
+
+    /// How much longer a [`Insistence::Sparing`] move would wait, if nothing changed.
+    pub fn reprieve(&self) -> Duration {
+        let Drain { pleas: 1.., pleading_since, .. } = self.shared().drain else {
+            return Duration::ZERO;
+        };
+        pleading_since + SPARING_MAX - self.env.now()
+    }
+
+    pub fn is_spared_by(&self, insistence: Insistence) -> bool {
+        insistence == Insistence::Sparing && !self.reprieve().is_zero()
     }
 
     pub fn is_draining(&self) -> bool {

@@ -36,7 +36,7 @@ mod transaction;
 mod working_set;
 
 pub use anchorage::Anchorage;
-pub use handover::Draining;
+pub use handover::{Draining, Insistence, Plea};
 pub use leader::{Leader, Nudge};
 pub use locks::{Owner, Reason, Wait};
 pub use meter::{Meter, Usage};

@@ -14,6 +14,20 @@ pub fn on_both(story: impl Fn(&str)) {
     urls.iter().for_each(|url| story(url));
 }
 
+/// Runs `second` while the transaction of `first` is open, and gives its SQLSTATE if it fails.
+fn race(url: &str, first: &str, second: &str) -> Option<String> {
+    let mut holder = connect(url).unwrap();
+    holder.batch_execute(&format!("begin; {first}")).unwrap();
+    let outcome = thread::scope(|scope| {
+        let waiter = scope.spawn(|| try_sql(url, second));
+        // The outcome is the same if this is too short.
+        thread::sleep(Duration::from_millis(50));
+        holder.batch_execute("commit").unwrap();
+        waiter.join().unwrap()
+    });
+    outcome.err().map(|error| error.code().unwrap().code().to_owned())
+}
+
 #[test]
 fn a_change_that_waited_for_another_sees_what_that_one_did() {
     on_both(|url| {
@@ -31,17 +45,7 @@ fn a_change_that_waited_for_another_sees_what_that_one_did() {
             ("drop schema s cascade", "create table s.u (a int)", Some("3F000")),
             ("drop type e", "create table y (a e)", Some("42704")),
         ] {
-            let mut holder = connect(url).unwrap();
-            holder.batch_execute(&format!("begin; {first}")).unwrap();
-            let outcome = thread::scope(|scope| {
-                let waiter = scope.spawn(|| try_sql(url, second));
-                // The outcome is the same if this is too short.
-                thread::sleep(Duration::from_millis(50));
-                holder.batch_execute("commit").unwrap();
-                waiter.join().unwrap()
-            });
-            let error = outcome.err();
-            assert_eq!(error.as_ref().map(|it| it.code().unwrap().code()), state, "{second}");
+            assert_eq!(race(url, first, second).as_deref(), state, "{second}");
         }
         sql(url, "select a, b, d, e from t");
     });
@@ -90,5 +94,25 @@ fn an_index_is_built_concurrently_while_writers_go_on() {
         let counts =
             "select count(distinct reltuples) from pg_class where relname in ('t', 't_code')";
         eventually("as many entries as rows", || (sql(url, counts) == "1").then_some(()));
+    });
+}
+
+#[test]
+fn an_enum_is_not_dropped_from_under_an_expression_that_names_it() {
+    on_both(|url| {
+        let users = [
+            "create table # (a text check (a::e# <> 'x'))",
+            "create table # (a text default 'x'::e#::text)",
+            "create view # as select 'x'::e# < 'y' as a",
+        ];
+        for (number, user) in users.iter().enumerate() {
+            for (name, drops_first, state) in [("late", true, "42704"), ("early", false, "2BP01")] {
+                let name = format!("{name}{number}");
+                sql(url, &format!("create type e{name} as enum ('x', 'y')"));
+                let (user, dropper) = (user.replace('#', &name), format!("drop type e{name}"));
+                let (first, second) = if drops_first { (dropper, user) } else { (user, dropper) };
+                assert_eq!(race(url, &first, &second).as_deref(), Some(state), "{second}");
+            }
+        }
     });
 }

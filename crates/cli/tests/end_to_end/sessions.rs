@@ -1,5 +1,6 @@
 //! What a session owns in the database, advisory locks and temporary tables, when things end badly.
 
+use crate::altering::on_both;
 use crate::harness::{Cluster, eventually, sql};
 use crate::wire::Wire;
 
@@ -49,6 +50,27 @@ fn sessions_that_wait_for_each_other_are_told() {
         1,
         "{answers:?}"
     );
+}
+
+#[test]
+fn a_deadlock_between_a_sessions_lock_and_a_row_is_found() {
+    on_both(|url| {
+        sql(url, "CREATE TABLE job (id int PRIMARY KEY, n int); INSERT INTO job VALUES (1, 0)");
+        for (key, function) in (1..).zip(["pg_advisory_lock", "pg_advisory_xact_lock"]) {
+            let (keyholder, mut writer) = (locking(url, key), Wire::open(url));
+            writer.query("BEGIN; UPDATE job SET n = 1 WHERE id = 1");
+            let racers = [
+                (keyholder, "UPDATE job SET n = 2 WHERE id = 1".to_owned()),
+                (writer, format!("SELECT {function}({key})")),
+            ];
+            let answers = std::thread::scope(|scope| {
+                let racers = racers.map(|(mut wire, text)| scope.spawn(move || wire.query(&text)));
+                racers.map(|racer| racer.join().unwrap())
+            });
+            let failures = Vec::from_iter(answers.iter().filter(|answer| answer.contains("ERROR")));
+            assert!(matches!(failures[..], [one] if one.contains("ERROR 40P01")), "{answers:?}");
+        }
+    });
 }
 
 /// Once another may have the lock, its old holder must commit nothing more.

@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rookery_cluster::RouteError;
 use rookery_layout::{Scheme, TenantId};
+use rookery_transaction::Insistence;
 
 use super::Office;
 use super::rows::{Rows, SHARED, Single};
@@ -98,8 +99,18 @@ impl Office {
             return Ok(());
         };
         let hints: Vec<_> = record.home().holders().collect();
+        let provenance = Rows::snapshot(&self.leader)?.provenance(record.id).await?;
+        let is_ordered = provenance.is_none_or(|it| it.author == Author::Operator);
+        let insistence = if is_ordered { Insistence::Firm } else { Insistence::Sparing };
         loop {
-            match self.directory.coordinator.relayout(&scheme, order, &hints).await {
+            // An operator's order may have replaced this one, and must not wait behind it.
+            let is_held = |now: Arc<TenantRecord>| now.ordered_at != record.ordered_at;
+            if insistence == Insistence::Sparing
+                && self.agent().mirror.tenant(&record.name).is_some_and(is_held)
+            {
+                return Ok(());
+            }
+            match self.directory.coordinator.relayout(&scheme, order, insistence, &hints).await {
                 Ok(progress) if progress.done => break,
                 Ok(_) => self.cluster().env().sleep(POLL_PAUSE).await,
                 Err(RouteError::Gone) => return Ok(()),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::{Moment, NodeId};
-use rookery_transaction::Leader;
+use rookery_transaction::{Insistence, Leader};
 use tokio::sync::{Notify, Semaphore};
 
 use super::Office;
@@ -215,13 +215,15 @@ impl Office {
     /// The directory needs no record of its own moves: its leader knows its voters.
     pub(super) async fn launch_directory_move(&self, voters: Vec<NodeId>) {
         let (office, to) = (self.clone(), Move { voters, lead: None });
-        let work = async move { office.reshape(PartitionId::DIRECTORY, &[], &to).await };
+        let work =
+            async move { office.reshape(PartitionId::DIRECTORY, &[], &to, Insistence::Firm).await };
         self.launch(Task::Move(PartitionId::DIRECTORY), work).await;
     }
 
     async fn move_partition(self, name: Arc<str>, id: PartitionId) -> Result<()> {
         let Some((planned, wanted)) = self.record_intent(&name, id).await? else { return Ok(()) };
-        self.reshape(id, &planned.holders().collect::<Vec<_>>(), &wanted).await?;
+        let insistence = self.insistence_of(&name, &wanted).await?;
+        self.reshape(id, &planned.holders().collect::<Vec<_>>(), &wanted, insistence).await?;
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(&name).await? else { return Ok(()) };
         let Some(partition) = record.partition_mut(id).filter(|now| now.moving == planned.moving)
@@ -232,6 +234,14 @@ impl Office {
         partition.abandoned.clear();
         record.moves_done += 1;
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    /// A repair names no leader, and an operator's order holds its tenant. The rest is the autopilot's.
+    async fn insistence_of(&self, name: &str, wanted: &Move) -> Result<Insistence> {
+        let now = self.cluster().env().wall_clock();
+        let record = Rows::locking(&self.leader).await?.tenant(name).await?;
+        let is_awaited = wanted.lead.is_none() || record.is_none_or(|it| it.is_held(now));
+        Ok(if is_awaited { Insistence::Firm } else { Insistence::Sparing })
     }
 
     /// Decides from the directory itself, since the mirror that raised the alarm may be behind.
@@ -259,7 +269,13 @@ impl Office {
     }
 
     /// Gives up as soon as one of the new voters falls silent, since the move may then not fit.
-    async fn reshape(&self, partition: PartitionId, hints: &[NodeId], to: &Move) -> Result<()> {
+    async fn reshape(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        to: &Move,
+        insistence: Insistence,
+    ) -> Result<()> {
         let cluster = self.cluster();
         let linked = || &self.agent().linked() & &to.voters.iter().copied().collect();
         let at_first = linked();
@@ -270,7 +286,7 @@ impl Office {
         };
         tokio::select! {
             biased;
-            done = cluster.reshape(partition, hints, &to.voters, to.lead, RESHAPE_PATIENCE) => {
+            done = cluster.reshape(partition, hints, &to.voters, to.lead, insistence, RESHAPE_PATIENCE) => {
                 done.map_err(|error| Error::Unavailable(error.to_string()))
             }
             () = setback => Err(Error::Unavailable("one of its nodes fell silent".into())),

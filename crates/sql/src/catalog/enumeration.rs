@@ -81,6 +81,12 @@ impl Enumeration {
     }
 }
 
+/// The enums that stored SQL uses, where each is spelled by its oid.
+pub(super) fn named_in(sql: &str) -> impl Iterator<Item = Oid> {
+    let oid = |rest: &str| rest.strip_prefix(".\"")?.split_once('"')?.0.parse().ok().map(Oid);
+    sql.split(Type::ENUM_SCHEMA).skip(1).filter_map(oid).filter(|&oid| oid >= Oid::FIRST_USER)
+}
+
 impl Catalog {
     pub fn enumerations(&self) -> impl Iterator<Item = &Enumeration> {
         self.types.values().filter_map(|&oid| self.enumeration(Type::Enum(oid.0)))

@@ -6,7 +6,7 @@ use rookery_kv::{ColumnId, SequenceId, SequenceRule};
 use rookery_value::{Error, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
-use super::{Enumeration, Index, Oid, Table};
+use super::{Enumeration, Index, Oid, Table, enumeration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
@@ -122,6 +122,7 @@ impl Entry {
     pub fn supports(&self) -> Vec<Oid> {
         let of_view = |view: &View| {
             let types = view.columns.iter().filter_map(|column| column.ty.enumeration()).map(Oid);
+            let types = types.chain(enumeration::named_in(&view.sql));
             view.sources.iter().map(|source| source.oid).chain(types).chain([view.schema]).collect()
         };
         match self {
@@ -139,6 +140,9 @@ impl Entry {
                         column.sequences().iter().copied().chain(column.ty.enumeration().map(Oid)),
                     );
                 }
+                all.extend(
+                    table.formulas().flat_map(|formula| enumeration::named_in(&formula.sql)),
+                );
                 all
             }
         }

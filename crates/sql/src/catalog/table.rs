@@ -271,6 +271,22 @@ impl Table {
         self.indexes.iter().filter(|index| index.entries != self.rows && index.method.has_entries())
     }
 
+    /// Its defaults, generated columns, checks, and the expressions of its indexes.
+    pub fn formulas(&self) -> impl Iterator<Item = &Formula> {
+        let defaults = self.columns.iter().filter_map(|column| match &column.default {
+            Some(ColumnDefault::Expression(formula)) => Some(formula),
+            _ => column.generation(),
+        });
+        let parts = self.indexes.iter().flat_map(|index| &index.parts);
+        let computed = parts.filter_map(|part| match &part.source {
+            PartSource::Expression(formula) => Some(formula),
+            PartSource::Column(_) => None,
+        });
+        let predicates = self.indexes.iter().flat_map(|index| &index.predicate);
+        let conditions = self.checks.iter().map(|check| &check.condition);
+        defaults.chain(computed).chain(predicates).chain(conditions)
+    }
+
     pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
         let keys = self
             .indexes

@@ -15,6 +15,8 @@ const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
 const SHARE: i32 = 5;
 const ACCESS_EXCLUSIVE: i32 = 8;
 
+const VACUUM_WORKERS_MAX: u32 = 1024;
+
 /// A mode that keeps writers out is a read lock on every row. One that conflicts with itself
 /// also writes a column of the table's entry, which statements do not read.
 pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()> {
@@ -63,6 +65,9 @@ pub fn vacuum(context: &Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
     if vacuum.is_vacuumcmd {
         refuse_in_block(context, "VACUUM")?;
     }
+    for option in each!(DefElem in vacuum.options) {
+        check_vacuum_option(option, vacuum.is_vacuumcmd)?;
+    }
     for target in each!(VacuumRelation in vacuum.rels) {
         let relation = find(context, context.catalog(), tree::given(target.relation.as_ref())?)?;
         if let Relation::Table(table) = relation {
@@ -72,6 +77,28 @@ pub fn vacuum(context: &Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn check_vacuum_option(option: &ast::DefElem, is_vacuum: bool) -> Result<()> {
+    let (name, value) = (option.defname.as_str(), tree::option_text(option).unwrap_or_default());
+    let refuse = |message: String| Err(Error::new(SqlState::SYNTAX_ERROR, message));
+    match name {
+        "verbose" | "skip_locked" => tree::option_flag(option).map(drop),
+        _ if !is_vacuum => refuse(format!("unrecognized ANALYZE option \"{name}\"")),
+        "index_cleanup" if value.eq_ignore_ascii_case("auto") => Ok(()),
+        "analyze"
+        | "freeze"
+        | "full"
+        | "disable_page_skipping"
+        | "index_cleanup"
+        | "process_toast"
+        | "truncate" => tree::option_flag(option).map(drop),
+        "parallel" if value.parse().is_ok_and(|it: u32| it <= VACUUM_WORKERS_MAX) => Ok(()),
+        "parallel" => refuse(format!(
+            "parallel workers for vacuum must be between 0 and {VACUUM_WORKERS_MAX}"
+        )),
+        _ => refuse(format!("unrecognized VACUUM option \"{name}\"")),
+    }
 }
 
 pub async fn set_constraints(

@@ -142,6 +142,8 @@ pub enum Reason {
     BothWrite,
     OneWrites,
     QueuedEarlier,
+    /// Both are one session's, so the waiter cannot end while the other waits. No lock table says this.
+    SameSession,
 }
 
 impl Claim {

@@ -60,6 +60,7 @@ struct Counted {
     tally: Option<(u64, u64)>,
     /// When it last had a large transaction open.
     staged_at: Second,
+    spared_until: Second,
 }
 
 impl Census {
@@ -82,6 +83,11 @@ impl Census {
     pub fn is_loading(&self, partition: PartitionId) -> bool {
         let is_lately = |at: Second| (0.0..PRESENT_SECONDS).contains(&(self.now.0 - at.0));
         self.partitions.get(&partition).is_some_and(|counted| is_lately(counted.staged_at))
+    }
+
+    /// Whether sessions hold advisory locks there, which a move would take from them.
+    pub fn is_spared(&self, partition: PartitionId) -> bool {
+        self.partitions.get(&partition).is_some_and(|counted| counted.spared_until.0 > self.now.0)
     }
 
     pub fn capacity(&self, node: NodeId) -> Option<Capacity> {
@@ -139,6 +145,7 @@ impl Counted {
         if reading.is_staging {
             self.staged_at = now;
         }
+        self.spared_until = Second(now.0 + reading.reprieve.as_secs_f64());
         let profile = &mut self.profile;
         profile.stored_bytes = stored_bytes;
         profile.working_set_bytes = working_set_bytes.unwrap_or(profile.working_set_bytes);

@@ -136,7 +136,8 @@ impl Office {
         each.map(|(record, partition)| {
             let is_busy = partition.moving.is_some()
                 || partition.retired_at.is_some()
-                || census.is_loading(partition.id);
+                || census.is_loading(partition.id)
+                || census.is_spared(partition.id);
             let profile = census.profile(partition.id);
             let partition = packer::Partition {
                 id: partition.id,

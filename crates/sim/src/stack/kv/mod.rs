@@ -19,6 +19,7 @@ use rookery_history::Row;
 use rookery_kv as kv;
 use rookery_layout::{PartitionId, Scheme};
 use rookery_runtime::{NodeId, ServiceId, format};
+use rookery_transaction::Insistence;
 use tracing::info;
 
 use super::{Cut, Hardware, Session, Stack};
@@ -140,7 +141,9 @@ impl Stack for KvStack {
         lead: Option<NodeId>,
     ) -> Option<()> {
         let reshaped = fleet.on(fleet.any_machine(), |node| async move {
-            node.cluster.reshape(partition, &[], &voters, lead, RESHAPE_PATIENCE).await
+            node.cluster
+                .reshape(partition, &[], &voters, lead, Insistence::Firm, RESHAPE_PATIENCE)
+                .await
         });
         reshaped.await?.ok()
     }
@@ -180,8 +183,9 @@ impl Stack for KvStack {
             Some(tenant.lock()).filter(|it| it.moving).map(|it| (it.scheme.clone(), it.order));
         let Some((target, order)) = ordered else { return Some(()) };
         let (coordinator, asked) = (self.coordinators.lock()[&machine].clone(), target.clone());
-        let progress =
-            fleet.on(machine, |_| async move { coordinator.relayout(&asked, order, &[]).await });
+        let progress = fleet.on(machine, |_| async move {
+            coordinator.relayout(&asked, order, Insistence::Firm, &[]).await
+        });
         progress.await?.ok().filter(|progress| progress.done)?;
         let mut tenant = tenant.lock();
         if tenant.scheme == target && std::mem::take(&mut tenant.moving) {

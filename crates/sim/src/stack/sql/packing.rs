@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_control::api::{MovePartition, NodeName};
+use rookery_layout::Scheme;
+use rookery_transaction::Insistence;
 
 use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
@@ -70,7 +72,7 @@ impl Flight {
         ordering.await.unwrap().unwrap();
     }
 
-    async fn fly(self) {
+    async fn found(&self) {
         run::start(&self.fleet).await;
         self.fleet.stack.found(&self.fleet).await;
         for tenant in 0..TENANTS {
@@ -78,6 +80,41 @@ impl Flight {
             let mut session = SqlSession::new(&self.fleet, &self.stack.listing, tenant);
             session.run_script(script).await.unwrap();
         }
+    }
+
+    /// Gives the first tenant the orders that the autopilot would have, had it not known of a lock.
+    async fn order_sparingly(&self) {
+        let (home, sparing) = (self.fleet.stack.partitions(0)[0], Insistence::Sparing);
+        let (machine, leader) = self.fleet.leader_of(home).unwrap();
+        let (node, voters) = (self.stack.listing.nodes.lock()[&machine].clone(), leader.voters());
+        let heir = voters.iter().copied().find(|&voter| voter != self.fleet.id(machine));
+        let orders = self.fleet.on(machine, |_| async move {
+            let whole = Scheme::hashed(vec![home]);
+            node.coordinator.relayout(&whole, 1, sparing, &[]).await.unwrap();
+            node.cluster.reshape(home, &[], &voters, heir, sparing, Duration::from_secs(15)).await
+        });
+        assert!(orders.await.unwrap().is_err(), "the handover waits");
+    }
+
+    async fn fly_past_locks(self) {
+        self.found().await;
+        let session = |tenant| SqlSession::new(&self.fleet, &self.stack.listing, tenant);
+        let mut holders: Vec<_> = (0..TENANTS).map(session).collect();
+        for holder in &mut holders {
+            holder.run_script("SELECT pg_advisory_lock(1)").await.unwrap();
+        }
+        self.order_sparingly().await;
+        self.work(90).await;
+        for holder in &mut holders {
+            holder.run_script("SELECT 1 / pg_advisory_unlock(1)::int").await.unwrap();
+        }
+        assert_eq!(self.moves_done().await, 0);
+        self.work(90).await;
+        assert_eq!(self.in_use().await.len(), 3, "it was only the locks that held it back");
+    }
+
+    async fn fly(self) {
+        self.found().await;
         self.switch(Some(false)).await;
         self.work(100).await;
         assert_eq!(self.in_use().await.len(), MACHINES, "nothing moves while it is off");
@@ -112,13 +149,20 @@ impl Flight {
     }
 }
 
+fn play<F: Future<Output = ()> + Send + 'static>(seed: u64, story: impl FnOnce(Flight) -> F) {
+    let (world, stack) = (World::new(seed), SqlStack::new(TENANTS));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    world.block_on(&outside, story(Flight { fleet: fleet.clone(), stack }));
+    run::end(&fleet);
+}
+
 #[test]
 fn a_fleet_is_packed_settles_is_relieved_and_keeps_an_operators_order() {
-    for seed in 0..2 {
-        let (world, stack) = (World::new(seed), SqlStack::new(TENANTS));
-        let outside = Process::new(&world, String::new());
-        let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
-        world.block_on(&outside, Flight { fleet: fleet.clone(), stack }.fly());
-        run::end(&fleet);
-    }
+    (0..2).for_each(|seed| play(seed, Flight::fly));
+}
+
+#[test]
+fn the_autopilot_takes_no_advisory_lock_from_a_session() {
+    play(0, Flight::fly_past_locks);
 }

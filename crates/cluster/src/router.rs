@@ -133,6 +133,10 @@ impl Cluster {
     ) -> Option<NodeId> {
         let unasked = |node: &NodeId| !asked.contains(node);
         let anyone = || {
+            // The nodes of this cell know nothing of another's partitions.
+            if !hints.is_empty() && hints.iter().all(|&node| self.network.is_foreign(node)) {
+                return None;
+            }
             let mut linked = self.network.linked();
             let turn = partition.0 as usize % linked.len();
             linked.rotate_left(turn);

@@ -174,7 +174,13 @@ impl Agent {
     /// A node may be awaited after it has left the roster, and then goes by its id.
     async fn acquaintances(&self) -> Vec<NodeInfo> {
         let awaited = self.cluster.status().await.awaited.into_iter();
-        let awaited = awaited.map(|id| NodeInfo { id, name: self.name_of(id), zone: None });
+        let awaited = awaited.map(|id| NodeInfo {
+            id,
+            name: self.name_of(id),
+            zone: None,
+            address: String::new(),
+            cell: None,
+        });
         awaited.chain(self.roster()).collect()
     }
 

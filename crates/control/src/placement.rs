@@ -298,7 +298,13 @@ mod tests {
         let members = (1..=lines.len() as u64).map(NodeId).map(|id| {
             let words = words(id);
             let zone = (words[1] != "-").then(|| words[1].to_owned());
-            let info = NodeInfo { id, name: words[0].to_owned(), zone };
+            let info = NodeInfo {
+                id,
+                name: words[0].to_owned(),
+                zone,
+                address: String::new(),
+                cell: None,
+            };
             Member { info, arrival: id.0, draining: words.contains(&"draining") }
         });
         let health = |id| match words(id).get(3).copied() {

@@ -2,11 +2,12 @@
 //!
 //! Two nodes have one link, which carries everything between them. [`discovery`] finds peers and
 //! keeps dialling them, [`handshake`] proves who is there, [`peer`] runs a link, and [`frame`] packs
-//! whatever is waiting into each write. Every node links to every other that it hears of, which
-//! suits a cell of about a hundred, and by a [`detour`] if it must.
+//! whatever is waiting into each write. Every node links to every other of its cell, by a [`detour`]
+//! if it must, and to those that are [`far`] while it has a use for them.
 
 mod detour;
 mod discovery;
+mod far;
 mod frame;
 mod handshake;
 mod peer;
@@ -15,7 +16,7 @@ mod secure;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,20 +24,23 @@ use futures::future::{BoxFuture, poll_fn};
 use parking_lot::RwLock;
 use rookery_guard::Keyring;
 use rookery_runtime::{
-    CallError, Caller, Link, Network, NodeId, NodeInfo, Service, ServiceId, SharedEnv,
+    CallError, Caller, CellId, Link, Network, NodeId, NodeInfo, Service, ServiceId, SharedEnv,
 };
 use tokio::net::TcpListener;
 
 use self::discovery::AddressBook;
-use self::handshake::Hello;
+use self::far::Far;
 use self::peer::Peer;
 use crate::env::poll_vital;
 
 pub struct TcpNetwork {
     env: SharedEnv,
-    hello: Hello,
+    id: NodeId,
+    info: RwLock<NodeInfo>,
     keyring: Keyring,
     book: AddressBook,
+    far: Far,
+    this: Weak<TcpNetwork>,
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     services: RwLock<BTreeMap<ServiceId, Arc<dyn Service>>>,
     /// Never breaks.
@@ -44,17 +48,19 @@ pub struct TcpNetwork {
 }
 
 impl TcpNetwork {
-    /// `address` is where others reach this node. `seeds` are addresses that are never given up.
+    /// `seeds` are addresses that are never given up.
     pub fn new(
         env: SharedEnv,
         info: NodeInfo,
-        address: String,
         keyring: Keyring,
         seeds: Vec<String>,
     ) -> Arc<TcpNetwork> {
-        Arc::new(TcpNetwork {
+        Arc::new_cyclic(|this| TcpNetwork {
             env,
-            hello: Hello { info, address },
+            id: info.id,
+            info: RwLock::new(info),
+            far: Far::default(),
+            this: this.clone(),
             keyring,
             book: AddressBook::new(seeds),
             peers: RwLock::default(),
@@ -66,7 +72,17 @@ impl TcpNetwork {
     /// Starts to make links. It is a step of its own, so that no peer finds a service missing.
     pub fn connect(self: &Arc<Self>, listener: TcpListener, remembered: Vec<String>) {
         self.env.spawn(self.clone().admit_all(listener));
-        self.learn([self.book.seeds.clone(), remembered].concat());
+        self.open_book(remembered);
+    }
+
+    fn this(&self) -> Arc<TcpNetwork> {
+        self.this.upgrade().expect("a network is only ever used through its Arc")
+    }
+
+    /// Has every link look again at how near its two ends are.
+    fn review_links(&self) {
+        let (network, peers) = (self.this(), Vec::from_iter(self.peers.read().values().cloned()));
+        peers.iter().for_each(|peer| peer.review(&network));
     }
 
     fn peer(&self, node: NodeId) -> Option<Arc<Peer>> {
@@ -106,14 +122,40 @@ impl Drop for InlineCall<'_> {
 #[async_trait]
 impl Network for TcpNetwork {
     fn me(&self) -> NodeId {
-        self.hello.info.id
+        self.id
     }
 
     fn linked(&self) -> Vec<NodeInfo> {
-        let mut nodes = vec![self.hello.info.clone()];
-        nodes.extend(self.peers.read().values().map(|peer| peer.hello.info.clone()));
+        let mut nodes = vec![self.info.read().clone()];
+        nodes.extend(self.peers.read().values().filter(|it| it.is_near()).map(|it| it.info()));
         nodes.sort_by_key(|node| node.id);
         nodes
+    }
+
+    fn cell(&self) -> Option<CellId> {
+        self.info.read().cell
+    }
+
+    fn settle(&self, cell: CellId, mates: &[NodeInfo]) {
+        self.info.write().cell = Some(cell);
+        self.this().learn(mates.iter().map(|mate| mate.address.clone()).collect());
+        self.review_links();
+    }
+
+    fn introduce(&self, node: &NodeInfo) {
+        if node.id != self.id && (node.cell.is_none() || node.cell != self.cell()) {
+            self.far.note(node);
+        }
+    }
+
+    fn is_foreign(&self, node: NodeId) -> bool {
+        self.far.is_foreign(node)
+    }
+
+    fn keep(&self, nodes: &[NodeInfo]) {
+        if self.this().replace_kept(nodes) {
+            self.review_links();
+        }
     }
 
     fn send(&self, to: NodeId, service: ServiceId, message: Bytes) {
@@ -136,7 +178,11 @@ impl Network for TcpNetwork {
         if to == self.me() {
             return self.call_self(service, request).await;
         }
-        let reply = self.peer(to).ok_or(CallError::NotSent)?.call(service, request)?;
+        let peer = match self.peer(to) {
+            Some(peer) => peer,
+            None => Box::pin(self.this().reach(to)).await.ok_or(CallError::NotSent)?,
+        };
+        let reply = peer.call(service, request)?;
         reply.await.unwrap_or(Err(CallError::Lost))
     }
 

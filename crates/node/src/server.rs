@@ -85,9 +85,9 @@ impl Server {
         tracing::info!("node {name} ({id}): nodes at {listening}, SQL at {sql}, API at {api}");
 
         let env: SharedEnv = Arc::new(TokioEnv::current());
-        let info = NodeInfo { id, name, zone: config.zone };
+        let info = NodeInfo { id, name, zone: config.zone, address, cell: None };
         let seeds = config.join.iter().map(complete).collect();
-        let network = TcpNetwork::new(env.clone(), info, address, keyring.clone(), seeds);
+        let network = TcpNetwork::new(env.clone(), info, keyring.clone(), seeds);
         let public_address = config.public_address.unwrap_or_else(|| match config.shared {
             Some(shared) => shared.sql.to_string(),
             None => port::complete(host, sql.port()),

@@ -14,6 +14,6 @@ mod network;
 
 pub use env::{Elapsed, Env, Moment, SharedEnv, UnixMicros};
 pub use network::{
-    CallError, Caller, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo, Service, ServiceId,
-    SharedNetwork,
+    CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
+    Service, ServiceId, SharedNetwork,
 };

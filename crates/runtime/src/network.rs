@@ -1,8 +1,13 @@
 //! Messages and calls between nodes.
+//!
+//! A node has a standing link to each node that is *near*: those of its own cell, and the few that
+//! it keeps, or that keep it, because they share a replica. Any other node is *far*. It is dialled
+//! when it is called, and the link is closed again once neither end has any use for it.
 
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,6 +16,29 @@ use tokio::sync::Notify;
 
 /// The largest message, request or reply. Anything that may be larger is streamed in pieces.
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
+
+/// A link to a far node is closed when it has been of no use for this long.
+pub const FAR_IDLE_MAX: Duration = Duration::from_secs(20);
+
+/// About a hundred nodes with a directory of their own. Ids are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CellId(pub u16);
+
+impl CellId {
+    /// The one that `rookery init` founds.
+    pub const FIRST: CellId = CellId(0);
+
+    /// Whether nodes of these cells are near each other. One that has no cell yet is near any.
+    pub fn are_near(one: Option<CellId>, other: Option<CellId>) -> bool {
+        one.zip(other).is_none_or(|(one, other)| one == other)
+    }
+}
+
+impl fmt::Display for CellId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 /// The identity of one disk, drawn at random when a node first finds its directory empty.
 ///
@@ -39,6 +67,10 @@ pub struct NodeInfo {
     /// It outlives the disk, so two ids with one name mean that a disk was replaced.
     pub name: String,
     pub zone: Option<String>,
+    /// Where it listens for other nodes.
+    pub address: String,
+    /// `None` until it has been given one, which it then has for life.
+    pub cell: Option<CellId>,
 }
 
 /// Who on the receiving node a message is for.
@@ -64,6 +96,8 @@ pub enum ServiceId {
     Trace,
     /// Who is greedy and who is modest, and the rations of strained nodes.
     Share,
+    /// What any node answers for its whole cell.
+    Cell,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,8 +113,22 @@ pub enum CallError {
 pub trait Network: Send + Sync + 'static {
     fn me(&self) -> NodeId;
 
-    /// The nodes that this one has a link to at the moment, itself included, in order of id.
+    /// The near nodes that this one has a link to at the moment, itself included, in order of id.
     fn linked(&self) -> Vec<NodeInfo>;
+
+    fn cell(&self) -> Option<CellId>;
+
+    /// Makes this node one of `cell`. It finds the others there through any of `mates`.
+    fn settle(&self, cell: CellId, mates: &[NodeInfo]);
+
+    /// Says where a node is, so that it can be called even if it is far.
+    fn introduce(&self, node: &NodeInfo);
+
+    /// Whether `node` was introduced as one of another cell.
+    fn is_foreign(&self, node: NodeId) -> bool;
+
+    /// Makes these nodes near, in place of those that were kept before.
+    fn keep(&self, nodes: &[NodeInfo]);
 
     /// Sends a message that may be lost, repeated, delayed or overtaken. Never waits.
     fn send(&self, to: NodeId, service: ServiceId, message: Bytes);
@@ -142,6 +190,11 @@ impl Link {
 
     pub fn is_broken(&self) -> bool {
         self.0.broken.load(Ordering::Acquire)
+    }
+
+    /// Counts this and its clones. A service that keeps anything for a caller keeps one.
+    pub fn holders(&self) -> usize {
+        Arc::strong_count(&self.0)
     }
 
     pub async fn broken(&self) {

@@ -158,7 +158,13 @@ impl Fleet {
         info!(machine = index, %id, "a node starts");
         let process = Process::new(&self.world, format!("node {index}"));
         process.set_wall_clock_error(machine.clock_error_micros);
-        let info = NodeInfo { id, name: index.to_string(), zone: None };
+        let info = NodeInfo {
+            id,
+            name: index.to_string(),
+            zone: None,
+            address: String::new(),
+            cell: None,
+        };
         let network = self.wires.plug_in(index, info, process.clone());
         let newborn = std::mem::take(&mut machine.blank);
         let hardware =

@@ -22,7 +22,7 @@ const DIRECT_TRY_PAUSE: Duration = Duration::from_secs(2);
 impl TcpNetwork {
     /// A secure stream that leads to `address`, through any one peer.
     pub(super) async fn open_detour(&self, address: &str) -> io::Result<Secured> {
-        let peers: Vec<_> = self.peers.read().values().map(|it| it.hello.address.clone()).collect();
+        let peers: Vec<_> = self.peers.read().values().map(|it| it.info().address).collect();
         let helper = peers.into_iter().filter(|it| it != address).choose(&mut rand::rng());
         let Secured { mut stream, secret } =
             self.open(&helper.ok_or(io::ErrorKind::HostUnreachable)?).await?;

@@ -35,9 +35,11 @@ pub enum Kind {
     Unserved(CallId),
     /// The reply was too large to send.
     Unanswerable(CallId),
-    /// Where the sender's other peers listen.
+    /// Where the other nodes of the sender's cell listen.
     Addresses,
     Ping,
+    /// What the sender makes of this link.
+    Stance,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //!
 //! 1. TLS, in which each end proves that it knows the cluster's secret. Nothing of ours is decoded
 //!    before that.
-//! 2. Each sends a [`Hello`], which starts with the version of the format. An empty one asks for a
+//! 2. Each sends its [`NodeInfo`], which starts with the version of the format. An empty one asks for a
 //!    detour.
 //! 3. Both nodes may have dialled, so the one with the lower id decides. If it has no link to the
 //!    other, it takes this connection as the link, and sends one byte to say so. If not, it hangs up.
@@ -14,13 +14,11 @@ use std::time::Duration;
 
 use rookery_guard::{Lobby, Secret, Visit};
 use rookery_runtime::{Network, NodeId, NodeInfo, format};
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use super::TcpNetwork;
-use super::frame::Kind;
 use super::peer::Peer;
 use super::secure::{self, Secured, Stream};
 use crate::port;
@@ -30,13 +28,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const SECOND_TRY_TIMEOUT: Duration = Duration::from_millis(300);
 const HANDSHAKES_MAX: usize = 1024;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Hello {
-    pub info: NodeInfo,
-    /// Where the sender listens.
-    pub address: String,
-}
 
 impl TcpNetwork {
     pub(super) async fn admit_all(self: Arc<Self>, listener: TcpListener) {
@@ -98,7 +89,8 @@ impl TcpNetwork {
     }
 
     async fn exchange_hellos(&self, stream: &mut Stream) -> io::Result<Vec<u8>> {
-        send(stream, &format::encode(&self.hello)).await?;
+        let hello = format::encode(&*self.info.read());
+        send(stream, &hello).await?;
         receive(stream).await
     }
 
@@ -108,35 +100,39 @@ impl TcpNetwork {
         hello: &[u8],
         detour_to: Option<String>,
     ) -> io::Result<NodeId> {
-        let hello: Hello = format::decode(hello).map_err(io::Error::other)?;
-        let node = hello.info.id;
-        let peer = Arc::new(Peer::new(hello));
+        let info: NodeInfo = format::decode(hello).map_err(io::Error::other)?;
+        let node = info.id;
+        let peer = Arc::new(Peer::new(info));
         if self.me() < node {
             if Arc::ptr_eq(self.peers.write().entry(node).or_insert_with(|| peer.clone()), &peer) {
-                self.env.spawn(self.clone().keep(peer, secured, detour_to));
+                self.env.spawn(self.clone().maintain(peer, secured, detour_to));
             }
         } else if self.me() > node && secured.stream.read_u8().await.is_ok() {
             // The other end has already given up any older link.
             if let Some(older) = self.peers.write().insert(node, peer.clone()) {
                 older.link.sever();
             }
-            self.env.spawn(self.clone().keep(peer, secured, detour_to));
+            self.env.spawn(self.clone().maintain(peer, secured, detour_to));
         }
         Ok(node)
     }
 
     /// Runs a link that has been entered in `peers`, and takes it out again at its end.
-    async fn keep(self: Arc<Self>, peer: Arc<Peer>, secured: Secured, detour_to: Option<String>) {
+    async fn maintain(
+        self: Arc<Self>,
+        peer: Arc<Peer>,
+        secured: Secured,
+        detour_to: Option<String>,
+    ) {
         let Secured { mut stream, secret } = secured;
         self.env.spawn(self.clone().sever_when_withdrawn(peer.clone(), secret));
-        let NodeInfo { id, name, .. } = &peer.hello.info;
+        let NodeInfo { id, name, .. } = &peer.info();
         let way = if detour_to.is_some() { ", by a detour" } else { "" };
-        tracing::info!("linked to node {name} ({id}){way}");
-        // Of two newcomers, the one that was entered later hears of the other.
-        let addresses: Vec<_> =
-            self.peers.read().values().map(|it| it.hello.address.clone()).collect();
-        peer.tell(Kind::Addresses, format::encode(&addresses).into());
-        self.learn(vec![peer.hello.address.clone()]);
+        peer.review(&self);
+        let is_news = peer.is_near();
+        if is_news {
+            tracing::info!("linked to node {name} ({id}){way}");
+        }
 
         let verdict = if self.me() < *id { stream.write_u8(1).await } else { Ok(()) };
         let error = match (verdict, detour_to) {
@@ -149,7 +145,9 @@ impl TcpNetwork {
         };
         self.peers.write().retain(|_, entered| !Arc::ptr_eq(entered, &peer));
         peer.close();
-        tracing::info!("lost the link to node {name} ({id}): {error}");
+        if is_news {
+            tracing::info!("lost the link to node {name} ({id}): {error}");
+        }
     }
 
     /// Whoever is at the other end must then prove to know the secret that took its place.

@@ -2,6 +2,9 @@
 //!
 //! One task reads, writes and watches for silence. Senders only queue, and the task sends all that
 //! has gathered in one write, so the busier a link is, the fewer system calls a frame costs.
+//!
+//! Each end tells the other its [`Stance`] whenever that changes. So both agree on whether they are
+//! near, and a far link is closed only once neither needs it.
 
 use std::convert::Infallible;
 use std::io;
@@ -11,14 +14,17 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
-use rookery_runtime::{CallError, Caller, Link, MESSAGE_BYTES_MAX, ServiceId, format};
+use rookery_runtime::{
+    CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
+    ServiceId, format,
+};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot};
 
 use super::TcpNetwork;
 use super::frame::{CallId, Inbox, Kind, Outbox, TURN_BYTES_MAX};
-use super::handshake::Hello;
 use super::secure::Stream;
 
 const TICK: Duration = Duration::from_millis(200);
@@ -31,12 +37,31 @@ const OPEN_CALLS_MAX: usize = 1 << 16;
 type Outcome = Result<Bytes, CallError>;
 
 pub struct Peer {
-    pub hello: Hello,
+    id: NodeId,
+    info: NodeInfo,
     pub link: Link,
     state: Mutex<State>,
     queued: Notify,
     heard: AtomicBool,
     spoke: AtomicBool,
+    terms: Mutex<Terms>,
+    is_near: AtomicBool,
+}
+
+/// What one end makes of the link.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Stance {
+    cell: Option<CellId>,
+    keeps: bool,
+    needs: bool,
+}
+
+struct Terms {
+    /// As last told.
+    ours: Option<Stance>,
+    theirs: Stance,
+    /// The cell, or lack of one, whose other nodes the peer has been told of.
+    gossiped: Option<Option<CellId>>,
 }
 
 #[derive(Default)]
@@ -44,12 +69,53 @@ struct State {
     outbox: Outbox,
     open_calls: FxHashMap<CallId, oneshot::Sender<Outcome>>,
     calls_made: u64,
+    /// Since a call or a message was last sent.
+    idle: Duration,
 }
 
 impl Peer {
-    pub fn new(hello: Hello) -> Peer {
-        let (link, state, queued, heard, spoke) = Default::default();
-        Peer { hello, link, state, queued, heard, spoke }
+    pub fn new(info: NodeInfo) -> Peer {
+        let (link, state, queued, heard, spoke, is_near) = Default::default();
+        let theirs = Stance { cell: info.cell, keeps: false, needs: true };
+        let terms = Mutex::new(Terms { ours: None, theirs, gossiped: None });
+        Peer { id: info.id, info, link, state, queued, heard, spoke, terms, is_near }
+    }
+
+    pub fn info(&self) -> NodeInfo {
+        NodeInfo { cell: self.terms.lock().theirs.cell, ..self.info.clone() }
+    }
+
+    pub fn is_near(&self) -> bool {
+        self.is_near.load(Ordering::Relaxed)
+    }
+
+    /// Acts on any change in either end's stance.
+    pub fn review(&self, network: &Arc<TcpNetwork>) {
+        let mut terms = self.terms.lock();
+        let (cell, keeps, theirs) = (network.cell(), network.far.keeps(self.id), terms.theirs);
+        let is_near = keeps || theirs.keeps || CellId::are_near(cell, theirs.cell);
+        self.is_near.store(is_near, Ordering::Relaxed);
+        let ours = Stance { cell, keeps, needs: is_near || self.is_in_use() };
+        if terms.ours.replace(ours) != Some(ours) {
+            self.tell(Kind::Stance, format::encode(&ours).into());
+        }
+        if !ours.needs && !theirs.needs {
+            self.link.sever();
+        }
+        let is_new_mate = cell == theirs.cell && terms.gossiped.replace(cell) != Some(cell);
+        drop(terms);
+        if is_new_mate {
+            // Of two newcomers, the one that was entered later hears of the other.
+            let peers = Vec::from_iter(network.peers.read().values().map(|it| it.info()));
+            let mates = peers.into_iter().filter(|it| it.cell == cell).map(|it| it.address);
+            self.tell(Kind::Addresses, format::encode(&Vec::from_iter(mates)).into());
+            network.learn(vec![self.info.address.clone()]);
+        }
+    }
+
+    fn is_in_use(&self) -> bool {
+        let state = self.state.lock();
+        state.idle < FAR_IDLE_MAX || !state.open_calls.is_empty() || self.link.holders() > 1
     }
 
     pub fn send(&self, service: ServiceId, message: Bytes) {
@@ -89,6 +155,9 @@ impl Peer {
     fn push(&self, state: &mut State, kind: Kind, body: Bytes) {
         let was_idle = state.outbox.is_empty();
         state.outbox.push(kind, body);
+        if !matches!(kind, Kind::Ping | Kind::Stance) {
+            state.idle = Duration::ZERO;
+        }
         if was_idle {
             self.queued.notify_one();
         }
@@ -100,7 +169,7 @@ impl Peer {
         let Err(error) = tokio::select! {
             biased;
             () = self.link.broken() => Err(io::Error::other("it was severed")),
-            outcome = self.watch() => outcome,
+            outcome = self.watch(network) => outcome,
             outcome = self.write(writer) => outcome,
             outcome = self.read(network, reader) => outcome,
         };
@@ -152,7 +221,7 @@ impl Peer {
         }
     }
 
-    async fn watch(&self) -> io::Result<Infallible> {
+    async fn watch(&self, network: &Arc<TcpNetwork>) -> io::Result<Infallible> {
         let mut silent_ticks = 0;
         while silent_ticks < SILENT_TICKS_MAX {
             tokio::time::sleep(TICK).await;
@@ -160,6 +229,10 @@ impl Peer {
             silent_ticks = if heard { 0 } else { silent_ticks + 1 };
             if !self.spoke.swap(false, Ordering::Relaxed) {
                 self.tell(Kind::Ping, Bytes::new());
+            }
+            if !self.is_near() {
+                self.state.lock().idle += TICK;
+                self.review(network);
             }
         }
         Err(io::Error::other("the peer fell silent"))
@@ -169,7 +242,7 @@ impl Peer {
         match kind {
             Kind::Message(service) => {
                 if let Some(service) = network.service(service) {
-                    service.receive(self.hello.info.id, body);
+                    service.receive(self.id, body);
                 }
             }
             Kind::Request(service, id) => self.answer(network, service, id, body),
@@ -178,6 +251,11 @@ impl Peer {
             Kind::Unanswerable(id) => self.finish(id, Err(CallError::Lost)),
             Kind::Addresses => network.learn(format::decode(&body).unwrap_or_default()),
             Kind::Ping => {}
+            Kind::Stance => {
+                let Ok(theirs) = format::decode(&body) else { return self.link.sever() };
+                self.terms.lock().theirs = theirs;
+                self.review(network);
+            }
         }
     }
 
@@ -193,7 +271,7 @@ impl Peer {
         };
         let peer = self.clone();
         network.env.spawn(async move {
-            let caller = Caller { node: peer.hello.info.id, link: peer.link.clone() };
+            let caller = Caller { node: peer.id, link: peer.link.clone() };
             match service.answer(caller, request).await {
                 reply if reply.len() <= MESSAGE_BYTES_MAX => peer.tell(Kind::Reply(id), reply),
                 _ => peer.tell(Kind::Unanswerable(id), Bytes::new()),

@@ -60,8 +60,13 @@ impl Node {
         let port = Port::claim("node", address.parse().unwrap()).unwrap();
         let network = TcpNetwork::new(
             Arc::new(TokioEnv::current()),
-            NodeInfo { id: NodeId(id), name: id.to_string(), zone: None },
-            port.address().to_string(),
+            NodeInfo {
+                id: NodeId(id),
+                name: id.to_string(),
+                zone: None,
+                address: port.address().to_string(),
+                cell: None,
+            },
             Keyring::new(vec![Secret::stretch(secret.as_bytes())]),
             seeds.iter().map(|seed| seed.address()).collect(),
         );
@@ -72,7 +77,7 @@ impl Node {
     }
 
     fn address(&self) -> String {
-        self.network.hello.address.clone()
+        self.network.info.read().address.clone()
     }
 
     fn await_links(&self, ids: &[u64]) {

@@ -3,18 +3,20 @@
 //! One-way messages are lost, repeated and delayed by the [`Weather`], and may reach a later run of
 //! the node that they were sent to. Calls go over connections. Each end of a connection learns by
 //! itself that it has broken, so a request can be carried out after its caller was told `Lost`.
+//! Near nodes connect by themselves, and far ones when one calls the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_runtime::{
-    CallError, Caller, Env, Link, MESSAGE_BYTES_MAX, Moment, Network, NodeId, NodeInfo, Service,
-    ServiceId, SharedNetwork,
+    CallError, Caller, CellId, Env, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Moment, Network, NodeId,
+    NodeInfo, Service, ServiceId, SharedNetwork,
 };
 
 use super::{Process, World};
@@ -23,6 +25,9 @@ const LATENCY: Range<Duration> = Duration::from_micros(50)..Duration::from_milli
 const LONG_DELAY: Range<Duration> = Duration::from_millis(2)..Duration::from_secs(8);
 /// How long one end of a connection takes to notice that the other has closed it.
 const NOTICE_DELAY: Range<Duration> = Duration::from_micros(50)..Duration::from_millis(1200);
+/// Every node is told to join the machines below this index.
+const SEEDS: usize = 12;
+const NO_CELL: u16 = u16::MAX;
 const ROUTING_BYTES: usize = 9;
 const SILENCE_MAX: Duration = Duration::from_millis(1200);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,6 +54,9 @@ struct State {
     cuts: BTreeSet<(usize, usize)>,
     /// The latest process on each machine, alive or not.
     ports: BTreeMap<usize, Arc<Port>>,
+    machines: BTreeMap<NodeId, usize>,
+    /// The machines that each cell's nodes have heard of, whatever disk they have now.
+    cells: BTreeMap<CellId, BTreeSet<usize>>,
 }
 
 /// One process's view of the wires.
@@ -59,6 +67,9 @@ struct Port {
     process: Arc<Process>,
     services: Mutex<BTreeMap<ServiceId, Arc<dyn Service>>>,
     connections: Mutex<BTreeMap<NodeId, End>>,
+    cell: AtomicU16,
+    introduced: Mutex<BTreeMap<NodeId, Option<CellId>>>,
+    kept: Mutex<BTreeSet<NodeId>>,
 }
 
 /// One end of a connection.
@@ -68,6 +79,7 @@ struct End {
     near: Link,
     far: Link,
     heard: Moment,
+    used: Moment,
 }
 
 impl Wires {
@@ -78,8 +90,7 @@ impl Wires {
         outside.run(async move {
             loop {
                 kept.world.sleep(UPKEEP_INTERVAL).await;
-                let ports = kept.ports();
-                ports.iter().for_each(|port| port.keep_connections(&ports));
+                kept.ports().iter().for_each(Port::keep_connections);
             }
         });
         wires
@@ -91,12 +102,25 @@ impl Wires {
         info: NodeInfo,
         process: Arc<Process>,
     ) -> SharedNetwork {
-        let (services, connections) = Default::default();
-        let port =
-            Arc::new(Port { wires: self.clone(), machine, info, process, services, connections });
+        let (services, connections, introduced, kept) = Default::default();
+        let (wires, cell) = (self.clone(), NO_CELL.into());
+        let port = Arc::new(Port {
+            wires,
+            machine,
+            info,
+            process,
+            services,
+            connections,
+            cell,
+            introduced,
+            kept,
+        });
+        self.state.lock().machines.insert(port.info.id, machine);
         self.state.lock().ports.insert(machine, port.clone());
         let (near, far, heard) = (Link::default(), Link::default(), port.process.now());
-        port.connections.lock().insert(port.info.id, End { peer: port.clone(), near, far, heard });
+        port.connections
+            .lock()
+            .insert(port.info.id, End { peer: port.clone(), near, far, heard, used: heard });
         Arc::new(Handle(port))
     }
 
@@ -147,7 +171,7 @@ impl Wires {
 
     /// Breaks the connection between two machines, as a reset would. They soon connect again.
     pub fn reset(&self, one: usize, other: usize) {
-        for port in self.ports() {
+        for port in [one, other].into_iter().filter_map(|machine| self.port_on(machine)) {
             for end in port.connections.lock().values() {
                 let pair = (port.machine, end.peer.machine);
                 if one != other && (pair == (one, other) || pair == (other, one)) {
@@ -162,7 +186,12 @@ impl Wires {
     }
 
     fn port_of(&self, node: NodeId) -> Option<Arc<Port>> {
-        self.state.lock().ports.values().find(|port| port.info.id == node).cloned()
+        let state = self.state.lock();
+        state.ports.get(state.machines.get(&node)?).filter(|port| port.info.id == node).cloned()
+    }
+
+    fn port_on(&self, machine: usize) -> Option<Arc<Port>> {
+        self.state.lock().ports.get(&machine).cloned()
     }
 
     fn is_open(&self, from: usize, to: usize) -> bool {
@@ -190,13 +219,59 @@ impl Wires {
 }
 
 impl Port {
+    fn cell(&self) -> Option<CellId> {
+        Some(self.cell.load(Relaxed)).filter(|&cell| cell != NO_CELL).map(CellId)
+    }
+
+    fn is_near(&self, other: &Port) -> bool {
+        CellId::are_near(self.cell(), other.cell())
+            || self.kept.lock().contains(&other.info.id)
+            || other.kept.lock().contains(&self.info.id)
+    }
+
+    /// The nodes that it dials unasked, and has no connection to.
+    fn missing(&self) -> Vec<Arc<Port>> {
+        let (state, connections) = (self.wires.state.lock(), self.connections.lock());
+        let known = self
+            .cell()
+            .map_or(Vec::from_iter(0..SEEDS), |cell| state.cells[&cell].iter().copied().collect());
+        let kept = self.kept.lock();
+        let machines = known.iter().chain(kept.iter().filter_map(|node| state.machines.get(node)));
+        let is_missing = |peer: &&Arc<Port>| {
+            connections.get(&peer.info.id).is_none_or(|end| end.near.is_broken())
+        };
+        machines
+            .filter_map(|machine| state.ports.get(machine))
+            .filter(is_missing)
+            .cloned()
+            .collect()
+    }
+
+    fn can_reach(&self, peer: &Port) -> bool {
+        self.is_heard_by(peer) && peer.is_heard_by(self)
+    }
+
+    /// Connects to a node that was introduced, if it answers.
+    async fn reach(self: &Arc<Self>, node: NodeId) -> Option<End> {
+        self.introduced.lock().get(&node)?;
+        self.wires.world.sleep(self.wires.latency()).await;
+        let peer = self.wires.port_of(node).filter(|peer| self.can_reach(peer))?;
+        if !self.is_connected_to(node) {
+            self.connect(&peer);
+        }
+        self.end_toward(node)
+    }
+
     fn is_heard_by(&self, other: &Port) -> bool {
         let running = self.process.is_alive() && !self.process.is_paused();
         running && self.wires.is_open(self.machine, other.machine)
     }
 
     fn end_toward(&self, node: NodeId) -> Option<End> {
-        self.connections.lock().get(&node).filter(|end| !end.near.is_broken()).cloned()
+        let mut connections = self.connections.lock();
+        let end = connections.get_mut(&node).filter(|end| !end.near.is_broken())?;
+        end.used = self.process.now();
+        Some(end.clone())
     }
 
     fn is_connected_to(&self, node: NodeId) -> bool {
@@ -205,11 +280,13 @@ impl Port {
 
     fn connect(self: &Arc<Self>, peer: &Arc<Port>) {
         let (mine, theirs, heard) = (Link::default(), Link::default(), peer.process.now());
-        let end = End { peer: self.clone(), near: theirs.clone(), far: mine.clone(), heard };
+        let end =
+            End { peer: self.clone(), near: theirs.clone(), far: mine.clone(), heard, used: heard };
         if let Some(replaced) = peer.connections.lock().insert(self.info.id, end) {
             peer.sever_soon(&replaced.near);
         }
-        let end = End { peer: peer.clone(), near: mine, far: theirs, heard: self.process.now() };
+        let now = self.process.now();
+        let end = End { peer: peer.clone(), near: mine, far: theirs, heard: now, used: now };
         self.connections.lock().insert(peer.info.id, end);
     }
 
@@ -223,7 +300,7 @@ impl Port {
     }
 
     /// Gives up on silent peers, and dials those that can be reached.
-    fn keep_connections(self: &Arc<Self>, all: &[Arc<Port>]) {
+    fn keep_connections(self: &Arc<Self>) {
         if self.process.is_paused() {
             return;
         }
@@ -236,15 +313,31 @@ impl Port {
                 end.near.sever();
             }
         }
-        for peer in all {
-            if !self.is_connected_to(peer.info.id)
-                && self.is_heard_by(peer)
-                && peer.is_heard_by(self)
-                && !self.wires.world.dice.one_in(2)
-            {
-                self.connect(peer);
+        self.close_idle(now);
+        for peer in self.missing() {
+            if self.is_near(&peer) && self.can_reach(&peer) && !self.wires.world.dice.one_in(2) {
+                self.connect(&peer);
             }
         }
+    }
+
+    fn close_idle(&self, now: Moment) {
+        let is_idle = |end: &End, now: Moment| {
+            // Each link is in both ends.
+            now - end.used >= FAR_IDLE_MAX && end.near.holders().max(end.far.holders()) <= 2
+        };
+        self.connections.lock().retain(|_, end| {
+            if self.is_near(&end.peer) || !is_idle(end, now) {
+                return true;
+            }
+            let theirs = end.peer.connections.lock();
+            if theirs.get(&self.info.id).is_some_and(|it| !is_idle(it, end.peer.process.now())) {
+                return true;
+            }
+            end.near.sever();
+            end.far.sever();
+            false
+        });
     }
 
     fn service(&self, id: ServiceId) -> Option<Arc<dyn Service>> {
@@ -279,14 +372,40 @@ impl Network for Handle {
     fn linked(&self) -> Vec<NodeInfo> {
         let connections = self.0.connections.lock();
         let whole = connections.values().filter(|end| !end.near.is_broken());
-        whole.map(|end| end.peer.info.clone()).collect()
+        let near = whole.map(|end| &end.peer).filter(|peer| self.0.is_near(peer));
+        near.map(|peer| NodeInfo { cell: peer.cell(), ..peer.info.clone() }).collect()
+    }
+
+    fn cell(&self) -> Option<CellId> {
+        self.0.cell()
+    }
+
+    fn settle(&self, cell: CellId, _: &[NodeInfo]) {
+        self.0.wires.state.lock().cells.entry(cell).or_default().insert(self.0.machine);
+        self.0.cell.store(cell.0, Relaxed);
+    }
+
+    fn introduce(&self, node: &NodeInfo) {
+        if node.id != self.me() && (node.cell.is_none() || node.cell != self.cell()) {
+            self.0.introduced.lock().insert(node.id, node.cell);
+        }
+    }
+
+    fn is_foreign(&self, node: NodeId) -> bool {
+        self.0.introduced.lock().get(&node).is_some_and(Option::is_some)
+    }
+
+    fn keep(&self, nodes: &[NodeInfo]) {
+        *self.0.kept.lock() = nodes.iter().map(|node| node.id).collect();
     }
 
     fn send(&self, to: NodeId, service: ServiceId, message: Bytes) {
         assert!(message.len() <= MESSAGE_BYTES_MAX);
         let Handle(port) = self;
         let (dice, weather) = (&port.wires.world.dice, port.wires.state.lock().weather);
-        if !port.process.is_alive() || dice.one_in(weather.loss) {
+        let is_far = || port.wires.port_of(to).is_some_and(|peer| !port.is_near(&peer));
+        let has_no_way = !port.is_connected_to(to) && is_far();
+        if !port.process.is_alive() || has_no_way || dice.one_in(weather.loss) {
             return;
         }
         if dice.one_in(weather.repeat) {
@@ -297,7 +416,10 @@ impl Network for Handle {
 
     async fn call(&self, to: NodeId, id: ServiceId, request: Bytes) -> Result<Bytes, CallError> {
         assert!(request.len() <= MESSAGE_BYTES_MAX);
-        let End { peer, near, far, .. } = self.0.end_toward(to).ok_or(CallError::NotSent)?;
+        let End { peer, near, far, .. } = match self.0.end_toward(to) {
+            Some(end) => end,
+            None => self.0.reach(to).await.ok_or(CallError::NotSent)?,
+        };
         let (caller, origin) = (Caller { node: self.me(), link: far.clone() }, self.0.machine);
         let reply = peer.process.clone().run(async move {
             peer.wires.carry(origin, peer.machine).await;

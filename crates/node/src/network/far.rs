@@ -1,0 +1,116 @@
+//! Links to the nodes of other cells.
+//!
+//! A call to one dials it first, and waits for that unless the last attempt has just failed: a dead
+//! machine may take a second to say nothing, and the caller has other replicas to try. A node that
+//! is *kept* is dialled whenever its link is down, like one of this cell.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rookery_runtime::{NodeId, NodeInfo};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::TcpNetwork;
+use super::discovery::REDIAL_PAUSE_MAX;
+use super::peer::Peer;
+
+const CONTACTS_MAX: usize = 4096;
+const DIAL_PATIENCE: Duration = Duration::from_secs(1);
+/// For so long after a failure, calls do not wait for the next attempt.
+const DISTRUST: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Far {
+    contacts: Mutex<BTreeMap<NodeId, Arc<Contact>>>,
+    kept: Mutex<BTreeMap<NodeId, Arc<NodeInfo>>>,
+}
+
+struct Contact {
+    info: NodeInfo,
+    dialling: Arc<tokio::sync::Mutex<()>>,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+impl Contact {
+    fn has_failed_within(&self, time: Duration) -> bool {
+        self.failed_at.lock().is_some_and(|at| at.elapsed() < time)
+    }
+}
+
+impl Far {
+    pub fn note(&self, node: &NodeInfo) {
+        let mut contacts = self.contacts.lock();
+        if contacts.get(&node.id).is_some_and(|known| known.info == *node) {
+            return;
+        }
+        // Ids are random, so this one is as good as any. Whoever needs it introduces it again.
+        if contacts.len() >= CONTACTS_MAX {
+            contacts.pop_first();
+        }
+        let (dialling, failed_at) = Default::default();
+        contacts.insert(node.id, Arc::new(Contact { info: node.clone(), dialling, failed_at }));
+    }
+
+    pub fn is_foreign(&self, node: NodeId) -> bool {
+        self.contacts.lock().get(&node).is_some_and(|contact| contact.info.cell.is_some())
+    }
+
+    pub fn keeps(&self, node: NodeId) -> bool {
+        self.kept.lock().contains_key(&node)
+    }
+}
+
+impl TcpNetwork {
+    /// A link to a node that has none, if it has been introduced and answers.
+    pub(super) async fn reach(self: Arc<Self>, node: NodeId) -> Option<Arc<Peer>> {
+        let contact = self.far.contacts.lock().get(&node).cloned()?;
+        if !contact.has_failed_within(DISTRUST) {
+            let _alone = contact.dialling.lock().await;
+            self.try_contact(&contact).await;
+        } else if let Ok(alone) = contact.dialling.clone().try_lock_owned() {
+            let network = self.clone();
+            self.env.spawn(async move {
+                network.try_contact(&contact).await;
+                drop(alone);
+            });
+        }
+        self.peer(node)
+    }
+
+    async fn try_contact(self: &Arc<Self>, contact: &Contact) {
+        let NodeInfo { id, address, .. } = &contact.info;
+        if self.peer(*id).is_none() && !contact.has_failed_within(REDIAL_PAUSE_MAX) {
+            let found = timeout(DIAL_PATIENCE, self.dial(address)).await;
+            let is_there = matches!(found, Ok(Ok(node)) if node == *id);
+            *contact.failed_at.lock() = (!is_there).then(Instant::now);
+        }
+    }
+
+    /// Returns whether they differ from those that were kept before.
+    pub(super) fn replace_kept(self: Arc<Self>, nodes: &[NodeInfo]) -> bool {
+        let mut kept = self.far.kept.lock();
+        let count_before = kept.len();
+        kept.retain(|_, node| nodes.contains(node));
+        let count_staying = kept.len();
+        for node in nodes.iter().filter(|node| node.id != self.id) {
+            kept.entry(node.id).or_insert_with(|| {
+                let node = Arc::new(node.clone());
+                self.env.spawn(self.clone().court(node.clone()));
+                node
+            });
+        }
+        count_staying < count_before || count_staying < kept.len()
+    }
+
+    /// Ends when the list of kept nodes has let go of `node`.
+    async fn court(self: Arc<Self>, node: Arc<NodeInfo>) {
+        while Arc::strong_count(&node) > 1 {
+            if self.peer(node.id).is_none() {
+                _ = self.dial(&node.address).await;
+            }
+            sleep(REDIAL_PAUSE_MAX).await;
+        }
+    }
+}

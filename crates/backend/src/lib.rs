@@ -36,7 +36,7 @@ use rookery_cluster::{Cluster, LeaderService, Pace};
 use rookery_coordinator::Coordinator;
 use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
 use rookery_share::Shares;
-use rookery_transaction::{Leader, Resolution};
+use rookery_transaction::{LatencyCounter, Leader, Resolution};
 
 pub use cutting::{Cutter, cut_by_workload};
 pub use declared::resolve_layout;
@@ -50,6 +50,7 @@ pub struct Backend {
     shares: Arc<Shares>,
     shelf: Arc<Shelf>,
     pace: Arc<Pace>,
+    latencies: Arc<LatencyCounter>,
     waiters: advisory::Waiters,
     network: SharedNetwork,
     traces: Arc<Traces>,
@@ -72,8 +73,18 @@ impl Backend {
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());
-        let backend =
-            Backend { env, coordinator, shares, shelf, pace, waiters, network, traces, cutter };
+        let backend = Backend {
+            env,
+            coordinator,
+            shares,
+            shelf,
+            pace,
+            latencies: cluster.latencies().clone(),
+            waiters,
+            network,
+            traces,
+            cutter,
+        };
         cluster.serve(ServiceId::Backend, Arc::new(backend));
     }
 }

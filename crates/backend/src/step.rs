@@ -12,7 +12,7 @@ use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::Account;
 use rookery_memory::Shortage;
-use rookery_runtime::{Caller, Link};
+use rookery_runtime::{Caller, Link, Moment};
 use rookery_share::{Errand, Tab};
 use rookery_sql::{self as sql, kv_error};
 use rookery_transaction::{Leader, NOTE_BYTES_MAX, Receipt, Ticket};
@@ -33,6 +33,7 @@ const MEMORY_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Open {
     pub leader: Arc<Leader>,
     pub link: Link,
+    began: Moment,
     pub kv: Traced,
     /// `None` while a step runs.
     tab: Option<Tab>,
@@ -201,6 +202,7 @@ impl Backend {
         if matches!(step.then, Then::Stay) && self.shelf.is_full(step.id) {
             return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())).into());
         }
+        let began = self.env.now();
         let tab = self.admit(leader, caller, account, step).await?;
         let mut kv =
             match self.coordinator.begin(leader, account, step.loose).await.map_err(kv_error)? {
@@ -213,6 +215,7 @@ impl Backend {
             cache: leader.attachment(),
             leader: leader.clone(),
             link: caller.link.clone(),
+            began,
             state: sql::TransactionState::counted_against(tab.allowance().clone()),
             tab: Some(tab),
             savepoints: Vec::new(),
@@ -252,12 +255,16 @@ impl Backend {
         let receipt = open.kv.has_writes().then(|| Receipt { ticket, note: reply.clone() });
         let timed = open.tab.filter(|_| receipt.is_some()).map(|tab| (tab, self.env.now()));
         let outcome = open.kv.commit(receipt, &open.state).await;
-        timed.inspect(|(tab, began)| tab.committed(self.env.now() - *began));
+        let now = self.env.now();
+        timed.inspect(|(tab, began)| tab.committed(now - *began));
         if let Err(error) = outcome {
             let fate =
                 if error == kv::Error::OutcomeUnknown { Fate::Unknown } else { Fate::RolledBack };
             reply.clear();
             Reply { fate, ..Reply::failure(kv_error(error)) }.append_to(&mut reply);
+        } else {
+            open.leader.meter().latencies().count(now - open.began);
+            self.latencies.count(now - open.began);
         }
         reply
     }

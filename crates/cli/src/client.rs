@@ -104,6 +104,20 @@ impl Client {
         self.call(Method::GET, path, &())
     }
 
+    /// The same, with a name and a value after the `?`.
+    pub fn get_where<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        query: Option<(&str, &str)>,
+    ) -> Result<T, Error> {
+        let mut request = self.request(Method::GET, path, &());
+        if let Some((name, value)) = query {
+            let uri = format!("{}?{name}={}", request.uri(), escape(value));
+            *request.uri_mut() = uri.parse().expect("the value is escaped");
+        }
+        self.repeat(request)
+    }
+
     /// For calls that are safe to repeat, which it does if a connection breaks.
     pub fn call<T: DeserializeOwned>(
         &self,
@@ -111,7 +125,10 @@ impl Client {
         path: &[&str],
         body: &impl Serialize,
     ) -> Result<T, Error> {
-        let request = self.request(method, path, body);
+        self.repeat(self.request(method, path, body))
+    }
+
+    fn repeat<T: DeserializeOwned>(&self, request: Request<Vec<u8>>) -> Result<T, Error> {
         for _ in 1..SENDS_MAX {
             match send(&self.connect()?, &request, REPLY_TIMEOUT) {
                 Err(Error::Lost(_)) => sleep(RETRY_PAUSE),

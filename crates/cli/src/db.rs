@@ -13,8 +13,8 @@ use serde_json::json;
 use ureq::http::Method;
 
 use crate::client::{self, Client};
-use crate::explanation;
 use crate::output::{Output, list, or_dash, progress_bar, size, table};
+use crate::{explanation, usage};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -34,6 +34,13 @@ pub enum Command {
     Show { name: String },
     /// Say how a database's tables are placed, why, and what still crosses partitions
     Explain { name: String },
+    /// Show what a database has used in a month, or what all have, for billing
+    Usage {
+        name: Option<String>,
+        /// In UTC, such as 2031-04 [default: this one, so far]
+        #[arg(long)]
+        month: Option<String>,
+    },
     /// Change a database's size, its rate, or both
     Resize {
         name: String,
@@ -101,6 +108,9 @@ impl Command {
             Command::Show { name } => Ok(describe(&client.get(&["databases", &name])?)),
             Command::Explain { name } => {
                 Ok(explanation::describe(&client.get(&["databases", &name, "explanation"])?))
+            }
+            Command::Usage { name, month } => {
+                usage::show(client, name.as_deref(), month.as_deref())
             }
             Command::Resize { name, size: size_bytes, tps } => {
                 let resize = ResizeDatabase { size_bytes, tps };

@@ -4,20 +4,25 @@
 
 mod client;
 mod db;
+mod examples;
 mod explanation;
 mod fleet;
 mod local;
+mod log;
 mod node;
 mod output;
 mod secret;
 mod tls;
+mod usage;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap_complete::Shell;
+use serde_json::json;
 
 use crate::client::Endpoint;
 use crate::output::Output;
@@ -54,13 +59,16 @@ enum Command {
     Init(secret::SecretFile),
     /// Print the operator's token again
     Token(secret::SecretFile),
+    /// Print a script with which a shell completes these commands
+    Completions { shell: Shell },
     /// Make one cut for the node that started this process
     #[command(hide = true)]
     Cut,
 }
 
 fn main() -> ExitCode {
-    let arguments = match Arguments::try_parse() {
+    let matches = examples::add(Arguments::command(), "rookery").try_get_matches();
+    let arguments = match matches.and_then(|matches| Arguments::from_arg_matches(&matches)) {
         Ok(arguments) => arguments,
         Err(error) => return refuse(&error),
     };
@@ -86,8 +94,16 @@ fn run(Arguments { command, endpoint, .. }: Arguments) -> Result<Output> {
         Command::Node(options) => options.run(),
         Command::Init(secret) => secret.init(&endpoint),
         Command::Token(secret) => secret.token(),
+        Command::Completions { shell } => completions(shell),
         Command::Cut => match rookery_node::serve_cut()? {},
     }
+}
+
+fn completions(shell: Shell) -> Result<Output> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "rookery", &mut script);
+    let script = String::from_utf8(script)?;
+    Ok(Output::new(&json!({ "script": script }), script.trim_end()))
 }
 
 fn refuse(error: &clap::Error) -> ExitCode {

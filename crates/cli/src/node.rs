@@ -1,6 +1,5 @@
 //! `rookery node`: turns options into a node's configuration, and runs it.
 
-use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -12,15 +11,11 @@ use rookery_guard::Circle;
 use rookery_node::{CertificateFiles, Config, DiskSpec, Plaintext, SharedPorts};
 use rustix::process::{getpid, getsid, setsid};
 use serde_json::json;
-use tracing_subscriber::EnvFilter;
 
 use crate::db::parse_size;
+use crate::log;
 use crate::output::Output;
 use crate::secret::SecretFile;
-
-/// Overridden by `ROOKERY_LOG`, which is written like `RUST_LOG`.
-/// The log engine warns of "corruption" at the end of its last file after every restart.
-const LOG_FILTER: &str = "warn,rookery=info,raft_engine=error";
 
 #[derive(Args)]
 pub struct Options {
@@ -79,6 +74,9 @@ pub struct Options {
     #[arg(long, value_name = "on|off", default_value = "on", action = ArgAction::Set)]
     #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     fair_shares: bool,
+    /// How to write the log, on standard error [default: text on a terminal, else json]
+    #[arg(long, value_name = "FORMAT", env = "ROOKERY_LOG_FORMAT")]
+    log_format: Option<log::Format>,
     /// For `rookery local`: the SQL and API addresses that all its nodes listen on
     #[arg(long, hide = true, num_args = 2)]
     shared: Option<Vec<SocketAddr>>,
@@ -93,9 +91,7 @@ impl Options {
         if self.detach && getsid(None) != Ok(getpid()) {
             setsid().context("cannot start a session")?;
         }
-        let filter = EnvFilter::try_from_env("ROOKERY_LOG").unwrap_or(EnvFilter::new(LOG_FILTER));
-        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-        log.with_ansi(io::stderr().is_terminal()).init();
+        log::start(self.log_format);
         rookery_node::run(self.config()?)?;
         Ok(Output::new(&json!({ "stopped": true }), "stopped"))
     }

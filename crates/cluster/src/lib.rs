@@ -22,7 +22,7 @@ use rookery_layout::PartitionId;
 use rookery_partition::Event;
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Store};
-use rookery_transaction::Leader;
+use rookery_transaction::{LatencyCounter, Leader};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 pub use door::LeaderService;
@@ -52,6 +52,7 @@ pub struct Cluster {
     witnessed: RwLock<BTreeMap<PartitionId, u64>>,
     routes: router::Routes,
     pace: Arc<Pace>,
+    latencies: Arc<LatencyCounter>,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
@@ -79,6 +80,7 @@ impl Cluster {
             witnessed: RwLock::default(),
             routes: router::Routes::default(),
             pace: Arc::default(),
+            latencies: Arc::default(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
@@ -94,6 +96,11 @@ impl Cluster {
 
     pub fn network(&self) -> &SharedNetwork {
         &self.network
+    }
+
+    /// Of every transaction that has committed at this node since it started.
+    pub fn latencies(&self) -> &Arc<LatencyCounter> {
+        &self.latencies
     }
 
     pub fn pace(&self) -> &Arc<Pace> {

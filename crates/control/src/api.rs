@@ -1,12 +1,15 @@
 //! What customers and operators send and get back. The field names are those of the JSON.
 
+mod watching;
+
 use std::fmt;
 
-pub use rookery_cutter::{Crossing, Figures, Rival, TableNote};
+pub use rookery_cutter::{Crossing, Figures, Rival, Sketch, TableNote};
 pub use rookery_layout::Declaration;
 pub use rookery_packer::{Bounds, Capacity, Load};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+pub use watching::*;
 
 /// The header that makes a repeated `POST /v1/databases` return the database that it first made.
 pub const REQUEST_KEY_HEADER: &str = "idempotency-key";
@@ -73,6 +76,8 @@ pub struct Explained {
     pub measured_transactions: u64,
     /// From the latest of the trace.
     pub crossings: Vec<Crossing>,
+    /// A small part of it, without keys.
+    pub graph: Sketch,
 }
 
 /// What the directory knows of a database.

@@ -82,6 +82,7 @@ impl Control {
                 .then(|| crossed as f64 / committed as f64),
             measured_transactions: committed,
             crossings,
+            graph: review.sketch.unwrap_or_default(),
         })
     }
 }

@@ -22,6 +22,7 @@ mod founding;
 pub mod http;
 mod layouts;
 mod machine;
+mod metrics;
 mod mirror;
 mod nodes;
 mod placement;
@@ -29,9 +30,11 @@ mod record;
 mod shelf;
 mod tenants;
 mod upkeep;
+mod watching;
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rookery_cluster::Cluster;
 use rookery_coordinator::Coordinator;
 use rookery_guard::Keyring;
@@ -41,6 +44,7 @@ use rookery_storage::Store;
 pub use access::Bearer;
 pub use error::{Error, Result};
 pub use machine::Machine;
+pub use metrics::Gauge;
 pub use tenants::{Tenant, Tenants};
 
 use crate::agent::Agent;
@@ -66,6 +70,7 @@ pub struct Control {
     mirror: Arc<Mirror>,
     agent: Arc<Agent>,
     keyring: Keyring,
+    gauges: Mutex<Vec<Gauge>>,
     public_address: String,
     urls_require_tls: bool,
 }
@@ -97,6 +102,7 @@ impl Control {
             agent,
             keyring: settings.keyring,
             urls_require_tls: settings.urls_require_tls,
+            gauges: Mutex::default(),
             public_address: settings.public_address,
         }))
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rookery_layout::PartitionId;
 use rookery_packer::Capacity;
 use rookery_runtime::Moment;
-use rookery_transaction::{Tally, Usage};
+use rookery_transaction::{Latencies, Tally, Usage};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
@@ -35,6 +35,9 @@ pub struct Readings {
 pub struct Reading {
     pub partition: PartitionId,
     pub usage: Usage,
+    /// Of the transactions that committed, and how many of them needed another partition.
+    pub latencies: Latencies,
+    pub crossed: u64,
     /// Since the partition was made.
     pub tally: Tally,
     pub stored_bytes: u64,
@@ -62,6 +65,8 @@ impl Agent {
             Some(Reading {
                 partition: leader.partition(),
                 usage,
+                latencies: leader.meter().latencies().take(),
+                crossed: leader.meter().take_crossings(),
                 tally: leader.tally(),
                 stored_bytes: state.used_bytes(),
                 is_staging: state.is_staging(),

@@ -46,6 +46,7 @@ impl Party {
     /// Any error but [`kv::Error::OutcomeUnknown`] means that nothing was applied.
     pub async fn commit(&mut self, receipt: Option<Receipt>) -> kv::Result<()> {
         let (anchor, tally) = (self.anchor(), self.final_tally());
+        self.terms.site.leader.meter().count_crossings(tally.cross_partition);
         if self.members.values().all(|member| !member.wrote) {
             self.confirm().await?;
             self.terms.site.leader.count(tally);

@@ -23,6 +23,7 @@ mod kin;
 mod plan;
 pub mod schema;
 mod search;
+mod sketch;
 pub mod trace;
 
 use rookery_kv::IndexId;
@@ -33,6 +34,7 @@ use serde_bytes::ByteBuf;
 use evidence::Evidence;
 pub use explanation::{Crossing, Explanation, Rival, TableNote};
 pub use judge::Figures;
+pub use sketch::{Sketch, SketchedRow};
 
 #[derive(Serialize, Deserialize)]
 pub struct Request {
@@ -63,6 +65,8 @@ pub struct Cut {
     /// Whether that is another than the present one.
     pub is_new: bool,
     pub explanation: Explanation,
+    /// Only of a review.
+    pub sketch: Option<Sketch>,
 }
 
 pub type RowKey = (IndexId, ByteBuf);

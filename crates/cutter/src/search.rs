@@ -10,7 +10,7 @@ use crate::judge::{Figures, Judge};
 use crate::kin::Kin;
 use crate::plan::{Floating, PLAIN_MAP, Plan, busiest_first, numbered};
 use crate::schema::Site;
-use crate::{Cut, Request, RowKey};
+use crate::{Cut, Request, RowKey, sketch};
 
 /// A shorter trace could not tell a good cut from a lucky one.
 const TRANSACTIONS_MIN: usize = 100;
@@ -76,7 +76,8 @@ pub(crate) fn review(request: &Request, evidence: &Evidence<'_>) -> Result<Cut, 
         crossings: explanation::crossings(&judge, &judged),
         ..Explanation::default()
     };
-    Ok(Cut { scheme: judge.scheme().clone(), is_new: false, explanation })
+    let sketch = Some(sketch::draw(evidence, &judge, &judged));
+    Ok(Cut { scheme: judge.scheme().clone(), is_new: false, explanation, sketch })
 }
 
 pub(crate) fn run<'a>(
@@ -150,7 +151,7 @@ fn guess(request: &Request, partitions: usize, transactions: usize) -> Cut {
         tables: explanation::tables(&evidence, &scheme, plan),
         ..Explanation::default()
     };
-    Cut { scheme, is_new: !keeps, explanation }
+    Cut { scheme, is_new: !keeps, explanation, sketch: None }
 }
 
 impl<'a> Search<'a> {
@@ -348,7 +349,7 @@ impl<'a> Search<'a> {
             rivals,
             crossings: explanation::crossings(judge, &self.judged),
         };
-        Cut { scheme, is_new, explanation }
+        Cut { scheme, is_new, explanation, sketch: None }
     }
 }
 

@@ -117,6 +117,10 @@ impl Gateway {
         session.end(ending.map_or_else(|_| bug(), Result::err)).await;
     }
 
+    pub fn sessions(&self) -> usize {
+        self.roster.sessions()
+    }
+
     /// Refuses new sessions, ends each of the others with 57P01 as soon as it is between
     /// transactions, and returns when none is left or a few seconds have passed.
     pub async fn shut_down(&self) {

@@ -83,6 +83,10 @@ impl Roster {
         Ok(Seat { pid, secret, signal, tenant, roster: self.clone() })
     }
 
+    pub fn sessions(&self) -> usize {
+        self.state.lock().signals.len()
+    }
+
     pub fn close(&self) {
         let mut state = self.state.lock();
         state.closed = true;

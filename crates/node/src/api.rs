@@ -42,8 +42,9 @@ pub struct Api {
 impl Api {
     pub fn new(node: &Node, certificates: Certificates) -> Api {
         let (control, env) = (node.control.clone(), node.cluster.env());
+        let router = http::router(control.clone()).merge(rookery_console::router());
         Api {
-            router: TowerToHyperService::new(http::router(control.clone())),
+            router: TowerToHyperService::new(router),
             tls: TokenHash::api_server(certificates, move |id| control.token_hash(id)).into(),
             lobby: Lobby::new(env.clone(), CONNECTIONS_MAX, env.random_u64()),
         }

@@ -10,6 +10,7 @@ mod cutter;
 mod data_dir;
 mod doors;
 mod env;
+mod gauges;
 mod machine;
 mod network;
 mod node;

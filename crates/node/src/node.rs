@@ -33,6 +33,7 @@ pub struct Node {
     pub coordinator: Arc<Coordinator>,
     pub control: Arc<Control>,
     pub gateway: Arc<Gateway>,
+    pub shares: Arc<Shares>,
 }
 
 impl Node {
@@ -44,8 +45,8 @@ impl Node {
         let coordinator = Coordinator::start(&cluster);
         Backend::start(&cluster, coordinator.clone(), shares.clone(), cutter);
         let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
-        let gateway = Gateway::start(cluster.clone(), control.tenants(), shares, tls);
-        Ok(Node { cluster, coordinator, control, gateway })
+        let gateway = Gateway::start(cluster.clone(), control.tenants(), shares.clone(), tls);
+        Ok(Node { cluster, coordinator, control, gateway, shares })
     }
 
     /// Lets open transactions finish, for a bounded time, and hands leaderships over.

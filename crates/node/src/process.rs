@@ -20,10 +20,7 @@ pub fn raise_open_file_limit() {
 
 /// The machine's memory, or the container's if that is less.
 pub fn memory_bytes() -> Result<u64> {
-    let machine = fs::read_to_string("/proc/meminfo").ok().and_then(|text| {
-        let kibibytes = text.strip_prefix("MemTotal:")?.split_whitespace().next()?;
-        Some(kibibytes.parse::<u64>().ok()? << 10)
-    });
+    let machine = listed_bytes("/proc/meminfo", "MemTotal:");
     let container = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"]
         .into_iter()
         .filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok());
@@ -31,6 +28,16 @@ pub fn memory_bytes() -> Result<u64> {
         .chain(machine)
         .min()
         .context("cannot tell how much memory there is; give --node-memory")
+}
+
+pub fn resident_bytes() -> Option<u64> {
+    listed_bytes("/proc/self/status", "VmRSS:")
+}
+
+fn listed_bytes(file: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let kibibytes = text.split_once(label)?.1.split_whitespace().next()?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
 }
 
 /// Runs the same command afresh in this process, which whoever started it goes on watching.

@@ -26,7 +26,7 @@ use crate::machine::RealMachine;
 use crate::network::TcpNetwork;
 use crate::port::{self, Port};
 use crate::shared_ports::Sharing;
-use crate::{Config, Node, Parts, SharedPorts, process};
+use crate::{Config, Node, Parts, SharedPorts, gauges, process};
 
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
 const RETIREMENT_MAX: Duration = Duration::from_secs(30);
@@ -112,6 +112,7 @@ impl Server {
         };
         let node =
             Node::assemble(parts).inspect_err(|error| start_over_if_damaged(&directory, error))?;
+        gauges::add(&node);
         let (found, damage) = oneshot::channel();
         std::thread::spawn(|| found.send(scrubber.await_damage()));
         network.connect(node_port.open()?, directory.peers());

@@ -111,6 +111,11 @@ impl Shares {
         self.resources
     }
 
+    /// Whether this node, or one that it has heard from, is holding its greediest tenants back.
+    pub fn is_rationed(&self) -> bool {
+        self.is_rationed.load(Relaxed)
+    }
+
     pub fn allowance(&self, tenant: TenantId) -> Arc<Allowance> {
         self.pool.allowance(tenant)
     }

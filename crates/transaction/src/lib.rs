@@ -24,6 +24,7 @@ mod buffer;
 mod bulletin;
 mod expiry;
 mod handover;
+mod latency;
 mod leader;
 mod loan;
 mod locks;
@@ -37,6 +38,7 @@ mod working_set;
 
 pub use anchorage::Anchorage;
 pub use handover::{Draining, Insistence, Plea};
+pub use latency::{Latencies, LatencyCounter};
 pub use leader::{Leader, Nudge};
 pub use locks::{Owner, Reason, Wait};
 pub use meter::{Meter, Usage};

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rookery_runtime::Env;
 use serde::{Deserialize, Serialize};
 
+use crate::latency::LatencyCounter;
 use crate::working_set::WorkingSet;
 
 #[derive(Default)]
@@ -22,6 +23,8 @@ pub struct Meter {
     log_bytes: AtomicU64,
     rows_written: AtomicU64,
     copied_bytes: AtomicU64,
+    crossings: AtomicU64,
+    latencies: LatencyCounter,
     pub(crate) working_set: WorkingSet,
     last_reading: Mutex<Option<Usage>>,
 }
@@ -74,6 +77,20 @@ impl Meter {
     /// How much of its rows this leader has sent to replicas that lacked them.
     pub fn copied_bytes(&self) -> u64 {
         self.copied_bytes.load(Relaxed)
+    }
+
+    /// Of the tenant's transactions that were anchored here and committed.
+    pub fn latencies(&self) -> &LatencyCounter {
+        &self.latencies
+    }
+
+    /// How many of those have needed another partition since the last call.
+    pub fn take_crossings(&self) -> u64 {
+        self.crossings.swap(0, Relaxed)
+    }
+
+    pub fn count_crossings(&self, transactions: u64) {
+        self.crossings.fetch_add(transactions, Relaxed);
     }
 
     pub fn count_copy(&self, bytes: usize) {

@@ -261,7 +261,8 @@ impl Status {
         let nodes = table(["NODE", "PID", "SQL", "STATE"], self.nodes.iter().map(row));
         let Status { address, api, token, .. } = self;
         format!(
-            "{nodes}\n\nDatabases are at {address}. For `rookery db` and `rookery fleet`:\n\
+            "{nodes}\n\nDatabases are at {address}, and the console at {api}/console/\n\
+             For `rookery db` and `rookery fleet`:\n\
              export ROOKERY_API={api} ROOKERY_TOKEN={token}"
         )
     }

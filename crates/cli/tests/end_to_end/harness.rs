@@ -59,6 +59,14 @@ impl Cluster {
         serde_json::from_str(&self.run(&format!("{words} --json"))).unwrap()
     }
 
+    /// The status and body of a GET at one node's own API, with the token or without.
+    pub fn get(&self, index: usize, path: &str, token: Option<&str>) -> (u16, String) {
+        let request = ureq::get(text(&self.node(index)["api"]) + path);
+        let request = request.header("Authorization", format!("Bearer {}", token.unwrap_or("")));
+        let mut reply = request.config().http_status_as_error(false).build().call().unwrap();
+        (reply.status().as_u16(), reply.body_mut().read_to_string().unwrap())
+    }
+
     /// Checks that a command fails with one line, which gives `reason`.
     pub fn refuses(&self, words: &str, reason: &str) {
         refusal(&mut self.command(words), reason);

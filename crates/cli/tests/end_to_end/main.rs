@@ -11,6 +11,7 @@ mod founding;
 mod harness;
 mod machines;
 mod moves;
+mod operating;
 mod packing;
 mod protocol;
 mod random;

@@ -12,6 +12,7 @@ mod roster;
 mod rows;
 mod split;
 mod steward;
+mod watching;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use feed::{NEWS_WAIT, Page};
+pub use watching::Question;
 
 use crate::agent::Agent;
 use crate::api::ResizeDatabase;
@@ -39,6 +41,7 @@ use crate::{Error, Result};
 use autopilot::{Census, Packing};
 use feed::Feed;
 use steward::Steward;
+use watching::Watching;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -73,6 +76,8 @@ pub enum Request {
     Profile { name: String },
     /// `FleetPlan`
     Plan,
+    /// As the question says.
+    Watch(Question),
 }
 
 /// Asks the directory's leader, whoever that is or becomes within `patience`.
@@ -114,6 +119,7 @@ pub struct Directory {
     /// Of the present term.
     census: Mutex<Census>,
     packing: Mutex<Packing>,
+    watching: Watching,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
     reserved: Mutex<BTreeMap<NodeId, usize>>,
 }
@@ -137,6 +143,7 @@ impl Directory {
             steward,
             census,
             packing,
+            watching: Watching::default(),
             reserved,
         })))
     }
@@ -168,6 +175,7 @@ impl LeaderService for Service {
             Ok(Request::Autopilot { on }) => reply(office.autopilot(on).await),
             Ok(Request::Profile { name }) => reply(office.profile(&name)),
             Ok(Request::Plan) => reply(office.fleet_plan().await),
+            Ok(Request::Watch(question)) => office.answer_watcher(question).await,
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),

@@ -53,6 +53,7 @@ impl Office {
             moves_done: 0,
             ordered_at: Default::default(),
         };
+        self.book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservation.hand_to_mirror();
         Ok(record)
@@ -99,6 +100,7 @@ impl Office {
             return rows.conclude(Err(refusal)).await;
         }
         record.quota = quota;
+        self.book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         Ok(record)
     }
@@ -111,6 +113,7 @@ impl Office {
         for partition in &record.partitions {
             rows.remove_partition(partition.id).await?;
         }
+        self.close_ledger(&mut rows, &record).await?;
         rows.take_target(id).await?;
         rows.take_provenance(id).await?;
         let at = self.cluster().env().wall_clock();

@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::feed::Feed;
+use super::watching::Ledger;
 use crate::record::{Change, Member, Provenance, Subject, TenantRecord, Version};
 use crate::{Error, Result};
 
@@ -38,6 +39,8 @@ const PROVENANCES: IndexId = IndexId(SUBJECTS.0 + 5);
 /// From a partition to itself and its profile.
 const PROFILES: IndexId = IndexId(SUBJECTS.0 + 6);
 const SINGLES: IndexId = IndexId(SUBJECTS.0 + 7);
+/// From a tenant, which may have been dropped, to its [`Ledger`].
+const LEDGERS: IndexId = IndexId(SUBJECTS.0 + 20);
 
 /// What the directory has one of, and only its leader needs.
 #[derive(Clone, Copy)]
@@ -136,6 +139,18 @@ impl Rows {
             self.put(PROFILES, &partition.0.to_be_bytes(), &(partition, profile)).await?;
         }
         Ok(())
+    }
+
+    pub async fn ledgers(&mut self) -> Result<Vec<Ledger>> {
+        self.scan(LEDGERS, KeyRange::ALL, SHARED, None).await
+    }
+
+    pub async fn take_ledger(&mut self, tenant: TenantId) -> Result<Option<Ledger>> {
+        self.take(LEDGERS, &tenant.0.to_be_bytes()).await
+    }
+
+    pub async fn put_ledger(&mut self, ledger: &Ledger) -> Result<()> {
+        self.put(LEDGERS, &ledger.tenant.0.to_be_bytes(), ledger).await
     }
 
     pub async fn floor(&mut self) -> Result<Version> {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use aide::axum::ApiRouter;
 use aide::axum::routing::{delete_with, get_with, patch_with, post_with, put_with};
 use axum::Json;
-use axum::extract::{DefaultBodyLimit, Path, State};
-use axum::http::HeaderMap;
-use axum::response::NoContent;
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, NoContent, Response};
 
 use super::Shared;
 use super::body::Body;
@@ -16,6 +16,7 @@ use crate::api::*;
 use crate::{Control, Result};
 
 const LAYOUT_BYTES_MAX: usize = 32 << 20;
+const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Routes = ApiRouter<Arc<Control>>;
 type Name = Path<String>;
@@ -23,13 +24,16 @@ type Answer<T> = Result<Json<T>>;
 
 /// The calls that need a token.
 pub fn guarded() -> Routes {
-    databases().merge(fleet())
+    databases().merge(fleet()).merge(watching())
 }
 
 /// The calls that anyone may make.
+#[rustfmt::skip]
 pub fn open() -> Routes {
-    let ping = async || NoContent;
-    Routes::new().api_route("/ping", get_with(ping, does("Show that this process is not paused")))
+    Routes::new()
+        .api_route("/ping", get_with(async || NoContent, does("Show that this process is not paused")))
+        .api_route("/healthz", get_with(health, does("Fail if this process should be started again")))
+        .api_route("/readyz", get_with(readiness, does("Fail if clients should be sent to other nodes")))
 }
 
 #[rustfmt::skip]
@@ -59,6 +63,17 @@ fn fleet() -> Routes {
         .api_route("/v1/fleet/{node}/drain", post_with(drain, does("Start to empty a node")))
         .api_route("/v1/fleet/{node}/drain", delete_with(undrain, does("Let a node hold replicas again")))
         .api_route("/v1/fleet/{node}/forget", post_with(forget, does("Stop waiting for a node that is gone")))
+}
+
+#[rustfmt::skip]
+fn watching() -> Routes {
+    Routes::new()
+        .api_route("/v1/overview", get_with(overview, does("Show how the fleet is packed, and what is moving")))
+        .api_route("/v1/search", get_with(search, does("Find databases by name, the busiest first")))
+        .api_route("/v1/usage", get_with(all_usage, does("Show what every database used in a month")))
+        .api_route("/v1/databases/{name}/usage", get_with(usage, does("Show what a database used in a month")))
+        .api_route("/v1/databases/{name}/activity", get_with(activity, does("Show a database's rate and latency over time")))
+        .api_route("/metrics", get_with(metrics, |it| it.summary("Show this node to Prometheus").response::<200, String>()))
 }
 
 async fn list(State(control): Shared) -> Answer<Vec<Database>> {
@@ -151,4 +166,40 @@ async fn undrain(State(control): Shared, Path(node): Name) -> Answer<()> {
 
 async fn forget(State(control): Shared, Path(node): Name) -> Answer<Forgotten> {
     control.forget(&node).await.map(Json)
+}
+
+async fn health(State(control): Shared) -> Result<&'static str> {
+    control.check_health().await.map(|()| "healthy\n")
+}
+
+async fn readiness(State(control): Shared) -> Result<&'static str> {
+    control.check_readiness().await.map(|()| "ready\n")
+}
+
+async fn overview(State(control): Shared) -> Answer<Overview> {
+    control.overview().await.map(Json)
+}
+
+async fn search(State(control): Shared, Query(search): Query<Search>) -> Answer<Found> {
+    control.search_databases(search.name).await.map(Json)
+}
+
+async fn all_usage(State(control): Shared, Query(billing): Query<Billing>) -> Answer<UsageReport> {
+    control.usage(None, billing.month).await.map(Json)
+}
+
+async fn usage(
+    State(control): Shared,
+    Path(name): Name,
+    Query(billing): Query<Billing>,
+) -> Answer<UsageReport> {
+    control.usage(Some(name), billing.month).await.map(Json)
+}
+
+async fn activity(State(control): Shared, Path(name): Name) -> Answer<Activity> {
+    control.activity(&name).await.map(Json)
+}
+
+async fn metrics(State(control): Shared) -> Response {
+    ([(header::CONTENT_TYPE, OPENMETRICS)], control.metrics().await).into_response()
 }

@@ -74,6 +74,11 @@ impl Census {
         self.partitions.get(&partition).map(|counted| &counted.profile)
     }
 
+    /// What it has used over the last few seconds.
+    pub fn present(&self, profile: &Profile) -> Load {
+        profile.mean(self.now, PRESENT_SECONDS)
+    }
+
     /// The node that was last seen to lead it.
     pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
         self.partitions.get(&partition)?.leader
@@ -178,7 +183,9 @@ impl Office {
         let now = Second(env.wall_clock().0 as f64 / 1e6);
         let answers = self.agent().ask_all(&agent::Request::Readings, READING_PATIENCE).await;
         let answers = answers.into_iter().filter_map(|(node, it)| Some((node.id, it.ok()?)));
-        census.lock().count(now, answers.collect());
+        let answers: Vec<_> = answers.collect();
+        self.watch(&answers);
+        census.lock().count(now, answers);
         if env.now() - census.lock().saved_at >= SAVE_PAUSE {
             census.lock().saved_at = env.now();
             self.save_profiles().await?;
@@ -196,7 +203,7 @@ impl Office {
                 leader: leader.map(|node| self.agent().name_of(node)),
                 stored_bytes: profile.stored_bytes,
                 working_set_bytes: profile.working_set_bytes,
-                now: profile.mean(census.now(), PRESENT_SECONDS),
+                now: census.present(profile),
                 peak: profile.peak(census.now()),
             })
         });

@@ -25,7 +25,7 @@ const ROUND_PAUSE: Duration = Duration::from_secs(2);
 impl Office {
     /// Runs until the term ends.
     pub(super) async fn fly(&self) {
-        tokio::join!(biased; self.keep_packing(), self.keep_resizing());
+        tokio::join!(biased; self.keep_packing(), self.keep_resizing(), self.keep_books());
     }
 
     async fn keep_packing(&self) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::{PartitionId, TenantId};
-use rookery_packer::{self as packer, Capacity, Demand, Outlook, Plan, Reason, Resource};
+use rookery_packer::{self as packer, Bounds, Capacity, Demand, Outlook, Plan, Reason, Resource};
 use rookery_runtime::{Moment, NodeId};
 
 use super::Census;
@@ -39,6 +39,7 @@ pub struct Packing {
     /// Nodes that are being emptied or have been, and that new tenants keep off.
     pub spare: BTreeSet<NodeId>,
     pub outlooks: BTreeMap<NodeId, (Capacity, Outlook)>,
+    pub bounds: Option<Bounds>,
     pub copysets: Vec<[NodeId; 3]>,
     pub(super) calm_from: Moment,
     /// The nodes that took part in the last plan. `None` before the term's first.
@@ -166,7 +167,9 @@ impl Office {
     }
 
     fn note_plan(&self, Picture { fleet, plan, .. }: &Picture, now: Moment) {
+        let bounds = Bounds::of(fleet, self.declared());
         let mut packing = self.packing();
+        packing.bounds = Some(bounds);
         let outlooks = fleet.nodes.iter().zip(&plan.nodes).filter_map(|(node, outlook)| {
             Some((node.id, (node.capacity.clone()?, outlook.clone())))
         });

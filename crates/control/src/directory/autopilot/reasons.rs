@@ -33,15 +33,11 @@ impl Office {
             node: self.agent().name_of(node.id),
             replicas: outlook.replicas,
             planned_replicas: outlook.planned_replicas,
-            fullness: fullness(outlook.fullness),
-            planned_fullness: fullness(outlook.planned_fullness),
+            fullness: outlook.fullness.into(),
+            planned_fullness: outlook.planned_fullness.into(),
             log_bytes_per_second: outlook.in_use.of(Resource::DiskWrites),
             knee_bytes_per_second: node.capacity.as_ref().map(|it| it.disk.knee_bytes()),
             capacity: node.capacity.clone(),
-        });
-        let quotas = self.agent().mirror.tenants().into_iter().map(|record| record.quota);
-        let declared = quotas.fold((0_u64, 0), |(bytes, tps), quota| {
-            (bytes.saturating_add(quota.size_bytes), tps + u64::from(quota.tps))
         });
         let calm_in = self.packing().calm_from - self.cluster().env().now();
         Ok(FleetPlan {
@@ -49,7 +45,7 @@ impl Office {
             calm_in_seconds: calm_in.as_secs(),
             nodes_in_use: plan.nodes.iter().filter(|it| it.replicas > 0).count(),
             nodes_planned: plan.nodes.iter().filter(|it| it.planned_replicas > 0).count(),
-            bounds: Bounds::of(fleet, declared),
+            bounds: Bounds::of(fleet, self.declared()),
             copysets: plan.copysets.len(),
             reasons: self
                 .aims(&picture)
@@ -59,6 +55,14 @@ impl Office {
             nodes: nodes.collect(),
             moves_planned: plan.moves.len(),
             moves: moves.collect(),
+        })
+    }
+
+    /// The sums of all tenants' sizes and rates.
+    pub(in crate::directory) fn declared(&self) -> (u64, u64) {
+        let quotas = self.agent().mirror.tenants().into_iter().map(|record| record.quota);
+        quotas.fold((0, 0), |(bytes, tps), quota| {
+            (bytes.saturating_add(quota.size_bytes), tps + u64::from(quota.tps))
         })
     }
 
@@ -102,6 +106,8 @@ impl Office {
     }
 }
 
-fn fullness(Amounts([cpu, disk_writes, cache, storage, _]): Amounts) -> Fullness {
-    Fullness { cpu, disk_writes, cache, storage }
+impl From<Amounts> for Fullness {
+    fn from(Amounts([cpu, disk_writes, cache, storage, _]): Amounts) -> Fullness {
+        Fullness { cpu, disk_writes, cache, storage }
+    }
 }

@@ -125,7 +125,7 @@ impl Office {
         let (scheme, explanation, reason) = if count == 1 {
             (Scheme::hashed(vec![PartitionId(0)]), None, need)
         } else {
-            let Cut { scheme, is_new, explanation } =
+            let Cut { scheme, is_new, explanation, .. } =
                 consult_cutter(self.cluster(), record, Goal::Partitions(count)).await?;
             let Explanation { predicted, pays, summary, .. } = &explanation;
             let is_worth = match advice {

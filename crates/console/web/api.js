@@ -1,0 +1,57 @@
+// Calls to the API, and keeping a page's facts fresh.
+
+import { useEffect, useState } from "./libraries.js";
+
+const LIVE_MILLISECONDS = 2000;
+/** Longer than a node takes to give up on the directory, so that it can say why. */
+const PATIENCE_MILLISECONDS = 30_000;
+
+/** The token lasts as long as the tab. It is no cookie, so no other site can make use of it. */
+export const token = {
+  get: () => sessionStorage.getItem("token"),
+  set(value) {
+    value ? sessionStorage.setItem("token", value) : sessionStorage.removeItem("token");
+    dispatchEvent(new Event("tokenchange"));
+  },
+};
+
+export const databasePath = (name, rest = "") => `databases/${encodeURIComponent(name)}${rest}`;
+
+/** Throws the API's own line on failure, with the `status` if there was one. */
+export async function call(method, path, { body, headers, bearer = token.get() } = {}) {
+  const response = await fetch(`/v1/${path}`, {
+    method,
+    headers: { Authorization: `Bearer ${bearer}`, ...headers },
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(PATIENCE_MILLISECONDS),
+  }).catch(() => Promise.reject(new Error("the cluster does not answer")));
+  if (response.ok) return response.json();
+  if (response.status === 401) token.set(null);
+  const { error } = await response.json().catch(() => ({ error: response.statusText }));
+  throw Object.assign(new Error(error), { status: response.status });
+}
+
+/**
+ * What `path` answers: asked for `every` so often while the tab is in view, and at once when
+ * `stamp` changes. After a failure the last answer stays, beside the error, and it is asked again.
+ */
+export function useLive(path, { every = LIVE_MILLISECONDS, stamp } = {}) {
+  const [state, setState] = useState({});
+  useEffect(() => {
+    let [timer, isOver] = [null, false];
+    async function refresh() {
+      const ask = () => call("GET", path).then((value) => ({ value, error: null }));
+      const news = document.hidden ? {} : await ask().catch((error) => ({ error }));
+      if (isOver) return;
+      setState((state) => ({ ...state, ...news }));
+      const pause = news.value ? every : LIVE_MILLISECONDS;
+      if (pause < Infinity) timer = setTimeout(refresh, pause);
+    }
+    refresh();
+    return () => {
+      isOver = true;
+      clearTimeout(timer);
+    };
+  }, [path, stamp]);
+  return state;
+}

@@ -1,0 +1,125 @@
+// One database: its traffic over time, its graph, its partitions and its month's usage.
+//
+// Its activity comes from the directory, and is followed live. Its partitions and its graph come
+// from the database itself, which that wakes, so they are asked for only when they may have changed.
+
+import { databasePath, useLive } from "./api.js";
+import { Graph, Timeline, hue } from "./charts.js";
+import { DropDialog, ResizeDialog } from "./dialogs.js";
+import { count, duration, number, percent, size } from "./format.js";
+import { html, useState } from "./libraries.js";
+import { Badge, Card, Copyable, Failure, Figure, Quiet, Swatch, Table } from "./parts.js";
+
+const P99_SECONDS_MAX = 0.05;
+const USAGE_MILLISECONDS = 30_000;
+const SPANS = { minutes: "10 minutes", day: "Day" };
+
+export function DatabasePage({ name }) {
+  const [Dialog, setDialog] = useState(null);
+  const { value: activity, error } = useLive(databasePath(name, "/activity"), { stamp: Dialog });
+  if (!activity || error?.status === 404) return html`<h1>${name}</h1><${Failure} error=${error} />`;
+  const { database, traffic } = activity.now;
+  const moves = `${database.moves_done} ${database.moves_running}`;
+  return html`
+    <div class="heading">
+      <h1>${name} ${database.moves_running > 0 && html`<${Badge} tone="good">moving<//>`}</h1>
+      <${Copyable} label="URL, without the password" text=${activity.url} />
+      <button onClick=${() => setDialog(() => ResizeDialog)}>Resize</button>
+      <button class="dangerous" onClick=${() => setDialog(() => DropDialog)}>Drop</button>
+    </div>
+    <${Failure} error=${error} />
+    <${Figures} ...${activity.now} />
+    <${Traffic} activity=${activity} />
+    <div class="columns uneven">
+      <${GraphCard} name=${name} stamp=${database.moves_done} />
+      <div class="stack">
+        <${Partitions} name=${name} stamp=${`${moves} ${traffic?.tps}`} />
+        <${Usage} name=${name} />
+      </div>
+    </div>
+    ${Dialog && html`<${Dialog} database=${database} onClose=${() => setDialog(null)} />`}`;
+}
+
+function Figures({ database: { tps, size_bytes }, traffic, used_bytes, partitions }) {
+  const { tps: rate = 0, p50_seconds, p99_seconds, cross_partition_share } = traffic ?? {};
+  return html`
+    <div class="figures">
+      <${Figure} label="Rate" value=${number(rate)} note="of ${number(tps)} tps" share=${rate / tps} />
+      <${Figure} label="Latency" value=${duration(p99_seconds)} note="p99, median ${duration(p50_seconds)}" share=${p99_seconds / P99_SECONDS_MAX} />
+      <${Figure} label="Size" value=${size(used_bytes)} note="of ${size(size_bytes)}" share=${used_bytes / size_bytes} />
+      <${Figure} label="Cross-partition" value=${percent(cross_partition_share)} note="in ${count(partitions, "partition")}" share=${cross_partition_share ?? 0} />
+    </div>`;
+}
+
+function Traffic({ activity }) {
+  const [span, setSpan] = useState("minutes");
+  const choice = ([key, label]) => html`<button aria-pressed=${key === span} onClick=${() => setSpan(key)}>${label}</button>`;
+  const chart = (label, options) => html`
+    <div><h3>${label}</h3><${Timeline} label=${label} periods=${activity[span]} ...${options} /></div>`;
+  return html`
+    <${Card} title="Traffic" note="Committed transactions, each timed from its first statement to its commit"
+      aside=${html`<div class="choices">${Object.entries(SPANS).map(choice)}</div>`}>
+      <div class="thirds">
+        ${chart("Transactions a second", {
+          lines: { committed: (traffic) => traffic?.tps ?? 0 },
+          goal: { name: "target", value: activity.now.database.tps },
+          format: number,
+        })}
+        ${chart("Latency, p99 and median", {
+          lines: { p99: (traffic) => traffic?.p99_seconds, median: (traffic) => traffic?.p50_seconds },
+          goal: { name: "limit", value: P99_SECONDS_MAX },
+          format: duration,
+        })}
+        ${chart("Share that crosses partitions", {
+          lines: { crossing: (traffic) => traffic?.cross_partition_share },
+          top: 0.1,
+          format: percent,
+        })}
+      </div>
+    <//>`;
+}
+
+function GraphCard({ name, stamp }) {
+  const [draws, setDraws] = useState(0);
+  const { value: explained, error } = useLive(databasePath(name, "/explanation"), { every: Infinity, stamp: `${stamp} ${draws}` });
+  const absence = explained ? "No transaction has been traced lately." : "Reading its trace…";
+  return html`
+    <${Card} title="Graph" note="A sample of rows, coloured by partition, and joined where a transaction used both"
+      aside=${html`<button onClick=${() => setDraws(draws + 1)}>Sample again</button>`}>
+      <${Failure} error=${error} />
+      ${explained?.graph.rows.length > 0 ? html`<${Graph} graph=${explained.graph} />` : html`<${Quiet}>${absence}<//>`}
+      <p class="caption">${explained?.summary}</p>
+    <//>`;
+}
+
+function Partitions({ name, stamp }) {
+  const { value: detail, error } = useLive(databasePath(name), { every: Infinity, stamp });
+  const row = ({ id, leader, replicas, bytes }, index) => html`
+    <tr key=${id}>
+      <td><${Swatch} colour=${hue(index)} />${id}</td>
+      <td>${leader ?? html`<${Badge} tone="bad">none<//>`}</td>
+      <td>${replicas.join(", ")}</td>
+      <td>${size(bytes)}</td>
+    </tr>`;
+  return html`
+    <${Card} title="Partitions">
+      <${Failure} error=${error} />
+      <${Table} headings=${["Id", "Leader", "Replicas", "Size"]}>${detail?.partitions.map(row)}<//>
+    <//>`;
+}
+
+function Usage({ name }) {
+  const { value: report } = useLive(databasePath(name, "/usage"), { every: USAGE_MILLISECONDS });
+  const usage = report?.databases[0]?.usage;
+  const facts = usage && {
+    Transactions: number(usage.transactions),
+    "Rows written": number(usage.rows_written),
+    "Log written": size(usage.log_bytes),
+    CPU: duration(usage.cpu_seconds),
+    Stored: `${size(usage.used_byte_hours)}-hours`,
+  };
+  return html`
+    <${Card} title="Usage this month">
+      <dl>${Object.entries(facts ?? {}).map(([label, value]) => html`<div><dt>${label}</dt><dd>${value}</dd></div>`)}</dl>
+    <//>`;
+}

@@ -1,0 +1,128 @@
+//! Keeping each tenant's [`Ledger`] in the directory's rows, and reporting from them.
+//!
+//! An entry leaves memory before it is written, so a write whose outcome is unknown may lose it,
+//! but can never count it twice.
+
+use std::time::Duration;
+
+use super::ledger::{Entry, Ledger, Month};
+use crate::api::UsageReport;
+use crate::directory::Office;
+use crate::directory::rows::Rows;
+use crate::record::TenantRecord;
+use crate::{Error, Result};
+
+const BOOKING_PAUSE: Duration = Duration::from_secs(30);
+const BOOKINGS_PER_PURGE: u32 = 120;
+const LEDGERS_PER_COMMIT_MAX: usize = 128;
+
+impl Office {
+    /// Runs until the term ends.
+    pub(in crate::directory) async fn keep_books(&self) {
+        loop {
+            for _ in 0..BOOKINGS_PER_PURGE {
+                self.cluster().env().sleep(BOOKING_PAUSE).await;
+                if let Err(error) = self.book_all().await {
+                    tracing::info!(%error, "some usage was not booked");
+                }
+            }
+            if let Err(error) = self.purge_ledgers().await {
+                tracing::debug!(%error, "old ledgers will be purged later");
+            }
+        }
+    }
+
+    /// Brings a tenant's ledger up to date, in a transaction that holds the lock on its `record`.
+    /// Whoever creates a tenant or changes its quota calls this with the new record.
+    pub(in crate::directory) async fn book(
+        &self,
+        rows: &mut Rows,
+        record: &TenantRecord,
+    ) -> Result<()> {
+        let ledger = self.take_booked(rows, record).await?;
+        rows.put_ledger(&ledger).await
+    }
+
+    /// The same for a tenant that is being dropped, whose ledger stays to be billed.
+    pub(in crate::directory) async fn close_ledger(
+        &self,
+        rows: &mut Rows,
+        record: &TenantRecord,
+    ) -> Result<()> {
+        let mut ledger = self.take_booked(rows, record).await?;
+        ledger.close();
+        rows.put_ledger(&ledger).await
+    }
+
+    /// Only what is durable is reported, so no count that anyone has seen ever falls.
+    pub(super) async fn usage(
+        &self,
+        name: Option<String>,
+        month: Option<String>,
+    ) -> Result<UsageReport> {
+        let now = self.cluster().env().wall_clock();
+        let month = month.map_or(Ok(Month::of(now)), |text| text.parse())?;
+        let ledgers = match name {
+            Some(name) => vec![self.ledger_of(&name).await?],
+            None => self.all_ledgers().await?,
+        };
+        let databases = ledgers.into_iter().filter_map(|ledger| ledger.report(month, now));
+        Ok(UsageReport { month: month.to_string(), databases: databases.collect() })
+    }
+
+    async fn ledger_of(&self, name: &str) -> Result<Ledger> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(record) = rows.tenant(name).await? else {
+            return rows.conclude(Err(Error::no_database(name))).await;
+        };
+        let ledger = self.take_booked(&mut rows, &record).await?;
+        rows.put_ledger(&ledger).await?;
+        rows.commit().await.map(|()| ledger)
+    }
+
+    async fn all_ledgers(&self) -> Result<Vec<Ledger>> {
+        self.book_all().await?;
+        let mut rows = Rows::snapshot(&self.leader)?;
+        let ledgers = rows.ledgers().await;
+        rows.conclude(ledgers).await
+    }
+
+    async fn take_booked(&self, rows: &mut Rows, record: &TenantRecord) -> Result<Ledger> {
+        let now = self.cluster().env().wall_clock();
+        let ledger = rows.take_ledger(record.id).await?;
+        let mut ledger = ledger.unwrap_or_else(|| Ledger::new(record.id, record.name.clone(), now));
+        let entry = self.watching().unbooked.lock().remove(&record.id);
+        ledger.book(&record.into(), entry.unwrap_or_else(|| Entry::new(record)), now);
+        Ok(ledger)
+    }
+
+    async fn book_all(&self) -> Result<()> {
+        let (_alone, unbooked) = (self.watching().booking.lock().await, &self.watching().unbooked);
+        let due = Vec::from_iter(unbooked.lock().iter().map(|(&id, it)| (id, it.name.clone())));
+        for due in due.chunks(LEDGERS_PER_COMMIT_MAX) {
+            let mut rows = Rows::locking(&self.leader).await?;
+            for (id, name) in due {
+                match rows.tenant(name).await?.filter(|record| record.id == *id) {
+                    Some(record) => self.book(&mut rows, &record).await?,
+                    None => drop(unbooked.lock().remove(id)),
+                }
+            }
+            rows.commit().await?;
+        }
+        Ok(())
+    }
+
+    async fn purge_ledgers(&self) -> Result<()> {
+        let now = self.cluster().env().wall_clock();
+        let mut expired = Rows::snapshot(&self.leader)?.ledgers().await?;
+        expired.retain(|ledger| ledger.has_expired(now));
+        for expired in expired.chunks(LEDGERS_PER_COMMIT_MAX) {
+            let mut rows = Rows::locking(&self.leader).await?;
+            for ledger in expired {
+                rows.take_ledger(ledger.tenant).await?;
+            }
+            rows.commit().await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! What the directory's leader can tell of the fleet, from the readings that the census takes anyway.
+//!
+//! A reading exists only for a partition that did something, so all this costs an idle tenant
+//! nothing, and looking at a tenant does not wake it (R8). The `history` is for the console and is
+//! kept in memory. The `ledger` is for bills, and its `bookkeeping` keeps it in the directory.
+//! The `overview` keeps nothing.
+
+mod bookkeeping;
+mod history;
+mod ledger;
+mod overview;
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use rookery_layout::TenantId;
+use rookery_runtime::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Office, reply};
+use crate::machine::Readings;
+use history::History;
+use ledger::Entry;
+pub use ledger::Ledger;
+
+/// Each is answered with an encoded `Result` of the type that its comment names.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// `Overview`
+    Overview,
+    /// `Found`
+    Search(String),
+    /// `Activity`, without its URL.
+    Activity { name: String },
+    /// `UsageReport`, of one database or of all.
+    Usage { name: Option<String>, month: Option<String> },
+}
+
+/// Of the present term.
+#[derive(Default)]
+pub struct Watching {
+    history: Mutex<History>,
+    unbooked: Mutex<BTreeMap<TenantId, Entry>>,
+    /// Held while entries are on their way from `unbooked` to the directory's rows.
+    booking: tokio::sync::Mutex<()>,
+}
+
+impl Office {
+    pub(super) async fn answer_watcher(&self, question: Question) -> bytes::Bytes {
+        match question {
+            Question::Overview => reply(Ok(self.offloaded(Office::overview).await)),
+            Question::Search(part) => reply(Ok(self.offloaded(move |it| it.search(&part)).await)),
+            Question::Activity { name } => reply(self.activity(&name)),
+            Question::Usage { name, month } => reply(self.usage(name, month).await),
+        }
+    }
+
+    /// Whatever an earlier term here left is stale, since other nodes have led meanwhile.
+    pub(super) fn begin_watching(&self) {
+        *self.watching().history.lock() = History::default();
+        self.watching().unbooked.lock().clear();
+    }
+
+    pub(super) fn watch(&self, nodes: &[(NodeId, Readings)]) {
+        let mut readings = Vec::from_iter(nodes.iter().flat_map(|(_, it)| &it.partitions));
+        readings.sort_by_key(|reading| reading.partition);
+        let Watching { history, unbooked, .. } = self.watching();
+        let (mut history, mut unbooked) = (history.lock(), unbooked.lock());
+        for record in self.agent().mirror.tenants() {
+            // A partition whose leader has just changed can have two readings.
+            for id in record.partitions.iter().map(|partition| partition.id) {
+                let first = readings.partition_point(|reading| reading.partition < id);
+                for reading in readings[first..].iter().take_while(|it| it.partition == id) {
+                    history.add(record.id, reading);
+                    unbooked.entry(record.id).or_insert_with(|| Entry::new(&record)).add(reading);
+                }
+            }
+        }
+        history.end_round(self.cluster().env().now(), self.cluster().env().wall_clock());
+    }
+
+    fn watching(&self) -> &Watching {
+        &self.directory.watching
+    }
+
+    /// For work that goes through every tenant.
+    async fn offloaded<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Office) -> T + Send + 'static,
+    ) -> T {
+        let office = self.clone();
+        self.cluster().env().offload(move || work(&office)).await
+    }
+}

@@ -1,0 +1,171 @@
+//! What Prometheus is told. It is all worked out when asked, from what is kept anyway.
+//!
+//! Every node tells of itself. The one that leads the directory also tells of the fleet, so those
+//! series exist once. No label names a tenant or a partition: there are a fixed number of series
+//! for each node, however many tenants come and go.
+
+use std::fmt;
+
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use rookery_layout::PartitionId;
+use rookery_transaction::Latencies;
+
+use crate::Control;
+use crate::api::{Fullness, NodePacking, Overview};
+
+/// In seconds. Each is the edge of one of [`Latencies`]' own buckets, so none is counted wrongly.
+const LATENCY_BOUNDS: [f64; 12] = [
+    0.000512, 0.001024, 0.002048, 0.004096, 0.008192, 0.016384, 0.032768, 0.049152, 0.098304,
+    0.262144, 1.048576, 4.194304,
+];
+
+/// A figure from a layer that the control plane does not know.
+pub struct Gauge {
+    pub name: &'static str,
+    pub help: &'static str,
+    pub read: Box<dyn Fn() -> f64 + Send + Sync>,
+}
+
+impl Control {
+    pub fn add_gauge(&self, gauge: Gauge) {
+        self.gauges.lock().push(gauge);
+    }
+
+    /// In the text format of OpenMetrics.
+    pub async fn metrics(&self) -> String {
+        let mut page = Page(Registry::with_prefix("rookery"));
+        self.measure_node(&mut page).await;
+        self.gauges.lock().iter().for_each(|it| page.gauge(it.name, it.help, (it.read)()));
+        let leads_directory = self.cluster.leader(PartitionId::DIRECTORY).is_some();
+        page.flag("leads_directory", "Whether this node leads the directory", leads_directory);
+        if leads_directory && let Ok(overview) = self.overview().await {
+            measure_tenants(&overview, &mut page);
+            measure_packing(&overview.nodes, &mut page);
+            self.measure_roster(&mut page);
+        }
+        let mut encoded = String::new();
+        text::encode(&mut encoded, &page.0).expect("a string can be written to");
+        encoded
+    }
+
+    #[rustfmt::skip]
+    async fn measure_node(&self, page: &mut Page) {
+        let (me, report) = (self.agent.me(), self.agent.report().await);
+        let zone = me.zone.unwrap_or_default();
+        let labels = [("node", me.name), ("zone", zone), ("version", env!("CARGO_PKG_VERSION").into())];
+        let machine = self.agent.machine.clone();
+        let cpu_seconds = ConstCounter::new(machine.cpu_time().as_secs_f64());
+        let room_bytes = self.cluster.env().offload(move || machine.room_bytes()).await;
+        let latencies = Histogram(self.cluster.latencies().read());
+
+        page.0.register("node", "Which node this is", Info::new(labels.map(|(it, value)| (it, escaped(&value)))));
+        page.flag("caught_up", "Whether it has caught up, so that another node may go", report.waiting_for.is_none());
+        page.flag("ready", "Whether clients should be sent here", self.check_readiness().await.is_ok());
+        page.count("replicas", "The replicas that it holds", report.replicas);
+        page.count("leaders", "The partitions that it leads and has in memory", report.leaders);
+        page.count("links", "The other nodes that it is connected to", self.agent.linked().len() - 1);
+        page.gauge("uptime_seconds", "How long its process has run", self.cluster.env().now().0.as_secs_f64());
+        page.gauge("disk_free_bytes", "How much more its disk can hold", room_bytes as f64);
+        page.0.register("cpu_seconds", "The processor time that its process has used", cpu_seconds);
+        page.0.register("transaction_seconds", "Transactions committed here, from first statement to commit", latencies);
+    }
+
+    /// A node that holds nothing may have been switched off on purpose.
+    fn measure_roster(&self, page: &mut Page) {
+        let (linked, mirror) = (self.agent.linked(), self.mirror.read());
+        let away = || mirror.load.iter().filter(|(node, _)| !linked.contains(node));
+        let unreachable = away().map(|(_, replicas)| replicas).sum();
+        page.count("fleet_nodes_in_use", "Nodes that hold tenants' replicas", mirror.load.len());
+        page.count("fleet_nodes_away", "Those of them that do not answer", away().count());
+        page.count("fleet_replicas_away", "The replicas on nodes that are away", unreachable);
+    }
+}
+
+#[rustfmt::skip]
+fn measure_tenants(fleet: &Overview, page: &mut Page) {
+    let traffic = fleet.history.last().and_then(|period| period.traffic);
+    let crossing = traffic.map_or(0.0, |it| it.cross_partition_share);
+    page.count("fleet_databases", "All databases", fleet.databases);
+    page.count("fleet_databases_active", "Those that committed in the last few seconds", fleet.databases_active);
+    page.count("fleet_databases_slow", "Those within their rates whose p99 was over 50 ms", fleet.databases_slow);
+    page.count("fleet_databases_nearly_full", "Those at nine tenths of their sizes", fleet.databases_nearly_full);
+    page.count("fleet_moves_running", "Moves of replicas, leaders or rows", fleet.moves_running);
+    page.gauge("fleet_declared_bytes", "The sum of the databases' sizes", fleet.declared_bytes as f64);
+    page.gauge("fleet_declared_tps", "The sum of the databases' rates", fleet.declared_tps as f64);
+    page.gauge("fleet_used_bytes", "What they hold, before replication", fleet.used_bytes as f64);
+    page.gauge("fleet_cross_partition_ratio", "Of the latest transactions, those that crossed", crossing.into());
+}
+
+fn measure_packing(nodes: &[NodePacking], page: &mut Page) {
+    let fullness = nodes.iter().flat_map(|packing| {
+        let Fullness { cpu, disk_writes, cache, storage } = packing.fullness;
+        [("cpu", cpu), ("disk_writes", disk_writes), ("cache", cache), ("storage", storage)].map(
+            |(resource, share)| {
+                ([("node", escaped(&packing.node)), ("resource", resource.into())], share.into())
+            },
+        )
+    });
+    let help = "At a node's busiest and after the worst failure. At one it is relieved";
+    page.0.register("fleet_fullness_ratio", help, Gauges(fullness.collect()));
+    let short = nodes.iter().filter(|packing| packing.shortage.is_some()).count();
+    page.count("fleet_nodes_short", "Nodes that are too full, with no room elsewhere", short);
+}
+
+/// The encoder writes the value of a label just as it is given.
+fn escaped(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
+}
+
+struct Page(Registry);
+
+impl Page {
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn count(&mut self, name: &str, help: &str, count: usize) {
+        self.0.register(name, help, ConstGauge::new(count as i64));
+    }
+
+    fn flag(&mut self, name: &str, help: &str, is_so: bool) {
+        self.count(name, help, is_so.into());
+    }
+}
+
+#[derive(Debug)]
+struct Gauges(Vec<([(&'static str, String); 2], f64)>);
+
+impl EncodeMetric for Gauges {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|(labels, it)| encoder.encode_family(labels)?.encode_gauge(it))
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
+}
+
+/// Its sum is worked out from the finer buckets, and is right to within a tenth.
+#[derive(Debug)]
+struct Histogram(Latencies);
+
+impl EncodeMetric for Histogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let bounds = LATENCY_BOUNDS.into_iter().chain([f64::MAX]);
+        let (mut buckets, mut sum) = (Vec::from_iter(bounds.map(|bound| (bound, 0))), 0.0);
+        for (seconds, count) in self.0.buckets() {
+            buckets[LATENCY_BOUNDS.partition_point(|&bound| bound < seconds)].1 += count;
+            sum += seconds * count as f64;
+        }
+        encoder.encode_histogram::<NoLabelSet>(sum, self.0.transactions(), &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}

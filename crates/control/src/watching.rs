@@ -1,0 +1,61 @@
+//! The calls of the console, of billing and of load balancers, on any node.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+
+use crate::api::{Activity, Found, Overview, UsageReport};
+use crate::databases::CHANGE_PATIENCE;
+use crate::directory::{self, Question, Request};
+use crate::{Control, Error, Result};
+
+/// Whoever watches asks again soon, and would rather hear that something is wrong.
+const GLANCE_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Control {
+    pub async fn overview(&self) -> Result<Overview> {
+        self.inquire(Question::Overview, GLANCE_PATIENCE).await
+    }
+
+    pub async fn search_databases(&self, part_of_name: String) -> Result<Found> {
+        self.inquire(Question::Search(part_of_name), GLANCE_PATIENCE).await
+    }
+
+    pub async fn activity(&self, name: &str) -> Result<Activity> {
+        let question = Question::Activity { name: name.to_owned() };
+        let activity: Activity = self.inquire(question, GLANCE_PATIENCE).await?;
+        let url = format!("postgres://{}@{}/{name}", activity.now.user, self.public_address);
+        Ok(Activity { url, ..activity })
+    }
+
+    /// Of one database, or of all that existed in the month.
+    pub async fn usage(&self, name: Option<String>, month: Option<String>) -> Result<UsageReport> {
+        self.inquire(Question::Usage { name, month }, CHANGE_PATIENCE).await
+    }
+
+    /// Fails only if starting the process again might help. It depends on no other node.
+    pub async fn check_health(&self) -> Result<()> {
+        let status = self.cluster.env().timeout(GLANCE_PATIENCE, self.cluster.status()).await;
+        status.map(drop).map_err(|_| Error::Unavailable("this node's replicas are stuck".into()))
+    }
+
+    /// Whether clients should be sent here. A gateway needs neither the directory (R12) nor any
+    /// replica of its own, only to know the tenants and to reach their nodes.
+    pub async fn check_readiness(&self) -> Result<()> {
+        self.check_health().await?;
+        let (linked, mirror) = (self.agent.linked(), self.mirror.read());
+        let all: usize = mirror.load.values().sum();
+        let reached: usize = linked.iter().filter_map(|node| mirror.load.get(node)).sum();
+        let reason = match mirror.members.get(&self.cluster.network().me()) {
+            None => "this node has yet to join a cluster",
+            Some(me) if me.draining => "this node is being drained",
+            Some(_) if all > 0 && reached * 2 <= all => "this node is cut off from most replicas",
+            Some(_) => return Ok(()),
+        };
+        Err(Error::Unavailable(reason.into()))
+    }
+
+    async fn inquire<T: DeserializeOwned>(&self, about: Question, patience: Duration) -> Result<T> {
+        directory::ask(&self.cluster, &Request::Watch(about), patience).await
+    }
+}

@@ -1,0 +1,35 @@
+# Stories for `promtool test rules`. Each checks which alerts fire, and that no other does.
+rule_files: [alerts.yml]
+tests:
+  - name: a node that is rebuilt in time wakes nobody, and one that is not does
+    interval: 1m
+    input_series:
+      - { series: 'rookery_fleet_replicas_away{job="rookery", instance="a"}', values: "0 9x5 0x5 9x5 stale" }
+      - { series: 'rookery_fleet_replicas_away{job="rookery", instance="b"}', values: "_x19 9x10" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 12m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 24m
+        exp_samples: [{ labels: '{alertname="RookeryReplicasAway"}', value: 1 }]
+
+  - name: an election is no outage of the directory
+    interval: 1m
+    input_series:
+      - { series: 'rookery_leads_directory{job="rookery", instance="a"}', values: "1 1 0 0 0 0 0 0" }
+      - { series: 'rookery_leads_directory{job="rookery", instance="b"}', values: "0 0 0 1 1 0 0 0" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 3m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{ labels: '{alertname="RookeryDirectoryDown"}', value: 1 }]
+
+  - name: one slow database in a hundred is borne, and ten are not
+    interval: 1m
+    input_series:
+      - { series: 'rookery_fleet_databases_active{job="rookery"}', values: "100x40" }
+      - { series: 'rookery_fleet_databases_slow{job="rookery"}', values: "1x20 10x20" }
+    promql_expr_test:
+      - { expr: "ALERTS", eval_time: 20m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{ labels: '{alertname="RookeryDatabasesSlow"}', value: 1 }]

@@ -1,0 +1,103 @@
+# Alert rules for Prometheus. docs/operating.md says how to scrape, and what each metric means.
+# They take each cell of a cluster to be a job whose name begins with "rookery". `make alerts` tests them.
+groups:
+  - name: rookery-fleet
+    rules:
+      - alert: RookeryDirectoryDown
+        expr: max by (job) (rookery_leads_directory) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No node leads the directory.
+          action: Databases go on, but nothing is created or repaired. See `rookery fleet status`.
+
+      - alert: RookeryUnreachable
+        expr: max by (job) (up{job=~"rookery.*"}) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No node can be scraped.
+          action: See whether the nodes run, and whether the token of Prometheus is still good.
+
+      - alert: RookeryReplicasAway
+        expr: max by (job) (rookery_fleet_replicas_away) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} replicas are on nodes that do not answer, and are not rebuilt yet."
+          action: One more failure may stop their databases. Bring the nodes back, or add some.
+
+      - alert: RookeryDatabasesSlow
+        expr: >-
+          max by (job) (avg_over_time(rookery_fleet_databases_slow[5m]))
+          > 0.05 * max by (job) (avg_over_time(rookery_fleet_databases_active[5m]))
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: Over 5% of the active databases have a p99 above 50 ms, within their rates.
+          action: Look for a full node in the console, and see that the autopilot is on.
+
+      - alert: RookeryFleetFull
+        expr: max by (job) (rookery_fleet_nodes_short) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} nodes are too full, and no other has room."
+          action: Add nodes. `rookery fleet plan` says what is short.
+
+      - alert: RookeryNodeNotRelieved
+        expr: max by (job, node, resource) (rookery_fleet_fullness_ratio) > 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Node {{ $labels.node }} stays past its ceiling for {{ $labels.resource }}."
+          action: See that the autopilot is on, and read its reasons with `rookery fleet autopilot`.
+
+      - alert: RookeryDatabasesNearlyFull
+        expr: max by (job) (rookery_fleet_databases_nearly_full) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} databases have used nine tenths of their sizes."
+          action: Their writes will soon be refused, unless they are resized.
+
+  - name: rookery-node
+    rules:
+      - alert: RookeryNodeNotReady
+        expr: rookery_ready == 0 and rookery_replicas > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} holds replicas, but takes no clients."
+          action: Its /readyz says why.
+
+      - alert: RookeryNodeNotCaughtUp
+        expr: rookery_caught_up == 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up."
+          action: Stop no other node. `rookery fleet status` says what it waits for.
+
+      - alert: RookeryNodeRestarting
+        expr: resets(rookery_uptime_seconds[30m]) >= 3
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting."
+          action: Read its log. A node stops at once if its disk fails.
+
+      - alert: RookeryDiskFilling
+        expr: predict_linear(rookery_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 30m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within four hours."
+          action: Add nodes, or drain this one.
+
+      - alert: RookeryMemoryHigh
+        expr: rookery_memory_resident_bytes > 0.95 * rookery_memory_limit_bytes
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} holds over 95% of its memory."
+          action: Leave it more room with a lower --memory.

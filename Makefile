@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test clients suites sim crash-points mutants chaos compare fuzz bench demo prerequisites
+.PHONY: build test console clients suites sim crash-points mutants chaos compare fuzz bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -10,6 +10,10 @@ test: build
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 	cargo test --release --workspace
+
+# The console in Chromium, on a fleet at work, and the alert rules under promtool.
+console: build
+	@scripts/console
 
 # Real drivers and ORMs, in their own languages. For some: make clients CLIENTS="pgx django"
 clients: build

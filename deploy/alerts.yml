@@ -1,5 +1,5 @@
 # Alert rules for Prometheus. docs/operating.md says how to scrape, and what each metric means.
-# They take each cell of a cluster to be a job whose name begins with "rookery". `make alerts` tests them.
+# They take each cell of a cluster to be a job whose name begins with "rookery". `make console` tests them.
 groups:
   - name: rookery-fleet
     rules:

@@ -2,8 +2,17 @@
 
 import { count, time } from "./format.js";
 import {
-  forceCollide, forceLink, forceManyBody, forceSimulation, forceX, forceY, html, initChart,
-  useEffect, useMemo, useRef,
+  forceCollide,
+  forceLink,
+  forceManyBody,
+  forceSimulation,
+  forceX,
+  forceY,
+  html,
+  initChart,
+  useEffect,
+  useMemo,
+  useRef,
 } from "./libraries.js";
 
 const HUES = 8;
@@ -12,7 +21,8 @@ const LAYOUT_STEPS = 300;
 const style = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
 
 /** The style sheet's hues, and past those as many more as are needed. */
-export const hue = (index) => (index < HUES ? style(`hue-${index}`) : `hsl(${(index * 137) % 360}, 40%, 58%)`);
+export const hue = (index) =>
+  index < HUES ? style(`hue-${index}`) : `hsl(${(index * 137) % 360}, 40%, 58%)`;
 
 /** Tooltips are drawn on the canvas, so a tenant's table name can never be taken for markup. */
 const base = (tooltip) => ({
@@ -132,7 +142,10 @@ function arrange(rows, edges) {
   forceSimulation(dots)
     .force("links", forceLink(links).distance(16))
     .force("charge", forceManyBody().strength(-32))
-    .force("collision", forceCollide((dot) => dot.radius + 1))
+    .force(
+      "collision",
+      forceCollide((dot) => dot.radius + 1),
+    )
     .force("x", forceX().strength(0.06))
     .force("y", forceY().strength(0.14))
     .stop()

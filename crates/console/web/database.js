@@ -17,7 +17,8 @@ const SPANS = { minutes: "10 minutes", day: "Day" };
 export function DatabasePage({ name }) {
   const [Dialog, setDialog] = useState(null);
   const { value: activity, error } = useLive(databasePath(name, "/activity"), { stamp: Dialog });
-  if (!activity || error?.status === 404) return html`<h1>${name}</h1><${Failure} error=${error} />`;
+  if (!activity || error?.status === 404)
+    return html`<h1>${name}</h1><${Failure} error=${error} />`;
   const { database, traffic } = activity.now;
   const moves = `${database.moves_done} ${database.moves_running}`;
   return html`
@@ -53,7 +54,8 @@ function Figures({ database: { tps, size_bytes }, traffic, used_bytes, partition
 
 function Traffic({ activity }) {
   const [span, setSpan] = useState("minutes");
-  const choice = ([key, label]) => html`<button aria-pressed=${key === span} onClick=${() => setSpan(key)}>${label}</button>`;
+  const choice = ([key, label]) =>
+    html`<button aria-pressed=${key === span} onClick=${() => setSpan(key)}>${label}</button>`;
   const chart = (label, options) => html`
     <div><h3>${label}</h3><${Timeline} label=${label} periods=${activity[span]} ...${options} /></div>`;
   return html`
@@ -66,7 +68,10 @@ function Traffic({ activity }) {
           format: number,
         })}
         ${chart("Latency, p99 and median", {
-          lines: { p99: (traffic) => traffic?.p99_seconds, median: (traffic) => traffic?.p50_seconds },
+          lines: {
+            p99: (traffic) => traffic?.p99_seconds,
+            median: (traffic) => traffic?.p50_seconds,
+          },
           goal: { name: "limit", value: P99_SECONDS_MAX },
           format: duration,
         })}
@@ -81,7 +86,10 @@ function Traffic({ activity }) {
 
 function GraphCard({ name, stamp }) {
   const [draws, setDraws] = useState(0);
-  const { value: explained, error } = useLive(databasePath(name, "/explanation"), { every: Infinity, stamp: `${stamp} ${draws}` });
+  const { value: explained, error } = useLive(databasePath(name, "/explanation"), {
+    every: Infinity,
+    stamp: `${stamp} ${draws}`,
+  });
   const absence = explained ? "No transaction has been traced lately." : "Reading its trace…";
   return html`
     <${Card} title="Graph" note="A sample of rows, coloured by partition, and joined where a transaction used both"

@@ -12,20 +12,34 @@ export function DatabasesPage({ search }) {
   return html`
     <h1>Databases <small>${found && summary(found)}</small></h1>
     <${Failure} error=${error} />
-    ${found && html`
+    ${
+      found &&
+      html`
       <section class="card">
-        ${found.count > 0
-          ? html`<${Table} headings=${HEADINGS}>${found.databases.map(row)}<//>`
-          : html`<${Quiet}>${search ? `No name has “${search}” in it.` : "There are none yet."}<//>`}
-      </section>`}`;
+        ${
+          found.count > 0
+            ? html`<${Table} headings=${HEADINGS}>${found.databases.map(row)}<//>`
+            : html`<${Quiet}>${search ? `No name has “${search}” in it.` : "There are none yet."}<//>`
+        }
+      </section>`
+    }`;
 }
 
 function summary({ count: all, databases }) {
-  return count(all, "database") + (all > databases.length ? `, the busiest ${databases.length} shown` : "");
+  return (
+    count(all, "database") +
+    (all > databases.length ? `, the busiest ${databases.length} shown` : "")
+  );
 }
 
-function row({ database: { name, size_bytes, tps, moves_running }, traffic, used_bytes, partitions }) {
-  const against = (share, text) => html`<td><div class="against"><${Gauge} share=${share} />${text}</div></td>`;
+function row({
+  database: { name, size_bytes, tps, moves_running },
+  traffic,
+  used_bytes,
+  partitions,
+}) {
+  const against = (share, text) =>
+    html`<td><div class="against"><${Gauge} share=${share} />${text}</div></td>`;
   return html`
     <tr key=${name}>
       <td><${DatabaseLink} name=${name} /> ${moves_running > 0 && html`<${Badge} tone="good">moving<//>`}</td>

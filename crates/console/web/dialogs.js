@@ -12,7 +12,12 @@ function Form({ title, verb, tone = "primary", act, onCancel, children }) {
     event.preventDefault();
     setState({ isBusy: true });
     const fields = Object.fromEntries(new FormData(event.target));
-    setState(await act(fields).then(() => ({}), (error) => ({ error })));
+    setState(
+      await act(fields).then(
+        () => ({}),
+        (error) => ({ error }),
+      ),
+    );
   }
   return html`
     <form onSubmit=${submit}>
@@ -72,7 +77,9 @@ export function CreateDialog({ onClose }) {
       <${Field} name="name" label="Name" autofocus />
       <${QuotaFields} size_bytes=${10e9} tps=${200} />
     <//>`;
-  const telling = created && html`
+  const telling =
+    created &&
+    html`
     <${Form} key="told" title="${created.name} is ready" verb="Open it" act=${open}>
       <p>Copy its URL now. It has the password in it, which is not kept and cannot be shown again.</p>
       <${Copyable} label="URL" text=${created.url} />
@@ -85,7 +92,9 @@ export function ResizeDialog({ database, onClose }) {
   async function resize(fields) {
     // The size is shown rounded, and must not be changed by that alone.
     const size_bytes = fields.size === size(before.size_bytes) ? undefined : parseSize(fields.size);
-    await call("PATCH", databasePath(before.name), { body: { size_bytes, tps: Number(fields.tps) } });
+    await call("PATCH", databasePath(before.name), {
+      body: { size_bytes, tps: Number(fields.tps) },
+    });
     onClose();
   }
   return html`

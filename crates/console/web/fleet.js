@@ -9,14 +9,21 @@ import { Badge, Card, DatabaseLink, Failure, Figure, Quiet, width } from "./part
 
 /** The nodes' own status needs no directory, so they are drawn even when nothing else can be. */
 export function FleetPage() {
-  const [status, overview, autopilot] = [useLive("fleet"), useLive("overview"), useLive("fleet/autopilot")];
+  const [status, overview, autopilot] = [
+    useLive("fleet"),
+    useLive("overview"),
+    useLive("fleet/autopilot"),
+  ];
   const [fleet, nodes] = [overview.value, status.value];
   return html`
     <h1>Fleet</h1>
     <${Failure} error=${status.error ?? overview.error} />
     ${fleet && nodes && html`<${Figures} fleet=${fleet} status=${nodes} />`}
     ${nodes && html`<${Packing} nodes=${nodes.nodes} packings=${fleet?.nodes ?? []} />`}
-    ${fleet && nodes && html`
+    ${
+      fleet &&
+      nodes &&
+      html`
       <div class="columns">
         <${Card} title="Transactions a second" note="Of all databases, over the last ten minutes">
           <${Timeline} label="The fleet's rate" periods=${fleet.history} format=${number}
@@ -25,7 +32,8 @@ export function FleetPage() {
         <${Savings} fleet=${fleet} inUse=${nodes.nodes_in_use} />
         <${Decisions} autopilot=${autopilot.value} />
         <${Moves} moves=${fleet.moves} running=${fleet.moves_running} />
-      </div>`}`;
+      </div>`
+    }`;
 }
 
 function Figures({ fleet, status: { nodes, nodes_in_use } }) {
@@ -61,7 +69,9 @@ function Savings({ fleet: { bounds, declared_bytes, declared_tps, used_bytes }, 
 }
 
 function Decisions({ autopilot }) {
-  const state = autopilot && html`<${Badge} tone=${autopilot.on ? "good" : "warm"}>${autopilot.on ? "on" : "off"}<//>`;
+  const state =
+    autopilot &&
+    html`<${Badge} tone=${autopilot.on ? "good" : "warm"}>${autopilot.on ? "on" : "off"}<//>`;
   const decision = ({ unix_seconds, action, reason }) => html`
     <li><time>${time(unix_seconds)}</time><p><b>${sentence(action)}</b>, since ${reason}</p></li>`;
   const decisions = autopilot?.decisions.toReversed() ?? [];
@@ -82,7 +92,10 @@ function Moves({ moves, running }) {
 
 function describe({ partition, from, to, leader }) {
   if (partition === null) return "Rows are moving to a new layout";
-  const [left, joined] = [from.filter((it) => !to.includes(it)), to.filter((it) => !from.includes(it))];
+  const [left, joined] = [
+    from.filter((it) => !to.includes(it)),
+    to.filter((it) => !from.includes(it)),
+  ];
   const nodes = (names) => `${names.length === 1 ? "node" : "nodes"} ${names.join(", ")}`;
   const steps = [
     left.length > 0 && `leaves ${nodes(left)}`,

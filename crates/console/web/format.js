@@ -6,7 +6,9 @@ const BINARY_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 const orDash = (format) => (value) => (value == null ? "–" : format(value));
 const digits = (value, most) => value.toLocaleString("en", { maximumSignificantDigits: most });
 
-export const number = orDash((it) => (it < 10 ? digits(it, 2) : Math.round(it).toLocaleString("en")));
+export const number = orDash((it) =>
+  it < 10 ? digits(it, 2) : Math.round(it).toLocaleString("en"),
+);
 export const percent = orDash((share) => `${number(Math.round(share * 1000) / 10)}%`);
 export const duration = orDash((it) => (it < 1 ? `${number(it * 1000)} ms` : `${number(it)} s`));
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;

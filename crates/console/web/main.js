@@ -14,11 +14,14 @@ function Console({ section, name }) {
     setSearch(event.target.value);
     location.hash = "#/databases";
   }
-  const tab = (to, label) => html`<a href="#/${to}" aria-current=${section === to && "page"}>${label}</a>`;
+  const tab = (to, label) =>
+    html`<a href="#/${to}" aria-current=${section === to && "page"}>${label}</a>`;
   const page =
-    section !== "databases" ? html`<${FleetPage} />`
-    : name ? html`<${DatabasePage} key=${name} name=${name} />`
-    : html`<${DatabasesPage} search=${search.trim()} />`;
+    section !== "databases"
+      ? html`<${FleetPage} />`
+      : name
+        ? html`<${DatabasePage} key=${name} name=${name} />`
+        : html`<${DatabasesPage} search=${search.trim()} />`;
   return html`
     <header class="top">
       <a class="brand" href="#/"><img src="./rook.svg" alt="" />Rookery</a>
@@ -34,7 +37,10 @@ function Console({ section, name }) {
 function show() {
   const [, section = "", name] = location.hash.split("/").map(decodeURIComponent);
   document.title = name ? `${name} · Rookery` : "Rookery";
-  render(token.get() ? html`<${Console} section=${section} name=${name} />` : html`<${SignIn} />`, document.body);
+  render(
+    token.get() ? html`<${Console} section=${section} name=${name} />` : html`<${SignIn} />`,
+    document.body,
+  );
 }
 
 addEventListener("hashchange", show);

@@ -25,11 +25,14 @@ export function Packing({ nodes, packings }) {
     <${Card} title="Packing" note="What fills each node now, and how far it filled at the day's peak">
       <div class="tiles">
         ${nodes.filter((node) => !isSpare(node)).map(tile)}
-        ${spare.length > 0 && html`
+        ${
+          spare.length > 0 &&
+          html`
           <div class="tile spare">
             <h3>${count(spare.length, "spare node")}</h3>
             <p>Empty, and can be switched off: ${spare.join(", ")}</p>
-          </div>`}
+          </div>`
+        }
       </div>
       <ul class="legend">
         ${[...colours].map(([name, colour]) => html`<li><${Swatch} colour=${colour} /><${DatabaseLink} name=${name} /></li>`)}
@@ -47,7 +50,9 @@ function useColours(packings) {
       weights.set(database, (weights.get(database) ?? 0) + amount / limit);
     }
   }
-  const named = [...weights.keys()].sort((a, b) => weights.get(b) - weights.get(a)).slice(0, NAMED_MAX);
+  const named = [...weights.keys()]
+    .sort((a, b) => weights.get(b) - weights.get(a))
+    .slice(0, NAMED_MAX);
   const seats = useRef(Array(NAMED_MAX).fill(null));
   const newcomers = named.filter((name) => !seats.current.includes(name));
   seats.current = seats.current.map((name) => (named.includes(name) ? name : newcomers.shift()));

@@ -10,7 +10,8 @@ export const width = (share) => ({ width: `${Math.min(share || 0, 1) * 100}%` })
 
 export const DatabaseLink = ({ name }) => html`<a href=${pageOf(name)}>${name}</a>`;
 export const Quiet = ({ children }) => html`<p class="quiet">${children}</p>`;
-export const Badge = ({ tone = "", children }) => html`<span class="badge ${tone}">${children}</span>`;
+export const Badge = ({ tone = "", children }) =>
+  html`<span class="badge ${tone}">${children}</span>`;
 export const Swatch = ({ colour }) => html`<i class="swatch" style=${{ background: colour }} />`;
 
 export const Failure = ({ error }) =>

@@ -52,10 +52,13 @@ impl Control {
     }
 
     pub(crate) fn with_url(&self, record: &TenantRecord, password: &str) -> CreatedDatabase {
-        let (user, address, name) = (record.user(), &self.public_address, &record.name);
-        let options = if self.urls_require_tls { "?sslmode=require" } else { "" };
-        let url = format!("postgres://{user}:{password}@{address}/{name}{options}");
+        let url = self.url(&format!("{}:{password}", record.user()), &record.name);
         CreatedDatabase { url, database: summary(record) }
+    }
+
+    pub(crate) fn url(&self, login: &str, name: &str) -> String {
+        let options = if self.urls_require_tls { "?sslmode=require" } else { "" };
+        format!("postgres://{login}@{}/{name}{options}", self.public_address)
     }
 
     pub async fn list_databases(&self) -> Result<Vec<Database>> {

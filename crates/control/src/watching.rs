@@ -24,8 +24,7 @@ impl Control {
     pub async fn activity(&self, name: &str) -> Result<Activity> {
         let question = Question::Activity { name: name.to_owned() };
         let activity: Activity = self.inquire(question, GLANCE_PATIENCE).await?;
-        let url = format!("postgres://{}@{}/{name}", activity.now.user, self.public_address);
-        Ok(Activity { url, ..activity })
+        Ok(Activity { url: self.url(&activity.now.user, name), ..activity })
     }
 
     /// Of one database, or of all that existed in the month.

@@ -61,8 +61,10 @@ impl Cluster {
 
     /// The status and body of a GET at one node's own API, with the token or without.
     pub fn get(&self, index: usize, path: &str, token: Option<&str>) -> (u16, String) {
-        let request = ureq::get(text(&self.node(index)["api"]) + path);
-        let request = request.header("Authorization", format!("Bearer {}", token.unwrap_or("")));
+        let mut request = ureq::get(text(&self.node(index)["api"]) + path);
+        if let Some(token) = token {
+            request = request.header("Authorization", format!("Bearer {token}"));
+        }
         let mut reply = request.config().http_status_as_error(false).build().call().unwrap();
         (reply.status().as_u16(), reply.body_mut().read_to_string().unwrap())
     }

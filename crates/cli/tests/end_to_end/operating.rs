@@ -43,7 +43,8 @@ fn metrics_do_not_grow_with_tenants_and_are_those_that_the_alerts_and_the_guide_
     let (served, alerted) = (metrics_named_in(&all), metrics_named_in(ALERTS));
     assert!(alerted.len() > 10);
     assert_eq!(Vec::from_iter(alerted.difference(&served)), [&""; 0], "alerts on nothing");
-    assert_eq!(served, metrics_named_in(GUIDE));
+    let tables = GUIDE.lines().filter(|line| line.starts_with('|'));
+    assert_eq!(served, tables.flat_map(metrics_named_in).collect());
 }
 
 #[test]

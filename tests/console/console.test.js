@@ -1,0 +1,180 @@
+// An operator's visit to the console, in Chromium. scripts/console has made the cluster, and keeps
+// its tenants at work. The steps share one tab, and run in order.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+
+const { ROOKERY, ROOKERY_API, ROOKERY_TOKEN, CLUSTER_DIR, SCREENSHOTS, DWELL_SECONDS } =
+  process.env;
+
+const run = (program, ...words) =>
+  execFileSync(program, words, { encoding: "utf8", maxBuffer: 1 << 26 }).trim();
+const rookery = (words) => JSON.parse(run(ROOKERY, ...words.split(" "), "--json"));
+
+const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
+const page = await browser.newPage({
+  viewport: { width: 1368, height: 800 },
+  permissions: ["clipboard-read", "clipboard-write"],
+});
+page.setDefaultTimeout(120_000);
+after(() => browser.close());
+
+const [requests, complaints] = [[], []];
+page.on("request", (request) => requests.push(request.url()));
+page.on("pageerror", (error) => complaints.push(error.stack));
+page.on("console", (it) => /Content Security Policy/.test(it.text()) && complaints.push(it.text()));
+
+const region = (name) => page.getByRole("region", { name, exact: true });
+const sees = (text, within = page) => within.getByText(text).first().waitFor();
+const press = (name, within = page) => within.getByRole("button", { name, exact: true }).click();
+const open = (name) => page.getByRole("link", { name, exact: true }).first().click();
+const dialog = page.getByRole("dialog");
+const search = page.getByRole("searchbox");
+const photograph = (name) =>
+  page.screenshot({ path: `${SCREENSHOTS}/${name}.png`, fullPage: true });
+
+async function figureComesTo(name, isWanted) {
+  const read = async () =>
+    parseFloat((await region(name).locator("strong").innerText()).replaceAll(",", ""));
+  for (let tries = 0; !isWanted(await read()); tries++) {
+    assert.ok(tries < 240, `${name} stays at ${await read()}`);
+    await sleep(500);
+  }
+}
+
+test("nothing is shown without the right token", async () => {
+  await page.goto(ROOKERY_API);
+  await page.getByLabel("Token").fill("wrong");
+  await press("Sign in");
+  await sees("token", page.getByRole("alert"));
+  await photograph("sign-in");
+  await page.getByLabel("Token").fill(ROOKERY_TOKEN);
+  await press("Sign in");
+  await region("Packing").waitFor();
+});
+
+test("the fleet's figures are those of the command line", async () => {
+  await figureComesTo("Databases", (shown) => shown === rookery("db list").length);
+  await figureComesTo("Rate", (shown) => shown > 0);
+  await figureComesTo("Nodes saved", (shown) => {
+    const { bounds, nodes_in_use } = rookery("fleet plan");
+    return shown > 0 && shown === bounds.by_declared_sizes - nodes_in_use;
+  });
+  await region("Packing").locator('.bar a[title^="shop:"]').first().waitFor();
+});
+
+test("a tenant's page follows it live, through a split by hash and then one by workload", async () => {
+  await search.fill("shop");
+  await open("shop");
+  await figureComesTo("Rate", (shown) => shown > 200 && shown < 600);
+  await figureComesTo("Latency", (shown) => shown > 0);
+  await figureComesTo("Cross-partition", (shown) => shown === 0);
+  await region("Graph")
+    .getByRole("img", { name: /rows in 1 partition/ })
+    .waitFor();
+
+  rookery("db split shop --partitions 4 --by hash --wait");
+  await figureComesTo("Cross-partition", (shown) => shown > 80);
+  await region("Graph")
+    .getByRole("img", { name: /rows in 4 partitions/ })
+    .waitFor();
+  await sleep(DWELL_SECONDS * 1000);
+  await photograph("hashed");
+
+  rookery("db split shop --partitions 4 --by workload --wait");
+  await figureComesTo("Cross-partition", (shown) => shown < 10);
+  assert.equal(await region("Partitions").locator("tbody tr").count(), 4);
+  await sleep(DWELL_SECONDS * 1000);
+  await photograph("tenant");
+});
+
+test("the autopilot's moves are shown as they run, and its decisions with their reasons", async () => {
+  await open("Fleet");
+  rookery("fleet autopilot on");
+  await sees("since an operator said so", region("Autopilot"));
+  await sees(/Partition \d+ leaves node/, region("Moves"));
+  await sees(/Empty node \d+, since \d+ nodes are enough/, region("Autopilot"));
+  await photograph("fleet");
+  await sees(/spare node/, region("Packing"));
+  await photograph("packed");
+});
+
+test("any tenant is found by part of its name", async () => {
+  const names = rookery("db list").map((it) => it.name);
+  await search.fill("");
+  await open("Databases");
+  await sees(`${names.length.toLocaleString("en")} databases, the busiest 100 shown`);
+  await photograph("databases");
+  const part = names.at(-1).slice(2);
+  await search.fill(part.toUpperCase());
+  await sees(new RegExp(`^${names.filter((it) => it.includes(part)).length} database`));
+  await sees(names.at(-1), page.getByRole("table"));
+  await search.fill("<b>nobody");
+  await sees("No name has “<b>nobody” in it.");
+  await search.fill("");
+});
+
+test("a database is created, its copied URL works, and it is resized and dropped", async () => {
+  await press("New database");
+  await dialog.getByLabel("Name").fill("shop");
+  await dialog.getByLabel("Size").fill("2 GiB");
+  await press("Create");
+  await sees("already exists", dialog);
+  await photograph("create");
+  await dialog.getByLabel("Name").fill("visitor");
+  await press("Create");
+  await press("Copy", dialog);
+  await sees("Copied");
+  const url = await page.evaluate(() => navigator.clipboard.readText());
+  assert.equal(run("psql", "-XAt", url, "-c", "SELECT 6 * 7"), "42");
+
+  await press("Open it");
+  await press("Resize");
+  await dialog.getByLabel("Transactions a second").fill("350");
+  await press("Resize", dialog);
+  await sees("of 350 tps");
+  const { size_bytes, tps } = rookery("db show visitor");
+  assert.deepEqual([size_bytes, tps], [2 * 1024 ** 3, 350]);
+
+  await press("Drop");
+  await dialog.getByLabel("Type its name").fill("shop");
+  await press("Drop for good");
+  await sees("That is not its name");
+  await dialog.getByLabel("Type its name").fill("visitor");
+  await press("Drop for good");
+  await page.getByRole("heading", { name: "Databases" }).waitFor();
+  assert.ok(rookery("db list").every((it) => it.name !== "visitor"));
+});
+
+test("a node that is killed is shown as such, and the console goes on", async () => {
+  await open("Fleet");
+  const { id } = rookery("fleet status").nodes.findLast((node) => node.leaders > 0);
+  process.kill(rookery(`local status --dir ${CLUSTER_DIR}`).nodes[id].pid, "SIGKILL");
+  const tile = page.getByRole("group", { name: `Node ${id}`, exact: true });
+  await sees("not up", tile);
+  await page.emulateMedia({ colorScheme: "dark" });
+  await sleep(2500);
+  await photograph("dark");
+  rookery(`local start --dir ${CLUSTER_DIR} --node ${id}`);
+  await tile.getByText("not up").waitFor({ state: "detached" });
+});
+
+test("it fits a phone", async () => {
+  await page.setViewportSize({ width: 400, height: 800 });
+  await page.goto(`${ROOKERY_API}/console/#/databases/shop`);
+  await region("Graph").getByRole("img").waitFor();
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 400);
+  await photograph("phone");
+});
+
+test("signing out forgets the token; nothing came from elsewhere, and nothing went wrong", async () => {
+  await press("Sign out");
+  await page.reload();
+  await page.getByLabel("Token").waitFor();
+  const isAstray = (url) => !url.startsWith(`${ROOKERY_API}/`) || url.includes(ROOKERY_TOKEN);
+  assert.deepEqual(requests.filter(isAstray), []);
+  assert.deepEqual(complaints, []);
+});

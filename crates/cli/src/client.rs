@@ -104,17 +104,16 @@ impl Client {
         self.call(Method::GET, path, &())
     }
 
-    /// The same, with a name and a value after the `?`.
-    pub fn get_where<T: DeserializeOwned>(
+    /// The same, with names and values after the `?`.
+    pub fn get_where<'a, T: DeserializeOwned>(
         &self,
         path: &[&str],
-        query: Option<(&str, &str)>,
+        query: impl IntoIterator<Item = (&'a str, &'a str)>,
     ) -> Result<T, Error> {
         let mut request = self.request(Method::GET, path, &());
-        if let Some((name, value)) = query {
-            let uri = format!("{}?{name}={}", request.uri(), escape(value));
-            *request.uri_mut() = uri.parse().expect("the value is escaped");
-        }
+        let query = query.into_iter().map(|(name, value)| format!("{name}={}", escape(value)));
+        let uri = format!("{}?{}", request.uri(), Vec::from_iter(query).join("&"));
+        *request.uri_mut() = uri.parse().expect("the values are escaped");
         self.repeat(request)
     }
 

@@ -27,6 +27,9 @@ pub enum Command {
         /// The transactions a second that it can count on
         #[arg(long, allow_hyphen_values = true)]
         tps: u32,
+        /// Whose tokens may reach it [default: the caller's]
+        #[arg(long, value_name = "NAME")]
+        customer: Option<String>,
     },
     /// List the databases
     List,
@@ -50,6 +53,13 @@ pub enum Command {
         /// The transactions a second that it can count on
         #[arg(long, allow_hyphen_values = true)]
         tps: Option<u32>,
+    },
+    /// Add a password, and print the new URL. The older ones work until they are retired
+    Password {
+        name: String,
+        /// Instead, retire all but the latest, and end the sessions that used them
+        #[arg(long)]
+        retire: bool,
     },
     /// Delete a database and all its rows, for good
     Drop { name: String },
@@ -93,8 +103,8 @@ pub enum By {
 impl Command {
     pub fn run(self, client: &Client) -> Result<Output> {
         match self {
-            Command::Create { name, size, tps } => {
-                let order = CreateDatabase { name, size_bytes: size, tps };
+            Command::Create { name, size, tps, customer } => {
+                let order = CreateDatabase { name, size_bytes: size, tps, customer };
                 let created: CreatedDatabase = client.call(Method::POST, &["databases"], &order)?;
                 Ok(Output::new(&created, &created.url))
             }
@@ -118,6 +128,7 @@ impl Command {
                 let text = format!("{name} now has {} and {} tps", size(now.size_bytes), now.tps);
                 Ok(Output::new(&now, text))
             }
+            Command::Password { name, retire } => change_passwords(client, &name, retire),
             Command::Drop { name } => drop_database(client, &name),
             Command::Split { name, partitions, by, layout, wait } => {
                 let by = match (layout, by) {
@@ -141,7 +152,7 @@ pub fn parse_size(text: &str) -> Result<u64, &'static str> {
 }
 
 fn describe(detail: &DatabaseDetail) -> Output {
-    let Database { name, size_bytes, tps, moves_running, moves_done } = &detail.database;
+    let Database { name, customer, size_bytes, tps, moves_running, moves_done } = &detail.database;
     let partitions = detail.partitions.iter().map(|it| {
         [
             it.id.to_string(),
@@ -152,6 +163,7 @@ fn describe(detail: &DatabaseDetail) -> Output {
     });
     let text = [
         format!("name       {name}"),
+        format!("customer   {}", or_dash(customer.as_ref())),
         format!("used       {} of {}", or_dash(detail.used_bytes.map(size)), size(*size_bytes)),
         format!("rate       {tps} tps"),
         format!(
@@ -163,6 +175,16 @@ fn describe(detail: &DatabaseDetail) -> Output {
         table(["PARTITION", "LEADER", "REPLICAS", "SIZE"], partitions),
     ];
     Output::new(detail, text.join("\n"))
+}
+
+fn change_passwords(client: &Client, name: &str, retire: bool) -> Result<Output> {
+    let path = ["databases", name, "passwords"];
+    if retire {
+        let database: Database = client.call(Method::DELETE, &path, &())?;
+        return Ok(Output::new(&database, format!("{name} has only its latest password")));
+    }
+    let renewed: CreatedDatabase = client.call(Method::POST, &path, &())?;
+    Ok(Output::new(&renewed, &renewed.url))
 }
 
 /// A drop is never sent twice: someone may have taken the name in between.

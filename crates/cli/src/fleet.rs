@@ -9,6 +9,7 @@ use rookery_control::api::{
 use serde_json::json;
 use ureq::http::Method;
 
+use crate::audit;
 use crate::client::Client;
 use crate::output::{Output, list, or_dash, progress_bar, size, table};
 
@@ -38,6 +39,8 @@ pub enum Command {
     Plan,
     /// Show what a database has been measured to use
     Profile { name: String },
+    /// Show the latest changes and refusals that any node's API has seen
+    Audit(audit::Options),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -70,6 +73,7 @@ impl Command {
                 let now: Autopilot = client.call(Method::PUT, &["fleet", "autopilot"], &order)?;
                 Ok(describe_autopilot(&Autopilot { decisions: Vec::new(), ..now }))
             }
+            Command::Audit(options) => options.run(client),
             Command::Plan => Ok(describe_plan(&client.get(&["fleet", "plan"])?)),
             Command::Profile { name } => {
                 Ok(describe_profile(&client.get(&["databases", &name, "profile"])?))

@@ -2,6 +2,7 @@
 //!
 //! Every command returns an [`Output`], printed as text or as JSON, or fails with one line.
 
+mod audit;
 mod client;
 mod db;
 mod examples;
@@ -13,6 +14,7 @@ mod node;
 mod output;
 mod secret;
 mod tls;
+mod token;
 mod usage;
 
 use std::io::{self, Write};
@@ -57,8 +59,8 @@ enum Command {
     Node(Box<node::Options>),
     /// Turn freshly started nodes into a cluster, once, and print the operator's token
     Init(secret::SecretFile),
-    /// Print the operator's token again
-    Token(secret::SecretFile),
+    /// Print the operator's token again, or issue, list and revoke others
+    Token(token::Options),
     /// Print a script with which a shell completes these commands
     Completions { shell: Shell },
     /// Make one cut for the node that started this process
@@ -93,7 +95,7 @@ fn run(Arguments { command, endpoint, .. }: Arguments) -> Result<Output> {
         Command::Local(command) => command.run(),
         Command::Node(options) => options.run(),
         Command::Init(secret) => secret.init(&endpoint),
-        Command::Token(secret) => secret.token(),
+        Command::Token(options) => options.run(&endpoint),
         Command::Completions { shell } => completions(shell),
         Command::Cut => match rookery_node::serve_cut()? {},
     }

@@ -1,6 +1,6 @@
 //! `rookery node`: turns options into a node's configuration, and runs it.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -61,6 +61,9 @@ pub struct Options {
     /// Who may use the API without TLS, likewise
     #[arg(long, value_name = "WHO", default_value = "machine")]
     plain_api: Circle,
+    /// The IP addresses of load balancers that name their clients by the PROXY protocol, version 2
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+    proxies: Vec<IpAddr>,
     /// Simulate a slower disk, such as fsync=2ms,iops=500,mib=100
     #[arg(long, value_name = "SPEC")]
     disk: Option<DiskSpec>,
@@ -112,6 +115,7 @@ impl Options {
             api_listen: self.api_listen.map_or_else(|| above_listen(2), Ok)?,
             shared: self.shared.map(|both| SharedPorts { sql: both[0], api: both[1] }),
             certificate: certificate.map(|(chain, key)| CertificateFiles { chain, key }),
+            proxies: self.proxies,
             data_dir: self.data_dir,
             name: self.name,
             zone: self.zone,

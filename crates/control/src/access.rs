@@ -1,23 +1,148 @@
-//! Whose token a call bears.
+//! Tokens, and whose databases each reaches.
+//!
+//! The operator's first token is derived from the cluster's secret, and changes with it. All others
+//! are random, and the directory keeps their hashes. Every node checks those against its mirror, so
+//! it can while the directory is down.
 
-use rookery_guard::{TokenHash, TokenId};
+use std::sync::Arc;
 
-use crate::Control;
+use rookery_guard::{TokenHash, TokenId, hex};
+
+use crate::api::{IssueToken, IssuedToken, Token};
+use crate::databases::{CHANGE_PATIENCE, check_name};
+use crate::directory::{self, Request};
+use crate::record::TokenRecord;
+use crate::{Control, Error, Result, agent};
+
+const LABEL_BYTES_MAX: usize = 100;
+
+/// Whose databases a caller may see and change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scope {
+    Operator,
+    Customer(Arc<str>),
+}
+
+impl Scope {
+    pub fn customer(&self) -> Option<&str> {
+        match self {
+            Scope::Operator => None,
+            Scope::Customer(customer) => Some(customer),
+        }
+    }
+
+    pub fn covers(&self, owner: Option<&str>) -> bool {
+        *self == Scope::Operator || self.customer() == owner
+    }
+
+    /// Who owns what this caller makes, given whom it `named`.
+    pub(crate) fn owner(&self, named: Option<String>) -> Result<Option<String>> {
+        let owner = named.or(self.customer().map(str::to_owned));
+        if self.covers(owner.as_deref()) { Ok(owner) } else { Err(Error::not_for_customers()) }
+    }
+}
 
 /// Whoever made a call. It is among the extensions of the request and of its response.
 #[derive(Clone, Debug)]
 pub struct Bearer {
     pub token: TokenId,
+    pub scope: Scope,
+    /// All but the token that is derived from the secret are.
+    pub is_revocable: bool,
 }
 
 impl Control {
     pub fn token_hash(&self, id: TokenId) -> Option<TokenHash> {
-        let derived = self.keyring.all().into_iter().map(|it| TokenHash::of(&it.operator_token()));
-        derived.into_iter().find(|hash| hash.id() == id)
+        self.find_token(id).map(|(hash, _)| hash)
     }
 
     pub(crate) fn recognize(&self, token: &str) -> Option<Bearer> {
-        let hash = TokenHash::of(token);
-        (self.token_hash(hash.id())? == hash).then(|| Bearer { token: hash.id() })
+        let offered = TokenHash::of(token);
+        let (hash, bearer) = self.find_token(offered.id())?;
+        (hash == offered).then_some(bearer)
+    }
+
+    fn find_token(&self, token: TokenId) -> Option<(TokenHash, Bearer)> {
+        let secrets = self.keyring.all();
+        let mut derived = secrets.iter().map(|secret| TokenHash::of(&secret.operator_token()));
+        if let Some(hash) = derived.find(|hash| hash.id() == token) {
+            return Some((hash, Bearer { token, scope: Scope::Operator, is_revocable: false }));
+        }
+        let record = self.mirror.read().tokens.get(&token)?.clone();
+        let scope = record.customer.map_or(Scope::Operator, Scope::Customer);
+        Some((record.hash, Bearer { token, scope, is_revocable: true }))
+    }
+
+    /// Keeps a revoked token from changing anything through a node that has not heard of that yet.
+    pub(crate) async fn is_still_valid(&self, bearer: &Bearer) -> Result<bool> {
+        if bearer.is_revocable {
+            self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        }
+        Ok(self.token_hash(bearer.token).is_some())
+    }
+
+    /// When it returns, the token works on every node that answers.
+    pub async fn issue_token(&self, scope: &Scope, order: IssueToken) -> Result<IssuedToken> {
+        let IssueToken { customer, operator, label } = order;
+        let customer = scope.owner(customer)?;
+        match (&customer, operator) {
+            (Some(customer), false) => check_name("customer", customer)?,
+            (None, true) => {}
+            _ if *scope != Scope::Operator => return Err(Error::not_for_customers()),
+            _ => {
+                return Err(Error::Invalid(
+                    "a token is either a customer's or an operator's; say which".into(),
+                ));
+            }
+        }
+        if label.len() > LABEL_BYTES_MAX || label.contains(char::is_control) {
+            return Err(Error::Invalid(format!(
+                "a label is one line of at most {LABEL_BYTES_MAX} bytes"
+            )));
+        }
+        let (env, mut random) = (self.cluster.env(), [0; 32]);
+        env.fill_random(&mut random);
+        let token = format!("rk_{}", hex(&random));
+        let (hash, customer) = (TokenHash::of(&token), customer.map(Arc::from));
+        let record = TokenRecord { hash, customer, label, issued_at: env.wall_clock() };
+        let about = summary(&record);
+        directory::ask::<()>(&self.cluster, &Request::IssueToken(record), CHANGE_PATIENCE).await?;
+        self.tell_all(agent::Request::CatchUp).await;
+        Ok(IssuedToken { token, about })
+    }
+
+    /// Oldest first.
+    pub async fn list_tokens(&self, scope: &Scope) -> Result<Vec<Token>> {
+        let mut records = self.tokens_in(scope).await?;
+        records.sort_by_key(|record| record.issued_at);
+        Ok(records.iter().map(summary).collect())
+    }
+
+    /// When it returns, the token can change nothing, and reads nothing on any node that answers.
+    pub async fn revoke_token(&self, scope: &Scope, id: &str) -> Result<Token> {
+        let mut records = self.tokens_in(scope).await?.into_iter();
+        let record =
+            records.find(|record| id.parse() == Ok(record.hash.id())).ok_or_else(|| {
+                Error::NotFound("no token has that id; `rookery token list` shows them".into())
+            })?;
+        let about = summary(&record);
+        directory::ask::<()>(&self.cluster, &Request::RevokeToken(record), CHANGE_PATIENCE).await?;
+        self.tell_all(agent::Request::CatchUp).await;
+        Ok(about)
+    }
+
+    async fn tokens_in(&self, scope: &Scope) -> Result<Vec<TokenRecord>> {
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        let is_covered = |record: &&TokenRecord| scope.covers(record.customer.as_deref());
+        Ok(self.mirror.read().tokens.values().filter(is_covered).cloned().collect())
+    }
+}
+
+fn summary(record: &TokenRecord) -> Token {
+    Token {
+        id: record.hash.id().to_string(),
+        customer: record.customer.as_deref().map(str::to_owned),
+        label: record.label.clone(),
+        issued_unix_seconds: record.issued_at.0 / 1_000_000,
     }
 }

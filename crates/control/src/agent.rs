@@ -13,6 +13,7 @@ use rookery_runtime::{Caller, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::api::AuditQuery;
 use crate::directory::reply;
 use crate::founding::Founder;
 use crate::machine::{LastReading, Machine};
@@ -48,6 +49,8 @@ pub enum Request {
     Mirror { beyond: Version },
     /// `Readings`
     Readings,
+    /// `Vec<AuditEntry>`
+    Audited(AuditQuery),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -102,6 +105,10 @@ impl Service for Agent {
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
             Ok(Request::Readings) => reply(Ok(self.readings().await)),
+            Ok(Request::Audited(query)) => {
+                let machine = self.machine.clone();
+                reply(Ok(self.cluster.env().offload(move || machine.audited(&query)).await))
+            }
             Ok(Request::Pledge(voters)) => reply(self.pledge(voters).await),
         }
     }

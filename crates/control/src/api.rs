@@ -1,9 +1,11 @@
 //! What customers and operators send and get back. The field names are those of the JSON.
 
+mod access;
 mod watching;
 
 use std::fmt;
 
+pub use access::*;
 pub use rookery_cutter::{Crossing, Figures, Rival, Sketch, TableNote};
 pub use rookery_layout::Declaration;
 pub use rookery_packer::{Bounds, Capacity, Load};
@@ -19,6 +21,8 @@ pub struct CreateDatabase {
     pub name: String,
     pub size_bytes: u64,
     pub tps: u32,
+    /// Whose tokens will reach it. By default, the caller's.
+    pub customer: Option<String>,
 }
 
 /// What is left out stays as it is.
@@ -84,6 +88,8 @@ pub struct Explained {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Database {
     pub name: String,
+    /// `None` if only operators reach it.
+    pub customer: Option<String>,
     pub size_bytes: u64,
     pub tps: u32,
     pub moves_running: u64,

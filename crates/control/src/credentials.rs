@@ -10,6 +10,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ring::pbkdf2;
 use rookery_guard::{Secret, hash, hex, sign};
+use rookery_runtime::{Env, format};
 use serde::{Deserialize, Serialize};
 
 /// Random passwords need no stretching, but some drivers refuse fewer rounds than this.
@@ -24,12 +25,26 @@ pub(crate) struct Password {
 }
 
 impl Password {
-    /// That of the tenant `name`, if it is asked for by the request with this key.
-    pub fn derive(secret: &Secret, name: &str, request_key: &[u8]) -> Password {
-        let seed =
-            sign(&secret.derive("passwords"), &[name.as_bytes(), b"\0", request_key].concat());
+    /// That of the tenant `name`, if the request with this key creates it for `customer`. Keys may be
+    /// easy to guess, so another customer that repeats the request must get another password.
+    pub fn derive(
+        secret: &Secret,
+        customer: Option<&str>,
+        name: &str,
+        request_key: &[u8],
+    ) -> Password {
+        let request = format::encode(&(customer, name, request_key));
+        let seed = sign(&secret.derive("passwords"), &request);
         let salt = *seed.last_chunk().expect("a signature is longer than a salt");
         Password { text: hex(&seed[..PASSWORD_BYTES]), salt }
+    }
+
+    /// A random one with the same salt, since a client is told the salt before it shows which
+    /// password it has.
+    pub fn succeeding(former: &Verifier, env: &dyn Env) -> Password {
+        let mut random = [0; PASSWORD_BYTES];
+        env.fill_random(&mut random);
+        Password { text: hex(&random), salt: former.salt }
     }
 
     /// RFC 5802, section 3. It computes for about a millisecond.
@@ -79,7 +94,7 @@ mod tests {
     #[test]
     fn only_the_same_request_gets_the_same_password() {
         let password =
-            |secret, name, key| Password::derive(&Secret::stretch(secret), name, key).text;
+            |secret, name, key| Password::derive(&Secret::stretch(secret), None, name, key).text;
         let first = password(b"one", "shop", b"request");
         assert_eq!(first, password(b"one", "shop", b"request"));
         assert_ne!(first, password(b"one", "shop", b"another"));

@@ -16,7 +16,7 @@ use crate::api::{
 use crate::credentials::Password;
 use crate::directory::{self, Request};
 use crate::record::TenantRecord;
-use crate::{Control, Error, Result, agent};
+use crate::{Control, Error, Result, Scope, agent};
 
 /// PostgreSQL's own limit, past which clients cut a name short.
 const NAME_BYTES_MAX: usize = 63;
@@ -35,17 +35,23 @@ impl Control {
         order: CreateDatabase,
         request_key: Option<&[u8]>,
     ) -> Result<CreatedDatabase> {
-        let CreateDatabase { name, size_bytes, tps } = order;
-        check_name(&name)?;
+        let CreateDatabase { name, size_bytes, tps, customer } = order;
+        check_name("database", &name)?;
+        customer.iter().try_for_each(|customer| check_name("customer", customer))?;
         check_quota(Some(size_bytes), Some(tps))?;
         let env = self.cluster.env();
         let mut random_key = [0; 32];
         env.fill_random(&mut random_key);
-        let password =
-            Password::derive(&self.keyring.current(), &name, request_key.unwrap_or(&random_key));
+        let password = Password::derive(
+            &self.keyring.current(),
+            customer.as_deref(),
+            &name,
+            request_key.unwrap_or(&random_key),
+        );
         let (text, verifier) =
             env.offload(move || (password.text.clone(), password.verifier())).await;
-        let request = Request::Create { name, quota: Quota { size_bytes, tps }, verifier };
+        let request =
+            Request::Create { name, customer, quota: Quota { size_bytes, tps }, verifier };
         let record: TenantRecord = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
         self.introduce(&record).await;
         Ok(self.with_url(&record, &text))
@@ -61,16 +67,17 @@ impl Control {
         format!("postgres://{login}@{}/{name}{options}", self.public_address)
     }
 
-    pub async fn list_databases(&self) -> Result<Vec<Database>> {
+    pub async fn list_databases(&self, scope: &Scope) -> Result<Vec<Database>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
-        Ok(self.mirror.tenants().iter().map(|record| summary(record)).collect())
+        let is_covered = |record: &&Arc<TenantRecord>| scope.covers(record.customer.as_deref());
+        Ok(self.mirror.tenants().iter().filter(is_covered).map(|record| summary(record)).collect())
     }
 
     /// Answers what it can while the directory or the partition is away.
-    pub async fn show_database(&self, name: &str) -> Result<DatabaseDetail> {
+    pub async fn show_database(&self, scope: &Scope, name: &str) -> Result<DatabaseDetail> {
         let caught_up = self.mirror.catch_up(REPORT_PATIENCE).await;
         let is_current = caught_up.is_ok();
-        let record = match (caught_up, self.mirror.tenant(name)) {
+        let record = match (caught_up, self.mirrored(scope, name)) {
             (_, Some(record)) => record,
             (Ok(()), None) => return Err(Error::no_database(name)),
             (Err(error), None) => return Err(error),
@@ -130,21 +137,26 @@ impl Control {
     }
 
     /// When it returns, sessions on every node that answers have the new quota.
-    pub async fn resize_database(&self, name: &str, resize: ResizeDatabase) -> Result<Database> {
+    pub async fn resize_database(
+        &self,
+        scope: &Scope,
+        name: &str,
+        resize: ResizeDatabase,
+    ) -> Result<Database> {
         if resize.size_bytes.is_none() && resize.tps.is_none() {
             return Err(Error::Invalid("give a new size, a new rate, or both".into()));
         }
         check_quota(resize.size_bytes, resize.tps)?;
-        check_name(name).map_err(|_| Error::no_database(name))?;
-        let request = Request::Resize { name: name.to_owned(), resize };
+        let id = self.current_in(scope, name).await?.id;
+        let request = Request::Resize { name: name.to_owned(), id, resize };
         let record = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
         self.tell_all(agent::Request::CatchUp).await;
         Ok(summary(&record))
     }
 
     /// Nodes that do not answer destroy their replicas when they are back.
-    pub async fn drop_database(&self, name: &str) -> Result<Database> {
-        let record = self.current(name).await?;
+    pub async fn drop_database(&self, scope: &Scope, name: &str) -> Result<Database> {
+        let record = self.current_in(scope, name).await?;
         let request = Request::Drop { name: name.to_owned(), id: record.id };
         directory::ask::<()>(&self.cluster, &request, CHANGE_PATIENCE).await?;
         self.tell_all(agent::Request::Sweep).await;
@@ -175,8 +187,17 @@ impl Control {
     }
 
     pub(crate) async fn current(&self, name: &str) -> Result<Arc<TenantRecord>> {
+        self.current_in(&Scope::Operator, name).await
+    }
+
+    /// A change that follows must name the record's id, or it could hit a successor of that name.
+    pub(crate) async fn current_in(&self, scope: &Scope, name: &str) -> Result<Arc<TenantRecord>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
-        self.mirror.tenant(name).ok_or_else(|| Error::no_database(name))
+        self.mirrored(scope, name).ok_or_else(|| Error::no_database(name))
+    }
+
+    fn mirrored(&self, scope: &Scope, name: &str) -> Option<Arc<TenantRecord>> {
+        self.mirror.tenant(name).filter(|record| scope.covers(record.customer.as_deref()))
     }
 
     pub(crate) async fn report(&self, record: &TenantRecord) -> Option<Report> {
@@ -197,7 +218,7 @@ impl Control {
     }
 
     /// Only hurries what the feed would do anyway, so failures do not matter.
-    async fn tell_all(&self, request: agent::Request) {
+    pub(crate) async fn tell_all(&self, request: agent::Request) {
         self.agent.ask_all::<()>(&request, REPORT_PATIENCE).await;
     }
 }
@@ -205,6 +226,7 @@ impl Control {
 pub(crate) fn summary(record: &TenantRecord) -> Database {
     Database {
         name: record.name.to_string(),
+        customer: record.customer.as_deref().map(str::to_owned),
         size_bytes: record.quota.size_bytes,
         tps: record.quota.tps,
         moves_running: record.moves_running() as u64,
@@ -213,13 +235,13 @@ pub(crate) fn summary(record: &TenantRecord) -> Database {
 }
 
 /// A name must need no escaping in a URL or on a command line.
-fn check_name(name: &str) -> Result<()> {
+pub(crate) fn check_name(whose: &str, name: &str) -> Result<()> {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
     if is_plain && (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.starts_with('-') {
         return Ok(());
     }
     Err(Error::Invalid(format!(
-        "a database's name is 1 to {NAME_BYTES_MAX} letters, digits, '_' or '-', not starting with '-'"
+        "a {whose}'s name is 1 to {NAME_BYTES_MAX} letters, digits, '_' or '-', not starting with '-'"
     )))
 }
 

@@ -19,11 +19,18 @@ pub enum Error {
     /// The request may or may not have been carried out, and is safe to repeat.
     #[error("{0}")]
     Unavailable(String),
+    /// The caller may not ask for this.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 impl Error {
     pub(crate) fn no_database(name: &str) -> Error {
         Error::NotFound(format!("there is no database {name:?}; `rookery db list` names them"))
+    }
+
+    pub(crate) fn not_for_customers() -> Error {
+        Error::Forbidden("a customer's token does not allow this; it takes an operator's".into())
     }
 
     pub(crate) fn busy(name: &str) -> Error {

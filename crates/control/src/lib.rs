@@ -14,6 +14,7 @@
 mod access;
 mod agent;
 pub mod api;
+mod audit;
 mod credentials;
 mod databases;
 mod directory;
@@ -25,6 +26,7 @@ mod machine;
 mod metrics;
 mod mirror;
 mod nodes;
+mod passwords;
 mod placement;
 mod record;
 mod shelf;
@@ -41,7 +43,7 @@ use rookery_guard::Keyring;
 use rookery_runtime::ServiceId;
 use rookery_storage::Store;
 
-pub use access::Bearer;
+pub use access::{Bearer, Scope};
 pub use error::{Error, Result};
 pub use machine::Machine;
 pub use metrics::Gauge;

@@ -9,6 +9,7 @@ use rookery_transaction::{Latencies, Tally, Usage};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
+use crate::api::{AuditEntry, AuditQuery};
 
 /// The computer that a node runs on.
 pub trait Machine: Send + Sync + 'static {
@@ -20,6 +21,14 @@ pub trait Machine: Send + Sync + 'static {
 
     /// As it is known by now, if it is. It may block briefly.
     fn capacity(&self) -> Option<Capacity>;
+
+    /// Adds to its audit log, if it keeps one. It may block.
+    fn audit(&self, _entry: &AuditEntry) {}
+
+    /// The latest entries of that log which the query asks for. It may block.
+    fn audited(&self, _query: &AuditQuery) -> Vec<AuditEntry> {
+        Vec::new()
+    }
 }
 
 /// Whatever has changed since the node was last asked. If it is lost, profiles have a gap.

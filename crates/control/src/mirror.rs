@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use rookery_cluster::Cluster;
+use rookery_guard::TokenId;
 use rookery_runtime::NodeId;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::directory::{self, NEWS_WAIT, Page, Request};
-use crate::record::{Change, Member, Subject, TenantRecord, Version};
+use crate::record::{Change, Member, Subject, TenantRecord, TokenRecord, Version};
 use crate::shelf::{Drawer, Shelf, Writes};
 use crate::{Error, Result, agent};
 
@@ -43,6 +44,7 @@ pub struct Mirror {
 pub struct State {
     pub tenants: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     pub members: BTreeMap<NodeId, Member>,
+    pub tokens: BTreeMap<TokenId, TokenRecord>,
     /// How many replicas each node may hold. No entry is zero.
     pub load: BTreeMap<NodeId, usize>,
     cursor: Version,
@@ -59,6 +61,10 @@ impl State {
                 former
             }
             Change::Removed { subject: Subject::Tenant(name), .. } => self.tenants.remove(&name),
+            Change::Token(record) => return drop(self.tokens.insert(record.hash.id(), record)),
+            Change::Removed { subject: Subject::Token { id, .. }, .. } => {
+                return drop(self.tokens.remove(&id));
+            }
             Change::Member(member) => return drop(self.members.insert(member.info.id, member)),
             Change::Removed { subject: Subject::Member(id), .. } => {
                 return drop(self.members.remove(&id));
@@ -114,7 +120,8 @@ impl Mirror {
         let state = Some(self.read()).filter(|state| state.cursor > beyond)?;
         let members = state.members.values().cloned().map(Change::Member);
         let tenants = state.tenants.values().map(|record| Change::Tenant((**record).clone()));
-        Some((members.chain(tenants).collect(), state.cursor))
+        let tokens = state.tokens.values().cloned().map(Change::Token);
+        Some((members.chain(tenants).chain(tokens).collect(), state.cursor))
     }
 
     /// Grows whenever anything in the mirror has changed.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_cutter::Explanation;
+use rookery_guard::{TokenHash, TokenId};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_runtime::{NodeId, NodeInfo, UnixMicros};
 use rookery_transaction::Tally;
@@ -19,7 +20,11 @@ pub struct TenantRecord {
     pub name: Arc<str>,
     pub id: TenantId,
     pub quota: Quota,
+    pub customer: Option<Arc<str>>,
+    /// Of its latest password.
     pub verifier: Verifier,
+    /// Of the passwords that have been replaced and not yet retired, oldest first.
+    pub former_verifiers: Vec<Verifier>,
     /// The home comes first.
     pub partitions: Vec<PartitionRecord>,
     /// Its rows are on their way to a new scheme, which is too large to go down the feed.
@@ -144,6 +149,21 @@ pub struct Member {
     pub draining: bool,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRecord {
+    pub hash: TokenHash,
+    /// `None` for an operator's.
+    pub customer: Option<Arc<str>>,
+    pub label: String,
+    pub issued_at: UnixMicros,
+}
+
+impl TokenRecord {
+    pub fn subject(&self) -> Subject {
+        Subject::Token { customer: self.customer.clone(), id: self.hash.id() }
+    }
+}
+
 /// A place in the feed. Later changes have larger versions, and zero is before them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u64);
@@ -159,6 +179,7 @@ impl Version {
 pub enum Subject {
     Tenant(Arc<str>),
     Member(NodeId),
+    Token { customer: Option<Arc<str>>, id: TokenId },
 }
 
 impl Subject {
@@ -168,7 +189,15 @@ impl Subject {
         match self {
             Subject::Tenant(name) => [b"t", name.as_bytes()].concat(),
             Subject::Member(id) => [Subject::MEMBER_PREFIX, &id.0.to_be_bytes()].concat(),
+            Subject::Token { customer, id } => {
+                [Subject::token_prefix(customer.as_deref()), id.0.to_be_bytes().into()].concat()
+            }
         }
+    }
+
+    /// What the keys of one customer's tokens begin with, or of the operators'.
+    pub fn token_prefix(customer: Option<&str>) -> Vec<u8> {
+        [b"k", customer.unwrap_or_default().as_bytes(), b"\0"].concat()
     }
 }
 
@@ -178,6 +207,7 @@ pub enum Change {
     Tenant(TenantRecord),
     Member(Member),
     Removed { subject: Subject, at: UnixMicros },
+    Token(TokenRecord),
 }
 
 impl Change {
@@ -185,6 +215,7 @@ impl Change {
         match self {
             Change::Tenant(record) => Subject::Tenant(record.name.clone()),
             Change::Member(member) => Subject::Member(member.info.id),
+            Change::Token(record) => record.subject(),
             Change::Removed { subject, .. } => subject.clone(),
         }
     }

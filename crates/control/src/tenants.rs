@@ -20,8 +20,9 @@ pub struct Tenant {
     /// Where to look for the home partition. Only a hint.
     pub replicas: Vec<NodeId>,
     pub user: String,
-    /// As PostgreSQL writes it: `SCRAM-SHA-256$iterations:salt$stored_key:server_key`.
-    pub verifier: String,
+    /// One for each valid password, all with one salt, as PostgreSQL writes them:
+    /// `SCRAM-SHA-256$iterations:salt$stored_key:server_key`.
+    pub verifiers: Vec<String>,
 }
 
 pub struct Tenants {
@@ -53,13 +54,14 @@ impl Tenants {
     /// The tenant as this node last heard of it.
     pub fn get(&self, name: &str) -> Option<Tenant> {
         let record = self.mirror.tenant(name)?;
+        let verifiers = record.former_verifiers.iter().chain([&record.verifier]);
         Some(Tenant {
             name: name.to_owned(),
             account: record.account(),
             home: record.home().id,
             replicas: record.home().holders().collect(),
             user: record.user(),
-            verifier: record.verifier.to_string(),
+            verifiers: verifiers.map(ToString::to_string).collect(),
         })
     }
 

@@ -48,7 +48,7 @@ impl Verifier {
 
     /// Takes the client's first message. `entropy` makes the exchange impossible to replay.
     pub fn challenge(
-        self,
+        &self,
         client_first: &[u8],
         binding: Option<&[u8]>,
         entropy: &[u8],
@@ -71,7 +71,6 @@ impl Verifier {
             client_first_bare: bare.to_owned(),
             channel: format!("c={},", BASE64.encode(channel)),
             nonce: format!("r={nonce}"),
-            verifier: self,
         })
     }
 }
@@ -82,12 +81,12 @@ pub struct Challenge {
     /// What the client's last message must repeat, in this order.
     channel: String,
     nonce: String,
-    verifier: Verifier,
 }
 
 impl Challenge {
-    /// Checks the client's proof, and returns the server's own.
-    pub fn verify(&self, client_final: &[u8]) -> Result<String, Refusal> {
+    /// Checks the client's proof, and returns the server's own. Any verifier with the salt that the
+    /// client was told will do.
+    pub fn verify(&self, verifier: &Verifier, client_final: &[u8]) -> Result<String, Refusal> {
         let message = str::from_utf8(client_final).map_err(|_| Refusal::Malformed)?;
         let (signed, proof) = message.rsplit_once(",p=").ok_or(Refusal::Malformed)?;
         let mut client_key = decode_key(proof).ok_or(Refusal::Malformed)?;
@@ -98,14 +97,14 @@ impl Challenge {
         }
         let transcript = format!("{},{},{signed}", self.client_first_bare, self.server_first);
         let sign = |key| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), transcript.as_bytes());
-        for (byte, mask) in client_key.iter_mut().zip(sign(&self.verifier.stored_key).as_ref()) {
+        for (byte, mask) in client_key.iter_mut().zip(sign(&verifier.stored_key).as_ref()) {
             *byte ^= mask;
         }
         let stored_key = digest::digest(&digest::SHA256, &client_key);
-        if !bool::from(stored_key.as_ref().ct_eq(&self.verifier.stored_key)) {
+        if !bool::from(stored_key.as_ref().ct_eq(&verifier.stored_key)) {
             return Err(Refusal::WrongPassword);
         }
-        Ok(format!("v={}", BASE64.encode(sign(&self.verifier.server_key))))
+        Ok(format!("v={}", BASE64.encode(sign(&verifier.server_key))))
     }
 }
 
@@ -117,17 +116,20 @@ fn decode_key(text: &str) -> Option<[u8; KEY_BYTES]> {
 mod tests {
     use super::*;
 
-    /// The exchange of RFC 7677, for the password "pencil".
+    fn pencil() -> Verifier {
+        let verifier = "SCRAM-SHA-256$4096:W22ZaJ0SNY7soEsUEjb6gQ==$\
+            WG5d8oPm3OtcPnkdi4Uo7BkeZkBFzpcXkuLmtbsT4qY=:wfPLwcE6nTWhTAmQ7tl2KeoiWGPlZqQxSrmfPwDl2dU=";
+        Verifier::parse(verifier).unwrap()
+    }
+
+    /// The exchange of RFC 7677.
     fn challenge() -> Challenge {
         challenge_to("n,,", None).unwrap()
     }
 
     fn challenge_to(header: &str, binding: Option<&[u8]>) -> Result<Challenge, Refusal> {
-        let verifier = "SCRAM-SHA-256$4096:W22ZaJ0SNY7soEsUEjb6gQ==$\
-            WG5d8oPm3OtcPnkdi4Uo7BkeZkBFzpcXkuLmtbsT4qY=:wfPLwcE6nTWhTAmQ7tl2KeoiWGPlZqQxSrmfPwDl2dU=";
         let first = format!("{header}n=user,r={NONCE}");
-        let mut challenge =
-            Verifier::parse(verifier).unwrap().challenge(first.as_bytes(), binding, &[])?;
+        let mut challenge = pencil().challenge(first.as_bytes(), binding, &[])?;
         challenge.client_first_bare = "n=user,r=rOprNGfwEbeRWgbNEkqO".into();
         Ok(challenge)
     }
@@ -137,7 +139,7 @@ mod tests {
 
     #[test]
     fn the_right_proof_earns_the_servers() {
-        let reply = challenge().verify(format!("c=biws,r={NONCE},p={PROOF}").as_bytes());
+        let reply = challenge().verify(&pencil(), format!("c=biws,r={NONCE},p={PROOF}").as_bytes());
         assert_eq!(reply.unwrap(), "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=");
     }
 
@@ -146,15 +148,15 @@ mod tests {
         let theirs = BASE64.encode(format!("{BOUND_HEADER}theirs"));
         let relayed = format!("c={theirs},r={NONCE},p={PROOF}");
         let challenge = challenge_to(BOUND_HEADER, Some(b"ours")).unwrap();
-        assert_eq!(challenge.verify(relayed.as_bytes()), Err(Refusal::Intercepted));
+        assert_eq!(challenge.verify(&pencil(), relayed.as_bytes()), Err(Refusal::Intercepted));
         assert_eq!(challenge_to("y,,", Some(b"ours")).err(), Some(Refusal::Intercepted));
     }
 
     #[test]
     fn a_wrong_proof_or_a_replayed_one_is_refused() {
         let wrong = format!("c=biws,r={NONCE},p={}", PROOF.replace('d', "e"));
-        assert_eq!(challenge().verify(wrong.as_bytes()), Err(Refusal::WrongPassword));
+        assert_eq!(challenge().verify(&pencil(), wrong.as_bytes()), Err(Refusal::WrongPassword));
         let replayed = format!("c=biws,r={NONCE}x,p={PROOF}");
-        assert_eq!(challenge().verify(replayed.as_bytes()), Err(Refusal::Malformed));
+        assert_eq!(challenge().verify(&pencil(), replayed.as_bytes()), Err(Refusal::Malformed));
     }
 }

@@ -35,6 +35,10 @@ pub struct Session {
     pub seat: Seat,
     pub database: String,
     pub user: String,
+    /// That of the password with which it logged in.
+    verifier: String,
+    /// Of the tenant list, when that password was last seen to be valid.
+    verified_in: Option<u64>,
     pub remote: Remote,
     pub block: Block,
     pub settings: Layers,
@@ -54,10 +58,12 @@ pub struct Session {
 
 impl Session {
     pub fn new(gateway: Arc<Gateway>, client: Client, admission: Admission) -> Session {
-        let Admission { tenant, settings, seat } = admission;
+        let Admission { tenant, settings, seat, verifier } = admission;
         Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
+            verifier,
+            verified_in: None,
             remote: Remote::new(gateway.clone(), tenant),
             block: Block::default(),
             settings: Layers::new(settings),
@@ -86,6 +92,7 @@ impl Session {
         let mut skipping = false;
         loop {
             let Frame { tag, body } = self.next_frame().await?;
+            self.check_password()?;
             let result = match tag {
                 b'X' => return Ok(()),
                 b'S' => self.end_implicit().await,
@@ -123,6 +130,21 @@ impl Session {
         if self.temporary_schema.is_some() {
             Box::pin(self.clean_up()).await;
         }
+    }
+
+    /// Whoever stole a password must not outstay it.
+    fn check_password(&mut self) -> Result<()> {
+        let tenants = &self.gateway.tenants;
+        let generation = Some(tenants.generation());
+        if std::mem::replace(&mut self.verified_in, generation) != generation
+            && let Some(tenant) = tenants.get(&self.database)
+            && tenant.user == self.user
+            && !tenant.verifiers.contains(&self.verifier)
+        {
+            let message = "terminating connection because its password has been retired";
+            return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message));
+        }
+        Ok(())
     }
 
     async fn next_frame(&mut self) -> Result<Frame> {

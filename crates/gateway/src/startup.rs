@@ -29,6 +29,8 @@ pub struct Admission {
     pub tenant: Tenant,
     pub settings: Settings,
     pub seat: Seat,
+    /// That of the password which it knew.
+    pub verifier: String,
 }
 
 /// `None` if the connection is over, because it was refused or was only a cancel request.
@@ -108,7 +110,7 @@ impl Stranger<'_> {
         let database = database.unwrap_or_else(|| user.clone());
         let tenant = find(gateway, &database, &user).await?;
         let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
-        authenticate(gateway, client, &tenant, &user, binding).await?;
+        let verifier = authenticate(gateway, client, &tenant, &user, binding).await?;
         self.visit.welcome();
         // Not before: a stranger must not be able to spend a tenant's share.
         let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
@@ -116,7 +118,7 @@ impl Stranger<'_> {
         tab.admit(Errand::Login).await.map_err(too_fast)?;
         let settings = initial_settings(parameters)?.with("session_authorization", Some(&user))?;
         let seat = gateway.roster.seat(tenant.account.tenant, gateway.env.random_u64() as i32)?;
-        Ok(Admission { tenant, settings, seat })
+        Ok(Admission { tenant, settings, seat, verifier })
     }
 
     async fn explain(&self, refusal: Error) -> Error {
@@ -163,13 +165,14 @@ async fn find(gateway: &Gateway, database: &str, user: &str) -> Result<Tenant> {
     })
 }
 
+/// Returns the verifier of the password that the client knows.
 async fn authenticate(
     gateway: &Gateway,
     client: &mut Client,
     tenant: &Tenant,
     user: &str,
     binding: Option<&[u8]>,
-) -> Result<()> {
+) -> Result<String> {
     let refuse = |refusal| match refusal {
         Refusal::Malformed => violation("malformed SCRAM message"),
         Refusal::Intercepted => {
@@ -182,8 +185,8 @@ async fn authenticate(
             Error::new(SqlState::INVALID_PASSWORD, message)
         }
     };
-    let verifier = Verifier::parse(&tenant.verifier);
-    let verifier = verifier.ok_or_else(|| Error::internal("the stored password is damaged"))?;
+    let verifiers: Option<Vec<_>> = tenant.verifiers.iter().map(|it| Verifier::parse(it)).collect();
+    let verifiers = verifiers.ok_or_else(|| Error::internal("the stored password is damaged"))?;
     let mechanisms = scram::mechanisms(binding);
     client.output.send(Authentication::SASL(mechanisms.clone()));
     client.flush().await?;
@@ -194,18 +197,24 @@ async fn authenticate(
     }
     let mut entropy = [0; 18];
     gateway.env.fill_random(&mut entropy);
-    let challenge =
-        verifier.challenge(&first.data.unwrap_or_default(), binding, &entropy).map_err(refuse)?;
+    let challenge = verifiers[0]
+        .challenge(&first.data.unwrap_or_default(), binding, &entropy)
+        .map_err(refuse)?;
     client.output.send(Authentication::SASLContinue(challenge.server_first.clone().into()));
     client.flush().await?;
 
-    let server_final = challenge.verify(&client.password().await?).map_err(refuse)?;
+    let proof = client.password().await?;
+    let verdicts = verifiers.iter().map(|verifier| challenge.verify(verifier, &proof));
+    let mut verdicts = verdicts.zip(&tenant.verifiers);
+    let verdict = verdicts.find(|(verdict, _)| *verdict != Err(Refusal::WrongPassword));
+    let (server_final, verifier) = verdict.ok_or_else(|| refuse(Refusal::WrongPassword))?;
+    let server_final = server_final.map_err(refuse)?;
     if user != tenant.user {
         return Err(refuse(Refusal::WrongPassword));
     }
     client.output.send(Authentication::SASLFinal(server_final.into()));
     client.output.send(Authentication::Ok);
-    Ok(())
+    Ok(verifier.clone())
 }
 
 /// What the startup message asks for, which is also what RESET returns to.

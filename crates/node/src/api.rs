@@ -79,45 +79,38 @@ impl Api {
         http.serve_connection(TokioIo::new(stream), service_fn(answer)).await.ok()
     }
 
-    async fn answer(&self, request: Request<Incoming>, origin: Origin, visit: &Visit) -> Response {
-        if origin.needs_tls && !HEALTH_CHECKS.contains(&request.uri().path()) {
-            return last(demand_tls(&request));
-        }
+    async fn answer(
+        &self,
+        mut request: Request<Incoming>,
+        origin: Origin,
+        visit: &Visit,
+    ) -> Response {
         let bears_token = request.headers().contains_key(header::AUTHORIZATION);
         if bears_token {
             visit.take_turn().await;
+        } else if origin.needs_tls && !HEALTH_CHECKS.contains(&request.uri().path()) {
+            return last(redirect(&request));
         }
+        request.extensions_mut().insert(origin);
         let Ok(response) = self.router.call(request).await;
         if response.extensions().get::<Bearer>().is_some() {
             visit.welcome();
         }
-        match response.status() {
-            StatusCode::UNAUTHORIZED if bears_token && visit.rebuke().await => last(refusal(
-                StatusCode::TOO_MANY_REQUESTS,
-                "the token is wrong, as too many from your address have been",
-            )),
-            StatusCode::UNAUTHORIZED => last(response),
-            _ => response,
+        if response.status() == StatusCode::UNAUTHORIZED && bears_token && visit.rebuke().await {
+            let error = "the token is wrong, as too many from your address have been".into();
+            return last((StatusCode::TOO_MANY_REQUESTS, Json(Failure { error })).into_response());
         }
+        let is_turned_away = origin.needs_tls || response.status() == StatusCode::UNAUTHORIZED;
+        if is_turned_away { last(response) } else { response }
     }
 }
 
-fn demand_tls(request: &Request<Incoming>) -> Response {
+fn redirect(request: &Request<Incoming>) -> Response {
     let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
-    match (host, request.uri().path_and_query()) {
-        (Some(host), Some(path)) if !request.headers().contains_key(header::AUTHORIZATION) => {
-            Redirect::permanent(&format!("https://{host}{path}")).into_response()
-        }
-        _ => refusal(
-            StatusCode::FORBIDDEN,
-            "this API needs TLS: use https:// on the same port, or the `rookery` command. The token \
-             that you sent was not looked at, but others may have seen it",
-        ),
-    }
-}
-
-fn refusal(status: StatusCode, error: &str) -> Response {
-    (status, Json(Failure { error: error.into() })).into_response()
+    let (Some(host), Some(path)) = (host, request.uri().path_and_query()) else {
+        return StatusCode::BAD_REQUEST.into_response();
+    };
+    Redirect::temporary(&format!("https://{host}{path}")).into_response()
 }
 
 /// Closes the connection after `response`.

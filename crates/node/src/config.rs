@@ -1,6 +1,6 @@
 //! What an operator decides about a node.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -29,6 +29,8 @@ pub struct Config {
     /// Without one, clients are shown a self-signed certificate kept in `data_dir`.
     pub certificate: Option<CertificateFiles>,
     pub plaintext: Plaintext,
+    /// The load balancers that are believed when they say whose connection they pass on.
+    pub proxies: Vec<IpAddr>,
     /// The default simulates nothing.
     pub disk: DiskSpec,
     /// By default, all that the process may use.

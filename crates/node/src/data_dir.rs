@@ -7,6 +7,7 @@
 //! peers             addresses at which it has met other nodes
 //! secrets           fingerprints of the cluster's latest secrets
 //! certificate.pem   for clients, unless the operator gave one
+//! audit/            the calls that its API took
 //! damaged           present if the last run found damage
 //! set-aside-N/      an earlier identity's files, kept for the operator
 //! ```

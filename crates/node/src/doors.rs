@@ -1,16 +1,25 @@
 //! The ports on which a node meets customers.
 
 use std::convert::Infallible;
+use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use axum::serve::Listener;
+use ppp::v2;
 use rookery_guard::{Circle, Origin};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::api::Api;
 use crate::port::Port;
 use crate::{Node, Plaintext};
+
+const PROXY_HEAD_BYTES: usize = 16;
+const PROXY_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Doors {
     pub sql: Port,
@@ -22,6 +31,7 @@ pub struct Reception {
     pub node: Arc<Node>,
     pub api: Api,
     pub plaintext: Plaintext,
+    pub proxies: Vec<IpAddr>,
 }
 
 impl Doors {
@@ -46,19 +56,44 @@ impl Reception {
         }
     }
 
-    async fn serve_sql(self: Arc<Self>, stream: TcpStream) {
-        if let Some(origin) = origin(&stream, self.plaintext.sql) {
+    async fn serve_sql(self: Arc<Self>, mut stream: TcpStream) {
+        if let Some(origin) = self.origin(&mut stream, self.plaintext.sql).await {
             self.node.gateway.clone().serve(stream, origin).await;
         }
     }
 
-    async fn serve_api(self: Arc<Self>, stream: TcpStream) {
-        if let Some(origin) = origin(&stream, self.plaintext.api) {
+    async fn serve_api(self: Arc<Self>, mut stream: TcpStream) {
+        if let Some(origin) = self.origin(&mut stream, self.plaintext.api).await {
             self.api.serve(stream, origin).await;
         }
     }
+
+    async fn origin(&self, stream: &mut TcpStream, plaintext: Circle) -> Option<Origin> {
+        let here = stream.local_addr().ok()?.ip();
+        let last_hop = plaintext.exempting(stream.peer_addr().ok()?.ip(), here);
+        if !self.proxies.contains(&last_hop.address) {
+            return Some(last_hop);
+        }
+        let client = timeout(PROXY_PATIENCE, proxied_client(stream)).await.ok()?.ok()?;
+        let client = plaintext.exempting(client.unwrap_or(last_hop.address), here);
+        Some(Origin { needs_tls: client.needs_tls || last_hop.needs_tls, ..client })
+    }
 }
 
-fn origin(stream: &TcpStream, plaintext: Circle) -> Option<Origin> {
-    Some(plaintext.exempting(stream.peer_addr().ok()?.ip(), stream.local_addr().ok()?.ip()))
+/// Reads a header of the PROXY protocol, version 2, if one is there. No other protocol that a node
+/// speaks begins with the same byte.
+async fn proxied_client(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
+    let mut bytes = vec![0; PROXY_HEAD_BYTES];
+    stream.peek(&mut bytes[..1]).await?;
+    if bytes[0] != v2::PROTOCOL_PREFIX[0] {
+        return Ok(None);
+    }
+    stream.read_exact(&mut bytes).await?;
+    let rest_bytes = u16::from_be_bytes(*bytes.last_chunk().expect("the head ends in a length"));
+    stream.take(rest_bytes.into()).read_to_end(&mut bytes).await?;
+    Ok(match v2::Header::try_from(&bytes[..]).map_err(io::Error::other)?.addresses {
+        v2::Addresses::IPv4(ends) => Some(ends.source_address.into()),
+        v2::Addresses::IPv6(ends) => Some(ends.source_address.into()),
+        v2::Addresses::Unspecified | v2::Addresses::Unix(_) => None,
+    })
 }

@@ -4,6 +4,7 @@
 //! [`Node::assemble`], and the simulator supplies its own to the same function.
 
 mod api;
+mod audit;
 mod config;
 mod credentials;
 mod cutter;

@@ -6,9 +6,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rookery_control::Machine;
+use rookery_control::api::{AuditEntry, AuditQuery};
 use rookery_packer::{Capacity, DiskLearner};
 use rookery_storage::{DiskActivity, DiskGauge, DiskProbe};
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::audit::Audit;
 
 /// The pause before each probe of the disk. One alone might fall in a busy moment.
 const PROBE_PAUSES: [Duration; 3] =
@@ -21,6 +24,7 @@ pub struct RealMachine {
     /// Of a simulated disk, which holds the data directory and nothing else.
     disk_bytes: Option<u64>,
     gauge: DiskGauge,
+    audit: Audit,
     learner: Mutex<(DiskLearner, Instant)>,
 }
 
@@ -33,8 +37,16 @@ impl RealMachine {
         gauge: DiskGauge,
     ) -> Arc<RealMachine> {
         let learner = Mutex::new((DiskLearner::default(), Instant::now()));
-        let machine =
-            Arc::new(RealMachine { cores, cache_bytes, data_dir, disk_bytes, gauge, learner });
+        let audit = Audit::new(data_dir.join("audit"));
+        let machine = Arc::new(RealMachine {
+            cores,
+            cache_bytes,
+            data_dir,
+            disk_bytes,
+            gauge,
+            audit,
+            learner,
+        });
         let prober = machine.clone();
         tokio::task::spawn_blocking(move || prober.probe_disk());
         machine
@@ -54,6 +66,14 @@ impl RealMachine {
 }
 
 impl Machine for RealMachine {
+    fn audit(&self, entry: &AuditEntry) {
+        self.audit.add(entry);
+    }
+
+    fn audited(&self, query: &AuditQuery) -> Vec<AuditEntry> {
+        self.audit.latest(query)
+    }
+
     fn cpu_time(&self) -> Duration {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }

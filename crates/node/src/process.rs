@@ -5,6 +5,7 @@ use std::process::Command;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
+use rustix::fs::Mode;
 
 /// It also stands in for `malloc`, so RocksDB uses it too. `.cargo/config.toml` tunes it to hand
 /// freed memory back within seconds.
@@ -16,6 +17,11 @@ pub fn raise_open_file_limit() {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
+}
+
+/// Whatever the node or its libraries create is for its own user alone, in whichever directory.
+pub fn keep_files_private() {
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
 }
 
 /// The machine's memory, or the container's if that is less.

@@ -38,6 +38,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 /// It returns only if the node cannot start. Call it outside any tokio runtime.
 pub fn run(config: Config) -> Result<()> {
     process::raise_open_file_limit();
+    process::keep_files_private();
     let cores = config.cores.or(std::thread::available_parallelism().ok());
     let cores = cores.map_or(1, NonZeroUsize::get);
     let runtime = runtime(cores).context("cannot start the node's threads")?;
@@ -122,6 +123,7 @@ impl Server {
                 node: Arc::new(node),
                 api,
                 plaintext: config.plaintext,
+                proxies: config.proxies,
             }),
             network,
             store,

@@ -3,6 +3,7 @@
 //! Every request is idempotent, so a caller that loses the leader simply asks the next one. Each
 //! change is one transaction, so a crash at any step leaves all of it or nothing.
 
+mod access;
 mod autopilot;
 mod feed;
 mod provision;
@@ -36,7 +37,7 @@ use crate::agent::Agent;
 use crate::api::ResizeDatabase;
 use crate::credentials::Verifier;
 use crate::placement::Fleet;
-use crate::record::{Member, Provenance, Version};
+use crate::record::{Member, Provenance, TokenRecord, Version};
 use crate::{Error, Result};
 use autopilot::{Census, Packing};
 use feed::Feed;
@@ -53,9 +54,9 @@ pub enum Request {
     /// `bool`: whether there may be changes. Waits up to [`NEWS_WAIT`] for some.
     AwaitNews { after: Version },
     /// `TenantRecord`. A tenant that has this very verifier was made by this very request.
-    Create { name: String, quota: Quota, verifier: Verifier },
+    Create { name: String, customer: Option<String>, quota: Quota, verifier: Verifier },
     /// `TenantRecord`
-    Resize { name: String, resize: ResizeDatabase },
+    Resize { name: String, id: TenantId, resize: ResizeDatabase },
     /// `()`. It names the id, so that a repeat cannot drop a successor of the same name.
     Drop { name: String, id: TenantId },
     /// `TenantRecord`, once the move is recorded.
@@ -78,6 +79,14 @@ pub enum Request {
     Plan,
     /// As the question says.
     Watch(Question),
+    /// `()`
+    AddPassword { name: String, id: TenantId, verifier: Verifier },
+    /// `()`
+    RetirePasswords { name: String, id: TenantId, verifiers: Vec<Verifier> },
+    /// `()`
+    IssueToken(TokenRecord),
+    /// `()`
+    RevokeToken(TokenRecord),
 }
 
 /// Asks the directory's leader, whoever that is or becomes within `patience`.
@@ -160,10 +169,12 @@ impl LeaderService for Service {
 
             Ok(Request::Changes { after }) => reply(office.changes(after).await),
             Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),
-            Ok(Request::Create { name, quota, verifier }) => {
-                reply(office.create(&name, quota, verifier).await)
+            Ok(Request::Create { name, customer, quota, verifier }) => {
+                reply(office.create(&name, customer, quota, verifier).await)
             }
-            Ok(Request::Resize { name, resize }) => reply(office.resize(&name, resize).await),
+            Ok(Request::Resize { name, id, resize }) => {
+                reply(office.resize(&name, id, resize).await)
+            }
             Ok(Request::Drop { name, id }) => reply(office.drop_tenant(&name, id).await),
             Ok(Request::Move { name, partition, leader, to }) => {
                 reply(office.order_move(&name, partition, leader, &to).await)
@@ -176,6 +187,14 @@ impl LeaderService for Service {
             Ok(Request::Profile { name }) => reply(office.profile(&name)),
             Ok(Request::Plan) => reply(office.fleet_plan().await),
             Ok(Request::Watch(question)) => office.answer_watcher(question).await,
+            Ok(Request::AddPassword { name, id, verifier }) => {
+                reply(office.add_password(&name, id, verifier).await)
+            }
+            Ok(Request::RetirePasswords { name, id, verifiers }) => {
+                reply(office.retire_passwords(&name, id, &verifiers).await)
+            }
+            Ok(Request::IssueToken(record)) => reply(office.issue_token(record).await),
+            Ok(Request::RevokeToken(record)) => reply(office.revoke_token(record).await),
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),

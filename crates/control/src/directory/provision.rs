@@ -27,6 +27,7 @@ impl Office {
     pub(super) async fn create(
         &self,
         name: &str,
+        customer: Option<String>,
         quota: Quota,
         verifier: Verifier,
     ) -> Result<TenantRecord> {
@@ -47,7 +48,9 @@ impl Office {
             name: name.into(),
             id: TenantId(home.id.0),
             quota,
+            customer: customer.map(Into::into),
             verifier,
+            former_verifiers: Vec::new(),
             partitions: vec![home],
             splitting: false,
             moves_done: 0,
@@ -87,9 +90,14 @@ impl Office {
         created.await.map_err(|_| Error::Unavailable(reason.into()))
     }
 
-    pub(super) async fn resize(&self, name: &str, resize: ResizeDatabase) -> Result<TenantRecord> {
+    pub(super) async fn resize(
+        &self,
+        name: &str,
+        id: TenantId,
+        resize: ResizeDatabase,
+    ) -> Result<TenantRecord> {
         let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await? else {
+        let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
             return rows.conclude(Err(Error::no_database(name))).await;
         };
         let quota = Quota {

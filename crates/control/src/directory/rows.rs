@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 
 use super::feed::Feed;
 use super::watching::Ledger;
-use crate::record::{Change, Member, Provenance, Subject, TenantRecord, Version};
+use crate::record::{Change, Member, Provenance, Subject, TenantRecord, TokenRecord, Version};
 use crate::{Error, Result};
 
 /// From a subject's key to its version.
@@ -192,6 +192,19 @@ impl Rows {
             }
         }
         Ok(members)
+    }
+
+    /// One customer's tokens, or the operators', which nobody else can add to meanwhile.
+    pub async fn tokens(&mut self, customer: Option<&str>) -> Result<Vec<TokenRecord>> {
+        let range = KeyRange::prefixed(&Subject::token_prefix(customer));
+        let mut tokens = Vec::new();
+        for version in self.scan(SUBJECTS, range, EXCLUSIVE, None).await? {
+            match self.change_at(version, SHARED).await? {
+                Change::Token(record) => tokens.push(record),
+                other => unreachable!("a token points at {other:?}"),
+            }
+        }
+        Ok(tokens)
     }
 
     /// Draws an id that is never used again, and owns it until this transaction ends.

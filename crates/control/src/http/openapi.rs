@@ -12,8 +12,8 @@ use super::routes;
 use crate::api::Failure;
 
 const TOKEN: &str = "token";
-const FAILURES: &str = "400, 401, 404 and 409 mean that nothing changed. After 503 the call may or \
-                        may not have been carried out, and is safe to repeat.";
+const FAILURES: &str = "A status from 400 to 499 means that nothing changed. After 503 the call may \
+                        or may not have been carried out, and is safe to repeat.";
 
 /// Says in a few words what a route is for. Its handler's types say the rest.
 pub fn does(summary: &'static str) -> impl Fn(TransformOperation) -> TransformOperation {
@@ -39,7 +39,9 @@ fn introduce(api: TransformOpenApi) -> TransformOpenApi {
     let bearer = SecurityScheme::Http {
         scheme: "bearer".into(),
         bearer_format: None,
-        description: Some("What `rookery init` or `rookery local up` printed".into()),
+        description: Some(
+            "What `rookery init`, `rookery local up` or `rookery token create` printed".into(),
+        ),
         extensions: Default::default(),
     };
     api.title("Rookery")

@@ -4,27 +4,27 @@ use std::sync::Arc;
 
 use aide::axum::ApiRouter;
 use aide::axum::routing::{delete_with, get_with, patch_with, post_with, put_with};
-use axum::Json;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, NoContent, Response};
+use axum::{Extension, Json};
 
-use super::Shared;
 use super::body::Body;
 use super::openapi::does;
+use super::{LAYOUT_BYTES_MAX, Shared};
 use crate::api::*;
-use crate::{Control, Result};
+use crate::{Control, Result, Scope};
 
-const LAYOUT_BYTES_MAX: usize = 32 << 20;
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Routes = ApiRouter<Arc<Control>>;
 type Name = Path<String>;
+type Within = Extension<Scope>;
 type Answer<T> = Result<Json<T>>;
 
 /// The calls that need a token.
 pub fn guarded() -> Routes {
-    databases().merge(fleet()).merge(watching())
+    databases().merge(fleet()).merge(watching()).merge(access())
 }
 
 /// The calls that anyone may make.
@@ -76,33 +76,55 @@ fn watching() -> Routes {
         .api_route("/metrics", get_with(metrics, |it| it.summary("Show this node to Prometheus").response::<200, String>()))
 }
 
-async fn list(State(control): Shared) -> Answer<Vec<Database>> {
-    control.list_databases().await.map(Json)
+#[rustfmt::skip]
+fn access() -> Routes {
+    Routes::new()
+        .api_route("/v1/databases/{name}/passwords", post_with(add_password, does("Add a password, beside the present ones")))
+        .api_route("/v1/databases/{name}/passwords", delete_with(retire_passwords, does("Retire all passwords but the latest")))
+        .api_route("/v1/tokens", get_with(list_tokens, does("List the tokens that were issued")))
+        .api_route("/v1/tokens", post_with(issue_token, does("Issue a token")))
+        .api_route("/v1/tokens/{id}", delete_with(revoke_token, does("Revoke a token")))
+        .api_route("/v1/audit", get_with(audit_log, does("Show the latest calls that any node took")))
+}
+
+async fn list(State(control): Shared, Extension(scope): Within) -> Answer<Vec<Database>> {
+    control.list_databases(&scope).await.map(Json)
 }
 
 async fn create(
     State(control): Shared,
+    Extension(scope): Within,
     headers: HeaderMap,
-    Body(order): Body<CreateDatabase>,
+    Body(mut order): Body<CreateDatabase>,
 ) -> Answer<CreatedDatabase> {
     let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
+    order.customer = scope.owner(order.customer)?;
     control.create_database(order, request_key).await.map(Json)
 }
 
-async fn show(State(control): Shared, Path(name): Name) -> Answer<DatabaseDetail> {
-    control.show_database(&name).await.map(Json)
+async fn show(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<DatabaseDetail> {
+    control.show_database(&scope, &name).await.map(Json)
 }
 
 async fn resize(
     State(control): Shared,
+    Extension(scope): Within,
     Path(name): Name,
     Body(order): Body<ResizeDatabase>,
 ) -> Answer<Database> {
-    control.resize_database(&name, order).await.map(Json)
+    control.resize_database(&scope, &name, order).await.map(Json)
 }
 
-async fn drop_database(State(control): Shared, Path(name): Name) -> Answer<Database> {
-    control.drop_database(&name).await.map(Json)
+async fn drop_database(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<Database> {
+    control.drop_database(&scope, &name).await.map(Json)
 }
 
 async fn explain(State(control): Shared, Path(name): Name) -> Answer<Explained> {
@@ -202,4 +224,44 @@ async fn activity(State(control): Shared, Path(name): Name) -> Answer<Activity> 
 
 async fn metrics(State(control): Shared) -> Response {
     ([(header::CONTENT_TYPE, OPENMETRICS)], control.metrics().await).into_response()
+}
+
+async fn add_password(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<CreatedDatabase> {
+    control.add_password(&scope, &name).await.map(Json)
+}
+
+async fn retire_passwords(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<Database> {
+    control.retire_passwords(&scope, &name).await.map(Json)
+}
+
+async fn list_tokens(State(control): Shared, Extension(scope): Within) -> Answer<Vec<Token>> {
+    control.list_tokens(&scope).await.map(Json)
+}
+
+async fn issue_token(
+    State(control): Shared,
+    Extension(scope): Within,
+    Body(order): Body<IssueToken>,
+) -> Answer<IssuedToken> {
+    control.issue_token(&scope, order).await.map(Json)
+}
+
+async fn revoke_token(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(id): Name,
+) -> Answer<Token> {
+    control.revoke_token(&scope, &id).await.map(Json)
+}
+
+async fn audit_log(State(control): Shared, Query(query): Query<AuditQuery>) -> Json<AuditLog> {
+    Json(control.audit_log(query).await)
 }

@@ -1,6 +1,9 @@
 //! The claims of `docs/security.md`, each attacked from outside.
 
+mod customers;
 mod eavesdroppers;
+mod rotation;
+mod strangers;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use rookery_cluster::Cluster;
 use rookery_control::api::{CreateDatabase, MovePartition, NodeName, PartitionDetail};
-use rookery_control::{Control, Error, Settings};
+use rookery_control::{Control, Error, Scope, Settings};
 use rookery_guard::{Keyring, Origin, Secret};
 use rookery_history::Row;
 use rookery_kv::IndexId;
@@ -99,7 +99,9 @@ impl SqlStack {
 
     /// Wakes the tenant, and returns its partitions if all have leaders and no move is running.
     async fn settled(&self, fleet: &Fleet, tenant: usize) -> Option<Vec<PartitionDetail>> {
-        let shown = self.control(fleet, |it| async move { it.show_database(&name(tenant)).await });
+        let shown = self.control(fleet, |it| async move {
+            it.show_database(&Scope::Operator, &name(tenant)).await
+        });
         let shown = shown.await?.ok()?;
         let ids = shown.partitions.iter().map(|it| PartitionId(it.id));
         self.listing.tenants.lock()[tenant].partitions = ids.collect();
@@ -145,7 +147,12 @@ impl Stack for SqlStack {
         let founded = self.control(fleet, |it| async move { it.init().await }).await;
         founded.expect("every node runs").expect("a sound fleet can be founded");
         for tenant in 0..self.tenants {
-            let order = CreateDatabase { name: name(tenant), size_bytes: 1 << 40, tps: 100_000 };
+            let order = CreateDatabase {
+                name: name(tenant),
+                size_bytes: 1 << 40,
+                tps: 100_000,
+                customer: None,
+            };
             let created =
                 self.control(fleet, |it| async move { it.create_database(order, None).await });
             let created = created.await.expect("every node runs").expect("a tenant can be created");
@@ -283,8 +290,9 @@ impl Operator for SqlStack {
     }
 
     async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
-        let dropped =
-            self.control(fleet, |it| async move { it.drop_database(&name(tenant)).await });
+        let dropped = self.control(fleet, |it| async move {
+            it.drop_database(&Scope::Operator, &name(tenant)).await
+        });
         matches!(dropped.await?, Ok(_) | Err(Error::NotFound(_))).then_some(())
     }
 }

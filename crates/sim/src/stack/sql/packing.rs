@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_control::Scope;
 use rookery_control::api::{MovePartition, NodeName};
 use rookery_layout::Scheme;
 use rookery_transaction::Insistence;
@@ -42,7 +43,9 @@ impl Flight {
     }
 
     async fn moves_done(&self) -> u64 {
-        let list = self.stack.control(&self.fleet, |it| async move { it.list_databases().await });
+        let list = self
+            .stack
+            .control(&self.fleet, |it| async move { it.list_databases(&Scope::Operator).await });
         list.await.unwrap().unwrap().iter().filter_map(|database| database.moves_done).sum()
     }
 

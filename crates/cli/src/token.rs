@@ -1,0 +1,76 @@
+//! `rookery token`: the operator's first token, and issuing and revoking others.
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use rookery_control::api::{IssueToken, IssuedToken, Token};
+use ureq::http::Method;
+
+use crate::client::{Client, Endpoint};
+use crate::output::{Output, table};
+use crate::secret::SecretFile;
+
+#[derive(Args)]
+#[command(subcommand_negates_reqs = true, arg_required_else_help = true)]
+pub struct Options {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    secret: Option<SecretFile>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Issue a token, and print it. A customer gets another like its own
+    Create {
+        /// Let it reach only this customer's databases
+        #[arg(long, value_name = "NAME")]
+        customer: Option<String>,
+        /// Let it reach everything
+        #[arg(long, conflicts_with = "customer")]
+        operator: bool,
+        /// A note of what it is for
+        #[arg(long, default_value = "", hide_default_value = true)]
+        label: String,
+    },
+    /// List the tokens that were issued
+    List,
+    /// Revoke a token, by the id that `rookery token list` shows
+    Revoke { id: String },
+}
+
+impl Options {
+    pub fn run(self, endpoint: &Endpoint) -> Result<Output> {
+        match (self.command, self.secret) {
+            (Some(command), _) => command.run(&endpoint.client()?),
+            (None, secret) => {
+                secret.context("give --secret-file, or a command; see --help")?.token()
+            }
+        }
+    }
+}
+
+impl Command {
+    fn run(self, client: &Client) -> Result<Output> {
+        match self {
+            Command::Create { customer, operator, label } => {
+                let order = IssueToken { customer, operator, label };
+                let issued: IssuedToken = client.call(Method::POST, &["tokens"], &order)?;
+                Ok(Output::new(&issued, &issued.token))
+            }
+            Command::List => {
+                let tokens: Vec<Token> = client.get(&["tokens"])?;
+                let row = |Token { id, customer, label, issued_unix_seconds }| {
+                    let issued =
+                        jiff::Timestamp::from_second(issued_unix_seconds).unwrap_or_default();
+                    [id, customer.unwrap_or("(operator)".into()), issued.to_string(), label]
+                };
+                let rows = tokens.iter().cloned().map(row);
+                Ok(Output::new(&tokens, table(["ID", "CUSTOMER", "ISSUED", "LABEL"], rows)))
+            }
+            Command::Revoke { id } => {
+                let revoked: Token = client.call_once(Method::DELETE, &["tokens", &id])?;
+                Ok(Output::new(&revoked, format!("revoked {}", revoked.id)))
+            }
+        }
+    }
+}

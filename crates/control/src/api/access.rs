@@ -1,0 +1,71 @@
+//! Tokens, passwords and the audit log.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::NodeName;
+
+/// A customer needs to say nothing, and gets another token like its own.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(default)]
+pub struct IssueToken {
+    /// It will reach only this customer's databases.
+    pub customer: Option<String>,
+    /// It will reach everything.
+    pub operator: bool,
+    /// A note of what it is for.
+    pub label: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Token {
+    pub id: String,
+    /// `None` for an operator's.
+    pub customer: Option<String>,
+    pub label: String,
+    pub issued_unix_seconds: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct IssuedToken {
+    /// The only time that it is told.
+    pub token: String,
+    #[serde(flatten)]
+    pub about: Token,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct AuditQuery {
+    /// Only the entries that contain this, such as a name, an address or a token's id.
+    pub matching: Option<String>,
+    /// Whether calls that only read are wanted too.
+    #[serde(default)]
+    pub reads: bool,
+    /// How many of the latest: 100 unless given, and 10,000 at most.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct AuditLog {
+    /// Oldest first, by each node's own clock.
+    pub entries: Vec<AuditEntry>,
+    /// The nodes whose entries are missing, since they did not answer.
+    pub not_heard: Vec<NodeName>,
+}
+
+/// One call, as the node that took it saw it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct AuditEntry {
+    pub unix_micros: i64,
+    pub node: String,
+    pub address: String,
+    /// Its id, if it was a valid one.
+    pub token: Option<String>,
+    pub customer: Option<String>,
+    pub method: String,
+    pub path: String,
+    /// The names and figures in its body.
+    pub details: String,
+    /// `None` for a change that was begun, and whose end was not seen.
+    pub status: Option<u16>,
+}

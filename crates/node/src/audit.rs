@@ -1,0 +1,128 @@
+//! A node's audit log: lines of JSON, in files of bounded size.
+//!
+//! Each kind of call has files of its own, so that no flood by a stranger or a customer can push an
+//! operator's deeds out. A line is written at once and not flushed: it survives the process, and
+//! perhaps not a loss of power. Changes also go to the ordinary log, for whoever ships that elsewhere.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use rookery_control::api::{AuditEntry, AuditQuery};
+
+/// A kind's file that has grown to this replaces its one older file.
+const FILE_BYTES_MAX: u64 = 4 << 20;
+const OPERATORS: &str = "operators";
+const CUSTOMERS: &str = "customers";
+const STRANGERS: &str = "strangers";
+const READS: &str = "reads";
+
+pub struct Audit {
+    /// Locked while any file in it is written or read.
+    directory: Mutex<PathBuf>,
+}
+
+impl Audit {
+    pub fn new(directory: PathBuf) -> Audit {
+        Audit { directory: Mutex::new(directory) }
+    }
+
+    pub fn add(&self, entry: &AuditEntry) {
+        let AuditEntry { token, customer, address, method, path, details, status, .. } = entry;
+        let kind = match (token, customer) {
+            (None, _) => STRANGERS,
+            _ if method == "GET" && *status != Some(403) => READS,
+            (_, None) => OPERATORS,
+            (_, Some(_)) => CUSTOMERS,
+        };
+        if [OPERATORS, CUSTOMERS].contains(&kind) && status.is_some() {
+            tracing::info!(token, customer, address, details, status, "{method} {path}");
+        }
+        if let Err(error) = self.append(kind, entry) {
+            tracing::error!(token, address, "cannot add {method} {path} to the audit log: {error}");
+        }
+    }
+
+    fn append(&self, kind: &str, entry: &AuditEntry) -> io::Result<()> {
+        let directory = self.directory.lock();
+        let [older, newer] = names(kind).map(|name| directory.join(name));
+        fs::create_dir_all(&*directory)?;
+        if fs::metadata(&newer).is_ok_and(|file| file.len() >= FILE_BYTES_MAX) {
+            fs::rename(&newer, older)?;
+        }
+        let line = serde_json::to_string(entry)? + "\n";
+        File::options()
+            .append(true)
+            .create(true)
+            .mode(0o600)
+            .open(newer)?
+            .write_all(line.as_bytes())
+    }
+
+    pub fn latest(&self, query: &AuditQuery) -> Vec<AuditEntry> {
+        let kinds =
+            [OPERATORS, CUSTOMERS, STRANGERS].into_iter().chain(query.reads.then_some(READS));
+        let mut entries = BTreeMap::new();
+        for kind in kinds {
+            let files = {
+                let directory = self.directory.lock();
+                names(kind).map(|name| fs::read(directory.join(name)).unwrap_or_default())
+            };
+            let text = String::from_utf8_lossy(&files.concat()).into_owned();
+            let lines =
+                text.lines().filter(|it| it.contains(query.matching.as_deref().unwrap_or("")));
+            // A change has a line for its beginning, and as a rule a later one for its end.
+            let lines = lines.rev().take(query.entries_max() * 2);
+            for entry in lines.filter_map(|line| serde_json::from_str::<AuditEntry>(line).ok()) {
+                let call = (
+                    entry.unix_micros,
+                    entry.token.clone(),
+                    entry.path.clone(),
+                    entry.details.clone(),
+                );
+                entries.entry(call).or_insert(entry);
+            }
+        }
+        let excess = entries.len().saturating_sub(query.entries_max());
+        entries.into_values().skip(excess).collect()
+    }
+}
+
+fn names(kind: &str) -> [String; 2] {
+    [format!("{kind}.older.jsonl"), format!("{kind}.jsonl")]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_fills_no_disk_and_hides_no_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let audit = Audit::new(directory.path().into());
+        let unfinished = AuditEntry {
+            unix_micros: 0,
+            node: "0".into(),
+            address: "::1".into(),
+            token: Some("1".into()),
+            customer: None,
+            method: "DELETE".into(),
+            path: "/v1/databases/shop".into(),
+            details: String::new(),
+            status: None,
+        };
+        audit.add(&unfinished);
+        for unix_micros in 1..3000 {
+            let (path, status) = ("/".repeat(8000), Some(401));
+            audit.add(&AuditEntry { unix_micros, token: None, path, status, ..unfinished.clone() });
+        }
+        let files = fs::read_dir(directory.path()).unwrap();
+        let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+        assert!(bytes < FILE_BYTES_MAX * 2 + 20_000, "{bytes}");
+        let query = AuditQuery { matching: Some("shop".into()), reads: false, limit: None };
+        assert_eq!(audit.latest(&query), [unfinished]);
+    }
+}

@@ -165,5 +165,5 @@ impl Shares {
 }
 
 fn log_bytes(leader: Option<&Arc<Leader>>) -> u64 {
-    leader.map_or(0, |leader| leader.meter().usage().log_bytes)
+    leader.map_or(0, |leader| leader.meter().billed_bytes())
 }

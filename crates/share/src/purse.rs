@@ -17,6 +17,8 @@ const SAVINGS_MIN: f64 = 8.0;
 /// Long statements get a third of a thread however low the ration. Turns keep that from doing
 /// harm, and a strain that has some other cause must not stop them.
 const LONG_CREDITS_PER_SECOND_MIN: f64 = 67.0;
+/// And a MiB of log a second. They hold locks meanwhile, for which the whole tenant may be waiting.
+const LOG_CREDITS_PER_SECOND_MIN: f64 = 128.0;
 /// Transactions still begin while this much log is owed, and long statements wait for all of it. So a
 /// tenant's bulk load gives way to its own small transactions.
 const LOG_DEBT_MAX: f64 = 384.0;
@@ -93,7 +95,7 @@ impl Purse {
         let savings = SAVINGS_MIN.max(tps * SAVINGS_SECONDS).max(rate * RATION_SAVINGS_SECONDS);
         self.ordinary = savings.min(self.ordinary + rate * seconds);
         self.long = savings.min(self.long + rate.max(LONG_CREDITS_PER_SECOND_MIN) * seconds);
-        self.log = savings.min(self.log + rate * seconds);
+        self.log = savings.min(self.log + rate.max(LOG_CREDITS_PER_SECOND_MIN) * seconds);
     }
 
     pub fn buy(&mut self, purchase: Purchase) -> bool {
@@ -148,6 +150,18 @@ mod tests {
     #[test]
     fn large_writes_cannot_hide_behind_a_small_rate() {
         assert!((200..250).contains(&begun(10 * CREDIT_LOG_BYTES as u64, None)));
+    }
+
+    #[test]
+    fn a_bulk_write_does_not_stop_a_small_tenant_for_long() {
+        let mut purse = Purse::new(Moment::default(), 0);
+        purse.fill(Moment::default(), 20.0, 1.5);
+        purse.count_log(10 << 20);
+        let may_go_on = |&second: &u64| {
+            purse.fill(Moment(Duration::from_secs(second)), 20.0, 1.5);
+            purse.buy(Purchase::Extension(1.0))
+        };
+        assert_eq!((0..).find(may_go_on), Some(10));
     }
 
     #[test]

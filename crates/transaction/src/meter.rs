@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rookery_layout::Account;
 use rookery_runtime::Env;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,7 @@ pub struct Meter {
     busy_nanos: AtomicU64,
     entries: AtomicU64,
     log_bytes: AtomicU64,
+    billed_bytes: AtomicU64,
     rows_written: AtomicU64,
     copied_bytes: AtomicU64,
     crossings: AtomicU64,
@@ -95,6 +97,17 @@ impl Meter {
 
     pub fn count_copy(&self, bytes: usize) {
         self.copied_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// The part of the log that the tenant's own transactions wrote. It does not pay for moves.
+    pub fn billed_bytes(&self) -> u64 {
+        self.billed_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn bill(&self, payer: Option<Account>, bytes: usize) {
+        if payer.is_some() {
+            self.billed_bytes.fetch_add(bytes as u64, Relaxed);
+        }
     }
 
     pub(crate) fn count_entry(&self, bytes: usize) {

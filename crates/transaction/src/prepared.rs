@@ -110,6 +110,8 @@ impl LocalTransaction {
             part: Part::Prepare,
             ..Commit::default()
         }));
+        // Its decision will log the writes again.
+        leader.meter().bill(self.account(), 2 * command.len());
         let applied = {
             let mut shared = leader.lock()?;
             shared.check_unwounded(owner)?;

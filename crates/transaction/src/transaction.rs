@@ -253,6 +253,7 @@ impl LocalTransaction {
         let writes = self.buffer.flatten();
         let plain = writes.runs.is_empty() && writes.discards.is_empty() && !writes.changes_schema;
         let entry = Bytes::from(format::encode(&Command::Commit(writes.to_commit(tally))));
+        self.leader.meter().bill(self.account, entry.len());
         let applied = {
             let mut shared = self.leader.lock()?;
             if plain && entry.len() <= LENDER_BYTES_MAX && anchorage.is_some() {
@@ -579,6 +580,7 @@ impl LocalTransaction {
                     room
                 };
                 let writes = std::iter::from_fn(|| rest.next_if(&mut fits)).collect();
+                self.leader.meter().bill(self.account, bytes);
                 last = Some(self.leader.propose(&Command::Stage { run, writes }, Sequel::Nothing)?);
             }
             drop(rest);

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use rookery_layout::PartitionId;
-use rookery_partition::{Effect, Event, Host, Job, Survey, TICK};
+use rookery_partition::{Effect, Event, Host, Job, Purpose, Survey, TICK};
 use rookery_runtime::{Caller, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
 use rookery_transaction::Leader;
@@ -87,9 +87,9 @@ impl Cluster {
                 self.network.send(to, ServiceId::Replication, format::encode(&envelope).into());
             }
             Effect::Run(job) => match job.copied_bytes() {
-                Some((partition, bytes)) => {
+                Some((partition, bytes, purpose)) => {
                     self.leader(partition).inspect(|leader| leader.meter().count_copy(bytes));
-                    self.run_paced(job, bytes, disk.clone());
+                    self.run_paced(job, bytes, purpose, disk.clone());
                 }
                 None => self.run(job, disk.clone()),
             },
@@ -136,10 +136,10 @@ impl Cluster {
         }));
     }
 
-    fn run_paced(self: &Arc<Self>, job: Job, bytes: usize, disk: Disk) {
+    fn run_paced(self: &Arc<Self>, job: Job, bytes: usize, purpose: Purpose, disk: Disk) {
         let cluster = self.clone();
         self.env.spawn(async move {
-            cluster.rest_after_copying(cluster.env.now(), bytes).await;
+            cluster.rest(cluster.env.now(), bytes, purpose).await;
             cluster.run(job, disk);
         });
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rookery_layout::PartitionId;
-use rookery_partition::Event;
+use rookery_partition::{Event, Purpose};
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Store};
 use rookery_transaction::{LatencyCounter, Leader};
@@ -109,7 +109,11 @@ impl Cluster {
 
     /// Waits until the node may copy more, after copying `bytes` since `began`.
     pub async fn rest_after_copying(&self, began: Moment, bytes: usize) {
-        let rest = self.pace.charge(began, bytes) - self.env.now();
+        self.rest(began, bytes, Purpose::Move).await;
+    }
+
+    async fn rest(&self, began: Moment, bytes: usize, purpose: Purpose) {
+        let rest = self.pace.charge(began, bytes, purpose) - self.env.now();
         if !rest.is_zero() {
             self.env.sleep(rest).await;
         }

@@ -5,17 +5,20 @@
 //! that p99 is learned as the *calm* one. While something is, the rate falls by a third whenever the
 //! p99 of the last second or so is well above calm, and grows by a fifth whenever it is not.
 //!
-//! A copy never stops altogether, since a repair that does not end is a danger. If the p99 stays high
-//! at the least rate, copying is not the cause, and calm rises to meet it.
+//! A copy never stops altogether. If the p99 stays high at the least rate, copying is not the cause,
+//! and calm rises to meet it. A repair that lasts is a danger, so repairs go before moves, and have a
+//! higher least rate.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rookery_partition::Purpose;
 use rookery_runtime::Moment;
 
 const MIB: f64 = 1024.0 * 1024.0;
 const BYTES_PER_SECOND_MIN: f64 = 4.0 * MIB;
+const REPAIR_BYTES_PER_SECOND_MIN: f64 = 32.0 * MIB;
 const BYTES_PER_SECOND_FIRST: f64 = 16.0 * MIB;
 const BYTES_PER_SECOND_MAX: f64 = 1024.0 * MIB;
 /// However many copies share the rate, none waits so long that its other side gives up.
@@ -43,8 +46,9 @@ pub struct Pace {
 
 struct Throttle {
     bytes_per_second: f64,
-    /// When all that has been charged is paid for.
+    /// When all that has been charged is paid for, and when the repairs among it are.
     free_at: Moment,
+    repairs_free_at: Moment,
     /// The p99 when nothing is copied, and lately.
     levels: Option<(f64, f64)>,
     window_began: Moment,
@@ -53,9 +57,16 @@ struct Throttle {
 
 impl Default for Pace {
     fn default() -> Pace {
-        let (free_at, levels, window_began, window_bytes) = Default::default();
+        let (free_at, repairs_free_at, levels, window_began, window_bytes) = Default::default();
         let bytes_per_second = BYTES_PER_SECOND_FIRST;
-        let throttle = Throttle { bytes_per_second, free_at, levels, window_began, window_bytes };
+        let throttle = Throttle {
+            bytes_per_second,
+            free_at,
+            repairs_free_at,
+            levels,
+            window_began,
+            window_bytes,
+        };
         Pace { statements: [const { AtomicU32::new(0) }; LEVELS], throttle: throttle.into() }
     }
 }
@@ -71,12 +82,20 @@ impl Pace {
     }
 
     /// Charges for a piece of a copy that began at `began`, and says when the next may.
-    pub(crate) fn charge(&self, began: Moment, bytes: usize) -> Moment {
-        let mut throttle = self.throttle.lock();
-        let cost = Duration::from_secs_f64(bytes as f64 / throttle.bytes_per_second);
+    pub(crate) fn charge(&self, began: Moment, bytes: usize, purpose: Purpose) -> Moment {
+        let throttle = &mut *self.throttle.lock();
+        let pay = |free_at: &mut Moment, bytes_per_second: f64| {
+            let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second);
+            *free_at = ((*free_at).max(began) + cost).min(began + WAIT_MAX);
+            *free_at
+        };
         throttle.window_bytes += bytes;
-        throttle.free_at = (throttle.free_at.max(began) + cost).min(began + WAIT_MAX);
-        throttle.free_at
+        let (rate, repairs_free_at) = (throttle.bytes_per_second, &mut throttle.repairs_free_at);
+        let free_at = pay(&mut throttle.free_at, rate);
+        match purpose {
+            Purpose::Move => free_at,
+            Purpose::Repair => pay(repairs_free_at, rate.max(REPAIR_BYTES_PER_SECOND_MIN)),
+        }
     }
 
     pub(crate) fn review(&self, now: Moment) {
@@ -139,7 +158,8 @@ mod tests {
             for _ in 0..seconds {
                 let (end, mut mib) = (self.now + Duration::from_secs(1), 0.0);
                 while copies && self.now < end {
-                    (self.now, mib) = (self.pace.charge(self.now, 1 << 20), mib + 1.0);
+                    (self.now, mib) =
+                        (self.pace.charge(self.now, 1 << 20, Purpose::Move), mib + 1.0);
                 }
                 let latency = Duration::from_secs_f64(latency_ms(mib) / 1000.0);
                 (0..if latency.is_zero() { 0 } else { 2000 })
@@ -158,6 +178,19 @@ mod tests {
         node.run(10, false, knee_at_50_mib);
         let rate = node.run(100, true, knee_at_50_mib);
         assert!((25.0..50.0).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn a_repair_waits_neither_for_moves_nor_for_a_high_p99() {
+        let mut node = Node::default();
+        node.run(10, false, |_| 4.0);
+        node.run(5, true, |_| 40.0);
+        let began = node.now;
+        for _ in 0..320 {
+            node.pace.charge(node.now, 1 << 20, Purpose::Move);
+            node.now = node.pace.charge(node.now, 1 << 20, Purpose::Repair);
+        }
+        assert!(node.now - began < Duration::from_secs(11), "{:?}", node.now - began);
     }
 
     #[test]

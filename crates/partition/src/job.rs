@@ -39,6 +39,7 @@ pub(crate) enum Work {
         view: View,
         start: ByteBuf,
         to: NodeId,
+        purpose: Purpose,
     },
     Install(Box<Installation>),
 }
@@ -73,16 +74,26 @@ pub(crate) struct Installation {
     /// The replica has no rows, so whatever state the store holds for it is left from long ago.
     pub blank: bool,
     pub chunk: Chunk,
+    pub purpose: Purpose,
+}
+
+/// What a copy is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Move,
+    /// The partition is short of a replica until it ends.
+    Repair,
 }
 
 impl Job {
     /// About how much of a snapshot the job copies, if it is one that the shell may hold back.
-    pub fn copied_bytes(&self) -> Option<(PartitionId, usize)> {
+    pub fn copied_bytes(&self) -> Option<(PartitionId, usize, Purpose)> {
         match &self.0 {
-            Work::ReadChunk { view, .. } => {
-                Some((view.partition, CHUNK_BYTES_MAX.min(view.state.used_bytes() as usize)))
+            Work::ReadChunk { view, purpose, .. } => {
+                let bytes = CHUNK_BYTES_MAX.min(view.state.used_bytes() as usize);
+                Some((view.partition, bytes, *purpose))
             }
-            Work::Install(it) => Some((it.partition, it.chunk.size_bytes())),
+            Work::Install(it) => Some((it.partition, it.chunk.size_bytes(), it.purpose)),
             _ => None,
         }
     }
@@ -110,7 +121,7 @@ impl Job {
                 let entries = log.entries(GroupId(partition.0), indexes, READ_BYTES_MAX)?;
                 Outcome::EntriesRead(partition, entries.unwrap_or_default())
             }
-            Work::ReadChunk { view, start, to } => {
+            Work::ReadChunk { view, start, to, .. } => {
                 let chunk = Box::new(read_chunk(&view, start)?);
                 Outcome::ChunkRead { partition: view.partition, chunk, to }
             }
@@ -186,7 +197,7 @@ fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
 }
 
 fn install(installation: Installation, store: &dyn Store) -> storage::Result<Outcome> {
-    let Installation { partition, generation, blank, chunk } = installation;
+    let Installation { partition, generation, blank, chunk, .. } = installation;
     let prefix = Prefix::rows(partition, generation);
     let mut batch = StoreBatch::default();
     if chunk.start.is_empty() {

@@ -38,7 +38,7 @@ mod view;
 
 pub use command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use host::{Effect, Event, Host, Status, TICK};
-pub use job::{Done, Job};
+pub use job::{Done, Job, Purpose};
 pub use members::Members;
 pub use message::Envelope;
 pub use record::Position;

@@ -280,10 +280,12 @@ impl Host {
         Some(replica.applied_index())
     }
 
-    /// Whether `node` could take over at once a partition that this node leads.
+    /// Whether `node` could take over at once a partition that this node leads, and waste no copy.
     pub fn is_ready_heir(&self, partition: PartitionId, node: NodeId) -> bool {
         let Some(Slot::Loaded(replica)) = self.slots.get(&partition) else { return false };
-        self.out.peers.is_fit(node) && replica.keeps_up(node, &self.out)
+        self.out.peers.is_fit(node)
+            && replica.keeps_up(node, &self.out)
+            && !replica.is_sending_snapshot()
     }
 
     pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {

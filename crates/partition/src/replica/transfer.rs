@@ -15,7 +15,7 @@ use rookery_runtime::{Moment, NodeId};
 use serde_bytes::ByteBuf;
 
 use super::Replica;
-use crate::job::{Installation, Work};
+use crate::job::{Installation, Purpose, Work};
 use crate::message::{Chunk, ReplicaMessage};
 use crate::outside::Outside;
 use crate::{State, View};
@@ -28,6 +28,8 @@ const STALL_MAX: Duration = Duration::from_secs(5);
 pub(super) struct Offer {
     wanted: bool,
     used_at: Moment,
+    /// Whether anybody has fetched a chunk of it.
+    is_taken: bool,
 }
 
 pub(super) struct Incoming {
@@ -52,7 +54,19 @@ impl Incoming {
     }
 }
 
+/// Why `taker` needs a snapshot of a partition with these voters.
+fn purpose(taker: NodeId, mut voters: impl Iterator<Item = NodeId>, out: &Outside) -> Purpose {
+    let is_short = voters.any(|voter| voter == taker || !out.is_alive(voter));
+    if is_short { Purpose::Repair } else { Purpose::Move }
+}
+
 impl Replica {
+    /// Whether a follower is fetching a snapshot, which another leader would have it begin again.
+    pub fn is_sending_snapshot(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.offer.is_taken)
+            && self.followers().any(|(_, it)| it.state == ProgressState::Snapshot)
+    }
+
     /// Notes that Raft lacks a snapshot to offer, and returns whether a view should be taken for it.
     /// A leader that does not serve yet offers one too: it may have no majority without its taker.
     pub(super) fn want_offer(&mut self) -> bool {
@@ -62,7 +76,7 @@ impl Replica {
 
     pub(super) fn offer(&mut self, view: &View, out: &Outside) {
         if let Some(leadership) = self.leadership.as_mut().filter(|it| it.offer.wanted) {
-            leadership.offer = Offer { wanted: false, used_at: out.now };
+            leadership.offer = Offer { wanted: false, used_at: out.now, is_taken: false };
             self.raft.mut_store().offer = Some(view.clone());
             self.raft.ping();
         }
@@ -75,11 +89,12 @@ impl Replica {
         start: ByteBuf,
         out: &mut Outside,
     ) {
+        let purpose = purpose(to, self.members().voters.iter().copied(), out);
         let offer =
             self.raft.store().offer.as_ref().filter(|view| view.state.applied.index == index);
         if let (Some(view), Some(leadership)) = (offer, &mut self.leadership) {
-            leadership.offer.used_at = out.now;
-            out.run(Work::ReadChunk { view: view.clone(), start, to });
+            (leadership.offer.used_at, leadership.offer.is_taken) = (out.now, true);
+            out.run(Work::ReadChunk { view: view.clone(), start, to, purpose });
         }
     }
 
@@ -150,12 +165,15 @@ impl Replica {
                     incoming.start = KeyRange::successor(last).into();
                 }
                 let step = if chunk.state.is_some() { Step::Switching } else { Step::Writing };
+                let voters = &incoming.offer.get_snapshot().get_metadata().get_conf_state().voters;
+                let purpose = purpose(out.me, voters.iter().copied().map(NodeId), out);
                 self.store_busy = true;
                 out.run(Work::Install(Box::new(Installation {
                     partition: self.partition,
                     generation: self.state.generation.other(),
                     blank: self.record().is_blank(),
                     chunk: *chunk,
+                    purpose,
                 })));
                 step
             }

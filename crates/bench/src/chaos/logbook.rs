@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 
@@ -17,14 +17,16 @@ pub struct Logbook {
     pages: Mutex<Pages>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, serde::Serialize)]
 pub struct Pages {
     pub timeline: Vec<String>,
     pub wrong: Vec<String>,
     pub faults: BTreeMap<String, u64>,
     pub effects: BTreeMap<String, u64>,
     pub changes: BTreeMap<String, u64>,
+    pub autopilot: BTreeMap<String, u64>,
     pub errors: BTreeMap<String, u64>,
+    pub longest_waits_seconds: BTreeMap<&'static str, f64>,
 }
 
 impl Logbook {
@@ -65,6 +67,18 @@ impl Logbook {
     /// A change of schema, layout or placement that was carried out.
     pub fn count_change(&self, change: &str) {
         *self.pages.lock().changes.entry(change.to_owned()).or_default() += 1;
+    }
+
+    /// So that a run which nearly failed does not look like any other.
+    pub fn record_wait(&self, what: &'static str, wait: Duration) {
+        let waits = &mut self.pages.lock().longest_waits_seconds;
+        let longest = waits.entry(what).or_default();
+        *longest = longest.max(wait.as_secs_f64());
+    }
+
+    /// Something that the autopilot did unasked.
+    pub fn count_deed(&self, deed: &str) {
+        *self.pages.lock().autopilot.entry(deed.to_owned()).or_default() += 1;
     }
 
     /// Errors that differ only in their numbers count as one.

@@ -4,12 +4,14 @@
 //! on `lists` go on record, and the `audit` searches the record for what no correct database could
 //! have said. Those under `laws` are judged at once, as is every error (`errors`). Meanwhile one
 //! client changes the `schema`, and on a local cluster an `operator` moves, splits and merges
-//! while the `nemesis` strikes. Given bare URLs, both of those are left to someone else.
+//! while the `nemesis` strikes and the `autopilot` is watched. Given bare URLs, those are left to
+//! someone else.
 //!
 //! A seed fixes the faults and each client's dice, but not how real processes interleave, so a
 //! failing run keeps its record instead of promising a replay.
 
 mod audit;
+mod autopilot;
 mod errors;
 mod flocks;
 mod laws;
@@ -23,7 +25,6 @@ mod session;
 mod steps;
 mod tenant;
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -38,7 +39,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use self::logbook::Logbook;
+use self::logbook::{Logbook, Pages};
 pub use self::nemesis::Rig;
 use self::nemesis::{Fault, Nemesis, Plan};
 use self::operator::{Operator, Treatment};
@@ -54,13 +55,16 @@ const WATCHERS_PER_DOOR: usize = 4;
 const WATCHER_REST_MILLIS: std::ops::Range<u64> = 1_000..3_000;
 const SCHEMA_REST_MILLIS: std::ops::Range<u64> = 200..2_000;
 /// Tenants take these in turn, each with a target rate. The fourth runs far above its own.
-const KINDS: [(Treatment, u32); 5] = [
+const KINDS: [(Treatment, u32); 6] = [
     (Treatment::SplitAgainAndAgain, 100_000),
     (Treatment::SplitOnce, 100_000),
     (Treatment::KeptWhole, 100_000),
     (Treatment::SplitAgainAndAgain, 20),
     (Treatment::LeftToAutopilot, 100_000),
+    (Treatment::HandedToAutopilot, 100_000),
 ];
+/// The first so many are the operator's to move.
+const KINDS_OPERATED: usize = 4;
 const LOCAL_PATIENCE: Patience = Patience { limit: Duration::from_secs(90), is_promised: true };
 /// A machine that has lost power or is cut off closes no connection.
 const REMOTE_PATIENCE: Patience = Patience { limit: Duration::from_secs(15), is_promised: false };
@@ -148,8 +152,7 @@ pub async fn run(options: Options) -> Result<Report> {
     logbook.note("the load has stopped, and the audit starts");
     let seconds = logbook.seconds();
     let tenants = join_all(tenants.iter().map(|tenant| judge(tenant, &options))).await;
-    let logbook::Pages { timeline, wrong, faults, effects, changes, errors } = logbook.pages();
-    Ok(Report { seed, seconds, tenants, faults, effects, changes, errors, timeline, wrong })
+    Ok(Report { seed, seconds, tenants, pages: logbook.pages() })
 }
 
 async fn create_tenants(
@@ -227,6 +230,7 @@ async fn attack(
     tokio::select! {
         struck = nemesis.run(plan) => struck?,
         _ = join_all(meddling) => {}
+        () = autopilot::follow(cluster, status, logbook) => {}
     }
     try_join_all(operators.iter().map(Operator::await_moves)).await.map(drop)
 }
@@ -254,12 +258,8 @@ pub struct Report {
     seed: u64,
     seconds: f64,
     tenants: Vec<TenantReport>,
-    faults: BTreeMap<String, u64>,
-    effects: BTreeMap<String, u64>,
-    changes: BTreeMap<String, u64>,
-    errors: BTreeMap<String, u64>,
-    timeline: Vec<String>,
-    wrong: Vec<String>,
+    #[serde(flatten)]
+    pages: Pages,
 }
 
 #[derive(Serialize)]
@@ -274,7 +274,7 @@ struct TenantReport {
 
 impl report::Report for Report {
     fn wrong(&self) -> &[String] {
-        &self.wrong
+        &self.pages.wrong
     }
 }
 
@@ -287,15 +287,19 @@ impl fmt::Display for Report {
             writeln!(f, " {:>6} {:>11.1} s", it.rounds, it.longest_stall_seconds)?;
         }
         let tallies = [
-            ("faults", &self.faults),
-            ("effects", &self.effects),
-            ("changes", &self.changes),
-            ("errors", &self.errors),
+            ("faults", &self.pages.faults),
+            ("effects", &self.pages.effects),
+            ("changes", &self.pages.changes),
+            ("autopilot", &self.pages.autopilot),
+            ("errors", &self.pages.errors),
         ];
         for (heading, tally) in tallies {
             writeln!(f, "{heading}: {}", tally.values().sum::<u64>())?;
             tally.iter().try_for_each(|(kind, count)| writeln!(f, "{count:>9}  {kind}"))?;
         }
-        writeln!(f, "broken promises: {}", self.wrong.len())
+        for (what, seconds) in &self.pages.longest_waits_seconds {
+            writeln!(f, "longest wait {what}: {seconds:.1} s")?;
+        }
+        writeln!(f, "broken promises: {}", self.pages.wrong.len())
     }
 }

@@ -22,7 +22,8 @@ use crate::local::{LocalCluster, Status};
 const REST_MILLIS: std::ops::Range<u64> = 200..3_000;
 const POLL_PAUSE: Duration = Duration::from_millis(200);
 const PARTITIONS_MAX: usize = 5;
-/// These only grow.
+const PARTITIONS_HANDED: usize = 6;
+/// These are numbers that only grow.
 const COUNTERS: [&str; 5] = [
     "committed",
     "committed_cross_partition",
@@ -39,6 +40,8 @@ pub enum Treatment {
     KeptWhole,
     /// Not even its replicas are moved, since that would have the autopilot leave it alone.
     LeftToAutopilot,
+    /// Hashed over more partitions than it needs, for the autopilot to cut again and to merge.
+    HandedToAutopilot,
 }
 
 pub struct Operator<'a> {
@@ -75,6 +78,8 @@ impl<'a> Operator<'a> {
         }
         let partitions = shown["partitions"].as_array().context("no partitions are shown")?;
         let parts = match treatment {
+            Treatment::HandedToAutopilot if partitions.len() >= PARTITIONS_HANDED => return Ok(()),
+            Treatment::HandedToAutopilot => return self.hand_over().await,
             Treatment::SplitAgainAndAgain if dice.random_ratio(3, 4) => {
                 dice.random_range(1..=PARTITIONS_MAX)
             }
@@ -95,6 +100,17 @@ impl<'a> Operator<'a> {
             (change, format!("split {} --partitions {parts} {by}", self.tenant.name))
         };
         self.order(change, &order).await
+    }
+
+    /// Switching the autopilot on ends the hold that an operator's order puts on a tenant.
+    async fn hand_over(&self) -> Result<()> {
+        let name = &self.tenant.name;
+        let split = format!("split {name} --partitions {PARTITIONS_HANDED} --by hash");
+        let ordered = self.order("split", &split).await;
+        while self.cluster.operate(self.status, "fleet autopilot on").await.is_err() {
+            sleep(POLL_PAUSE).await;
+        }
+        ordered
     }
 
     /// Rows float, follow their parents or are copied, none of which a hash would have them do.
@@ -173,7 +189,10 @@ impl<'a> Operator<'a> {
         for ((counter, before), highest) in
             COUNTERS.iter().zip(before).zip(&mut *self.counts.lock())
         {
-            let count = shown[counter].as_u64().unwrap_or(before);
+            let Some(count) = shown[counter].as_u64() else {
+                self.tenant.wrong(format_args!("{counter} is {}", shown[counter]));
+                continue;
+            };
             if count < before {
                 self.tenant.wrong(format_args!("{counter} fell from {before} to {count}"));
             }

@@ -18,6 +18,7 @@ use super::errors::{Error, Intent};
 use super::tenant::Tenant;
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+const NOTEWORTHY_WAIT_SECONDS: u64 = 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// How long a cluster without faults may take to carry out one transaction, retries included.
 pub const RECOVERY_MAX: Duration = Duration::from_secs(90);
@@ -161,7 +162,12 @@ impl Session {
     async fn exchange(&mut self, sql: &str, arguments: &[i64]) -> Result<Table, Error> {
         let (tenant, link) = (&self.tenant, self.link.as_mut().ok_or(Error::Severed)?);
         let at = || format!("`{sql}` {arguments:?} at {}", tenant.doors[self.door].address());
-        let error = match timeout(tenant.patience.limit, link.send(sql, arguments)).await {
+        let sent = Instant::now();
+        let answer = timeout(tenant.patience.limit, link.send(sql, arguments)).await;
+        if let took @ NOTEWORTHY_WAIT_SECONDS.. = sent.elapsed().as_secs() {
+            tenant.logbook.note(format_args!("{} waited {took} s for {}", tenant.name, at()));
+        }
+        let error = match answer {
             Ok(Ok(table)) => return Ok(table),
             Ok(Err(error)) => Error::from(error),
             Err(_) if tenant.patience.is_promised => {

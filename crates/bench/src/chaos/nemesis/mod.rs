@@ -221,7 +221,7 @@ impl<'a> Nemesis<'a> {
     }
 
     async fn recover(&self) -> Result<()> {
-        let deadline = Instant::now() + RECOVERY_MAX;
+        let began = Instant::now();
         loop {
             let nodes = self.cluster.status().await?.nodes;
             for node in &nodes {
@@ -229,14 +229,20 @@ impl<'a> Nemesis<'a> {
             }
             let Some(late) = nodes.iter().find(|node| !node.up) else { break };
             let awaited = late.waiting_for.as_deref().unwrap_or("nothing that it says");
-            ensure!(Instant::now() < deadline, "node {} still waits for {awaited}", late.index);
+            ensure!(
+                began.elapsed() < RECOVERY_MAX,
+                "node {} still waits for {awaited}",
+                late.index
+            );
             sleep(POLL_PAUSE).await;
         }
+        self.logbook.record_wait("for every node to be up", began.elapsed());
         let (healed, tenants) = (Instant::now(), || self.operators.iter().map(|it| it.tenant));
         while let Some(stuck) = tenants().find(|it| !it.has_written_since(healed)) {
             ensure!(healed.elapsed() < RECOVERY_MAX, "{} commits nothing", stuck.name);
             sleep(POLL_PAUSE).await;
         }
+        self.logbook.record_wait("for every tenant to commit after that", healed.elapsed());
         self.logbook.note("all nodes are up, and all tenants commit");
         Ok(())
     }
@@ -263,6 +269,7 @@ impl<'a> Nemesis<'a> {
         let began = Instant::now();
         try_join_all(self.operators.iter().map(|operator| serve(operator, door))).await?;
         self.logbook.note(format_args!("all tenants were served in {:.1?}", began.elapsed()));
+        self.logbook.record_wait("to be served during a fault", began.elapsed());
         self.logbook.count_effect("all tenants were served during a fault");
         Ok(())
     }
@@ -296,7 +303,7 @@ impl<'a> Nemesis<'a> {
 
     /// One tenant is moved out of the way first, and must go on.
     async fn kill_control_plane(&mut self, nodes: &[Node]) -> Result<()> {
-        let moved = &self.operators[..self.operators.len().min(super::KINDS.len() - 1)];
+        let moved = &self.operators[..self.operators.len().min(super::KINDS_OPERATED)];
         let operator = moved.choose(&mut self.dice).context("there is no tenant")?;
         let (_hands_off, holders) = operator.move_off_directory().await?;
         let (doomed, spared): (Vec<_>, Vec<_>) =

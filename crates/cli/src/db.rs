@@ -153,25 +153,20 @@ pub fn parse_size(text: &str) -> Result<u64, &'static str> {
 
 fn describe(detail: &DatabaseDetail) -> Output {
     let Database { name, customer, size_bytes, tps, moves_running, moves_done } = &detail.database;
-    let partitions = detail.partitions.iter().map(|it| {
-        [
-            it.id.to_string(),
-            or_dash(it.leader.as_ref()),
-            list(&it.replicas),
-            or_dash(it.bytes.map(size)),
-        ]
-    });
+    let partitions = detail
+        .partitions
+        .iter()
+        .map(|it| [it.id.to_string(), it.leader.to_string(), list(&it.replicas), size(it.bytes)]);
     let text = [
         format!("name       {name}"),
         format!("customer   {}", or_dash(customer.as_ref())),
-        format!("used       {} of {}", or_dash(detail.used_bytes.map(size)), size(*size_bytes)),
+        format!("used       {} of {}", size(detail.used_bytes), size(*size_bytes)),
         format!("rate       {tps} tps"),
         format!(
             "committed  {}, {} across partitions",
-            or_dash(detail.committed),
-            or_dash(detail.committed_cross_partition)
+            detail.committed, detail.committed_cross_partition
         ),
-        format!("moves      {moves_running} running, {} done\n", or_dash(*moves_done)),
+        format!("moves      {moves_running} running, {moves_done} done\n"),
         table(["PARTITION", "LEADER", "REPLICAS", "SIZE"], partitions),
     ];
     Output::new(detail, text.join("\n"))
@@ -243,12 +238,11 @@ fn move_partition(
     let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
         for it in now.partitions.iter().filter(|it| it.id == *partition) {
             copied_before = copied_before.min(it.copied_bytes);
-            bar.set_length(it.bytes.unwrap_or_default().max(1));
+            bar.set_length(it.bytes.max(1));
             bar.set_position(bar.position().max(it.copied_bytes - copied_before));
         }
         // Another of its partitions may be moving too, and finish first.
-        let arrived =
-            now.partitions.iter().any(|it| it.id == *partition && it.leader.as_ref() == Some(to));
+        let arrived = now.partitions.iter().any(|it| it.id == *partition && it.leader == *to);
         (now.database.moves_done > started.moves_done
             && (arrived || now.database.moves_running == 0))
             .then_some(now)

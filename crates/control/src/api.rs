@@ -93,8 +93,7 @@ pub struct Database {
     pub size_bytes: u64,
     pub tps: u32,
     pub moves_running: u64,
-    /// `None` from a node that cannot reach the directory, since what it last heard may be too few.
-    pub moves_done: Option<u64>,
+    pub moves_done: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -105,19 +104,19 @@ pub struct CreatedDatabase {
     pub database: Database,
 }
 
-/// A database and what its partitions say. What an unreachable one would have said is `None`.
+/// A database and what its partitions say. Its counts only grow.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct DatabaseDetail {
     #[serde(flatten)]
     pub database: Database,
-    pub used_bytes: Option<u64>,
+    pub used_bytes: u64,
     pub partitions: Vec<PartitionDetail>,
-    pub committed: Option<u64>,
-    pub committed_cross_partition: Option<u64>,
-    pub committed_cross_node: Option<u64>,
-    pub lookups_fanned_out: Option<u64>,
-    pub lock_waits: Option<u64>,
-    pub lock_wait_micros: Option<u64>,
+    pub committed: u64,
+    pub committed_cross_partition: u64,
+    pub committed_cross_node: u64,
+    pub lookups_fanned_out: u64,
+    pub lock_waits: u64,
+    pub lock_wait_micros: u64,
     /// How far a split has come, in rows looked at.
     pub split_rows_done: u64,
     pub split_rows: u64,
@@ -126,13 +125,13 @@ pub struct DatabaseDetail {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PartitionDetail {
     pub id: u64,
-    pub leader: Option<NodeName>,
+    pub leader: NodeName,
     pub replicas: Vec<NodeName>,
-    pub bytes: Option<u64>,
+    pub bytes: u64,
     /// What its present leader has sent to new replicas, which shows how far a move has come.
     pub copied_bytes: u64,
     /// The transactions that ran here. The first partition takes over the count of any that leave.
-    pub committed: Option<u64>,
+    pub committed: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -1,5 +1,6 @@
 //! The calls of customers, on any node.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,39 +74,39 @@ impl Control {
         Ok(self.mirror.tenants().iter().filter(is_covered).map(|record| summary(record)).collect())
     }
 
-    /// Answers what it can while the directory or the partition is away.
+    /// It needs every partition, since a count that left one out would fall, and not the directory.
     pub async fn show_database(&self, scope: &Scope, name: &str) -> Result<DatabaseDetail> {
         let caught_up = self.mirror.catch_up(REPORT_PATIENCE).await;
-        let is_current = caught_up.is_ok();
         let record = match (caught_up, self.mirrored(scope, name)) {
             (_, Some(record)) => record,
             (Ok(()), None) => return Err(Error::no_database(name)),
             (Err(error), None) => return Err(error),
         };
-        let report = self.report(&record).await;
-        let mut reports = report.map_or_else(
-            || record.serving().map(|partition| (partition.id, None)).collect(),
-            |report| report.partitions,
-        );
-        reports.sort_by_key(|(id, _)| *id);
-        let partitions: Vec<_> =
-            reports.iter().map(|(id, seen)| self.describe(&record, *id, seen.as_ref())).collect();
-        let sum = |count: fn(&PartitionReport) -> u64| {
-            reports.iter().map(|(_, seen)| Some(count(&seen.as_ref()?.1))).sum()
-        };
-        let progress = reports[0]
-            .1
-            .as_ref()
-            .filter(|_| record.splitting)
-            .map(|(_, home)| home.progress)
-            .unwrap_or_default();
+        let (home, leaderless) = (record.home().id, |id| self.leaderless(&record, id));
+        let report = self.report(&record).await.ok_or_else(|| leaderless(home))?;
+        let moves_done = self.coordinator.tell_moves(home, record.moves_done, REPORT_PATIENCE);
+        let moves_done = moves_done.await.ok_or_else(|| leaderless(home))?;
+        let mut reports = BTreeMap::new();
+        for (id, seen) in report.partitions {
+            reports.insert(id, seen.ok_or_else(|| leaderless(id))?);
+        }
+        let sum =
+            |count: fn(&PartitionReport) -> u64| reports.values().map(|it| count(&it.1)).sum();
+        let progress =
+            if record.splitting { reports[&home].1.progress } else { Default::default() };
+        let describe =
+            |(id, (leader, report)): (&PartitionId, &(NodeId, PartitionReport))| PartitionDetail {
+                id: id.0,
+                leader: self.agent.name_of(*leader).as_str().into(),
+                replicas: self.names_of(&report.voters),
+                bytes: report.used_bytes,
+                copied_bytes: report.copied_bytes,
+                committed: report.tally.committed,
+            };
         Ok(DatabaseDetail {
-            database: Database {
-                moves_done: is_current.then_some(record.moves_done),
-                ..summary(&record)
-            },
+            database: Database { moves_done, ..summary(&record) },
             used_bytes: sum(|it| it.used_bytes),
-            partitions,
+            partitions: reports.iter().map(describe).collect(),
             committed: sum(|it| it.tally.committed),
             committed_cross_partition: sum(|it| it.tally.cross_partition),
             committed_cross_node: sum(|it| it.tally.cross_node),
@@ -117,23 +118,21 @@ impl Control {
         })
     }
 
-    fn describe(
-        &self,
-        record: &TenantRecord,
-        id: PartitionId,
-        seen: Option<&(NodeId, PartitionReport)>,
-    ) -> PartitionDetail {
-        let name_of = |&node: &NodeId| NodeName::from(self.agent.name_of(node).as_str());
-        let recorded = record.partitions.iter().find(|it| it.id == id).map(|it| &it.replicas);
-        let voters = seen.map(|(_, report)| &report.voters).or(recorded);
-        let mut replicas: Vec<NodeName> = voters.into_iter().flatten().map(name_of).collect();
-        replicas.sort();
-        replicas.dedup();
-        let (leader, bytes) =
-            seen.map(|(leader, report)| (name_of(leader), report.used_bytes)).unzip();
-        let copied_bytes = seen.map_or(0, |(_, report)| report.copied_bytes);
-        let committed = seen.map(|(_, report)| report.tally.committed);
-        PartitionDetail { id: id.0, leader, replicas, bytes, copied_bytes, committed }
+    fn names_of(&self, nodes: &[NodeId]) -> Vec<NodeName> {
+        let names = nodes.iter().map(|&node| self.agent.name_of(node).as_str().into());
+        names.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    fn leaderless(&self, record: &TenantRecord, id: PartitionId) -> Error {
+        let recorded = record.partitions.iter().filter(|it| it.id == id);
+        let names = recorded.flat_map(|it| self.names_of(&it.replicas)).map(|it| it.to_string());
+        Error::Unavailable(format!(
+            "partition {} of database {:?}, on nodes {}, has no leader at the moment; try again, or \
+             see `rookery fleet status`",
+            id.0,
+            record.name,
+            names.collect::<Vec<_>>().join(", ")
+        ))
     }
 
     /// When it returns, sessions on every node that answers have the new quota.
@@ -174,13 +173,8 @@ impl Control {
             )));
         }
         let mut reports = self.report(&record).await.into_iter().flat_map(|it| it.partitions);
-        let (leader, _) =
-            reports.find(|it| it.0 == partition).and_then(|it| it.1).ok_or_else(|| {
-                Error::Unavailable(format!(
-                    "partition {} has no leader at the moment; see `rookery fleet status`",
-                    partition.0
-                ))
-            })?;
+        let seen = reports.find(|it| it.0 == partition).and_then(|it| it.1);
+        let (leader, _) = seen.ok_or_else(|| self.leaderless(&record, partition))?;
         let request =
             Request::Move { name: name.to_owned(), partition, leader, to: order.to.to_string() };
         Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
@@ -230,7 +224,7 @@ pub(crate) fn summary(record: &TenantRecord) -> Database {
         size_bytes: record.quota.size_bytes,
         tps: record.quota.tps,
         moves_running: record.moves_running() as u64,
-        moves_done: Some(record.moves_done),
+        moves_done: record.moves_done,
     }
 }
 

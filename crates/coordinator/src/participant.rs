@@ -47,6 +47,7 @@ pub(crate) enum Request {
     SequenceSet(SequenceId, SequenceState),
     StatusOf(TransactionId),
     Relayout(Scheme, u64, Insistence),
+    TellMoves(u64),
     // And this to a partition that has rows to give up.
     Move {
         version: LayoutVersion,
@@ -146,6 +147,7 @@ impl LeaderService for Services {
             Request::Relayout(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
+            Request::TellMoves(known) => reply(leader.tell_moves(known).await),
             Request::Move { .. } if leader.is_draining() => {
                 reply(Err::<(), _>(kv::Error::LeaderLost))
             }

@@ -10,6 +10,7 @@ use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::Tally;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::participant::Request;
@@ -72,20 +73,7 @@ impl Coordinator {
     ) -> Option<Report> {
         let ask = async |partition| {
             let hints = if partition == home { hints } else { &[] };
-            // A leader that is deposed while it answers has a successor to ask.
-            let deadline = self.env.now() + patience;
-            loop {
-                let patience = deadline - self.env.now();
-                match self
-                    .locate::<PartitionReport>(partition, hints, &Request::Report, patience)
-                    .await
-                {
-                    Ok((node, Ok(report))) => return Some((node, report)),
-                    Err(RouteError::Gone) => return None,
-                    _ if patience.is_zero() => return None,
-                    _ => self.env.sleep(RETRY_PAUSE).await,
-                }
-            }
+            self.insist::<PartitionReport>(partition, hints, &Request::Report, patience).await
         };
         let own = ask(home).await?;
         let layout = own.1.layout.clone()?;
@@ -94,5 +82,35 @@ impl Coordinator {
             join_all(others.map(async |partition| (partition, ask(partition).await))).await;
         partitions.insert(0, (home, Some(own)));
         Some(Report { layout, partitions })
+    }
+
+    /// How many moves to say that a tenant has had: `known`, unless more have been spoken of before.
+    pub async fn tell_moves(
+        &self,
+        home: PartitionId,
+        known: u64,
+        patience: Duration,
+    ) -> Option<u64> {
+        Some(self.insist(home, &[], &Request::TellMoves(known), patience).await?.1)
+    }
+
+    /// A leader that is deposed while it answers has a successor to ask.
+    async fn insist<T: DeserializeOwned>(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        request: &Request,
+        patience: Duration,
+    ) -> Option<(NodeId, T)> {
+        let deadline = self.env.now() + patience;
+        loop {
+            let patience = deadline - self.env.now();
+            match self.locate(partition, hints, request, patience).await {
+                Ok((node, Ok(answer))) => return Some((node, answer)),
+                Err(RouteError::Gone) => return None,
+                _ if patience.is_zero() => return None,
+                _ => self.env.sleep(RETRY_PAUSE).await,
+            }
+        }
     }
 }

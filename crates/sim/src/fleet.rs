@@ -136,16 +136,19 @@ impl Fleet {
         self.on(machine, |node| async move { node.cluster.hosted().await }).await
     }
 
-    /// Whether the store has any key between the directory's and the control plane's own.
-    pub fn stores_tenants(&self, machine: usize) -> bool {
-        let (store, mut any) = (self.machines[machine].lock().disk.store.snapshot(), false);
-        let keys = &1_u64.to_be_bytes()[..]..&[0xff][..];
-        let scanned = store.scan(keys, Order::Ascending, Reach::Disk, &mut |_, _| {
-            any = true;
-            ControlFlow::Break(())
-        });
-        scanned.expect("memory does not fail");
-        any
+    /// The tenants' partitions of which the store has any key. The control plane's own come after.
+    pub fn stored(&self, machine: usize) -> Vec<PartitionId> {
+        let store = self.machines[machine].lock().disk.store.snapshot();
+        let first_after = |&PartitionId(id): &PartitionId| {
+            let (keys, mut found) = (&(id + 1).to_be_bytes()[..]..&[0xff][..], None);
+            let scanned = store.scan(keys, Order::Ascending, Reach::Disk, &mut |key, _| {
+                found = key.first_chunk().map(|&id| PartitionId(u64::from_be_bytes(id)));
+                ControlFlow::Break(())
+            });
+            scanned.expect("memory does not fail");
+            found
+        };
+        std::iter::successors(first_after(&PartitionId::DIRECTORY), first_after).collect()
     }
 
     /// Does nothing if the node is running.

@@ -405,7 +405,7 @@ impl Nemesis {
             let clean = || async move {
                 let hosted = fleet.hosted(machine).await?;
                 (hosted.iter().all(|&it| it == PartitionId::DIRECTORY)
-                    && !fleet.stores_tenants(machine))
+                    && fleet.stored(machine).is_empty())
                 .then_some(())
             };
             fleet.insist(&format!("erase the tenants from machine {machine}"), clean).await;

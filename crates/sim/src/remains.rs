@@ -3,16 +3,46 @@
 //! Clients cannot see a row that is stranded where nobody asks for it, a copy that differs at a
 //! partition which they did not start at, or a lock on a key that they never use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rookery_kv::{Access, Direction, IndexId, KeyRange, Pair, Scan, Sees, Transaction};
 use rookery_layout::{Layout, PartitionId};
 use rookery_transaction::Leader;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, PROGRESS_MAX};
 
 type Indexes = BTreeMap<IndexId, Vec<Pair>>;
+
+/// How long the control plane keeps a partition that its tenant has left.
+const RETIREMENT: Duration = Duration::from_secs(120);
+
+/// Waits until the partitions that were merged away have left no replica and no key anywhere.
+pub async fn await_erasure(fleet: &Fleet, tenants: usize) {
+    let mut retired = BTreeSet::new();
+    for machine in fleet.machines() {
+        retired.extend(fleet.hosted(machine).await.expect("every node runs"));
+        retired.extend(fleet.stored(machine));
+    }
+    retired.remove(&PartitionId::DIRECTORY);
+    for tenant in 0..tenants {
+        let home = fleet.stack.partitions(tenant)[0];
+        fleet.insist("list a tenant's partitions", || fleet.stack.voters(fleet, home)).await;
+        retired.retain(|partition| !fleet.stack.partitions(tenant).contains(partition));
+    }
+    let remains = async |machine| {
+        let hosted = fleet.hosted(machine).await.expect("every node runs");
+        hosted.into_iter().chain(fleet.stored(machine)).any(|it| retired.contains(&it))
+    };
+    let deadline = fleet.outside.now() + RETIREMENT + PROGRESS_MAX;
+    for machine in fleet.machines() {
+        while remains(machine).await {
+            assert!(fleet.outside.now() < deadline, "machine {machine} keeps some of {retired:?}");
+            fleet.outside.sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
 
 /// Succeeds once nothing is open, prepared or locked. It then asserts that each row is with one of
 /// its owners and nowhere else, and says how many each index has.

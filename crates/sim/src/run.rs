@@ -109,6 +109,9 @@ async fn live(crowd: Arc<Crowd>) {
     };
     join(faults, join_all((0..crowd.scenario.clients).map(|_| crowd.clone().work()))).await;
     audit(&crowd).await;
+    if fleet.stack.operator().is_some() {
+        remains::await_erasure(fleet, crowd.scenario.tenants).await;
+    }
     nemesis.drop_tenants().await;
 }
 

@@ -29,6 +29,7 @@ mod leader;
 mod loan;
 mod locks;
 mod meter;
+mod moves_told;
 mod outcome;
 mod prepared;
 mod read;

@@ -204,9 +204,7 @@ fn a_restarted_node_waits_for_a_dead_one_until_that_is_forgotten() {
     cluster.kill(2);
     cluster.kill(1);
     cluster.restart(1);
-    let shown = cluster.json("db show shop");
-    assert_eq!(shown["partitions"][0]["replicas"], json!([0, 1, 2]));
-    assert!(shown["used_bytes"].is_null(), "{shown}");
+    cluster.refuses("db show shop", "on nodes 0, 1, 2, has no leader at the moment");
     assert_eq!(cluster.node(1)["up"], false);
 
     assert_eq!(cluster.json("fleet forget 2")["told"], json!([0, 1]));
@@ -241,7 +239,7 @@ fn databases_serve_new_connections_while_the_directory_is_down() {
     fs::remove_dir_all(cluster.data_dir(5)).unwrap();
     cluster.restart(5);
     assert_eq!(rows(&cluster.url_at(&url, 5)), "1 3 4 5");
-    assert_eq!(cluster.json("db show shop")["tps"], 7);
-    assert!(cluster.json("db show shop")["moves_done"].is_null(), "it might be too few");
+    let shown = cluster.show("shop");
+    assert_eq!([&shown["tps"], &shown["moves_done"]], [7, 0]);
     assert_eq!(cluster.json("fleet status")["nodes"].as_array().unwrap().len(), 6);
 }

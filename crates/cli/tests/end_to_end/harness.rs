@@ -108,15 +108,24 @@ impl Cluster {
         url.replace(&text(&status["address"]), &text(&status["nodes"][index]["sql"]))
     }
 
+    /// `db show`, once every partition has a leader.
+    pub fn show(&self, name: &str) -> Value {
+        eventually(&format!("leaders for {name}"), || {
+            let Output { stdout, stderr, .. } =
+                finish(&mut self.command(&format!("db show {name} --json")));
+            let said = String::from_utf8_lossy(&stderr);
+            (!said.contains("has no leader")).then(|| serde_json::from_slice(&stdout).expect(&said))
+        })
+    }
+
     /// The nodes that hold a database, in order.
     pub fn replicas(&self, name: &str) -> Vec<usize> {
-        let replicas = self.json(&format!("db show {name}"))["partitions"][0]["replicas"].take();
+        let replicas = self.show(name)["partitions"][0]["replicas"].take();
         serde_json::from_value(replicas).unwrap()
     }
 
     pub fn leader(&self, name: &str) -> usize {
-        let leader = || self.json(&format!("db show {name}"))["partitions"][0]["leader"].as_u64();
-        eventually("a leader", leader) as usize
+        self.show(name)["partitions"][0]["leader"].as_u64().unwrap() as usize
     }
 
     /// How many replicas each node holds, the directory's included.

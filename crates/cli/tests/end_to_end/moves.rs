@@ -57,7 +57,7 @@ fn a_move_that_cannot_work_is_refused_and_one_that_is_interrupted_finishes() {
     cluster.refuses(&elsewhere, "already moving");
     before.iter().for_each(|&node| cluster.kill(node));
     cluster.run("local up");
-    eventually("the move", || (cluster.json("db show shop")["moves_done"] == 1).then_some(()));
+    eventually("the move", || (cluster.show("shop")["moves_done"] == 1).then_some(()));
     assert!(cluster.replicas("shop").contains(&spare));
     assert_eq!(rows(&url), "1");
 }
@@ -151,7 +151,7 @@ fn a_cluster_of_one_node_grows_to_three_replicas() {
     let url = shop(&cluster, "shop");
     cluster.run("local add --nodes 2");
     eventually("three replicas", || {
-        let is_done = cluster.json("db show shop")["moves_running"] == 0;
+        let is_done = cluster.show("shop")["moves_running"] == 0;
         (is_done && cluster.replicas("shop") == [0, 1, 2]).then_some(())
     });
     assert_eq!(rows(&url), "1");

@@ -308,7 +308,7 @@ fn outcomes_and_idempotency_keys_hold_wherever_a_transaction_starts() {
 fn a_node_that_is_told_to_stop_finishes_transactions_across_partitions() {
     let (cluster, url) = split_shop();
     let leader = |partition: usize| {
-        let leader = || cluster.json("db show shop")["partitions"][partition]["leader"].as_u64();
+        let leader = || cluster.show("shop")["partitions"][partition]["leader"].as_u64();
         eventually("a leader", leader) as usize
     };
     let stopping = leader(1);

@@ -12,7 +12,7 @@ const ACCOUNTS: &str =
     insert into account select n % 8, n, 100 from generate_series(0, 3999) n";
 
 fn partitions(cluster: &Cluster) -> Vec<Value> {
-    cluster.json("db show bank")["partitions"].as_array().unwrap().clone()
+    cluster.show("bank")["partitions"].as_array().unwrap().clone()
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn transfers_go_on_unharmed_while_a_tenant_is_split_cut_again_moved_and_merged()
         clients.into_iter().map(|client| client.join().unwrap()).sum()
     });
     assert_eq!(sql(&url, "select sum(100 - balance) from account where id < 4"), sent.to_string());
-    let shown = cluster.json("db show bank");
+    let shown = cluster.show("bank");
     assert!(shown["committed"].as_i64().unwrap() >= sent);
     assert!(shown["committed_cross_partition"].as_i64().unwrap() > 0);
     assert_eq!((&shown["moves_running"], &shown["moves_done"]), (&0.into(), &6.into()));
@@ -129,7 +129,7 @@ fn a_tenant_that_is_dropped_while_its_rows_move_leaves_nothing() {
     let cluster = Cluster::start_with("--disk fsync=50ms");
     sql(&cluster.create("bank"), &ACCOUNTS.replace("3999", "39999"));
     cluster.run("db split bank --partitions 4 --by hash");
-    let rows_done = || cluster.json("db show bank")["split_rows_done"].as_u64();
+    let rows_done = || cluster.show("bank")["split_rows_done"].as_u64();
     eventually("rows on their way", || rows_done().filter(|&rows| rows > 0));
     cluster.run("db drop bank");
     eventually("only the directory is left", || (cluster.loads() == [1, 1, 1]).then_some(()));
@@ -141,13 +141,13 @@ fn a_split_finishes_though_every_node_is_killed_in_turn() {
     let url = cluster.create("bank");
     sql(&url, &ACCOUNTS.replace("3999", "99999"));
     cluster.run("db split bank --partitions 4 --by hash");
-    assert_eq!(cluster.json("db show bank")["moves_running"], 1);
+    assert_eq!(cluster.show("bank")["moves_running"], 1);
     for node in 0..3 {
         cluster.kill(node);
         cluster.restart(node);
         cluster.await_up(node);
     }
-    eventually("it is done", || (cluster.json("db show bank")["moves_done"] == 1).then_some(()));
+    eventually("it is done", || (cluster.show("bank")["moves_done"] == 1).then_some(()));
     assert!(partitions(&cluster).iter().all(|partition| partition["bytes"].as_u64() > Some(0)));
     assert_eq!(sql(&url, "select count(*), count(distinct id) from account"), "100000|100000");
 }

@@ -146,8 +146,10 @@ impl Office {
         rows.conclude(provenance).await
     }
 
+    /// One that was retired by a clock far ahead of this one must not stay until that time comes.
     pub(super) fn has_outstayed(&self, partition: &PartitionRecord) -> bool {
-        partition.retired_at.is_some_and(|at| at < self.cluster().env().wall_clock() - RETIREMENT)
+        let now = self.cluster().env().wall_clock();
+        partition.retired_at.is_some_and(|at| at < now - RETIREMENT || now < at - RETIREMENT)
     }
 
     /// Disowns retired partitions, which their nodes then destroy.

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_history::{Counter, Step};
-use rookery_kv::{Access, IndexId, Transaction, cells};
+use rookery_kv::{Access, IndexId, Transaction, Wait, cells};
 use rookery_layout::PartitionId;
 use rookery_transaction::{Leader, Tally};
 
-use super::{HOME, SCHEDULES, Stage, perform, reshape, spread, with_crowd};
+use super::{HOME, Schedule, Stage, perform, reshape, schedules, split, spread, with_crowd};
 use crate::fleet::Fleet;
-use crate::run;
 use crate::scenario::Workload;
-use crate::stack::{Manner, Place};
+use crate::stack::{Cut, Manner, Place};
+use crate::{remains, run};
 
-async fn create(fleet: &Fleet, partition: PartitionId) {
+pub async fn create(fleet: &Fleet, partition: PartitionId) {
     let voters = [0, 1, 2].map(|machine| fleet.id(machine));
     let created = fleet.on(0, |node| async move {
         node.cluster.create(partition, &voters, Duration::from_secs(1)).await
@@ -46,12 +46,17 @@ fn founder_is_lost() {
 }
 
 fn on_stage<F: Future<Output = ()> + Send + 'static>(act: impl Fn(Arc<Fleet>) -> F) {
-    for seed in 0..SCHEDULES {
-        perform((Workload::Kv, seed), |runner| {
-            let fleet = runner.stage.blocking_lock().crowd.fleet.clone();
-            runner.outside.world.block_on(&runner.outside, act(fleet));
-        });
-    }
+    schedules().for_each(|seed| once((Workload::Kv, seed), &act));
+}
+
+pub fn once<F: Future<Output = ()> + Send + 'static>(
+    schedule: Schedule,
+    act: impl FnOnce(Arc<Fleet>) -> F,
+) {
+    perform(schedule, |runner| {
+        let fleet = runner.stage.blocking_lock().crowd.fleet.clone();
+        runner.outside.world.block_on(&runner.outside, act(fleet));
+    });
 }
 
 /// The home's leader, elected now if need be.
@@ -179,17 +184,71 @@ fn a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced() {
 /// The audit finds copies that only some partitions have.
 #[test]
 fn an_index_that_is_dropped_during_a_split_is_not_copied() {
-    perform((Workload::Sql, 0), |runner| {
-        let fleet = runner.stage.blocking_lock().crowd.fleet.clone();
-        runner.outside.world.block_on(&runner.outside, async move {
-            let run = |script| fleet.stack.operator().unwrap().run_script(&fleet, 0, script);
-            run("CREATE INDEX doomed ON items (twin)").await.unwrap();
-            let dropping = run("BEGIN; DROP INDEX doomed; SELECT pg_sleep(0.5); COMMIT");
-            let splitting = async {
-                fleet.outside.sleep(Duration::from_millis(100)).await;
-                spread(&fleet, Place::Copied).await;
-            };
-            futures::future::join(dropping, splitting).await.0.unwrap();
-        });
+    once((Workload::Sql, 0), async |fleet| {
+        let run = |script| fleet.stack.operator().unwrap().run_script(&fleet, 0, script);
+        run("CREATE INDEX doomed ON items (twin)").await.unwrap();
+        let dropping = run("BEGIN; DROP INDEX doomed; SELECT pg_sleep(0.5); COMMIT");
+        let splitting = async {
+            fleet.outside.sleep(Duration::from_millis(100)).await;
+            spread(&fleet, Place::Copied).await;
+        };
+        futures::future::join(dropping, splitting).await.0.unwrap();
+    });
+}
+
+#[test]
+fn the_count_of_moves_that_is_told_does_not_fall_with_a_mirror_that_is_behind() {
+    on_stage(async |fleet| {
+        assert_eq!(leader(&fleet).await.tell_moves(5).await, Ok(5));
+        fleet.crash(0);
+        assert_eq!(leader(&fleet).await.tell_moves(3).await, Ok(5));
+        fleet.start(0);
+    });
+}
+
+#[test]
+fn partitions_that_were_merged_away_are_erased_though_the_clocks_were_a_year_ahead() {
+    once((Workload::Sql, 0), async |fleet| {
+        let set_clocks = |micros| fleet.machines().for_each(|it| fleet.set_clock_error(it, micros));
+        spread(&fleet, Place::ByKey).await;
+        set_clocks(365 * 86_400_000_000);
+        split(&fleet, Cut::by_row(vec![0])).await;
+        set_clocks(0);
+        remains::await_erasure(&fleet, 1).await;
+    });
+}
+
+/// Its move is called off first, so that nothing but the learner itself is left to say that it is there.
+#[test]
+fn a_learner_of_the_directory_whose_disk_is_lost_does_not_stay_a_member() {
+    once((Workload::Sql, 0), async |fleet| {
+        let operator = fleet.stack.operator().unwrap();
+        let members = || Some(fleet.leader_of(PartitionId::DIRECTORY)?.1.state().members.clone());
+        let holds = |&machine: &usize| members().unwrap().contains(fleet.id(machine));
+        let holder = fleet.machines().find(holds).unwrap();
+        let learner = fleet.machines().find(|machine| !holds(machine)).unwrap();
+        fleet.node(learner).unwrap().process.set_job_time_max(Duration::from_secs(600));
+        operator.set_draining(&fleet, holder, true).await.unwrap();
+        fleet
+            .insist("invite a learner", async || members().filter(|it| !it.learners.is_empty()))
+            .await;
+        operator.set_draining(&fleet, holder, false).await.unwrap();
+        fleet.wipe(learner);
+        fleet.start(learner);
+        fleet
+            .insist("remove the learner", async || members().filter(|it| it.learners.is_empty()))
+            .await;
+    });
+}
+
+/// A change of layout may be waiting for the very transaction that asks.
+#[test]
+fn nowait_is_told_to_retry_when_only_a_move_is_in_its_way() {
+    on_stage(async |fleet| {
+        let (leader, index) = (leader(&fleet).await, IndexId(99));
+        let (mut mover, mut asker) = (leader.begin(None).unwrap(), leader.begin(None).unwrap());
+        mover.insert(index, b"key", cells::single(b"row")).await.unwrap();
+        let taken = asker.lock(index, b"key", Access::EXCLUSIVE, Wait::No).await;
+        assert_eq!(taken, Err(rookery_kv::Error::StaleLayout));
     });
 }

@@ -6,9 +6,10 @@
 //! sent down a link that is not yet known to be dead is rightly refused.
 //!
 //! Run with `UPDATE_GOLDENFILES=1` to rewrite a script, and review the difference. With `TRACE=1`,
-//! a story that fails tells all that happened.
+//! a story that fails tells all that happened. `SCHEDULES=1000` tries each that often.
 
 mod crash_points;
+mod delays;
 mod inside;
 
 use std::collections::BTreeMap;
@@ -415,8 +416,13 @@ fn perform<T>(schedule: Schedule, act: impl FnOnce(&mut Runner) -> T) -> T {
     })
 }
 
+/// The seeds that each story is told under.
+fn schedules() -> std::ops::Range<u64> {
+    0..std::env::var("SCHEDULES").map_or(SCHEDULES, |count| count.parse().expect("a number"))
+}
+
 fn story(workload: Workload, name: &str) {
-    for seed in 0..SCHEDULES {
+    for seed in schedules() {
         let script = format!("stories/{name}");
         perform((workload, seed), |runner| goldenscript::run(runner, script).unwrap());
     }

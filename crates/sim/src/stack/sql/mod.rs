@@ -105,8 +105,7 @@ impl SqlStack {
         let shown = shown.await?.ok()?;
         let ids = shown.partitions.iter().map(|it| PartitionId(it.id));
         self.listing.tenants.lock()[tenant].partitions = ids.collect();
-        let led = shown.partitions.iter().all(|it| it.leader.is_some());
-        (led && shown.database.moves_running == 0).then_some(shown.partitions)
+        (shown.database.moves_running == 0).then_some(shown.partitions)
     }
 }
 
@@ -192,7 +191,7 @@ impl Stack for SqlStack {
         let to = NodeName::Index(fleet.machine_of(lead.unwrap_or(voters[0]))? as u32);
         let tenant = self.tenant_of(partition)?;
         let shown = self.settled(fleet, tenant).await?;
-        if shown.iter().any(|it| it.id == partition.0 && it.leader.as_ref() == Some(&to)) {
+        if shown.iter().any(|it| it.id == partition.0 && it.leader == to) {
             return Some(());
         }
         let order = MovePartition { partition: partition.0, to };

@@ -46,7 +46,7 @@ impl Flight {
         let list = self
             .stack
             .control(&self.fleet, |it| async move { it.list_databases(&Scope::Operator).await });
-        list.await.unwrap().unwrap().iter().filter_map(|database| database.moves_done).sum()
+        list.await.unwrap().unwrap().iter().map(|database| database.moves_done).sum()
     }
 
     async fn switch(&self, on: Option<bool>) -> bool {
@@ -148,7 +148,7 @@ impl Flight {
         self.order_move(packed[0]).await;
         self.work(150).await;
         let shown = self.stack.settled(&self.fleet, 0).await.unwrap();
-        assert_eq!(shown[0].leader, Some(NodeName::Index(packed[0] as u32)), "an order stands");
+        assert_eq!(shown[0].leader, NodeName::Index(packed[0] as u32), "an order stands");
     }
 }
 

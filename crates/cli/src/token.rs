@@ -28,6 +28,9 @@ enum Command {
         /// Let it reach everything
         #[arg(long, conflicts_with = "customer")]
         operator: bool,
+        /// Let it change nothing
+        #[arg(long)]
+        read_only: bool,
         /// A note of what it is for
         #[arg(long, default_value = "", hide_default_value = true)]
         label: String,
@@ -52,20 +55,27 @@ impl Options {
 impl Command {
     fn run(self, client: &Client) -> Result<Output> {
         match self {
-            Command::Create { customer, operator, label } => {
-                let order = IssueToken { customer, operator, label };
+            Command::Create { customer, operator, read_only, label } => {
+                let order = IssueToken { customer, operator, read_only, label };
                 let issued: IssuedToken = client.call(Method::POST, &["tokens"], &order)?;
                 Ok(Output::new(&issued, &issued.token))
             }
             Command::List => {
                 let tokens: Vec<Token> = client.get(&["tokens"])?;
-                let row = |Token { id, customer, label, issued_unix_seconds }| {
+                let row = |Token { id, customer, read_only, label, issued_unix_seconds }| {
                     let issued =
                         jiff::Timestamp::from_second(issued_unix_seconds).unwrap_or_default();
-                    [id, customer.unwrap_or("(operator)".into()), issued.to_string(), label]
+                    let may = if read_only { "read" } else { "change" };
+                    [
+                        id,
+                        customer.unwrap_or("(operator)".into()),
+                        may.into(),
+                        issued.to_string(),
+                        label,
+                    ]
                 };
                 let rows = tokens.iter().cloned().map(row);
-                Ok(Output::new(&tokens, table(["ID", "CUSTOMER", "ISSUED", "LABEL"], rows)))
+                Ok(Output::new(&tokens, table(["ID", "CUSTOMER", "MAY", "ISSUED", "LABEL"], rows)))
             }
             Command::Revoke { id } => {
                 let revoked: Token = client.call_once(Method::DELETE, &["tokens", &id])?;

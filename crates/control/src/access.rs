@@ -5,6 +5,7 @@
 //! it can while the directory is down.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rookery_guard::{TokenHash, TokenId, hex};
 
@@ -15,6 +16,9 @@ use crate::record::TokenRecord;
 use crate::{Control, Error, Result, agent};
 
 const LABEL_BYTES_MAX: usize = 100;
+/// A customer may make a call this often at each node, and save up for a burst.
+const CALL_INTERVAL: Duration = Duration::from_millis(10);
+const BURST_CALLS_MAX: u32 = 200;
 
 /// Whose databases a caller may see and change.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +51,7 @@ impl Scope {
 pub struct Bearer {
     pub token: TokenId,
     pub scope: Scope,
+    pub read_only: bool,
     /// All but the token that is derived from the secret are.
     pub is_revocable: bool,
 }
@@ -66,11 +71,30 @@ impl Control {
         let secrets = self.keyring.all();
         let mut derived = secrets.iter().map(|secret| TokenHash::of(&secret.operator_token()));
         if let Some(hash) = derived.find(|hash| hash.id() == token) {
-            return Some((hash, Bearer { token, scope: Scope::Operator, is_revocable: false }));
+            return Some((
+                hash,
+                Bearer { token, scope: Scope::Operator, read_only: false, is_revocable: false },
+            ));
         }
         let record = self.mirror.read().tokens.get(&token)?.clone();
         let scope = record.customer.map_or(Scope::Operator, Scope::Customer);
-        Some((record.hash, Bearer { token, scope, is_revocable: true }))
+        Some((
+            record.hash,
+            Bearer { token, scope, read_only: record.read_only, is_revocable: true },
+        ))
+    }
+
+    /// Counts a call. The control plane is everyone's, and has no shares as tenants' partitions do.
+    pub(crate) fn is_too_eager(&self, scope: &Scope) -> bool {
+        let Scope::Customer(customer) = scope else { return false };
+        let (now, mut paid_until) = (self.cluster.env().now(), self.calls_paid_until.lock());
+        paid_until.retain(|_, until| *until > now);
+        let until = paid_until.entry(customer.clone()).or_insert(now);
+        let is_too_eager = *until >= now + CALL_INTERVAL * BURST_CALLS_MAX;
+        if !is_too_eager {
+            *until = *until + CALL_INTERVAL;
+        }
+        is_too_eager
     }
 
     /// Keeps a revoked token from changing anything through a node that has not heard of that yet.
@@ -83,7 +107,7 @@ impl Control {
 
     /// When it returns, the token works on every node that answers.
     pub async fn issue_token(&self, scope: &Scope, order: IssueToken) -> Result<IssuedToken> {
-        let IssueToken { customer, operator, label } = order;
+        let IssueToken { customer, operator, read_only, label } = order;
         let customer = scope.owner(customer)?;
         match (&customer, operator) {
             (Some(customer), false) => check_name("customer", customer)?,
@@ -104,7 +128,7 @@ impl Control {
         env.fill_random(&mut random);
         let token = format!("rk_{}", hex(&random));
         let (hash, customer) = (TokenHash::of(&token), customer.map(Arc::from));
-        let record = TokenRecord { hash, customer, label, issued_at: env.wall_clock() };
+        let record = TokenRecord { hash, customer, read_only, label, issued_at: env.wall_clock() };
         let about = summary(&record);
         directory::ask::<()>(&self.cluster, &Request::IssueToken(record), CHANGE_PATIENCE).await?;
         self.tell_all(agent::Request::CatchUp).await;
@@ -142,6 +166,7 @@ fn summary(record: &TokenRecord) -> Token {
     Token {
         id: record.hash.id().to_string(),
         customer: record.customer.as_deref().map(str::to_owned),
+        read_only: record.read_only,
         label: record.label.clone(),
         issued_unix_seconds: record.issued_at.0 / 1_000_000,
     }

@@ -34,13 +34,14 @@ mod tenants;
 mod upkeep;
 mod watching;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rookery_cluster::Cluster;
 use rookery_coordinator::Coordinator;
 use rookery_guard::Keyring;
-use rookery_runtime::ServiceId;
+use rookery_runtime::{Moment, ServiceId};
 use rookery_storage::Store;
 
 pub use access::{Bearer, Scope};
@@ -72,6 +73,8 @@ pub struct Control {
     mirror: Arc<Mirror>,
     agent: Arc<Agent>,
     keyring: Keyring,
+    /// By customer, for those that have called in the last two seconds.
+    calls_paid_until: Mutex<BTreeMap<Arc<str>, Moment>>,
     gauges: Mutex<Vec<Gauge>>,
     public_address: String,
     urls_require_tls: bool,
@@ -103,6 +106,7 @@ impl Control {
             mirror,
             agent,
             keyring: settings.keyring,
+            calls_paid_until: Mutex::default(),
             urls_require_tls: settings.urls_require_tls,
             gauges: Mutex::default(),
             public_address: settings.public_address,

@@ -154,6 +154,7 @@ pub struct TokenRecord {
     pub hash: TokenHash,
     /// `None` for an operator's.
     pub customer: Option<Arc<str>>,
+    pub read_only: bool,
     pub label: String,
     pub issued_at: UnixMicros,
 }

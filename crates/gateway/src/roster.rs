@@ -100,7 +100,7 @@ impl Roster {
     }
 }
 
-/// Says whether there was such a session, once it has been told. The client must not learn that.
+/// Says whether a session had yet to be told, and now has been. The client must not learn that.
 pub async fn cancel(network: &dyn Network, pid: i32, secret: i32) -> bool {
     let mut was_found = false;
     for node in network.linked().iter().filter(|node| node_bits(node.id) == pid >> SERIAL_BITS) {
@@ -118,8 +118,7 @@ impl Service for Roster {
             && let Some((secret, signal)) = self.state.lock().signals.get(&pid)
             && offered == *secret
         {
-            signal.cancel();
-            return format::encode(&true).into();
+            return format::encode(&signal.cancel()).into();
         }
         format::encode(&false).into()
     }

@@ -111,13 +111,14 @@ impl Stranger<'_> {
         let tenant = find(gateway, &database, &user).await?;
         let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
         let verifier = authenticate(gateway, client, &tenant, &user, binding).await?;
-        self.visit.welcome();
         // Not before: a stranger must not be able to spend a tenant's share.
         let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
         tab.admit(Errand::Login).await.map_err(too_fast)?;
         let settings = initial_settings(parameters)?.with("session_authorization", Some(&user))?;
         let seat = gateway.roster.seat(tenant.account.tenant, gateway.env.random_u64() as i32)?;
+        // Only now has anyone paid for the handshake.
+        self.visit.welcome();
         Ok(Admission { tenant, settings, seat, verifier })
     }
 

@@ -23,9 +23,11 @@ pub struct Signal {
 }
 
 impl Signal {
-    pub fn cancel(&self) {
-        self.cancelled.store(true, Ordering::Release);
+    /// Says whether this is the first such request since the session's last statement began.
+    pub fn cancel(&self) -> bool {
+        let is_first = !self.cancelled.swap(true, Ordering::AcqRel);
         self.waker.wake();
+        is_first
     }
 
     /// A cancel request that found no statement running has no effect.

@@ -4,7 +4,7 @@
 //! often is *suspect*, and its connections take turns with those of all other suspects.
 //!
 //! L1. No failure is held against a database or a token, and no right credential is ever refused.
-//! L2. Suspects get one handshake or guess between them every [`TURN`]. Nobody else waits.
+//! L2. Suspects get one handshake, guess or page between them every [`TURN`]. Nobody else waits.
 //! L3. A full lobby shows its oldest the door: refusing newcomers would let anyone who opens sockets
 //!     and says nothing keep everybody out. Suspects cannot take more than half of it from others.
 //! L4. Failures are kept in a table of fixed size. Addresses that share a slot share their record.
@@ -25,6 +25,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const FAILURES_MAX: u32 = 20;
 /// One failure is forgiven this often.
 const FORGIVENESS: Duration = Duration::from_secs(6);
+/// What asking for a page or a health check counts as, beside a failure's [`FORGIVENESS`].
+const PAGE_COST: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_millis(2);
 /// How long a suspect waits to hear that it has failed again.
 const REBUKE_DELAY: Duration = Duration::from_secs(1);
@@ -90,11 +92,11 @@ impl Lobby {
         self.state.lock().forgiven_at.get(&slot).is_some_and(|&at| at > limit)
     }
 
-    fn blame(&self, slot: u64) {
+    fn blame(&self, slot: u64, cost: Duration) {
         let (now, state) = (self.env.now(), &mut *self.state.lock());
         let at = state.forgiven_at.entry(slot).or_default();
-        // However much it has failed, an address is clear a minute or two after it stops.
-        *at = ((*at).max(now) + FORGIVENESS).min(now + FORGIVENESS * FAILURES_MAX * 2);
+        // However much it has failed, an address is clear two minutes after it stops.
+        *at = ((*at).max(now) + cost).min(now + FORGIVENESS * FAILURES_MAX * 2);
     }
 }
 
@@ -106,7 +108,7 @@ impl Visit {
             outcome = connection => Some(outcome),
             () = self.eviction.notified() => {
                 self.has_verdict.store(true, Relaxed);
-                self.lobby.blame(self.slot);
+                self.lobby.blame(self.slot, FORGIVENESS);
                 None
             }
         }
@@ -114,8 +116,20 @@ impl Visit {
 
     /// Comes before anything costly, and before any credential is looked at. It waits only once.
     pub async fn take_turn(&self) {
+        if !self.has_had_turn.swap(true, Relaxed) {
+            self.wait_if_suspect().await;
+        }
+    }
+
+    /// Comes before each request that needs no credential. A few are no failure, but a flood is.
+    pub async fn browse(&self) {
+        self.lobby.blame(self.slot, PAGE_COST);
+        self.wait_if_suspect().await;
+    }
+
+    async fn wait_if_suspect(&self) {
         let Lobby { env, next_turn, .. } = &*self.lobby;
-        if !self.has_had_turn.swap(true, Relaxed) && self.lobby.suspects(self.slot) {
+        if self.lobby.suspects(self.slot) {
             let mut next_turn = next_turn.lock().await;
             let turn = env.now().max(*next_turn);
             env.sleep(turn - env.now().min(turn)).await;
@@ -131,7 +145,7 @@ impl Visit {
     /// The connection must not be given another try.
     pub async fn rebuke(&self) -> bool {
         self.has_verdict.store(true, Relaxed);
-        self.lobby.blame(self.slot);
+        self.lobby.blame(self.slot, FORGIVENESS);
         let is_suspect = self.lobby.suspects(self.slot);
         if is_suspect {
             self.lobby.env.sleep(REBUKE_DELAY).await;
@@ -143,7 +157,7 @@ impl Visit {
 impl Drop for Visit {
     fn drop(&mut self) {
         if *self.has_had_turn.get_mut() && !*self.has_verdict.get_mut() {
-            self.lobby.blame(self.slot);
+            self.lobby.blame(self.slot, FORGIVENESS);
         }
         let mut state = self.lobby.state.lock();
         state.strangers.remove(&self.arrival);
@@ -210,6 +224,21 @@ mod tests {
         assert_eq!(turns(&lobby, ATTACKER, Visit::welcome), TURN * 1000);
         lobby.env.sleep(FORGIVENESS * FAILURES_MAX).now_or_never();
         assert_eq!(turns(&lobby, ATTACKER, Visit::welcome), Duration::ZERO);
+    }
+
+    #[test]
+    fn health_checks_are_free_and_a_flood_of_them_is_paced() {
+        let lobby = lobby();
+        let browse = |visit: &Visit| visit.browse().now_or_never().unwrap();
+        let (balancer, attacker) = (lobby.enter(CLIENT.into()), lobby.enter(ATTACKER.into()));
+        for _ in 0..10_000 {
+            browse(&balancer);
+            lobby.env.sleep(PAGE_COST).now_or_never();
+        }
+        assert!(!lobby.suspects(balancer.slot));
+        let start = lobby.env.now();
+        (0..10_000).for_each(|_| browse(&attacker));
+        assert!(lobby.env.now() - start > TURN * 7000);
     }
 
     #[test]

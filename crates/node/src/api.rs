@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::http::{HeaderValue, Request, StatusCode, header};
@@ -72,8 +73,12 @@ impl Api {
         origin: Origin,
         visit: &Visit,
     ) -> Option<()> {
-        let answer =
-            |request| async move { Ok::<_, Infallible>(self.answer(request, origin, visit).await) };
+        let is_first = AtomicBool::new(true);
+        let answer = |request| {
+            let answer =
+                self.answer(request, origin, visit, is_first.swap(false, Ordering::Relaxed));
+            async { Ok::<_, Infallible>(answer.await) }
+        };
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(HEAD_BYTES_MAX);
         http.serve_connection(TokioIo::new(stream), service_fn(answer)).await.ok()
@@ -84,16 +89,25 @@ impl Api {
         mut request: Request<Incoming>,
         origin: Origin,
         visit: &Visit,
+        is_first: bool,
     ) -> Response {
+        // The command begins every call with one.
+        let is_greeting = is_first && request.uri().path() == "/ping";
         let bears_token = request.headers().contains_key(header::AUTHORIZATION);
         if bears_token {
             visit.take_turn().await;
-        } else if origin.needs_tls && !HEALTH_CHECKS.contains(&request.uri().path()) {
+        } else if !is_greeting {
+            visit.browse().await;
+        }
+        if !bears_token && origin.needs_tls && !HEALTH_CHECKS.contains(&request.uri().path()) {
             return last(redirect(&request));
         }
         request.extensions_mut().insert(origin);
         let Ok(response) = self.router.call(request).await;
-        if response.extensions().get::<Bearer>().is_some() {
+        if response.status() == StatusCode::TOO_MANY_REQUESTS {
+            visit.rebuke().await;
+            return last(response);
+        } else if response.extensions().get::<Bearer>().is_some() {
             visit.welcome();
         }
         if response.status() == StatusCode::UNAUTHORIZED && bears_token && visit.rebuke().await {

@@ -13,6 +13,8 @@ pub struct IssueToken {
     pub customer: Option<String>,
     /// It will reach everything.
     pub operator: bool,
+    /// It will change nothing: for Prometheus, or for a screen on the wall.
+    pub read_only: bool,
     /// A note of what it is for.
     pub label: String,
 }
@@ -22,6 +24,7 @@ pub struct Token {
     pub id: String,
     /// `None` for an operator's.
     pub customer: Option<String>,
+    pub read_only: bool,
     pub label: String,
     pub issued_unix_seconds: i64,
 }

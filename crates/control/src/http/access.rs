@@ -69,6 +69,10 @@ async fn serve(
     next: Next,
     entry: &mut AuditEntry,
 ) -> Result<Response> {
+    if control.is_too_eager(&bearer.scope) {
+        let error = "this customer is calling too often; try again in a second".into();
+        return Ok((StatusCode::TOO_MANY_REQUESTS, Json(Failure { error })).into_response());
+    }
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
     if bearer.scope != Scope::Operator
         && !FOR_CUSTOMERS.contains(&(request.method().as_str(), route))
@@ -76,6 +80,9 @@ async fn serve(
         return Err(Error::not_for_customers());
     }
     if !request.method().is_safe() {
+        if bearer.read_only {
+            return Err(Error::Forbidden("this token may only read".into()));
+        }
         // The body comes first, or one that is held back would outlast its token's revocation.
         let (head, body) = request.into_parts();
         let bytes_max =

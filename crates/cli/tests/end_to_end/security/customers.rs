@@ -91,6 +91,28 @@ fn a_customers_token_reaches_its_own_databases_and_nothing_else() {
 }
 
 #[test]
+fn a_read_only_token_changes_nothing_and_an_eager_customer_slows_only_itself() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let watcher = cluster.run("token create --operator --read-only");
+    cluster.create("shop");
+    assert!(
+        plain_http(address(&cluster), "GET /metrics", Some(&watcher)).starts_with("HTTP/1.1 200")
+    );
+    for command in ["db drop shop", "db password shop", "token create --operator"] {
+        cluster.refuses(&format!("{command} --token {watcher}"), "may only read");
+    }
+
+    let [ann, eve] = ["ann", "eve"].map(|it| cluster.run(&format!("token create --customer {it}")));
+    let mut socket = TcpStream::connect(address(&cluster)).unwrap();
+    let (mut answers, mut flood) = (Vec::new(), socket.try_clone().unwrap());
+    let call = format!("GET /v1/nothing HTTP/1.1\r\nauthorization: Bearer {eve}\r\n\r\n");
+    std::thread::spawn(move || flood.write_all(call.repeat(2000).as_bytes()));
+    _ = socket.read_to_end(&mut answers);
+    assert!(cluster.run("fleet audit --reads eve --limit 1").contains(" 429 "));
+    cluster.run(&format!("db list --token {ann}"));
+}
+
+#[test]
 fn a_request_that_is_held_back_gains_nothing_by_it() {
     let cluster = Cluster::start_with("--nodes 1");
     let eve = cluster.json("token create --customer eve");

@@ -28,6 +28,10 @@ enum Command {
     Pgbench(pgbench::Options),
     /// Rookery beside PostgreSQL and PgBouncer, in turn on the same cores.
     Race(race::Options),
+    /// Bulk loads of several shapes, on Rookery and on PostgreSQL in turn.
+    Load(race::load::Options),
+    /// A tenant with many times its nodes' memory: stalls, memory and disk under a skewed load.
+    Overflow(race::overflow::Options),
     /// One load, scattered over more and more tenants of a local cluster.
     Scatter(scatter::Options),
     /// TPC-C, with interactive statements and no think time.
@@ -72,6 +76,8 @@ async fn main() -> ExitCode {
 async fn run(command: Command, format: Format) -> Result<()> {
     match command {
         Command::Race(options) => format.publish(&race::run(options).await?),
+        Command::Load(options) => format.publish(&race::load::run(options).await?),
+        Command::Overflow(options) => format.publish(&race::overflow::run(options).await?),
         Command::Scatter(options) => format.publish(&scatter::run(options).await?),
         Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
         Command::Tpcc(options) => format.publish(&tpcc::run(*options).await?),

@@ -99,6 +99,16 @@ impl Client {
         }
     }
 
+    /// Takes all the COPY data that has arrived. Most clients send a frame for each row.
+    pub fn take_copy_data(&mut self, data: &mut BytesMut) {
+        let mut taken = 0;
+        for (_, body) in self.ahead().take_while(|&(tag, _)| tag == b'd') {
+            data.extend_from_slice(body);
+            taken += HEADER_BYTES + body.len();
+        }
+        self.input.advance(taken);
+    }
+
     /// The tags and bodies of the frames that have arrived and not been taken.
     pub fn ahead(&self) -> impl Iterator<Item = (u8, &[u8])> {
         let mut rest = &self.input[..];

@@ -247,7 +247,10 @@ impl Session {
                 error = watch.alarm() => return Err(error),
             };
             match tag {
-                b'd' => data.extend_from_slice(&body),
+                b'd' => {
+                    data.extend_from_slice(&body);
+                    self.client.take_copy_data(&mut data);
+                }
                 b'c' => return Ok((data, true)),
                 b'f' => {
                     let message = format!("COPY from stdin failed: {}", message::string(&body)?.0);

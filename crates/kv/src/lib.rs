@@ -10,6 +10,7 @@
 pub mod cells;
 mod columns;
 mod error;
+mod packed;
 mod range;
 mod spread;
 mod transaction;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use columns::{Access, ColumnId, ColumnSet};
 pub use error::{Error, Result};
+pub use packed::PackedRows;
 pub use range::{Direction, KeyRange};
 pub use spread::{Evaluator, Read, Spread, Stretch};
 pub use transaction::{

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Direction, IndexId, KeyRange, Result, SchemaVersion, Spread};
+use crate::{Access, Direction, IndexId, KeyRange, PackedRows, Result, SchemaVersion, Spread};
 
 /// A strictly serializable transaction.
 ///
@@ -68,6 +68,12 @@ pub trait Transaction: Send {
     /// Locks `key` and adds a row there. The caller knows that the key is absent: it has read it
     /// with [`Access::EXCLUSIVE`], or the key holds something unique, such as a primary key.
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()>;
+
+    /// Inserts all of `rows` at once, if their keys ascend, nobody holds them and no row lies among
+    /// them. Otherwise it writes nothing and returns false, and they must be inserted one by one.
+    async fn insert_ascending(&mut self, _index: IndexId, _rows: &PackedRows) -> Result<bool> {
+        Ok(false)
+    }
 
     /// Locks and replaces the cells in `patch`, in a row that exists and was read as `old`.
     async fn update(

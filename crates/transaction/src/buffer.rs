@@ -3,7 +3,7 @@
 //! They lie in a stack of layers: one at the bottom, one above each savepoint, and one on top for
 //! the running statement. Rolling back drops layers, and releasing folds them down. Within a layer,
 //! older writes may have been *staged* in the store to keep memory bounded; layers are staged from
-//! the bottom up, so a staged write is never newer than one in memory.
+//! the bottom up, so a staged write is never newer than one of the same key in memory.
 
 use std::collections::BTreeMap;
 
@@ -63,6 +63,13 @@ pub(crate) struct Run {
     pub bounds: BTreeMap<IndexId, KeyRange>,
 }
 
+impl Run {
+    pub fn cover(&mut self, index: IndexId, new: KeyRange) {
+        let KeyRange { start, end } = self.bounds.remove(&index).unwrap_or_else(|| new.clone());
+        self.bounds.insert(index, KeyRange { start: start.min(new.start), end: end.max(new.end) });
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Layer {
     /// Oldest first.
@@ -95,6 +102,13 @@ impl Layer {
                 self.memory_bytes -= entry.insert(write).size_bytes();
             }
         }
+    }
+
+    pub fn may_write(&self, index: IndexId, range: &KeyRange) -> bool {
+        let buffered = self.memory.get(&index).into_iter();
+        let mut staged = self.runs.iter().filter_map(|run| run.bounds.get(&index));
+        buffered.flat_map(|writes| writes.range::<[u8], _>(range.bounds())).next().is_some()
+            || staged.any(|bounds| bounds.overlaps(range))
     }
 
     pub fn grow(&mut self, index: IndexId, growth: IndexSize) {
@@ -141,10 +155,10 @@ impl Layer {
             else {
                 continue;
             };
-            let new = KeyRange { start: first.clone(), end: Some(KeyRange::successor(last)) };
-            let KeyRange { start, end } = run.bounds.remove(&index).unwrap_or_else(|| new.clone());
-            run.bounds
-                .insert(index, KeyRange { start: start.min(new.start), end: end.max(new.end) });
+            run.cover(
+                index,
+                KeyRange { start: first.clone(), end: Some(KeyRange::successor(last)) },
+            );
         }
         self.memory_bytes = 0;
     }

@@ -34,6 +34,7 @@ mod outcome;
 mod prepared;
 mod read;
 mod sequence;
+mod staging;
 mod transaction;
 mod working_set;
 

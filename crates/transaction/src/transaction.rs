@@ -7,13 +7,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_kv::{
-    self as kv, Access, ColumnSet, IndexId, IndexSize, KeyRange, Pair, Savepoint, Scan,
+    self as kv, Access, ColumnSet, IndexId, IndexSize, KeyRange, PackedRows, Pair, Savepoint, Scan,
     SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction, TransactionId,
     TransactionStatus, Wait, cells,
 };
 use rookery_layout::Account;
-use rookery_memory::{Holding, STEP_BYTES};
-use rookery_partition::{Command, Commit, RunId, State, Tally, View};
+use rookery_partition::{Command, State, Tally, View};
 use rookery_runtime::{NodeId, format};
 use tokio::sync::oneshot;
 
@@ -23,6 +22,7 @@ use crate::loan::{LENDER_BYTES_MAX, Loans};
 use crate::locks::{Claim, Owner, Role};
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Reader};
+use crate::staging::Staging;
 use crate::{Anchorage, Leader, Nudge, Receipt, sequence};
 
 /// A writer waits this long for a transaction that has only read, which then gives way.
@@ -36,11 +36,6 @@ const READER_PATIENCE: Duration = Duration::from_millis(100);
 const PASSING_MAX: Duration = Duration::from_millis(500);
 /// A transaction that reads more than this after giving way can no longer go on to write.
 const UNLOCKED_READS_MAX: usize = 4096;
-/// Writes beyond this are staged in the store.
-const MEMORY_BYTES_MAX: usize = 8 << 20;
-/// Less among other tenants, whose commits would wait behind so large a write to the log.
-const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
-const STAGE_ENTRY_BYTES: usize = 256 << 10;
 const CALLS_BETWEEN_YIELDS: usize = 256;
 
 /// Dropping it rolls it back.
@@ -55,7 +50,7 @@ pub struct LocalTransaction {
     tethered: bool,
     /// The view that it will keep if the snapshot now being taken succeeds.
     candidate: Option<Arc<View>>,
-    account: Option<Account>,
+    pub(crate) account: Option<Account>,
     /// The state as of the last read.
     state: Arc<State>,
     /// The tenant's size, worked out at the first write that adds to it.
@@ -63,8 +58,7 @@ pub struct LocalTransaction {
     mode: Mode,
     pub(crate) buffer: Buffer,
     pub(crate) loans: Loans,
-    /// Covers the buffer, once that is large enough to matter.
-    holding: Option<Holding>,
+    pub(crate) staging: Staging,
     lock_timeout: Option<Duration>,
     confirmed: bool,
     /// Any later round of confirmation serves this transaction too.
@@ -116,7 +110,7 @@ impl LocalTransaction {
             mode: Mode::Reading,
             buffer: Buffer::default(),
             loans: Loans::default(),
-            holding: None,
+            staging: Staging::default(),
             lock_timeout: None,
             confirmed: false,
             calls: 0,
@@ -336,6 +330,7 @@ impl LocalTransaction {
 
     /// No key of `range` beyond this is here, or is being put here. It takes no lock.
     pub async fn last_key(&mut self, index: IndexId, range: KeyRange) -> kv::Result<Vec<u8>> {
+        self.staging.await_index(index).await?;
         // In this order, since a commit's rows appear as its locks go.
         let claimed = self.leader.lock()?.locks.last_claimed(index, &range);
         let view = self.peek()?;
@@ -455,7 +450,7 @@ impl LocalTransaction {
     }
 
     /// The view that a read would use now. Without a lock, what it shows may change.
-    fn peek(&mut self) -> kv::Result<Arc<View>> {
+    pub(crate) fn peek(&mut self) -> kv::Result<Arc<View>> {
         if let Mode::ReadOnly(view) = &self.mode {
             return Ok(view.clone());
         }
@@ -525,21 +520,10 @@ impl LocalTransaction {
             self.buffer.statement().grow(index, growth);
         }
         self.buffer.statement().write(index, key.to_vec(), write);
-        if !self.may_buffer() {
-            self.stage().await?;
-        }
-        Ok(())
+        self.keep_within_memory().await
     }
 
-    fn may_buffer(&mut self) -> bool {
-        let bytes = self.buffer.memory_bytes();
-        let allowance = self.leader.allowance.get().filter(|_| bytes >= STEP_BYTES);
-        let Some(allowance) = allowance else { return bytes <= MEMORY_BYTES_MAX };
-        bytes <= if allowance.is_crowded() { CROWDED_MEMORY_BYTES_MAX } else { MEMORY_BYTES_MAX }
-            && self.holding.get_or_insert_with(|| allowance.holding()).resize(bytes).is_ok()
-    }
-
-    fn charge(&mut self, bytes: i64) -> kv::Result<()> {
+    pub(crate) fn charge(&mut self, bytes: i64) -> kv::Result<()> {
         if bytes > 0 {
             self.check_room(self.buffer.net_bytes() + bytes)?;
         }
@@ -555,50 +539,6 @@ impl LocalTransaction {
             }
         }
         Ok(())
-    }
-
-    /// Moves layers from memory to the store, from the bottom up, until little is left.
-    async fn stage(&mut self) -> kv::Result<()> {
-        let little_bytes = self.buffer.memory_bytes() / 4;
-        for level in 0..self.buffer.layers.len() {
-            if self.buffer.memory_bytes() < little_bytes {
-                break;
-            }
-            let layer = &mut self.buffer.layers[level];
-            if layer.memory.is_empty() {
-                continue;
-            }
-            // If this is cancelled, the run holds writes that memory still holds too: no harm.
-            let run = layer.staging_run(RunId(self.leader.unique_id()?));
-            let mut last = None;
-            let mut rest = layer.writes().peekable();
-            while rest.peek().is_some() {
-                let mut bytes = 0;
-                let mut fits = |write: &rookery_partition::Write<'_>| {
-                    let room = bytes < STAGE_ENTRY_BYTES;
-                    bytes += write.size_bytes();
-                    room
-                };
-                let writes = std::iter::from_fn(|| rest.next_if(&mut fits)).collect();
-                self.leader.meter().bill(self.account, bytes);
-                last = Some(self.leader.propose(&Command::Stage { run, writes }, Sequel::Nothing)?);
-            }
-            drop(rest);
-            if let Some(applied) = last {
-                applied.await.map_err(|_| kv::Error::LeaderLost)?;
-            }
-            layer.staged();
-        }
-        self.holding = None;
-        Ok(())
-    }
-
-    fn unstage(&self, runs: Vec<RunId>) {
-        // If the leadership has ended, the next term drops them.
-        if !runs.is_empty() {
-            let command = Command::Commit(Commit { drops: runs, ..Commit::default() });
-            self.leader.propose(&command, Sequel::Nothing).ok();
-        }
     }
 }
 
@@ -679,6 +619,7 @@ impl Transaction for LocalTransaction {
         access: Access,
         sees: Sees,
     ) -> kv::Result<Option<Vec<u8>>> {
+        self.staging.await_index(index).await?;
         let updates =
             !access.writes().is_empty() && !access.writes().overlaps(ColumnSet::EXISTENCE);
         if updates && self.anchorage.is_some() && index >= IndexId::FIRST_USER {
@@ -698,6 +639,7 @@ impl Transaction for LocalTransaction {
 
     async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
         let Scan { index, direction, access, sees, limit, .. } = *scan;
+        self.staging.await_index(index).await?;
         while !scan.range.is_empty() {
             let rows = match limit {
                 Some(limit) => {
@@ -753,6 +695,10 @@ impl Transaction for LocalTransaction {
         check_row_size(row.len())?;
         let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
         self.write(Claim::key(index, key, Access::EXCLUSIVE), key, Pending::Put(row), growth).await
+    }
+
+    async fn insert_ascending(&mut self, index: IndexId, rows: &PackedRows) -> kv::Result<bool> {
+        self.insert_packed(index, rows).await
     }
 
     async fn update(

@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use rookery_coordinator::TenantTransaction;
 use rookery_cutter::trace::Act;
 use rookery_kv::{
-    Access, IndexId, IndexSize, KeyRange, Pair, Result, Savepoint, Scan, SchemaVersion, Sees,
-    SequenceId, SequenceRule, SequenceState, Spread, Stretch, Transaction, TransactionId,
+    Access, IndexId, IndexSize, KeyRange, PackedRows, Pair, Result, Savepoint, Scan, SchemaVersion,
+    Sees, SequenceId, SequenceRule, SequenceState, Spread, Stretch, Transaction, TransactionId,
     TransactionStatus, Wait,
 };
 use rookery_sql::TransactionState;
@@ -179,6 +179,14 @@ impl Transaction for Traced {
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
         self.note(Act::Insert, index, key, &row);
         self.inner.kv().insert(index, key, row).await
+    }
+
+    async fn insert_ascending(&mut self, index: IndexId, rows: &PackedRows) -> Result<bool> {
+        let inserted = self.inner.kv().insert_ascending(index, rows).await?;
+        for (key, row) in rows.iter().take_while(|_| inserted) {
+            self.note(Act::Insert, index, key, row);
+        }
+        Ok(inserted)
     }
 
     async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {

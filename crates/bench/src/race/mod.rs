@@ -5,12 +5,15 @@
 //! first finds its best number of clients. A wrong answer anywhere ends the comparison.
 
 mod chart;
+pub mod load;
+pub mod overflow;
 mod peer;
+mod stage;
 mod workload;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
@@ -19,13 +22,12 @@ use serde::Serialize;
 use serde_json::Value;
 
 use self::peer::Peer;
+use self::stage::{Stage, await_quiet};
 use self::workload::{Run, Workload};
-use crate::local::{LocalCluster, Program};
+use crate::local::Status;
 use crate::process::Processes;
 use crate::report;
 
-const QUIET_PERIOD: Duration = Duration::from_millis(250);
-const QUIET_PATIENCE: Duration = Duration::from_secs(30);
 /// The open-loop runs are at this share of the peer's best throughput.
 const PACED_SHARE: f64 = 0.7;
 const PACED_CLIENTS: u32 = 64;
@@ -54,26 +56,6 @@ pub struct Options {
     chart: Option<PathBuf>,
 }
 
-#[derive(clap::Args)]
-pub struct Stage {
-    /// A new directory for all data, about 25 GB. It is deleted afterwards.
-    #[arg(long)]
-    dir: PathBuf,
-    /// The first of 100.
-    #[arg(long, default_value_t = 6700)]
-    port: u16,
-    /// All three copies share these.
-    #[arg(long, default_value = "0-7")]
-    server_cores: String,
-    #[arg(long, default_value = "8-15")]
-    client_cores: String,
-    /// The least time that a flush takes.
-    #[arg(long, default_value_t = 2000)]
-    flush_micros: u32,
-    #[command(flatten)]
-    rookery: Program,
-}
-
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 enum Side {
@@ -93,34 +75,25 @@ impl Side {
 }
 
 pub async fn run(options: Options) -> Result<Report> {
-    let dir = &options.stage.dir;
-    fs::create_dir(dir).with_context(|| format!("create {}", dir.display()))?;
-    let cluster = LocalCluster { dir: dir.join("rookery"), rookery: options.stage.rookery.clone() };
-    let report = async { Contest::start(&options, &cluster).await?.hold().await }.await;
-    let mut down = Command::new(cluster.rookery.path()?);
-    let stopped = printed(down.args(["local", "down", "--dir"]).arg(&cluster.dir));
-    fs::remove_dir_all(dir)?;
-    let report = report?;
+    let contest = async |cluster| Contest::start(&options, cluster)?.hold().await;
+    let report = options.stage.with_cluster(&[], contest).await?;
     if let Some(path) = &options.chart {
         fs::write(path, chart::draw(&report.closed_loop))?;
     }
-    stopped.map(|_| report)
+    Ok(report)
 }
 
 struct Contest<'a> {
     options: &'a Options,
-    cluster: crate::local::Status,
+    cluster: Status,
     peer: Option<Peer>,
 }
 
 impl<'a> Contest<'a> {
-    async fn start(options: &'a Options, cluster: &LocalCluster) -> Result<Contest<'a>> {
-        let Stage { port, server_cores, flush_micros, rookery, .. } = &options.stage;
-        let words = format!("local up --port {port} --disk fsync={flush_micros}us --dir");
-        printed(pinned(server_cores, &rookery.path()?).args(words.split(' ')).arg(&cluster.dir))?;
+    fn start(options: &'a Options, cluster: Status) -> Result<Contest<'a>> {
         let has_peer = options.sides.iter().any(|&side| side != Side::Rookery);
-        let peer = has_peer.then(|| Peer::start(&options.stage, port + 90)).transpose()?;
-        Ok(Contest { options, cluster: cluster.status().await?, peer })
+        let peer = has_peer.then(|| options.stage.start_peer()).transpose()?;
+        Ok(Contest { options, cluster, peer })
     }
 
     async fn hold(&self) -> Result<Report> {
@@ -200,17 +173,7 @@ impl<'a> Contest<'a> {
     }
 
     fn await_quiet(&self) -> Result<()> {
-        let servers =
-            Processes::new([self.pids(Side::Rookery)?, self.pids(Side::Direct)?].concat());
-        let deadline = Instant::now() + QUIET_PATIENCE;
-        loop {
-            let before = servers.cpu()?;
-            std::thread::sleep(QUIET_PERIOD);
-            if servers.cpu()?.saturating_sub(before) < QUIET_PERIOD / 4 || Instant::now() > deadline
-            {
-                return Ok(());
-            }
-        }
+        await_quiet(&Processes::new([self.pids(Side::Rookery)?, self.pids(Side::Direct)?].concat()))
     }
 
     fn pids(&self, side: Side) -> Result<Vec<i32>> {

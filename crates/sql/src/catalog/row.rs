@@ -41,13 +41,13 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    pub fn row(&mut self, table: &Table, values: &[Value]) -> Vec<u8> {
+    pub fn row(&mut self, table: &Table, values: &[Value]) -> &[u8] {
         let all = table.columns.iter().zip(values);
         self.cells(all.filter(|(column, value)| !value.is_null() || column.missing.is_some()))
     }
 
     /// The cells of some columns, which must come in the table's order.
-    pub fn cells<'a>(&mut self, cells: impl Iterator<Item = (&'a Column, &'a Value)>) -> Vec<u8> {
+    pub fn cells<'a>(&mut self, cells: impl Iterator<Item = (&'a Column, &'a Value)>) -> &[u8] {
         self.row.clear();
         self.row.reserve(USUAL_ROW_BYTES);
         self.cell.reserve(USUAL_ROW_BYTES);
@@ -58,7 +58,7 @@ impl Encoder {
             }
             cells::push(&mut self.row, (column.id, (!value.is_null()).then_some(&self.cell)));
         }
-        self.row.clone()
+        &self.row
     }
 }
 

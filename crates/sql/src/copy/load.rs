@@ -13,7 +13,7 @@ use crate::catalog::Column;
 use crate::execute::Frame;
 use crate::expr::Expr;
 use crate::plan::TableRow;
-use crate::write::{Batch, Buffers, TableWriter, default_of};
+use crate::write::{Batch, Buffers, Bulk, TableWriter, default_of};
 use crate::{Context, Tag, tree};
 
 /// What reading a line counts for, towards giving other tasks a turn.
@@ -37,7 +37,8 @@ pub struct CopyIn {
     frame: Frame,
     reader: Reader,
     buffers: Buffers,
-    /// In a split tenant: the rows that are yet to be inserted, by line.
+    /// The rows that are yet to be inserted, by line: in a whole tenant, and in a split one.
+    bulk: Bulk,
     batch: Batch<u64>,
     lines: u64,
     rows: u64,
@@ -65,8 +66,8 @@ impl Load {
     }
 
     pub fn start(self: &Arc<Self>, frame: Frame) -> Box<CopyIn> {
-        let (reader, buffers, batch) = Default::default();
-        Box::new(CopyIn { load: self.clone(), frame, reader, buffers, batch, lines: 0, rows: 0 })
+        let (load, (reader, buffers, bulk, batch)) = (self.clone(), Default::default());
+        Box::new(CopyIn { load, frame, reader, buffers, bulk, batch, lines: 0, rows: 0 })
     }
 
     fn in_line(&self, mut error: Error, line: u64) -> Error {
@@ -112,7 +113,7 @@ impl CopyIn {
                 Err(error) => Err(error),
             };
             // Also after an error, since an earlier line's comes first.
-            if loaded.is_err() || self.batch.is_full() {
+            if loaded.is_err() || self.bulk.is_full() || self.batch.is_full() {
                 Box::pin(self.insert_batch(context)).await?;
             }
             loaded.map_err(|error| self.load.in_line(error, line))?;
@@ -122,6 +123,8 @@ impl CopyIn {
     }
 
     async fn insert_batch(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let inserted = self.bulk.insert(context, &self.load.writer).await;
+        inserted.map_err(|(error, line)| self.load.in_line(error, line))?;
         for (line, values) in self.batch.take(context, &self.load.writer).await? {
             let inserted = self.load.writer.insert(context, &values, &mut self.buffers).await;
             inserted.map_err(|error| self.load.in_line(error, line))?;
@@ -153,7 +156,7 @@ impl CopyIn {
         load.writer.complete(context, frame.row_mut(&load.target))?;
         match context.kv.spread() {
             Some(_) => self.batch.push(line, frame.row(&load.target)),
-            None => load.writer.insert(context, frame.row(&load.target), &mut self.buffers).await?,
+            None => self.bulk.push(context, &load.writer, line, frame.row(&load.target))?,
         }
         self.rows += 1;
         Ok(())

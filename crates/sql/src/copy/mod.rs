@@ -1,6 +1,6 @@
 //! COPY FROM STDIN and COPY TO STDOUT, in text, CSV and binary.
 //!
-//! Both stream: a load holds one row and the chunk that it came in, and a dump one row.
+//! Both stream: a load holds a batch of rows and the chunk that they came in, and a dump one row.
 
 mod dump;
 mod format;

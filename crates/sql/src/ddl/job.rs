@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use rookery_kv::{
-    Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, Pair, Read, Scan, Sees, cells,
+    Access, ColumnId, ColumnSet, Direction, IndexId, KeyRange, PackedRows, Pair, Read, Scan, Sees,
+    cells,
 };
 use rookery_value::{Error, Result, SqlState, Value};
 
@@ -20,6 +21,9 @@ use crate::plan::TableRow;
 use crate::write::{
     IndexWriter, KnownParents, TableWriter, Uniqueness, WRITE_STEPS, describe_key, on_table,
 };
+
+/// Fewer rows than this are not worth a log entry of their own.
+const ASCENDING_ROWS_MIN: i64 = 16;
 
 pub struct Job {
     pub table: Oid,
@@ -141,23 +145,46 @@ impl<'a> Rows<'a> {
 struct Fresh {
     index: IndexId,
     greatest: Vec<u8>,
+    /// Not yet inserted. Each had the greatest key so far.
+    ascending: PackedRows,
 }
 
 impl Fresh {
     async fn open(context: &mut Context<'_>, index: IndexId) -> Result<Fresh> {
         context.kv.lock_range(index, &KeyRange::ALL, Access::EXCLUSIVE).await.sql()?;
-        Ok(Fresh { index, greatest: Vec::new() })
+        Ok(Fresh { index, greatest: Vec::new(), ascending: PackedRows::default() })
     }
 
     /// Whether `key` is about to be added a second time. Rows were often loaded in the order of
     /// their key, and a key that is greater than all before it needs no read.
     async fn repeats(&mut self, context: &mut Context<'_>, key: &[u8]) -> Result<bool> {
         if key > &self.greatest[..] {
-            key.clone_into(&mut self.greatest);
             return Ok(false);
         }
+        self.flush(context).await?;
         let holder = context.kv.get(self.index, key, Access::EXCLUSIVE, Sees::Everything);
         Ok(holder.await.sql()?.is_some())
+    }
+
+    async fn add(&mut self, context: &mut Context<'_>, key: &[u8], row: &[u8]) -> Result<()> {
+        if key <= &self.greatest[..] {
+            return context.kv.insert(self.index, key, row.to_vec()).await.sql();
+        }
+        key.clone_into(&mut self.greatest);
+        self.ascending.push(key, row);
+        if self.ascending.is_full() { self.flush(context).await } else { Ok(()) }
+    }
+
+    /// Must precede a read of the index.
+    async fn flush(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let is_worth_it = self.ascending.size().rows >= ASCENDING_ROWS_MIN;
+        if !(is_worth_it && context.kv.insert_ascending(self.index, &self.ascending).await.sql()?) {
+            for (key, row) in self.ascending.iter() {
+                context.kv.insert(self.index, key, row.to_vec()).await.sql()?;
+            }
+        }
+        self.ascending.clear();
+        Ok(())
     }
 }
 
@@ -202,7 +229,7 @@ async fn rewrite(
             frame.row_mut(row).clone_from_slice(values);
             values[*position] = expr.value(context, frame).await?;
             let cell = [(&table.columns[*position], &values[*position])];
-            stored = cells::merge(&stored, &encoder.cells(cell.into_iter()));
+            stored = cells::merge(&stored, encoder.cells(cell.into_iter()));
         }
         required.iter().try_for_each(|&position| refuse_null(context, table, position, values))?;
         writer.place(context, values, &mut key)?;
@@ -211,9 +238,9 @@ async fn rewrite(
         {
             return Err(duplicated(context, table, clustered, values)?);
         }
-        context.kv.insert(table.rows, &key, stored).await.sql()?;
+        fresh.add(context, &key, &stored).await?;
     }
-    Ok(())
+    fresh.flush(context).await
 }
 
 async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) -> Result<()> {
@@ -225,14 +252,17 @@ async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) ->
         let repeats = match entry.uniqueness {
             Uniqueness::Free => false,
             Uniqueness::ByKey => fresh.repeats(context, &key).await?,
-            Uniqueness::Eventual => index.count(context, &key[..entry.parts_bytes], 1).await? > 0,
+            Uniqueness::Eventual => {
+                fresh.flush(context).await?;
+                index.count(context, &key[..entry.parts_bytes], 1).await? > 0
+            }
         };
         if repeats {
             return Err(duplicated(context, table, index, &rows.values)?);
         }
-        context.kv.insert(fresh.index, &key, cells::single(&row_key)).await.sql()?;
+        fresh.add(context, &key, &cells::single(&row_key)).await?;
     }
-    Ok(())
+    fresh.flush(context).await
 }
 
 async fn verify_check(context: &mut Context<'_>, table: &Arc<Table>, oid: Oid) -> Result<()> {

@@ -6,7 +6,9 @@ use rookery_value::{Error, Result, SqlState, Value};
 
 use super::batch::{Batch, is_conflict};
 use super::conflict::{OnConflict, Touched};
-use super::{Buffers, TableWriter, Tally, bind_returning, default_of, target_positions};
+use super::{
+    Buffers, Bulk, TableWriter, Tally, WRITE_STEPS, bind_returning, default_of, target_positions,
+};
 use crate::Context;
 use crate::bind::{Binder, Clause, Target};
 use crate::catalog::{ColumnDefault, Table};
@@ -14,6 +16,9 @@ use crate::execute::{Cursor, Frame};
 use crate::expr::{Expr, Op};
 use crate::plan::{Output, Plan, TableRow};
 use crate::tree::{self, each};
+
+/// A statement that has inserted this many rows is taken to be a load.
+const SINGLE_ROWS_MAX: usize = 256;
 
 /// The values for the columns that were listed. `None` is DEFAULT.
 type Row = Vec<Option<Expr>>;
@@ -108,8 +113,42 @@ impl Insert {
             if written {
                 tally.record(context, frame).await?;
             }
+            if source.taken == SINGLE_ROWS_MAX
+                && self.on_conflict.is_none()
+                && self.returning.is_empty()
+            {
+                return Box::pin(self.run_in_bulk(context, frame, source, tally)).await;
+            }
         }
         Ok(())
+    }
+
+    async fn run_in_bulk(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        mut source: Source,
+        tally: &mut Tally<'_>,
+    ) -> Result<()> {
+        let mut bulk = Bulk::default();
+        loop {
+            context.take_turns(WRITE_STEPS).await;
+            let computed = self.compute_next(context, frame, &mut source).await;
+            if let Ok(true) = computed {
+                bulk.push(context, &self.writer, tally.count, frame.row(&self.target))?;
+                tally.record(context, frame).await?;
+                if !bulk.is_full() {
+                    continue;
+                }
+            }
+            // Also after an error, since an earlier row's comes first.
+            if !computed.as_ref().is_err_and(is_conflict) {
+                bulk.insert(context, &self.writer).await.map_err(|(error, _)| error)?;
+            }
+            if !computed? {
+                return Ok(());
+            }
+        }
     }
 
     async fn run_in_batches(

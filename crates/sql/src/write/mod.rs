@@ -9,6 +9,7 @@
 
 mod assignment;
 mod batch;
+mod bulk;
 mod conflict;
 mod duty;
 mod entry;
@@ -29,6 +30,7 @@ use rookery_value::{Error, Result, Value};
 
 pub use assignment::{default_of, target_positions};
 pub use batch::Batch;
+pub use bulk::Bulk;
 pub use duty::Duties;
 pub use entry::{IndexWriter, Uniqueness};
 pub use link::{KnownParents, Link};

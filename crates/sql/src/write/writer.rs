@@ -63,9 +63,9 @@ pub struct Found<'a> {
 /// Kept from row to row, to save allocations.
 #[derive(Default)]
 pub struct Buffers {
-    encoder: row::Encoder,
-    row_key: Vec<u8>,
-    key: Vec<u8>,
+    pub(super) encoder: row::Encoder,
+    pub(super) row_key: Vec<u8>,
+    pub(super) key: Vec<u8>,
     old_key: Vec<u8>,
 }
 
@@ -174,17 +174,34 @@ impl TableWriter {
         values: &[Value],
         buffers: &mut Buffers,
     ) -> Result<()> {
-        context.take_turns(WRITE_STEPS).await;
         let Buffers { encoder, row_key, key, .. } = buffers;
         self.place(context, values, row_key)?;
+        self.insert_row(context, row_key, encoder.row(&self.table, values), values).await?;
+        self.enter_row(context, row_key, values, key).await
+    }
+
+    pub(super) async fn insert_row(
+        &self,
+        context: &mut Context<'_>,
+        row_key: &[u8],
+        row: &[u8],
+        values: &[Value],
+    ) -> Result<()> {
         if let Some(clustered) = &self.clustered {
             self.claim(context, clustered, row_key, values).await?;
         }
-        context
-            .kv
-            .insert(self.table.rows, row_key, encoder.row(&self.table, values))
-            .await
-            .sql()?;
+        context.kv.insert(self.table.rows, row_key, row.to_vec()).await.sql()
+    }
+
+    /// Gives a row that was just inserted its index entries, and looks for its parents.
+    pub(super) async fn enter_row(
+        &self,
+        context: &mut Context<'_>,
+        row_key: &[u8],
+        values: &[Value],
+        key: &mut Vec<u8>,
+    ) -> Result<()> {
+        context.take_turns(WRITE_STEPS).await;
         for index in &self.secondary {
             if let Some(entry) = index.entry(context, values, row_key, key)? {
                 self.insert_entry(context, index, (key, entry), row_key, values).await?;
@@ -225,10 +242,10 @@ impl TableWriter {
         if let Some(clustered) = self.clustered.as_ref().filter(|_| moved) {
             self.claim(context, clustered, row_key, new).await?;
             context.kv.delete(rows, old.key, old.stored).await.sql()?;
-            context.kv.insert(rows, row_key, encoder.row(&self.table, new)).await.sql()?;
+            context.kv.insert(rows, row_key, encoder.row(&self.table, new).to_vec()).await.sql()?;
         } else {
             let patch = encoder.cells(positions.map(|at| (&self.table.columns[at], &new[at])));
-            context.kv.update(rows, old.key, old.stored, patch).await.sql()?;
+            context.kv.update(rows, old.key, old.stored, patch.to_vec()).await.sql()?;
         }
         for index in &self.secondary {
             if !moved && !index.inputs.overlaps(change.written) {

@@ -1,0 +1,73 @@
+//! New rows of a whole tenant, inserted a couple of thousand at a time.
+//!
+//! A load mostly comes in the order of its key, and into keys that have no rows. Then one lock and
+//! one look serve all its rows. Otherwise they go in one by one, and so meet the same errors in the
+//! same order as if they had never waited here.
+
+use rookery_kv::{ColumnSet, PackedRows};
+use rookery_value::{Error, Result, Value};
+
+use super::{Buffers, TableWriter};
+use crate::Context;
+use crate::catalog::row;
+use crate::error::KvResult;
+
+#[derive(Default)]
+pub struct Bulk {
+    rows: PackedRows,
+    /// The line that each row came from.
+    lines: Vec<u64>,
+    buffers: Buffers,
+}
+
+impl Bulk {
+    /// Takes a row that was completed.
+    pub fn push(
+        &mut self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+        line: u64,
+        values: &[Value],
+    ) -> Result<()> {
+        let Buffers { encoder, row_key, .. } = &mut self.buffers;
+        writer.place(context, values, row_key)?;
+        self.rows.push(row_key, encoder.row(&writer.table, values));
+        self.lines.push(line);
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.rows.is_full()
+    }
+
+    /// An error comes with the line of the row that met it.
+    pub async fn insert(
+        &mut self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+    ) -> std::result::Result<(), (Error, u64)> {
+        let Some(&first_line) = self.lines.first() else { return Ok(()) };
+        let table = &*writer.table;
+        let together = context.kv.insert_ascending(table.rows, &self.rows).await;
+        let together = together.sql().map_err(|error| (error, first_line))?;
+        if !together || !writer.secondary.is_empty() || !writer.parents.is_empty() {
+            let inputs = (writer.indexes().map(|index| index.inputs))
+                .chain(writer.parents.iter().map(|link| link.child_columns))
+                .fold(ColumnSet::NONE, |all, group| all | group);
+            let mut values = vec![Value::Null; table.columns.len()];
+            for ((row_key, stored), &line) in self.rows.iter().zip(&self.lines) {
+                let insert = async {
+                    row::decode(table, stored, inputs, &mut values)?;
+                    if !together {
+                        writer.insert_row(context, row_key, stored, &values).await?;
+                    }
+                    writer.enter_row(context, row_key, &values, &mut self.buffers.key).await
+                };
+                insert.await.map_err(|error| (error, line))?;
+            }
+        }
+        self.rows.clear();
+        self.lines.clear();
+        Ok(())
+    }
+}

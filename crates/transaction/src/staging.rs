@@ -1,0 +1,199 @@
+//! Writes that are too many for memory, on their way through the log into the store.
+//!
+//! G1. Staged entries are not waited for, so a statement makes its next rows while the last are
+//!     logged and applied. Its commit or its rollback comes after them in the same log.
+//! G2. A read of an index waits until the view has all that was staged for that index.
+//! G3. Once a statement has begun to stage, ascending rows go to the log without being buffered.
+//!     No layer has a write for any of their keys, so they overtake none.
+
+use std::collections::VecDeque;
+
+use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, Sees, Transaction};
+use rookery_layout::Account;
+use rookery_memory::{Holding, STEP_BYTES};
+use rookery_partition::{Change, Command, Commit, RunId, Write};
+use tokio::sync::oneshot;
+
+use crate::buffer::Pending;
+use crate::leader::Sequel;
+use crate::locks::Claim;
+use crate::{Leader, LocalTransaction};
+
+/// Writes beyond this are staged in the store, and no more than this is on its way there.
+const MEMORY_BYTES_MAX: usize = 8 << 20;
+/// Less among other tenants, whose commits would wait behind so large a write to the log.
+const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
+const STAGE_ENTRY_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(crate) struct Staging {
+    /// Entries that may not be in view yet, oldest first, with their sizes.
+    in_flight: VecDeque<(oneshot::Receiver<()>, usize)>,
+    in_flight_bytes: usize,
+    /// Those entries write no index but these.
+    indexes: Vec<IndexId>,
+    /// Covers the buffer and those entries, once they are large enough to matter.
+    holding: Option<Holding>,
+}
+
+impl Staging {
+    fn send(
+        &mut self,
+        leader: &Leader,
+        account: Option<Account>,
+        run: RunId,
+        writes: Vec<Write<'_>>,
+    ) -> kv::Result<()> {
+        let mut bytes = 0;
+        for write in &writes {
+            bytes += write.size_bytes();
+            if !self.indexes.contains(&write.index) {
+                self.indexes.push(write.index);
+            }
+        }
+        leader.meter().bill(account, bytes);
+        let applied = leader.propose(&Command::Stage { run, writes }, Sequel::Nothing)?;
+        self.in_flight.push_back((applied, bytes));
+        self.in_flight_bytes += bytes;
+        Ok(())
+    }
+
+    /// Returns false if none was in flight.
+    async fn await_oldest(&mut self) -> kv::Result<bool> {
+        let Some((applied, bytes)) = self.in_flight.front_mut() else { return Ok(false) };
+        if applied.is_terminated() || applied.await.is_err() {
+            return Err(kv::Error::LeaderLost);
+        }
+        self.in_flight_bytes -= *bytes;
+        self.in_flight.pop_front();
+        Ok(true)
+    }
+
+    /// G2.
+    pub async fn await_index(&mut self, index: IndexId) -> kv::Result<()> {
+        if self.indexes.contains(&index) {
+            while self.await_oldest().await? {}
+            self.indexes.clear();
+        }
+        Ok(())
+    }
+}
+
+impl LocalTransaction {
+    pub(crate) async fn insert_packed(
+        &mut self,
+        index: IndexId,
+        rows: &PackedRows,
+    ) -> kv::Result<bool> {
+        let fits = |(key, row): (&[u8], &[u8])| {
+            key.len() <= kv::KEY_BYTES_MAX && row.len() <= kv::ROW_BYTES_MAX
+        };
+        let Some(range) = rows.ascending_range().filter(|_| rows.iter().all(fits)) else {
+            return Ok(false);
+        };
+        if !self.claim_vacant(index, rows, &range).await? {
+            return Ok(false);
+        }
+        self.charge(rows.size().bytes)?;
+        let layer = self.buffer.statement();
+        layer.grow(index, rows.size());
+        if let Some(run) = layer.runs.last_mut() {
+            run.cover(index, range); // G3
+            let put = |(key, row)| Write { index, key, change: Change::Put(row) };
+            self.staging.send(
+                &self.leader,
+                self.account,
+                run.id,
+                rows.iter().map(put).collect(),
+            )?;
+        } else {
+            for (key, row) in rows.iter() {
+                layer.write(index, key.to_vec(), Pending::Put(row.to_vec()));
+            }
+        }
+        self.keep_within_memory().await.map(|()| true)
+    }
+
+    /// Whether the keys of `rows` could be locked at once, and nothing is written in their `range`.
+    async fn claim_vacant(
+        &mut self,
+        index: IndexId,
+        rows: &PackedRows,
+        range: &KeyRange,
+    ) -> kv::Result<bool> {
+        self.intend_to_write().await?;
+        self.repay_before(&Claim::range(index, range.clone(), Access::EXCLUSIVE)).await?;
+        if self.buffer.layers.iter().any(|layer| layer.may_write(index, range)) {
+            return Ok(false);
+        }
+        let (owner, keys) = (self.owner(), rows.iter().map(|(key, _)| key));
+        if !self.leader.lock_for(owner)?.locks.try_acquire_ascending(owner, index, keys) {
+            return Ok(false);
+        }
+        let view = self.peek()?;
+        let reader = self.reader(&view, Sees::Everything);
+        Ok(reader.scan(index, range, Direction::Forward, 1).await?.rows.is_empty())
+    }
+
+    /// Follows every write.
+    pub(crate) async fn keep_within_memory(&mut self) -> kv::Result<()> {
+        let buffered_bytes = self.buffer.memory_bytes();
+        if buffered_bytes + self.staging.in_flight_bytes < STEP_BYTES {
+            return Ok(());
+        }
+        let allowance = self.leader.allowance.get().cloned();
+        let is_crowded = allowance.as_ref().is_some_and(|it| it.is_crowded());
+        let bytes_max = if is_crowded { CROWDED_MEMORY_BYTES_MAX } else { MEMORY_BYTES_MAX };
+        loop {
+            let buffered_bytes = self.buffer.memory_bytes();
+            let Staging { holding, in_flight_bytes, .. } = &mut self.staging;
+            let is_allowed = allowance.as_ref().is_none_or(|allowance| {
+                let holding = holding.get_or_insert_with(|| allowance.holding());
+                holding.resize(buffered_bytes + *in_flight_bytes).is_ok()
+            });
+            if is_allowed && buffered_bytes.max(*in_flight_bytes) <= bytes_max {
+                return Ok(());
+            }
+            if !self.staging.await_oldest().await? {
+                self.stage()?;
+            }
+        }
+    }
+
+    /// Sends layers from memory to the store, from the bottom up, until little is left.
+    fn stage(&mut self) -> kv::Result<()> {
+        let little_bytes = self.buffer.memory_bytes() / 4;
+        for level in 0..self.buffer.layers.len() {
+            if self.buffer.memory_bytes() < little_bytes {
+                break;
+            }
+            let layer = &mut self.buffer.layers[level];
+            if layer.memory.is_empty() {
+                continue;
+            }
+            let run = layer.staging_run(RunId(self.leader.unique_id()?));
+            let mut rest = layer.writes().peekable();
+            while rest.peek().is_some() {
+                let mut bytes = 0;
+                let mut fits = |write: &Write<'_>| {
+                    let room = bytes < STAGE_ENTRY_BYTES;
+                    bytes += write.size_bytes();
+                    room
+                };
+                let writes = std::iter::from_fn(|| rest.next_if(&mut fits)).collect();
+                self.staging.send(&self.leader, self.account, run, writes)?;
+            }
+            drop(rest);
+            layer.staged();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn unstage(&self, runs: Vec<RunId>) {
+        // If the leadership has ended, the next term drops them.
+        if !runs.is_empty() {
+            let command = Command::Commit(Commit { drops: runs, ..Commit::default() });
+            self.leader.propose(&command, Sequel::Nothing).ok();
+        }
+    }
+}

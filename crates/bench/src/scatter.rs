@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
+use tokio::task::spawn_blocking;
 use tokio_postgres::{Client, Statement};
 
 use crate::database::{Database, Setback};
@@ -30,6 +31,9 @@ pub struct Options {
     cluster: LocalCluster,
     #[arg(long, value_delimiter = ',', default_value = "1,1000,9000")]
     tenants: Vec<u32>,
+    /// Keep at least this many open, to tell what connections cost from what tenants do.
+    #[arg(long, default_value_t = 0)]
+    connections: u32,
     #[command(flatten)]
     load: Load,
 }
@@ -41,12 +45,16 @@ pub async fn run(options: Options) -> Result<Report> {
     let (api, load, mut report) = (status.api(), options.load, Report::default());
     for &count in &options.tenants {
         ensure!((1..=ACCOUNTS).contains(&count), "there can be 1 to {ACCOUNTS} tenants");
-        let create = |number| api.obtain(&format!("one_of_{count}_{number}"), 1 << 30, 50);
-        let databases: Vec<_> = (0..count).map(create).collect::<Result<_>>()?;
-        let tenants = stream::iter(databases).map(|it| Tenant::fill(it, ACCOUNTS / count));
+        let create = async |number| {
+            let (api, name) = (api.clone(), format!("one_of_{count}_{number}"));
+            let database = spawn_blocking(move || api.obtain(&name, 1 << 30, 50)).await??;
+            Tenant::fill(database, ACCOUNTS / count).await
+        };
+        let tenants = stream::iter(0..count).map(create);
         let tenants: Vec<_> = tenants.buffered(AT_ONCE).try_collect().await?;
 
-        let lines = tenants.iter().cycle().take(count.max(load.clients) as usize);
+        let lines =
+            tenants.iter().cycle().take(count.max(load.clients).max(options.connections) as usize);
         let lines: Vec<_> =
             stream::iter(lines).map(Line::open).buffered(AT_ONCE).try_collect().await?;
         let new = |number| Teller {

@@ -56,9 +56,11 @@ impl Applier<'_> {
             Command::Stage { run, writes } => {
                 self.state.staged.insert(run, false);
                 let mut buffer = Vec::new();
-                for write in writes {
-                    let key = self.rows().run(run).index(write.index).then(write.key);
-                    push(self.batch, &key, write.change.to_staged(&mut buffer));
+                for writes in writes.chunk_by(|one, next| one.index == next.index) {
+                    let prefix = self.rows().run(run).index(writes[0].index);
+                    for write in writes {
+                        push(self.batch, &prefix, write.key, write.change.to_staged(&mut buffer));
+                    }
                 }
             }
         }
@@ -72,8 +74,8 @@ impl Applier<'_> {
             commit.runs.iter().try_for_each(|&run| self.publish(run))?;
         }
         for write in &commit.writes {
-            let key = self.state.prefix(self.partition, write.index).then(write.key);
-            push(self.batch, &key, write.change);
+            let prefix = self.state.prefix(self.partition, write.index);
+            push(self.batch, &prefix, write.key, write.change);
         }
         for &(index, growth) in &commit.growth {
             let size = self.state.sizes.entry(index).or_default();
@@ -129,8 +131,7 @@ impl Applier<'_> {
         let (mut batch, mut written) = (StoreBatch::default(), Ok(()));
         let keys = staged.bytes()..&staged.end();
         self.store.snapshot().scan(keys, Order::Ascending, Reach::Disk, &mut |key, value| {
-            let key = committed.clone().then(&key[staged.bytes().len()..]);
-            push(&mut batch, &key, Change::from_staged(value));
+            push(&mut batch, committed, &key[staged.bytes().len()..], Change::from_staged(value));
             if batch.size_bytes() >= PUBLISH_BATCH_BYTES {
                 written = self.store.write(std::mem::take(&mut batch));
             }
@@ -152,11 +153,13 @@ impl Applier<'_> {
     }
 }
 
-fn push(batch: &mut StoreBatch, key: &Prefix, change: Change<'_>) {
-    let key = key.bytes();
-    batch.push(match change {
-        Change::Put(value) => StoreWrite::Put { key, value },
-        Change::Patch(patch) => StoreWrite::Merge { key, patch },
-        Change::Delete => StoreWrite::Delete { key },
-    });
+fn push(batch: &mut StoreBatch, prefix: &Prefix, key: &[u8], change: Change<'_>) {
+    batch.push_under(
+        prefix.bytes(),
+        match change {
+            Change::Put(value) => StoreWrite::Put { key, value },
+            Change::Patch(patch) => StoreWrite::Merge { key, patch },
+            Change::Delete => StoreWrite::Delete { key },
+        },
+    );
 }

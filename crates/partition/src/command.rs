@@ -5,6 +5,7 @@
 //! can see, and its commit entry names the runs to publish.
 
 use rookery_kv::{ColumnId, IndexId, IndexSize, cells};
+use rookery_runtime::format;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,16 +27,17 @@ impl Command<'_> {
 
     /// Whether an encoded command publishes staged runs, which may take long however small it is.
     pub(crate) fn publishes(bytes: &[u8]) -> bool {
-        // A commit's encoding starts with its variant and its runs, and the rest is not needed.
-        rookery_runtime::format::decode::<(u32, Vec<RunId>)>(bytes)
-            .is_ok_and(|(variant, runs)| variant == 0 && !runs.is_empty())
+        Command::head(bytes).is_some_and(|(runs, _)| !runs.is_empty())
     }
 
     pub(crate) fn part(bytes: &[u8]) -> Part {
-        match rookery_runtime::format::decode::<(u32, Vec<RunId>, Part)>(bytes) {
-            Ok((0, _, part)) => part,
-            _ => Part::Whole,
-        }
+        Command::head(bytes).map_or(Part::Whole, |(_, part)| part)
+    }
+
+    /// A commit's encoding starts with its variant, its runs and its part.
+    fn head(bytes: &[u8]) -> Option<(Vec<RunId>, Part)> {
+        format::decode::<u32>(bytes).ok().filter(|&variant| variant == 0)?;
+        format::decode::<(u32, _)>(bytes).ok().map(|(_, head)| head)
     }
 }
 
@@ -131,6 +133,9 @@ const DELETE_MARK: &[u8] = &[0xff, 0xff, 0x03, 0x00];
 impl<'a> Change<'a> {
     /// Reads a value from a staged run.
     pub fn from_staged(value: &'a [u8]) -> Change<'a> {
+        if !value.ends_with(PUT_MARK) && !value.ends_with(DELETE_MARK) {
+            return Change::Patch(value);
+        }
         match cells::iter(value).last() {
             Some((MARK, Some(_))) => Change::Put(&value[..value.len() - PUT_MARK.len()]),
             Some((MARK, None)) => Change::Delete,

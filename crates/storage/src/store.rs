@@ -92,15 +92,23 @@ enum Kind {
 
 impl StoreBatch {
     pub fn push(&mut self, write: StoreWrite<'_>) {
+        self.push_under(&[], write);
+    }
+
+    /// Puts `prefix` before each key of `write`.
+    #[inline]
+    pub fn push_under(&mut self, prefix: &[u8], write: StoreWrite<'_>) {
         let (kind, first, second) = match write {
             StoreWrite::Put { key, value } => (Kind::Put, key, value),
             StoreWrite::Merge { key, patch } => (Kind::Merge, key, patch),
             StoreWrite::Delete { key } => (Kind::Delete, key, &[][..]),
             StoreWrite::DeleteRange { start, end } => (Kind::DeleteRange, start, end),
         };
-        self.bytes.extend_from_slice(first);
-        self.bytes.extend_from_slice(second);
-        self.writes.push((kind, first.len(), second.len()));
+        let second_prefix = if let Kind::DeleteRange = kind { prefix } else { &[] };
+        for part in [prefix, first, second_prefix, second] {
+            self.bytes.extend_from_slice(part);
+        }
+        self.writes.push((kind, prefix.len() + first.len(), second_prefix.len() + second.len()));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = StoreWrite<'_>> {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use memchr::memchr3;
 use rookery_kv::ROW_BYTES_MAX;
 use rookery_value::{Error, Result, SqlState};
 
@@ -83,7 +84,7 @@ impl Reader {
         let (quote, escape) = if is_csv { (format.quote, format.escape) } else { (b'\\', b'\\') };
         loop {
             let rest = &self.buffer[self.searched..];
-            let found = rest.iter().position(|&b| b == b'\n' || b == quote || b == escape);
+            let found = memchr3(b'\n', quote, escape, rest);
             self.searched += found.unwrap_or(rest.len());
             let byte = rest[found?];
             if byte == b'\n' && !self.in_quotes {
@@ -103,10 +104,8 @@ impl Reader {
     fn split_text(&mut self, format: &Format, mut line: &[u8]) -> Result<()> {
         while self.fields.len() < FIELDS_MAX {
             let (raw, start) = (line, self.bytes.len());
-            let is_special =
-                |&byte: &u8| byte == format.delimiter || byte == b'\\' || byte == b'\r';
             loop {
-                let plain = line.iter().position(is_special).unwrap_or(line.len());
+                let plain = memchr3(format.delimiter, b'\\', b'\r', line).unwrap_or(line.len());
                 self.bytes.extend_from_slice(&line[..plain]);
                 line = &line[plain..];
                 match line {

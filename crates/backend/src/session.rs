@@ -122,6 +122,10 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.effects.sequel = Some(Box::new(sequel));
     }
 
+    fn offload(&self, job: Box<dyn FnOnce() + Send>) {
+        self.env.offload_boxed(job);
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.env.sleep(duration)
     }

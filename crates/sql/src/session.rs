@@ -35,6 +35,9 @@ pub trait Session: rookery_function::Context + Send + Sync {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 
+    /// Starts a job on another thread.
+    fn offload(&self, job: Box<dyn FnOnce() + Send>);
+
     /// Takes an advisory lock that outlasts the transaction. False only under [`Wait::No`].
     fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>>;
 

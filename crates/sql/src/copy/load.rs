@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use rookery_syntax::ast;
-use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, Value, binary, text};
+use rookery_value::{Error, Result};
 
 use super::format::{Format, Header, Kind};
+use super::parse::{Parsed, Parser};
 use super::reader::{Reader, malformed};
 use crate::bind::{Binder, Clause};
 use crate::catalog::Column;
@@ -19,7 +19,12 @@ use crate::{Context, Tag, tree};
 /// What reading a line counts for, towards giving other tasks a turn.
 const LINE_STEPS: usize = 512;
 
-const SHOWN_BYTES_MAX: usize = 100;
+/// The values that are parsed at a time by the statement's own task.
+const VALUES_BYTES_MAX: usize = 64 << 10;
+/// Pieces of a chunk that other threads parse: how many, their text, and their values.
+const PIECES_MAX: usize = 8;
+const PIECE_BYTES: usize = 64 << 10;
+const PIECE_VALUES_BYTES_MAX: usize = 1 << 20;
 
 pub struct Load {
     writer: TableWriter,
@@ -28,7 +33,7 @@ pub struct Load {
     /// For the columns that are not copied.
     defaults: Vec<(usize, Expr)>,
     filter: Option<Expr>,
-    format: Format,
+    pub(super) format: Format,
 }
 
 /// A COPY FROM that is waiting for data.
@@ -75,7 +80,7 @@ impl Load {
         error.with_context(format!("COPY {table}, line {line}{column}"))
     }
 
-    fn columns(&self) -> impl Iterator<Item = &Column> {
+    pub(super) fn columns(&self) -> impl ExactSizeIterator<Item = &Column> {
         self.positions.iter().map(|&position| &self.target.table.columns[position])
     }
 }
@@ -102,24 +107,67 @@ impl CopyIn {
     }
 
     async fn load_records(&mut self, context: &mut Context<'_>, is_last: bool) -> Result<()> {
+        let loaded = self.parse_and_load(context, is_last).await;
+        // Also after an error, since an earlier line's comes first.
+        self.insert_batch(context).await.and(loaded)
+    }
+
+    async fn parse_and_load(&mut self, context: &mut Context<'_>, is_last: bool) -> Result<()> {
+        if self.lines == 0 && self.load.format.header != Header::Absent {
+            let read = self.reader.advance(&self.load.format, is_last);
+            if !read.map_err(|error| self.load.in_line(error, 1))? {
+                return Ok(());
+            }
+            self.check_header().map_err(|error| self.load.in_line(error, 1))?;
+            self.lines = 1;
+        }
+        let parser = Parser::new(self.load.clone(), context);
+        let allowance = context.state.allowance.as_ref().filter(|it| !it.is_crowded());
+        let mut holding = allowance.map(|it| it.holding());
+        let mut pieces = Vec::new();
+        while pieces.len() < PIECES_MAX
+            && let Some(holding) = &mut holding
+            && self.reader.unread_bytes() >= PIECE_BYTES
+            && holding.resize((pieces.len() + 1) * PIECE_VALUES_BYTES_MAX).is_ok()
+            && let Some(piece) = self.reader.split_off(&self.load.format, PIECE_BYTES)
+        {
+            pieces.push(parser.parse_aside(context, piece, PIECE_VALUES_BYTES_MAX));
+        }
+        for piece in pieces {
+            let (mut parsed, mut piece) = piece.await;
+            while self.load_parsed(context, parsed).await? {
+                parsed = parser.parse(&mut piece, false, VALUES_BYTES_MAX);
+            }
+            if piece.has_ended() {
+                self.reader = piece;
+                break;
+            }
+        }
         loop {
-            let line = self.lines + 1;
-            let loaded = match self.reader.advance(&self.load.format, is_last) {
-                Ok(false) => return self.insert_batch(context).await,
-                Ok(true) if line == 1 && self.load.format.header != Header::Absent => {
-                    self.check_header()
-                }
-                Ok(true) => self.load_record(context, line).await,
-                Err(error) => Err(error),
-            };
-            // Also after an error, since an earlier line's comes first.
-            if loaded.is_err() || self.bulk.is_full() || self.batch.is_full() {
+            let parsed = parser.parse(&mut self.reader, is_last, VALUES_BYTES_MAX);
+            if !self.load_parsed(context, parsed).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether there may be more where these records came from.
+    async fn load_parsed(&mut self, context: &mut Context<'_>, parsed: Parsed) -> Result<bool> {
+        let mut values = parsed.values.into_iter();
+        for _ in 0..parsed.records {
+            self.lines += 1;
+            let row = self.frame.row_mut(&self.load.target);
+            for (&position, value) in self.load.positions.iter().zip(&mut values) {
+                row[position] = value;
+            }
+            let loaded = self.load_row(context).await;
+            loaded.map_err(|error| self.load.in_line(error, self.lines))?;
+            if self.bulk.is_full() || self.batch.is_full() {
                 Box::pin(self.insert_batch(context)).await?;
             }
-            loaded.map_err(|error| self.load.in_line(error, line))?;
-            self.lines = line;
             context.take_turns(LINE_STEPS).await;
         }
+        parsed.goes_on.map_err(|error| self.load.in_line(error, self.lines + 1))
     }
 
     async fn insert_batch(&mut self, context: &mut Context<'_>) -> Result<()> {
@@ -132,19 +180,8 @@ impl CopyIn {
         Ok(())
     }
 
-    async fn load_record(&mut self, context: &mut Context<'_>, line: u64) -> Result<()> {
-        self.check_width()?;
-        let (load, frame) = (&*self.load, &mut self.frame);
-        let values = frame.row_mut(&load.target);
-        for ((column, &position), field) in
-            load.columns().zip(&load.positions).zip(self.reader.fields())
-        {
-            values[position] = match field {
-                None => Value::Null,
-                Some(field) => parse(load.format.kind, field, column, context)
-                    .map_err(|error| in_column(error, load.format.kind, column, field))?,
-            };
-        }
+    async fn load_row(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let (load, frame, line) = (&*self.load, &mut self.frame, self.lines);
         for (position, default) in &load.defaults {
             frame[load.target.slot(*position)] = default.value(context, frame).await?;
         }
@@ -160,19 +197,6 @@ impl CopyIn {
         }
         self.rows += 1;
         Ok(())
-    }
-
-    fn check_width(&self) -> Result<()> {
-        let (given, width) = (self.reader.fields().len(), self.width());
-        // An empty line has one empty field, unless the table has no columns.
-        if given == width || (width == 0 && self.reader.fields().eq([Some(&b""[..])])) {
-            return Ok(());
-        }
-        Err(malformed(match self.load.columns().nth(given) {
-            _ if self.is_binary() => format!("row field count is {given}, expected {width}"),
-            Some(column) => format!("missing data for column \"{}\"", column.name),
-            None => "extra data after last expected column".into(),
-        }))
     }
 
     fn check_header(&self) -> Result<()> {
@@ -197,25 +221,4 @@ impl CopyIn {
         }
         Ok(())
     }
-}
-
-fn parse(kind: Kind, field: &[u8], column: &Column, context: &Context<'_>) -> Result<Value> {
-    let settings = context.session.settings();
-    let value = match kind {
-        Kind::Binary => binary::parse(field, column.ty)?,
-        Kind::Text | Kind::Csv => text::parse(text::utf8(field)?, column.ty, settings)?,
-    };
-    let value = context.catalog().ranked(value, column.ty)?;
-    cast::apply_typmod(value, column.ty, column.typmod, CastContext::Assignment)
-}
-
-/// Starts the error's context, which the line's number will be put before.
-fn in_column(error: Error, kind: Kind, column: &Column, field: &[u8]) -> Error {
-    let mut context = format!(", column {}", column.name);
-    if kind != Kind::Binary {
-        let shown = String::from_utf8_lossy(&field[..field.len().min(SHOWN_BYTES_MAX)]);
-        let more = if field.len() > SHOWN_BYTES_MAX { "..." } else { "" };
-        context += &format!(": \"{}{more}\"", shown.replace('\0', ""));
-    }
-    error.with_context(context)
 }

@@ -5,6 +5,7 @@
 mod dump;
 mod format;
 mod load;
+mod parse;
 mod reader;
 
 use rookery_syntax::ast;

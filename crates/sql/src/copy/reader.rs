@@ -45,6 +45,28 @@ impl Reader {
         Ok(())
     }
 
+    pub fn unread_bytes(&self) -> usize {
+        self.buffer.len() - self.start
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended
+    }
+
+    /// Takes whole records of text, about this many bytes of them, for another reader to read.
+    pub fn split_off(&mut self, format: &Format, bytes: usize) -> Option<Reader> {
+        let first = self.start;
+        while self.start - first < bytes
+            && format.kind != Kind::Binary
+            && !self.ended
+            && let Some(end) = self.find_newline(format)
+        {
+            (self.start, self.searched) = (end + 1, end + 1);
+        }
+        let buffer = self.buffer[first..self.start].to_vec();
+        (!buffer.is_empty()).then(|| Reader { buffer, ..Reader::default() })
+    }
+
     pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
         self.fields.iter().map(|field| field.clone().map(|range| &self.bytes[range]))
     }

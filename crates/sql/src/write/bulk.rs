@@ -46,6 +46,17 @@ impl Bulk {
         context: &mut Context<'_>,
         writer: &TableWriter,
     ) -> std::result::Result<(), (Error, u64)> {
+        let inserted = self.insert_all(context, writer).await;
+        self.rows.clear();
+        self.lines.clear();
+        inserted
+    }
+
+    async fn insert_all(
+        &mut self,
+        context: &mut Context<'_>,
+        writer: &TableWriter,
+    ) -> std::result::Result<(), (Error, u64)> {
         let Some(&first_line) = self.lines.first() else { return Ok(()) };
         let table = &*writer.table;
         let together = context.kv.insert_ascending(table.rows, &self.rows).await;
@@ -66,8 +77,6 @@ impl Bulk {
                 insert.await.map_err(|error| (error, line))?;
             }
         }
-        self.rows.clear();
-        self.lines.clear();
         Ok(())
     }
 }

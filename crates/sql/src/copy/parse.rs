@@ -1,0 +1,127 @@
+//! From records to values. That is half of a load's work and needs no transaction, so on a node that
+//! has no neighbours to spare, the later pieces of a chunk are parsed on other threads.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use rookery_value::cast::{self, CastContext};
+use rookery_value::{Error, Result, Settings, Value, binary, text};
+
+use super::Load;
+use super::format::Kind;
+use super::reader::{Reader, malformed};
+use crate::Context;
+use crate::catalog::{Catalog, Column};
+
+const SHOWN_BYTES_MAX: usize = 100;
+
+#[derive(Clone)]
+pub struct Parser {
+    load: Arc<Load>,
+    catalog: Arc<Catalog>,
+    settings: Settings,
+}
+
+pub struct Parsed {
+    /// Record after record.
+    pub values: Vec<Value>,
+    pub records: usize,
+    /// Whether there may be more records, or what is wrong with the next.
+    pub goes_on: Result<bool>,
+}
+
+impl Parser {
+    pub fn new(load: Arc<Load>, context: &Context<'_>) -> Parser {
+        let (catalog, settings) = (context.catalog().clone(), context.session.settings().clone());
+        Parser { load, catalog, settings }
+    }
+
+    /// Stops once the values take `bytes_max`, which padding can make far more than their text.
+    pub fn parse(&self, reader: &mut Reader, is_last: bool, bytes_max: usize) -> Parsed {
+        let (mut parsed, mut bytes) = (Parsed { values: vec![], records: 0, goes_on: Ok(true) }, 0);
+        while bytes < bytes_max {
+            let start = parsed.values.len();
+            parsed.goes_on = self.parse_record(reader, is_last, &mut parsed.values);
+            if !matches!(parsed.goes_on, Ok(true)) {
+                break;
+            }
+            parsed.records += 1;
+            bytes += parsed.values[start..].iter().map(Value::memory_bytes).sum::<usize>().max(1);
+        }
+        parsed
+    }
+
+    /// The same on another thread, which starts at once.
+    pub fn parse_aside(
+        &self,
+        context: &Context<'_>,
+        mut piece: Reader,
+        bytes_max: usize,
+    ) -> impl Future<Output = (Parsed, Reader)> + use<> {
+        let (parser, (sender, receiver)) = (self.clone(), oneshot::channel());
+        let parse = AssertUnwindSafe(move || (parser.parse(&mut piece, false, bytes_max), piece));
+        context.session.offload(Box::new(move || drop(sender.send(catch_unwind(parse)))));
+        async {
+            // It is dropped unrun only when the node stops.
+            let Ok(outcome) = receiver.await else { return std::future::pending().await };
+            outcome.unwrap_or_else(|panic| resume_unwind(panic))
+        }
+    }
+
+    fn parse_record(
+        &self,
+        reader: &mut Reader,
+        is_last: bool,
+        values: &mut Vec<Value>,
+    ) -> Result<bool> {
+        if !reader.advance(&self.load.format, is_last)? {
+            return Ok(false);
+        }
+        self.check_width(reader)?;
+        let kind = self.load.format.kind;
+        for (column, field) in self.load.columns().zip(reader.fields()) {
+            values.push(match field {
+                None => Value::Null,
+                Some(field) => (self.parse_field(field, column))
+                    .map_err(|error| in_column(error, kind, column, field))?,
+            });
+        }
+        Ok(true)
+    }
+
+    fn check_width(&self, reader: &Reader) -> Result<()> {
+        let (given, width) = (reader.fields().len(), self.load.columns().len());
+        // An empty line has one empty field, unless the table has no columns.
+        if given == width || (width == 0 && reader.fields().eq([Some(&b""[..])])) {
+            return Ok(());
+        }
+        Err(malformed(match self.load.columns().nth(given) {
+            _ if self.load.format.kind == Kind::Binary => {
+                format!("row field count is {given}, expected {width}")
+            }
+            Some(column) => format!("missing data for column \"{}\"", column.name),
+            None => "extra data after last expected column".into(),
+        }))
+    }
+
+    fn parse_field(&self, field: &[u8], column: &Column) -> Result<Value> {
+        let value = match self.load.format.kind {
+            Kind::Binary => binary::parse(field, column.ty)?,
+            Kind::Text | Kind::Csv => text::parse(text::utf8(field)?, column.ty, &self.settings)?,
+        };
+        let value = self.catalog.ranked(value, column.ty)?;
+        cast::apply_typmod(value, column.ty, column.typmod, CastContext::Assignment)
+    }
+}
+
+/// Starts the error's context, which the line's number will be put before.
+fn in_column(error: Error, kind: Kind, column: &Column, field: &[u8]) -> Error {
+    let mut context = format!(", column {}", column.name);
+    if kind != Kind::Binary {
+        let shown = String::from_utf8_lossy(&field[..field.len().min(SHOWN_BYTES_MAX)]);
+        let more = if field.len() > SHOWN_BYTES_MAX { "..." } else { "" };
+        context += &format!(": \"{}{more}\"", shown.replace('\0', ""));
+    }
+    error.with_context(context)
+}

@@ -24,6 +24,11 @@ pub trait Store: Send + Sync + 'static {
 
     /// Makes every batch written so far durable.
     fn flush(&self) -> Result<()>;
+
+    /// Whether a bulk write should wait. If it went on, every writer would soon have to.
+    fn is_behind(&self) -> bool {
+        false
+    }
 }
 
 pub trait Snapshot: Send + Sync + 'static {

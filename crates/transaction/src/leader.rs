@@ -43,7 +43,7 @@ pub struct Leader {
     partition: PartitionId,
     term: u64,
     pub(crate) env: SharedEnv,
-    store: Arc<dyn Store>,
+    pub(crate) store: Arc<dyn Store>,
     host: mpsc::UnboundedSender<Event>,
     shared: Mutex<Shared>,
     pub(crate) bulletin: Bulletin,

@@ -5,8 +5,10 @@
 //! G2. A read of an index waits until the view has all that was staged for that index.
 //! G3. Once a statement has begun to stage, ascending rows go to the log without being buffered.
 //!     No layer has a write for any of their keys, so they overtake none.
+//! G4. While the store is behind with its compactions, staging waits, so that commits need not.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, Sees, Transaction};
 use rookery_layout::Account;
@@ -24,6 +26,9 @@ const MEMORY_BYTES_MAX: usize = 8 << 20;
 /// Less among other tenants, whose commits would wait behind so large a write to the log.
 const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
 const STAGE_ENTRY_BYTES: usize = 256 << 10;
+const STORE_PAUSE: Duration = Duration::from_millis(5);
+/// For each entry, so that a store that is always behind starves no transaction.
+const STORE_PAUSES_MAX: usize = 20;
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -153,6 +158,9 @@ impl LocalTransaction {
             });
             if is_allowed && buffered_bytes.max(*in_flight_bytes) <= bytes_max {
                 return Ok(());
+            }
+            for _ in (0..STORE_PAUSES_MAX).take_while(|_| self.leader.store.is_behind()) {
+                self.leader.env.sleep(STORE_PAUSE).await; // G4
             }
             if !self.staging.await_oldest().await? {
                 self.stage()?;

@@ -33,6 +33,8 @@ const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
 const MEMTABLE_BYTES_MIN: u64 = 4 << 20;
 const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
 const MEMTABLES_MAX: i32 = 4;
+/// Flushed files are compacted this many at a time. RocksDB slows all writers at five times as many.
+const FLUSHED_FILES: u64 = 4;
 /// After this many patches in a row, a row is written whole, so that reading a hot one stays cheap.
 const PATCHES_IN_A_ROW_MAX: usize = 8;
 /// Every range deletion in the memtable slows the reads after it, so this many cause a flush.
@@ -173,6 +175,11 @@ fn tuning(options: &StorageOptions) -> Result<Options> {
     // A file's filter and index are cached whole, so smaller memories get smaller files.
     tuning.set_target_file_size_base(memtable_bytes / 2);
     tuning.set_max_background_jobs(options.cores.clamp(2, 6) as i32);
+    // Flushed files span all keys, so compacting them rewrites the whole level beneath. That level
+    // is kept as small as they are, and the one compaction that all wait for gets several threads.
+    tuning.set_level_zero_file_num_compaction_trigger(FLUSHED_FILES as i32);
+    tuning.set_max_bytes_for_level_base(FLUSHED_FILES * memtable_bytes);
+    tuning.set_max_subcompactions((options.cores / 2).clamp(1, 4) as u32);
     // A file that is written back as it grows does not hold up the log's syncs at its end.
     tuning.set_bytes_per_sync(1 << 20);
     // A table used as a queue leaves runs of tombstones that every scan would have to cross.
@@ -268,6 +275,12 @@ impl Store for DurableStore {
         flushed.inspect_err(|error| _ = self.shared.damage.try_send(error.clone()))?;
         self.progress.store_flushed.fetch_max(stamp, Ordering::AcqRel);
         Ok(())
+    }
+
+    fn is_behind(&self) -> bool {
+        let count = |name| self.shared.db.property_int_value(name).ok().flatten().unwrap_or(0);
+        count(c"rocksdb.num-files-at-level0") >= 2 * FLUSHED_FILES
+            || count(c"rocksdb.num-immutable-mem-table") >= MEMTABLES_MAX as u64 / 2
     }
 }
 

@@ -23,6 +23,7 @@ use rookery_partition::{Event, Purpose};
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Store};
 use rookery_transaction::{LatencyCounter, Leader};
+use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 pub use door::LeaderService;
@@ -44,12 +45,12 @@ pub struct Cluster {
     /// Unbounded in form only: whoever sends here has a bound of its own on what is unanswered.
     events: mpsc::UnboundedSender<Event>,
     questions: mpsc::UnboundedSender<driver::Question>,
-    leaders: RwLock<BTreeMap<PartitionId, Arc<Leader>>>,
+    leaders: RwLock<FxHashMap<PartitionId, Arc<Leader>>>,
     /// Leaders of the past that readers may still be using.
     former_leaders: Mutex<BTreeMap<PartitionId, Weak<Leader>>>,
     /// Requests that wait at this node for a partition's leader to be known.
     waiting: Mutex<BTreeMap<PartitionId, Vec<oneshot::Sender<door::Found>>>>,
-    witnessed: RwLock<BTreeMap<PartitionId, u64>>,
+    witnessed: RwLock<FxHashMap<PartitionId, u64>>,
     routes: router::Routes,
     pace: Arc<Pace>,
     latencies: Arc<LatencyCounter>,
@@ -140,7 +141,9 @@ impl Cluster {
 
     /// Every leader that is awake on this node.
     pub fn leaders(&self) -> Vec<Arc<Leader>> {
-        self.leaders.read().values().cloned().collect()
+        let mut leaders: Vec<_> = self.leaders.read().values().cloned().collect();
+        leaders.sort_unstable_by_key(|leader| leader.partition());
+        leaders
     }
 
     /// A term after which this node's replica of the partition has so far seen no other.

@@ -62,6 +62,8 @@ pub struct Shares {
     /// By the node that declared each. Empty unless `is_rationed`.
     rations: RwLock<BTreeMap<NodeId, Ration>>,
     is_rationed: AtomicBool,
+    /// A tenant has used a second's worth of its rate since the watch last looked.
+    is_one_hungry: AtomicBool,
     turns: Turns,
     commits: watch::Commits,
     watch: Mutex<Watch>,
@@ -99,6 +101,7 @@ impl Shares {
             active: RwLock::default(),
             rations: RwLock::default(),
             is_rationed: AtomicBool::new(false),
+            is_one_hungry: AtomicBool::new(false),
             turns: Turns::new(resources.cores),
             commits: watch::Commits::default(),
             watch: Mutex::default(),

@@ -210,7 +210,11 @@ impl Tab {
     }
 
     fn count(&self, purchase: Purchase) {
-        self.share.credits_used.fetch_add((purchase.credits() * 100.0) as u64, Relaxed);
+        let Share { shares, credits_used, tps, .. } = &*self.share;
+        let before = credits_used.fetch_add((purchase.credits() * 100.0) as u64, Relaxed);
+        if before / 100 >= tps.load(Relaxed).into() && !shares.is_one_hungry.load(Relaxed) {
+            shares.is_one_hungry.store(true, Relaxed);
+        }
     }
 
     fn env(&self) -> &dyn Env {

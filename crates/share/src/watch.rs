@@ -37,6 +37,10 @@ const WORD_INTERVAL: Duration = Duration::from_secs(1);
 /// In a crowd, one partition's reads replace at most this much of the cache in a minute.
 const CACHE_PERCENT_OF_MEMORY_A_MINUTE: f64 = 10.0;
 
+/// More shares than this are looked at only so often, unless one is hungry or there is a ration.
+const SURVEYED_EACH_ROUND_MAX: usize = 256;
+const SURVEY_GAP_MAX: Duration = Duration::from_millis(500);
+
 /// What a node tells its cell: once a second while it has active tenants, and when it has news.
 #[derive(Serialize, Deserialize)]
 struct Word {
@@ -93,8 +97,8 @@ impl Shares {
 
     async fn keep_watch(self: Arc<Self>) {
         let (mut quickest_commit, mut may_ration) = (COMMIT_MAX, false);
+        let (mut own, mut surveyed_at) = (None, self.env.now());
         loop {
-            let began = self.env.now();
             let thread_wait = if may_ration {
                 self.probe_threads().await
             } else {
@@ -109,7 +113,13 @@ impl Shares {
             let strain = (commit.unwrap_or_default().div_duration_f64(commit_max))
                 .max(thread_wait.div_duration_f64(THREAD_WAIT_MAX));
 
-            let own = self.survey(now, (now - began).max(ROUND));
+            if self.is_one_hungry.swap(false, Relaxed)
+                || self.is_rationed.load(Relaxed)
+                || self.active.read().len() <= SURVEYED_EACH_ROUND_MAX
+                || now - surveyed_at >= SURVEY_GAP_MAX
+            {
+                (own, surveyed_at) = (self.survey(now, (now - surveyed_at).max(ROUND)), now);
+            }
             let cell = self.cell(now, own);
             self.pool.set_crowded(cell.is_some_and(|it| it.modest.is_some()));
             may_ration = cell.and_then(Table::ration_min).is_some();

@@ -27,8 +27,11 @@ use crate::{Anchorage, LocalTransaction, Meter, Owner, Wait};
 
 const TRANSACTIONS_MAX: usize = 4096;
 const SPINS_MAX: usize = 400;
-/// A leader without transactions for this long drops its caches (R8).
-const REST_AFTER: Duration = Duration::from_secs(3);
+/// A leader without transactions for a while drops its caches (R8). Each time that they are soon
+/// wanted again, it waits twice as long.
+const REST_AFTER: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(24);
+/// A replica that hears nothing leaves memory, though a transaction may be open and silent.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(15);
 /// Whoever waits for the leader's state to change looks again this often, for its own deadlines.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 const DECISION_PATIENCE: Duration = Duration::from_millis(250);
@@ -99,8 +102,10 @@ pub(crate) struct Shared {
     pub uncounted: Tally,
     attachment: Option<Arc<dyn Any + Send + Sync>>,
     used: bool,
-    /// `None` while it rests.
     used_at: Option<Moment>,
+    rests: bool,
+    rest_after: Duration,
+    remind_at: Moment,
     sweep_at: Moment,
 }
 
@@ -154,6 +159,9 @@ impl Leader {
             attachment: None,
             used: false,
             used_at: None,
+            rests: true,
+            rest_after: REST_AFTER.start,
+            remind_at: env.now(),
             sweep_at: env.now() + crate::expiry::FIRST_SWEEP_AFTER,
         });
         let bulletin = Bulletin::default();
@@ -587,17 +595,25 @@ impl Leader {
         }
         self.flush_forgotten(&mut shared);
         if std::mem::take(&mut shared.used) || !shared.open.is_empty() {
-            shared.used_at = Some(now);
+            let last_use = shared.used_at.replace(now);
+            if std::mem::take(&mut shared.rests) {
+                shared.rest_after = match last_use.is_some_and(|it| now - it < REST_AFTER.end) {
+                    true => REST_AFTER.end.min(shared.rest_after * 2),
+                    false => REST_AFTER.start,
+                };
+            }
             self.meter.working_set.age(now);
-            // An open transaction may be silent for long, and its leader must stay in memory.
-            self.tell(Event::Want { partition: self.partition });
+            if now >= shared.remind_at {
+                shared.remind_at = now + REMINDER_INTERVAL;
+                self.tell(Event::Want { partition: self.partition });
+            }
             if now >= shared.sweep_at {
                 shared.sweep_at = now + crate::expiry::SWEEP_INTERVAL;
                 let leader = self.clone();
                 self.env.spawn(async move { drop(leader.sweep().await) });
             }
-        } else if shared.used_at.take_if(|used_at| now - *used_at >= REST_AFTER).is_some() {
-            shared.attachment = None;
+        } else if !shared.rests && shared.used_at.is_some_and(|it| now - it >= shared.rest_after) {
+            (shared.rests, shared.attachment) = (true, None);
             self.meter.working_set.rest();
             shared.locks.shrink();
             shared.in_flight.shrink_to_fit();

@@ -3,13 +3,14 @@
 mod inbox;
 mod slots;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::checkpoint::Checkpoints;
 use crate::job::{Application, Outcome, Work};
@@ -18,7 +19,7 @@ use crate::outside::Outside;
 use crate::peers::PULSE_INTERVAL;
 use crate::recall::Recall;
 use crate::record::Standing;
-use crate::replica::Replica;
+use crate::replica::{DOZE, Replica};
 use crate::{Done, Envelope, Job, State, Survey, View};
 use slots::{Founding, Input, Slot};
 
@@ -149,7 +150,7 @@ pub struct Status {
 
 pub struct Host {
     out: Outside,
-    slots: BTreeMap<PartitionId, Slot>,
+    slots: FxHashMap<PartitionId, Slot>,
     recall: Recall,
     /// This process made the node's identity, so it remembers all that the node ever promised.
     newborn: bool,
@@ -158,8 +159,10 @@ pub struct Host {
     touched: BTreeSet<PartitionId>,
     /// The replicas that are ticked. The rest are asleep, or not in memory at all.
     awake: BTreeSet<PartitionId>,
+    /// Busy replicas that need no tick for now, and when to look at each again.
+    dozing: VecDeque<(Moment, PartitionId)>,
     /// The replicas with applied entries still in the log.
-    untruncated: BTreeSet<PartitionId>,
+    untruncated: FxHashSet<PartitionId>,
     foundings: Vec<Founding>,
     fetching: Vec<PartitionId>,
     /// Replicas whose rows wait for the log write with this number.
@@ -183,13 +186,14 @@ impl Host {
     pub fn new(me: NodeId, newborn: bool, survey: Survey, seed: u64, now: Moment) -> Host {
         let mut host = Host {
             out: Outside::new(me, seed, now),
-            slots: BTreeMap::new(),
+            slots: FxHashMap::default(),
             recall: Recall::new(me),
             newborn,
             retiring: false,
             touched: BTreeSet::new(),
             awake: BTreeSet::new(),
-            untruncated: BTreeSet::new(),
+            dozing: VecDeque::new(),
+            untruncated: FxHashSet::default(),
             foundings: Vec::new(),
             fetching: Vec::new(),
             erasing: VecDeque::new(),
@@ -249,6 +253,11 @@ impl Host {
             replica.advance(&mut self.out);
             if replica.is_closed() {
                 self.erase(partition);
+            } else if replica.may_doze(&self.out) {
+                self.awake.remove(&partition);
+                if !std::mem::replace(&mut replica.is_dozing, true) {
+                    self.dozing.push_back((self.out.now + DOZE, partition));
+                }
             }
             while let Some((partition, members)) = self.out.removals.pop() {
                 self.deliver(partition, Input::Members(members));
@@ -382,6 +391,7 @@ impl Host {
             self.compare_notes();
         }
         self.tick_foundings();
+        self.rouse_dozers();
         self.awake.retain(|partition| {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(partition) else { return false };
             self.touched.insert(*partition);
@@ -390,6 +400,18 @@ impl Host {
         self.checkpoint();
         if is_due(&mut self.due.eviction, now, EVICTION_INTERVAL) {
             self.evict();
+        }
+    }
+
+    fn rouse_dozers(&mut self) {
+        while let Some((_, partition)) = self.dozing.pop_front_if(|it| it.0 <= self.out.now) {
+            let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) else { continue };
+            replica.is_dozing = replica.may_doze(&self.out);
+            if replica.is_dozing {
+                self.dozing.push_back((self.out.now + DOZE, partition));
+            } else {
+                self.awake.insert(partition);
+            }
         }
     }
 

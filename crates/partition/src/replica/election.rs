@@ -34,6 +34,12 @@ pub(super) struct Election {
     wake_after: Moment,
 }
 
+impl Election {
+    pub fn is_over(&self, now: Moment) -> bool {
+        now >= self.wanted_until && self.doubt_until.is_none() && self.owed.logs.is_empty()
+    }
+}
+
 impl Replica {
     fn leader(&self) -> Option<NodeId> {
         Some(NodeId(self.raft.raft.leader_id)).filter(|leader| leader.0 != 0)

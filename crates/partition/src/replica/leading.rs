@@ -310,6 +310,21 @@ impl Replica {
         now - since >= UNANSWERED_MAX
     }
 
+    /// Whether nothing is left to do but to tell the followers of an ordinary commit.
+    pub(super) fn is_leadership_steady(&self, out: &Outside) -> bool {
+        let Some(leadership) = &self.leadership else { return true };
+        let (log, members) = (&self.raft.raft.raft_log, self.members());
+        let has_all = |(node, it): (NodeId, &raft::Progress)| {
+            it.matched == log.last_index() && it.committed_index >= members.since
+                || !out.is_alive(node)
+        };
+        leadership.phase == Phase::Serving
+            && leadership.rounds.confirmed == leadership.rounds.sent
+            && log.committed == log.last_index()
+            && members.swap.is_none()
+            && self.followers().all(has_all)
+    }
+
     pub(super) fn tick_leadership(&mut self, out: &mut Outside) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         let phase = leadership.phase;

@@ -43,6 +43,8 @@ const CACHE_BYTES_MAX: usize = 32 << 20;
 const RETAINED_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(4 << 30);
 /// A replica leaves memory after this long without a request or a message.
 const IDLE_MAX: Duration = Duration::from_secs(60);
+/// Followers learn of a commit with the next entry. They are told apart only if none comes for this long.
+pub(crate) const DOZE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Replica {
     partition: PartitionId,
@@ -66,6 +68,10 @@ pub(crate) struct Replica {
     /// The record that the replica leaves behind, once its jobs have come back.
     tombstone: Option<Box<Record>>,
     pub used_at: Moment,
+    /// When its log last grew, plus [`DOZE`].
+    dozes_until: Moment,
+    /// Whether the host has it on its list of those that doze.
+    pub is_dozing: bool,
 }
 
 struct Unwritten {
@@ -107,6 +113,8 @@ impl Replica {
             incoming: None,
             tombstone: None,
             used_at: out.now,
+            dozes_until: out.now,
+            is_dozing: false,
         }
     }
 
@@ -274,6 +282,7 @@ impl Replica {
             let entries = ready.take_entries();
             let bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
             self.log_bytes += bytes as u64;
+            self.dozes_until = out.now + DOZE;
             out.log.bytes_since_checkpoint += bytes;
             tail.append(&entries);
             out.log.push_by(due, partition, [LogWrite::Append { group, entries }]);
@@ -434,6 +443,15 @@ impl Replica {
             self.unwritten.shrink_to_fit();
         }
         busy || self.store_busy
+    }
+
+    /// Whether a tick would only tidy up after entries that are likely to be followed by more.
+    pub fn may_doze(&self, out: &Outside) -> bool {
+        out.now < self.dozes_until
+            && self.incoming.is_none()
+            && self.raft.store().offer.is_none()
+            && self.election.is_over(out.now)
+            && self.is_leadership_steady(out)
     }
 
     fn has_jobs(&self) -> bool {

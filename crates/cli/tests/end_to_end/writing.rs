@@ -51,6 +51,46 @@ fn copy_reads_back_what_it_wrote_in_every_format() {
     assert_eq!(sql(&url, "SELECT count(*) FROM t"), "3");
 }
 
+/// Enough rows to be parsed in pieces, staged, and locked as one range.
+#[test]
+fn a_large_copy_is_checked_read_back_and_undone_as_a_small_one_is() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let (client, other) = (&mut connect(&url).unwrap(), &mut connect(&url).unwrap());
+    sql(
+        &url,
+        "CREATE TABLE t (id int PRIMARY KEY, boss int REFERENCES t, note text, pad char(99))",
+    );
+    sql(&url, "CREATE INDEX ON t (boss); INSERT INTO t VALUES (0), (170001)");
+    let line = |id| format!("{},{},\"a\n{id}\",x\n", 2 * id, if id % 9000 == 0 { "2" } else { "" });
+    let lines = |ids: std::ops::Range<i32>| ids.map(line).collect::<String>();
+    let (statement, load) = ("COPY t FROM STDIN CSV", lines(1..90_001));
+    let count = |client: &mut Client| -> [i64; 2] {
+        let query = "SELECT count(note), (SELECT count(*) FROM t WHERE boss = 2) FROM t";
+        client.query_one(query, &[]).map(|row| [row.get(0), row.get(1)]).unwrap()
+    };
+
+    client.batch_execute("BEGIN; SAVEPOINT start").unwrap();
+    for (bad, state) in
+        [(line(5), "23505"), ("170001,,,\n".into(), "23505"), ("x\n".into(), "22P04")]
+    {
+        let data = lines(1..85_001) + &bad + &lines(85_001..86_000) + "later\n";
+        let error = copy_in(client, statement, data.as_bytes()).unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert_eq!((error.code().code(), error.where_()), (state, Some("COPY t, line 85001")));
+        client.batch_execute("ROLLBACK TO start").unwrap();
+    }
+    let ended_early = format!("{load}\\.\n{load}");
+    assert_eq!(copy_in(client, statement, ended_early.as_bytes()).unwrap(), 90_000);
+    assert_eq!(attempt(other, "INSERT INTO t VALUES (179998)"), "55P03");
+    assert_eq!(count(client), [90_000, 10]);
+    client.batch_execute("COMMIT").unwrap();
+    assert_eq!(count(other), [90_000, 10]);
+    assert_eq!(attempt(other, "INSERT INTO t SELECT generate_series(-9000, 0)"), "23505");
+    assert_eq!(attempt(other, "INSERT INTO t SELECT generate_series(-9000, -1)"), "ok");
+    assert_eq!(sql(&url, "SELECT count(*) FROM t"), "99002");
+}
+
 #[test]
 fn writers_wait_only_for_the_columns_that_they_share() {
     let cluster = Cluster::start();

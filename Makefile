@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites sim crash-points mutants chaos compare fuzz bench demo prerequisites
+.PHONY: build test console clients suites sim crash-points mutants chaos compare fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -54,6 +54,10 @@ bench: build
 fuzz: build
 	@scripts/fuzz $(FUZZ)
 	target/release/rookery-sim --workload garbled
+
+# Strangers flood a node while a tenant works, for a minute.
+siege: build
+	@scripts/siege
 
 demo: build
 	@scripts/demo

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::sync::Arc;
 
+use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
 use ring::digest::{self, SHA256, SHA384, SHA512};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
@@ -37,10 +38,11 @@ impl Certificate {
         Ok(Certificate { key, sql_server: Arc::new(sql_server), binding })
     }
 
-    /// A new certificate, followed by its key.
+    /// A new certificate, followed by its key: of the cheapest kind that every client knows.
     pub fn self_signed_pem(host: &str) -> Result<String, rcgen::Error> {
-        let made = rcgen::generate_simple_self_signed([host.to_owned(), "localhost".to_owned()])?;
-        Ok(made.cert.pem() + &made.signing_key.serialize_pem())
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+        let names = CertificateParams::new([host.to_owned(), "localhost".to_owned()])?;
+        Ok(names.self_signed(&key)?.pem() + &key.serialize_pem())
     }
 }
 

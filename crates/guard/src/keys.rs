@@ -16,7 +16,10 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
     reason = "`ring` lacks post-quantum key exchange, but builds with only a C compiler"
 )]
 pub fn cryptography() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // Without P-384, which costs ten times as much, and which a stranger could choose.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 }
 
 /// HMAC-SHA-256, which is also how one key is derived from another.

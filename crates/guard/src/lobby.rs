@@ -4,7 +4,7 @@
 //! often is *suspect*, and its connections take turns with those of all other suspects.
 //!
 //! L1. No failure is held against a database or a token, and no right credential is ever refused.
-//! L2. Suspects get one handshake, guess or page between them every [`TURN`]. Nobody else waits.
+//! L2. Suspects get one connection or page between them every [`TURN`]. Nobody else waits.
 //! L3. A full lobby shows its oldest the door: refusing newcomers would let anyone who opens sockets
 //!     and says nothing keep everybody out. Suspects cannot take more than half of it from others.
 //! L4. Failures are kept in a table of fixed size. Addresses that share a slot share their record.
@@ -25,8 +25,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const FAILURES_MAX: u32 = 20;
 /// One failure is forgiven this often.
 const FORGIVENESS: Duration = Duration::from_secs(6);
-/// What asking for a page or a health check counts as, beside a failure's [`FORGIVENESS`].
-const PAGE_COST: Duration = Duration::from_millis(50);
+/// What a page, a health check or a connection that tries nothing counts as, beside a failure's [`FORGIVENESS`].
+const KNOCK_COST: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_millis(2);
 /// How long a suspect waits to hear that it has failed again.
 const REBUKE_DELAY: Duration = Duration::from_secs(1);
@@ -51,13 +51,14 @@ struct State {
     forgiven_at: BTreeMap<u64, Moment>,
 }
 
-/// One connection's stay. If it took a turn, and ends without a verdict, it has failed.
+/// One connection's stay. If it ends without a verdict, it has failed, or else only knocked.
 pub struct Visit {
     lobby: Arc<Lobby>,
     slot: u64,
     arrival: u64,
     eviction: Arc<Notify>,
-    has_had_turn: AtomicBool,
+    has_waited: AtomicBool,
+    has_tried: AtomicBool,
     has_verdict: AtomicBool,
 }
 
@@ -83,8 +84,8 @@ impl Lobby {
         }
         *arrivals += 1;
         (if is_suspect { suspects } else { strangers }).insert(*arrivals, eviction.clone());
-        let (has_had_turn, has_verdict) = Default::default();
-        Visit { lobby: self.clone(), slot, arrival: *arrivals, eviction, has_had_turn, has_verdict }
+        let (lobby, (has_waited, has_tried, has_verdict)) = (self.clone(), Default::default());
+        Visit { lobby, slot, arrival: *arrivals, eviction, has_waited, has_tried, has_verdict }
     }
 
     fn suspects(&self, slot: u64) -> bool {
@@ -103,6 +104,10 @@ impl Lobby {
 impl Visit {
     /// Runs the connection, unless it is evicted first.
     pub async fn host<T>(&self, connection: impl Future<Output = T>) -> Option<T> {
+        let connection = async {
+            self.wait_if_suspect().await;
+            connection.await
+        };
         tokio::select! {
             biased;
             outcome = connection => Some(outcome),
@@ -116,14 +121,15 @@ impl Visit {
 
     /// Comes before anything costly, and before any credential is looked at. It waits only once.
     pub async fn take_turn(&self) {
-        if !self.has_had_turn.swap(true, Relaxed) {
+        self.has_tried.store(true, Relaxed);
+        if !self.has_waited.load(Relaxed) {
             self.wait_if_suspect().await;
         }
     }
 
     /// Comes before each request that needs no credential. A few are no failure, but a flood is.
     pub async fn browse(&self) {
-        self.lobby.blame(self.slot, PAGE_COST);
+        self.lobby.blame(self.slot, KNOCK_COST);
         self.wait_if_suspect().await;
     }
 
@@ -134,6 +140,7 @@ impl Visit {
             let turn = env.now().max(*next_turn);
             env.sleep(turn - env.now().min(turn)).await;
             *next_turn = turn + TURN;
+            self.has_waited.store(true, Relaxed);
         }
     }
 
@@ -156,8 +163,9 @@ impl Visit {
 
 impl Drop for Visit {
     fn drop(&mut self) {
-        if *self.has_had_turn.get_mut() && !*self.has_verdict.get_mut() {
-            self.lobby.blame(self.slot, FORGIVENESS);
+        if !*self.has_verdict.get_mut() {
+            let cost = if *self.has_tried.get_mut() { FORGIVENESS } else { KNOCK_COST };
+            self.lobby.blame(self.slot, cost);
         }
         let mut state = self.lobby.state.lock();
         state.strangers.remove(&self.arrival);
@@ -233,7 +241,7 @@ mod tests {
         let (balancer, attacker) = (lobby.enter(CLIENT.into()), lobby.enter(ATTACKER.into()));
         for _ in 0..10_000 {
             browse(&balancer);
-            lobby.env.sleep(PAGE_COST).now_or_never();
+            lobby.env.sleep(KNOCK_COST).now_or_never();
         }
         assert!(!lobby.suspects(balancer.slot));
         let start = lobby.env.now();

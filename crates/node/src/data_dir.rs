@@ -5,6 +5,7 @@
 //! identity          who this is, and of which cluster
 //! log/, store/      what it has promised, and its rows
 //! peers             addresses at which it has met other nodes
+//! disk-lessons      what it has learned of how much its disk can take
 //! secrets           fingerprints of the cluster's latest secrets
 //! certificate.pem   for clients, unless the operator gave one
 //! audit/            the calls that its API took
@@ -71,6 +72,10 @@ impl DataDir {
             }
             Err(error) => bail!("cannot lock the data directory {}: {error}", path.display()),
         }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// Opens what the directory holds, or starts afresh. `options` is given the identity's salt.

@@ -1,17 +1,22 @@
 //! The [`Machine`] of a server.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rookery_control::Machine;
 use rookery_control::api::{AuditEntry, AuditQuery};
-use rookery_packer::{Capacity, DiskLearner};
+use rookery_packer::{Capacity, DiskLearner, Lessons, Written};
+use rookery_runtime::format;
 use rookery_storage::{DiskActivity, DiskGauge, DiskProbe};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::audit::Audit;
+use crate::data_dir::DataDir;
+
+const LESSONS_FILE: &str = "disk-lessons";
+const SAVE_PAUSE: Duration = Duration::from_secs(20);
 
 /// The pause before each probe of the disk. One alone might fall in a busy moment.
 const PROBE_PAUSES: [Duration; 3] =
@@ -20,7 +25,7 @@ const PROBE_PAUSES: [Duration; 3] =
 pub struct RealMachine {
     cores: usize,
     cache_bytes: u64,
-    data_dir: PathBuf,
+    data_dir: Arc<DataDir>,
     /// Of a simulated disk, which holds the data directory and nothing else.
     disk_bytes: Option<u64>,
     gauge: DiskGauge,
@@ -32,12 +37,12 @@ impl RealMachine {
     pub fn start(
         cores: usize,
         cache_bytes: u64,
-        data_dir: PathBuf,
+        data_dir: Arc<DataDir>,
         disk_bytes: Option<u64>,
         gauge: DiskGauge,
     ) -> Arc<RealMachine> {
         let learner = Mutex::new((DiskLearner::default(), Instant::now()));
-        let audit = Audit::new(data_dir.join("audit"));
+        let audit = Audit::new(data_dir.path().join("audit"));
         let machine = Arc::new(RealMachine {
             cores,
             cache_bytes,
@@ -47,19 +52,42 @@ impl RealMachine {
             audit,
             learner,
         });
-        let prober = machine.clone();
-        tokio::task::spawn_blocking(move || prober.probe_disk());
+        let student = machine.clone();
+        std::thread::spawn(move || {
+            student.probe_disk();
+            student.keep_lessons()
+        });
         machine
     }
 
+    /// Lessons can be learned again, so a file that cannot be read holds none.
     fn probe_disk(&self) {
+        let saved = self.data_dir.read(LESSONS_FILE).ok().flatten();
+        let mut earlier: Option<Lessons> = saved.and_then(|bytes| format::decode(&bytes).ok());
         for pause in PROBE_PAUSES {
             std::thread::sleep(pause);
             match self.gauge.probe() {
                 Ok(DiskProbe { bytes_per_second, busy_flush }) => {
-                    self.learner.lock().0.probe(bytes_per_second, busy_flush.as_secs_f64());
+                    let (learner, _) = &mut *self.learner.lock();
+                    learner.probe(bytes_per_second, busy_flush.as_secs_f64());
+                    earlier.take_if(|lessons| learner.recall(lessons));
                 }
                 Err(error) => tracing::warn!("cannot probe the disk: {error}"),
+            }
+        }
+    }
+
+    /// Never returns. An idle node learns nothing, and so writes nothing.
+    fn keep_lessons(&self) {
+        let mut saved = self.learner.lock().0.lessons().clone();
+        loop {
+            std::thread::sleep(SAVE_PAUSE);
+            let lessons = self.learner.lock().0.lessons().clone();
+            if lessons != saved {
+                match self.data_dir.write(LESSONS_FILE, &format::encode(&lessons)) {
+                    Ok(()) => saved = lessons,
+                    Err(error) => tracing::warn!("cannot save what is known of the disk: {error}"),
+                }
             }
         }
     }
@@ -80,9 +108,12 @@ impl Machine for RealMachine {
 
     fn capacity(&self) -> Option<Capacity> {
         let (learner, since) = &mut *self.learner.lock();
-        let DiskActivity { flush_seconds, log_bytes, all_bytes } = self.gauge.take_activity();
+        let DiskActivity { flush_seconds, log_bytes, bulk_bytes, all_bytes } =
+            self.gauge.take_activity();
         let seconds = std::mem::replace(since, Instant::now()).elapsed().as_secs_f64();
-        learner.observe(seconds, &flush_seconds, log_bytes, all_bytes);
+        let written = Written { log_bytes, bulk_bytes, all_bytes };
+        tracing::trace!(seconds, ?written, ?flush_seconds);
+        learner.observe(seconds, &flush_seconds, written);
         Some(Capacity {
             cores: self.cores as f32,
             cache_bytes: self.cache_bytes,
@@ -92,8 +123,9 @@ impl Machine for RealMachine {
     }
 
     fn room_bytes(&self) -> u64 {
-        let free = rustix::fs::statvfs(&self.data_dir).map_or(0, |it| it.f_bavail * it.f_frsize);
-        let left = |size: u64| size.saturating_sub(stored_bytes(&self.data_dir));
+        let path = self.data_dir.path();
+        let free = rustix::fs::statvfs(path).map_or(0, |it| it.f_bavail * it.f_frsize);
+        let left = |size: u64| size.saturating_sub(stored_bytes(path));
         self.disk_bytes.map_or(free, |size| left(size).min(free))
     }
 }

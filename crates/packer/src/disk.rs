@@ -12,6 +12,9 @@
 //! first curve, before there is any load. From then on the curve is bent through what the log really
 //! saw, the more so the higher the load was. Whatever the node writes is in that: its followers'
 //! entries, its compactions, and the copies that it takes.
+//!
+//! Left out: a bulk load, unless it goes on for minutes. It writes as fast as the disk allows and then
+//! pauses, so its waits are long at any mean load, and say nothing of where the knee is.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -32,6 +35,9 @@ const PERIOD_SECONDS: f64 = 10.0;
 const PERIOD_FLUSHES_MAX: usize = 1 << 16;
 /// Below this the log is idle, and a slow flush says nothing about load.
 const LOAD_BYTES_MIN: f64 = 128e3;
+/// A period is spoiled if this share of its log is bulk, and so is the next, in which the store settles.
+const BULK_SHARE: f64 = 0.2;
+const SPOILED_PERIODS_MAX: u32 = 18;
 const LEVELS_PER_OCTAVE: f64 = 4.0;
 const PERIODS_PER_LEVEL_MAX: usize = 7;
 /// So many periods at one level, and all above it, are believed whatever the curve says.
@@ -45,6 +51,10 @@ const FIRST_GUESS_SECONDS: f64 = 2.0;
 const AMPLIFICATION_MAX: f64 = 30.0;
 /// Amplification is the mean over so many seconds of writing at full speed.
 const AMPLIFICATION_MEMORY_SECONDS: f64 = 120.0;
+/// Under a load below this share of the bandwidth, copies and upkeep write more than the load does.
+const TELLING_SHARE_OF_BANDWIDTH: f64 = 0.05;
+/// If its probe differs by more than this, it is another disk than the one that was learned.
+const SAME_DISK_RATIO: f64 = 1.7;
 /// The probe counts for as much as one period at half of its knee.
 const PROBE_WEIGHT: f64 = 0.0625;
 
@@ -88,23 +98,41 @@ impl DiskModel {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Point {
     load_bytes: f64,
     wait_seconds: f64,
     at_seconds: f64,
 }
 
+/// What a disk has written in some time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Written {
+    pub log_bytes: u64,
+    /// Of the log's, those that were part of a bulk load.
+    pub bulk_bytes: u64,
+    /// The log's, the store's, and those that either wrote again.
+    pub all_bytes: u64,
+}
+
 #[derive(Default)]
 pub struct DiskLearner {
+    lessons: Lessons,
+    period: Period,
+    was_bulk: bool,
+    spoiled_in_a_row: u32,
+    age_seconds: f64,
+}
+
+/// All that is worth keeping over a restart.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lessons {
     /// The best of the probes so far: bytes a second, and seconds for a flush beside a large write.
     probed: Option<(f64, f64)>,
-    period: Period,
     /// The latest periods at each level of load.
     levels: BTreeMap<u32, VecDeque<Point>>,
     log_bytes: f64,
     all_bytes: f64,
-    age_seconds: f64,
 }
 
 #[derive(Default)]
@@ -112,54 +140,99 @@ struct Period {
     seconds: f64,
     flush_seconds: Vec<f32>,
     log_bytes: f64,
+    bulk_bytes: f64,
     all_bytes: f64,
 }
 
 impl DiskLearner {
     /// Whatever else used the disk meanwhile can only have made a probe slower.
     pub fn probe(&mut self, bytes_per_second: f64, busy_flush_seconds: f64) {
-        let (speed, flush) = self.probed.unwrap_or((0.0, f64::MAX));
-        self.probed = Some((speed.max(bytes_per_second), flush.min(busy_flush_seconds)));
+        let (speed, flush) = self.lessons.probed.unwrap_or((0.0, f64::MAX));
+        self.lessons.probed = Some((speed.max(bytes_per_second), flush.min(busy_flush_seconds)));
+    }
+
+    pub fn lessons(&self) -> &Lessons {
+        &self.lessons
+    }
+
+    /// Takes up what an earlier run learned, if the probes say that it was of this disk.
+    pub fn recall(&mut self, earlier: &Lessons) -> bool {
+        let is_near = |one: f64, other: f64, ratio: f64| (one / other).ln().abs() <= ratio.ln();
+        let is_same_disk = self.lessons.probed.zip(earlier.probed).is_some_and(|(now, then)| {
+            // A flush is timed only a few times, and varies more.
+            is_near(now.0, then.0, SAME_DISK_RATIO)
+                && is_near(now.1, then.1, SAME_DISK_RATIO.powi(2))
+        });
+        if !is_same_disk || !earlier.is_sound() {
+            return false;
+        }
+        self.lessons = Lessons { probed: self.lessons.probed, ..earlier.clone() };
+        self.age_seconds = earlier.points().map(|it| it.at_seconds).fold(0.0, f64::max);
+        true
     }
 
     /// Takes what the disk did in the last `seconds`, with the length of each flush of the log.
-    pub fn observe(&mut self, seconds: f64, flush_seconds: &[f32], log_bytes: u64, all_bytes: u64) {
+    pub fn observe(&mut self, seconds: f64, flush_seconds: &[f32], written: Written) {
         let period = &mut self.period;
         period.seconds += seconds;
         let room = PERIOD_FLUSHES_MAX - period.flush_seconds.len();
         period.flush_seconds.extend(flush_seconds.iter().take(room));
-        period.log_bytes += log_bytes as f64;
-        period.all_bytes += all_bytes as f64;
-        if period.seconds >= PERIOD_SECONDS * 0.95 {
-            let period = std::mem::take(period);
-            self.learn(&period);
+        period.log_bytes += written.log_bytes as f64;
+        period.bulk_bytes += written.bulk_bytes as f64;
+        period.all_bytes += written.all_bytes as f64;
+        if period.seconds < PERIOD_SECONDS * 0.95 {
+            return;
+        }
+        let period = std::mem::take(period);
+        self.age_seconds += period.seconds;
+        self.lessons.forget(self.age_seconds - MEMORY_SECONDS);
+        let is_bulk = period.bulk_bytes > BULK_SHARE * period.log_bytes;
+        let is_spoiled = std::mem::replace(&mut self.was_bulk, is_bulk) || is_bulk;
+        self.spoiled_in_a_row = if is_spoiled { self.spoiled_in_a_row + 1 } else { 0 };
+        if !(1..=SPOILED_PERIODS_MAX).contains(&self.spoiled_in_a_row) {
+            self.lessons.learn(&period, self.age_seconds);
         }
     }
 
-    fn learn(&mut self, period: &Period) {
-        self.age_seconds += period.seconds;
-        let oldest = self.age_seconds - MEMORY_SECONDS;
-        self.levels.values_mut().for_each(|points| points.retain(|it| it.at_seconds > oldest));
+    /// `None` until the disk has been probed.
+    pub fn model(&self) -> Option<DiskModel> {
+        self.lessons.model()
+    }
+}
+
+impl Lessons {
+    fn points(&self) -> impl Iterator<Item = &Point> {
+        self.levels.values().flatten()
+    }
+
+    /// They come from a file, which may be damaged.
+    fn is_sound(&self) -> bool {
+        let amounts = self.points().flat_map(|it| [it.load_bytes, it.wait_seconds, it.at_seconds]);
+        amounts.chain([self.log_bytes, self.all_bytes]).all(|it| (0.0..1e15).contains(&it))
+            && self.levels.values().all(|points| !points.is_empty())
+    }
+
+    fn forget(&mut self, before_seconds: f64) {
+        self.levels.values_mut().for_each(|it| it.retain(|it| it.at_seconds > before_seconds));
         self.levels.retain(|_, points| !points.is_empty());
+    }
+
+    fn learn(&mut self, period: &Period, at_seconds: f64) {
         let load_bytes = period.log_bytes / period.seconds;
         let Some((speed, _)) = self.probed.as_mut().filter(|_| load_bytes >= LOAD_BYTES_MIN) else {
             return;
         };
         *speed = speed.max(period.all_bytes / period.seconds * 0.9);
-        let kept = (-period.all_bytes / (*speed * AMPLIFICATION_MEMORY_SECONDS)).exp();
-        self.log_bytes = self.log_bytes * kept + period.log_bytes;
-        self.all_bytes = self.all_bytes * kept + period.all_bytes;
+        let weight = (load_bytes / (*speed * TELLING_SHARE_OF_BANDWIDTH)).min(1.0).powi(3);
+        let kept = (-weight * period.all_bytes / (*speed * AMPLIFICATION_MEMORY_SECONDS)).exp();
+        self.log_bytes = self.log_bytes * kept + weight * period.log_bytes;
+        self.all_bytes = self.all_bytes * kept + weight * period.all_bytes;
         let points = self.levels.entry((load_bytes.log2() * LEVELS_PER_OCTAVE) as u32).or_default();
-        points.push_front(Point {
-            load_bytes,
-            wait_seconds: period.wait_seconds(),
-            at_seconds: self.age_seconds,
-        });
+        points.push_front(Point { load_bytes, wait_seconds: period.wait_seconds(), at_seconds });
         points.truncate(PERIODS_PER_LEVEL_MAX);
     }
 
-    /// `None` until the disk has been probed.
-    pub fn model(&self) -> Option<DiskModel> {
+    fn model(&self) -> Option<DiskModel> {
         let (bytes_per_second, busy_flush_seconds) = self.probed?;
         let guessed_bytes = bytes_per_second * FIRST_GUESS_SECONDS;
         let amplification = (self.all_bytes + guessed_bytes)
@@ -239,15 +312,21 @@ mod tests {
     }
 
     fn carry(learner: &mut DiskLearner, load: f64, amplification: f64, wait: f64, periods: usize) {
+        carry_bulk(learner, (load, 0.0), amplification, wait, periods);
+    }
+
+    fn carry_bulk(
+        learner: &mut DiskLearner,
+        (load, bulk_share): (f64, f64),
+        amplification: f64,
+        wait: f64,
+        periods: usize,
+    ) {
         let flushes = vec![wait as f32 / 2.0; (PERIOD_SECONDS * 2.0 / wait) as usize];
-        let log_bytes = load * PERIOD_SECONDS;
+        let [log_bytes, bulk_bytes, all_bytes] =
+            [1.0, bulk_share, amplification].map(|times| (load * PERIOD_SECONDS * times) as u64);
         for _ in 0..periods {
-            learner.observe(
-                PERIOD_SECONDS,
-                &flushes,
-                log_bytes as u64,
-                (log_bytes * amplification) as u64,
-            );
+            learner.observe(PERIOD_SECONDS, &flushes, Written { log_bytes, bulk_bytes, all_bytes });
         }
     }
 
@@ -278,6 +357,30 @@ mod tests {
         assert!(knee(&learner) <= 2.001);
         carry(&mut learner, 0.0, 2.2, 1.0, 9000);
         assert!(knee(&learner) > 0.95 * knee(&probed()), "and is forgiven after a day");
+    }
+
+    #[test]
+    fn neither_a_bulk_load_nor_copies_beside_light_traffic_move_the_knee() {
+        let mut learner = probed();
+        carry_bulk(&mut learner, (10.0 * MB, 0.9), 5.0, 0.08, 10);
+        carry(&mut learner, 0.5 * MB, 60.0, 0.02, 6);
+        assert!(knee(&learner) > 0.95 * knee(&probed()), "{}", knee(&learner));
+        carry_bulk(&mut learner, (10.0 * MB, 0.9), 5.0, 0.08, 25);
+        assert!(knee(&learner) <= 10.0, "but bulk that never ends is what this disk is for");
+    }
+
+    #[test]
+    fn lessons_outlive_a_restart_unless_the_disk_is_another_or_they_are_damaged() {
+        let mut before = probed();
+        carry(&mut before, 8.0 * MB, 4.0, 0.025, 7);
+        let mut after = probed();
+        assert!(after.recall(before.lessons()));
+        assert_eq!(after.model(), before.model());
+
+        let mut faster = DiskLearner::default();
+        faster.probe(400.0 * MB, 0.005);
+        assert!(!faster.recall(before.lessons()));
+        assert!(!probed().recall(&Lessons { all_bytes: f64::NAN, ..before.lessons }));
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub struct DiskActivity {
     /// Of the log, in order.
     pub flush_seconds: Vec<f32>,
     pub log_bytes: u64,
+    /// Of the log's, those in entries so large that they come from bulk loads, before compression.
+    pub bulk_bytes: u64,
     /// The log's, the store's, and those that either writes again.
     pub all_bytes: u64,
 }

@@ -53,6 +53,7 @@ pub struct LogOptions {
 pub struct DurableLog<F: FileSystem> {
     engine: Engine<Files<F>>,
     files: Arc<Files<F>>,
+    disk: Arc<Disk>,
     options: LogOptions,
     progress: Arc<Progress>,
     writing: Mutex<()>,
@@ -94,10 +95,10 @@ impl<F: FileSystem> DurableLog<F> {
             enable_log_recycle: false,
             ..Config::default()
         };
-        let files = Arc::new(Files::new(file_system, disk, newest.extents));
+        let files = Arc::new(Files::new(file_system, disk.clone(), newest.extents));
         let engine = Engine::open_with_file_system(config, files.clone())?;
         let (writing, reclaiming) = Default::default();
-        let log = DurableLog { engine, files, options, progress, writing, reclaiming };
+        let log = DurableLog { engine, files, disk, options, progress, writing, reclaiming };
         log.resume(&newest)?;
         Ok(log)
     }
@@ -184,6 +185,12 @@ impl<F: FileSystem> DurableLog<F> {
     }
 }
 
+fn bulk_bytes(write: &LogWrite) -> u64 {
+    let LogWrite::Append { entries, .. } = write else { return 0 };
+    let sizes = entries.iter().map(|entry| entry.data.len() as u64);
+    sizes.filter(|&bytes| bytes >= COMPRESS_FROM_BYTES).sum()
+}
+
 /// Adds `write` to `batch`, and brings `held`, the indexes of its group's entries, up to date.
 fn encode(write: LogWrite, held: &mut Range<u64>, batch: &mut LogBatch) -> Result<()> {
     let set_floor = |batch: &mut LogBatch, group: GroupId, floor: u64| {
@@ -220,6 +227,7 @@ fn encode(write: LogWrite, held: &mut Range<u64>, batch: &mut LogBatch) -> Resul
 
 impl<F: FileSystem + 'static> Log for DurableLog<F> {
     fn write(&self, writes: Vec<LogWrite>) -> Result<()> {
+        self.disk.activity.lock().bulk_bytes += writes.iter().map(bulk_bytes).sum::<u64>();
         if writes.is_empty() {
             return Ok(());
         }

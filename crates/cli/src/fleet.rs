@@ -210,7 +210,10 @@ fn describe_plan(plan: &FleetPlan) -> Output {
         if !plan.autopilot {
             parts.push("The autopilot is off, so none of this will be done.".into());
         } else if plan.calm_in_seconds > 0 {
-            parts.push(format!("No node will be emptied for {} s yet.", plan.calm_in_seconds));
+            parts.push(format!(
+                "Unless the load falls, no node is emptied for {} s.",
+                plan.calm_in_seconds
+            ));
         }
     }
     Output::new(plan, parts.join("\n\n"))

@@ -81,6 +81,15 @@ impl Bin {
         self.shares(self.peaks, 0.0, 0)
     }
 
+    /// Of the processor and the cache, if `share` of its replicas were lost, and none of its leading.
+    pub fn fullness_without_followers(&self, share: f32) -> Amounts {
+        let mut cores = Series(self.load.cores.0.map(|cores| cores * (1.0 - share)));
+        cores += &self.load.leading.cores;
+        let peaks = [cores.max(), 0.0, self.load.leading.cache_bytes.max()];
+        let Amounts([cores, _, cache, ..]) = self.shares(peaks, 0.0, 0);
+        Amounts([cores, 0.0, cache, 0.0, 0.0])
+    }
+
     pub fn fullness_with(&self, demand: &Demand, role: Role) -> Amounts {
         let peaks = demand.activity.as_ref().map_or(self.peaks, |activity| {
             let mut legacy = self.worst_legacy;

@@ -66,9 +66,9 @@ impl<'a> Board<'a> {
 
     /// Its seats, unless it must stay as it is.
     pub fn movable(&self, partition: usize) -> Option<Seats> {
-        let Partition { is_fixed, demand, .. } = &self.fleet.partitions[partition];
+        let is_movable = self.fleet.partitions[partition].is_movable();
         let is_whole = |seats: &Seats| seats.iter().all(|&node| self.is_open(node));
-        self.seats[partition].filter(|seats| !is_fixed && !demand.is_guess && is_whole(seats))
+        self.seats[partition].filter(|seats| is_movable && is_whole(seats))
     }
 
     /// What `amounts` are of an open node's ceilings.
@@ -186,7 +186,7 @@ impl<'a> Board<'a> {
 }
 
 /// Taking a load off a sum and putting it back need not give quite the same sum.
-const ROUNDING: f32 = 1.000_01;
+pub const ROUNDING: f32 = 1.000_01;
 
 /// A partition that is off the board while a place is found for it.
 pub struct Lifted {

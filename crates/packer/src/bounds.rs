@@ -5,11 +5,11 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::bin::{Bin, Role};
-use crate::{Amounts, Demand, FILL, Fleet, Resource};
+use crate::{Amounts, Demand, FILL, Fleet};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Bounds {
-    /// With nodes filled as far as the packer fills them, and none failing.
+    /// With nodes filled as far as the packer fills them, also after one has failed.
     pub at_least: usize,
     /// If measured loads simply added up until a node had nothing left.
     pub by_plain_sums: usize,
@@ -52,9 +52,14 @@ impl Bounds {
 
 pub(crate) fn at_least(fleet: &Fleet) -> usize {
     let voters = fleet.partitions.iter().map(|it| it.voters.len()).max().unwrap_or(0);
-    let fullness = everything(fleet).fullness();
-    let nodes = Resource::ALL.map(|resource| (fullness.of(resource) / FILL).ceil() as usize);
-    nodes.into_iter().fold(voters, usize::max)
+    let all = everything(fleet);
+    let nodes = |fullness: Amounts| (fullness.greatest().1 / FILL).ceil() as usize;
+    let unharmed = nodes(all.fullness()).max(voters);
+    if voters < 3 {
+        return unharmed;
+    }
+    // Some node has no more than its share of the replicas, and the others must outlast its failure.
+    unharmed.max(1 + nodes(all.fullness_without_followers(1.0 / unharmed as f32)))
 }
 
 /// One node that holds every replica.

@@ -27,7 +27,7 @@ use rookery_runtime::NodeId;
 use board::Board;
 pub use bounds::Bounds;
 pub use demand::{Amounts, Capacity, Demand, Resource};
-pub use disk::{DiskLearner, DiskModel};
+pub use disk::{DiskLearner, DiskModel, Lessons, Written};
 pub use profile::{Load, Profile, RECENT_SLOTS, SLOTS, Second};
 pub use search::FILL;
 
@@ -104,6 +104,12 @@ pub struct Outlook {
     pub planned_replicas: usize,
     /// What it will still be past its ceiling of, for want of anywhere to move it.
     pub shortage: Option<Resource>,
+}
+
+impl Partition {
+    pub fn is_movable(&self) -> bool {
+        !self.is_fixed && !self.demand.is_guess
+    }
 }
 
 impl Fleet {

@@ -7,13 +7,17 @@
 use std::collections::BTreeMap;
 
 use crate::bin::Role;
-use crate::board::{Board, Lifted, Seats, orders};
+use crate::board::{Board, Lifted, ROUNDING, Seats, orders};
 use crate::{Move, Reason, Resource};
 
 /// The share of its ceilings to which a node is filled.
 pub const FILL: f32 = 0.85;
 /// A node may be filled this far on the way to a plan's end, or to spare one that is desperate.
 const BRIM: f32 = 0.95;
+/// A node that is already being emptied is not left half done because the load has wavered.
+const FILL_TO_FINISH: f32 = 0.92;
+/// On paper, and until smaller replicas have made way.
+const CRAMMED: f32 = 1.0;
 const DESPERATE: f32 = 1.2;
 /// A move must take this share of a ceiling off a node to be worth its disturbance.
 const RELIEF_MIN: f32 = 0.002;
@@ -36,7 +40,9 @@ impl Board<'_> {
                 }
                 let reason = Reason::Relieve { node: self.fleet.nodes[node].id, resource, share };
                 self.shed_leaders(node, limit, reason);
-                self.shed_replicas(node, resource, limit, reason);
+                self.shed_replicas(node, resource, limit, reason, false);
+                // A node that is empty is called on only when those in use have taken all they can.
+                self.shed_replicas(node, resource, limit, reason, true);
             }
         }
     }
@@ -61,31 +67,33 @@ impl Board<'_> {
         }
     }
 
-    fn shed_replicas(&mut self, node: usize, resource: Resource, limit: f32, reason: Reason) {
+    fn shed_replicas(
+        &mut self,
+        node: usize,
+        resource: Resource,
+        limit: f32,
+        reason: Reason,
+        takes_spares: bool,
+    ) {
         let relief_per_byte = |board: &Board, partition: usize| {
             let demand = &board.fleet.partitions[partition].demand;
             let leads = board.seats[partition].is_some_and(|seats| seats[2] != node);
             let relief = f64::from(demand.peak(leads).of(resource));
             relief / (demand.stored_bytes as f64 + MOVE_OVERHEAD_BYTES)
         };
-        let partitions = self.heaviest_first(node, relief_per_byte);
-        // A node that is empty is called on only when those in use have taken all that they can.
         let (mut takers, spares): (Vec<_>, Vec<_>) =
             self.open_nodes().partition(|&it| self.is_in_use(it));
-        for takes_spares in [false, true] {
-            for &partition in &partitions {
-                if self.bins[node].excess(limit) == 0.0 {
-                    return;
-                }
-                let is_here = self.movable(partition).is_some_and(|seats| seats.contains(&node));
-                if is_here {
-                    self.reseat_if_it_helps(partition, node, limit, reason, |board, lifted| {
-                        let spare = || board.replace(&lifted, node, &spares, limit);
-                        let in_use = board.replace(&lifted, node, &takers, limit);
-                        in_use.or_else(|| takes_spares.then(spare)?)
-                    });
-                    takers = self.open_nodes().filter(|&it| self.is_in_use(it)).collect();
-                }
+        for partition in self.heaviest_first(node, relief_per_byte) {
+            if self.bins[node].excess(limit) == 0.0 {
+                return;
+            }
+            if self.movable(partition).is_some_and(|seats| seats.contains(&node)) {
+                self.reseat_if_it_helps(partition, node, limit, reason, |board, lifted| {
+                    let spare = || board.replace(&lifted, node, &spares, limit);
+                    let in_use = board.replace(&lifted, node, &takers, limit);
+                    in_use.or_else(|| takes_spares.then(spare)?)
+                });
+                takers = self.open_nodes().filter(|&it| self.is_in_use(it)).collect();
             }
         }
     }
@@ -126,30 +134,56 @@ impl Board<'_> {
                 return;
             }
             if self.bins[victim].partitions.iter().all(|&it| self.movable(it).is_some()) {
-                let is_empty = self.empty(victim) || self.level_and_empty(victim);
+                let is_empty = self.empty(victim, &[FILL])
+                    || self.attempt(|trial| trial.cram(victim))
+                    || self.attempt(|trial| trial.level_and_cram(victim))
+                    || self.fleet.nodes[victim].is_spare
+                        && self.empty(victim, &[FILL, FILL_TO_FINISH]);
                 (in_use, failures) =
                     if is_empty { (in_use - 1, 0) } else { (in_use, failures + 1) };
             }
         }
     }
 
-    /// Levelling is kept only if it frees the node.
-    fn level_and_empty(&mut self, victim: usize) -> bool {
+    /// What `change` does is kept only if it succeeds.
+    fn attempt(&mut self, change: impl FnOnce(&mut Self) -> bool) -> bool {
         let mut trial = self.clone();
-        trial.level(&self.others_in_use(victim), Reason::Empty(self.fleet.nodes[victim].id));
-        let is_empty = trial.empty(victim);
-        if is_empty {
+        let succeeded = change(&mut trial);
+        if succeeded {
             *self = trial;
         }
-        is_empty
+        succeeded
+    }
+
+    fn level_and_cram(&mut self, victim: usize) -> bool {
+        self.level(&self.others_in_use(victim), Reason::Empty(self.fleet.nodes[victim].id));
+        self.cram(victim)
+    }
+
+    /// Empties a node whose large replicas fit in no gap. They overfill other nodes, which then pass
+    /// small ones on to the gaps that there are.
+    fn cram(&mut self, victim: usize) -> bool {
+        let reason = Reason::Empty(self.fleet.nodes[victim].id);
+        let fullest = |board: &Board, node: usize| board.bins[node].fullness().greatest();
+        let others = self.others_in_use(victim).into_iter();
+        let limits: Vec<_> = others.map(|it| (it, FILL.max(fullest(self, it).1))).collect();
+        self.empty(victim, &[FILL, CRAMMED])
+            && limits.into_iter().all(|(node, limit)| {
+                let (resource, share) = fullest(self, node);
+                if share > limit * ROUNDING {
+                    self.shed_leaders(node, FILL, reason);
+                    self.shed_replicas(node, resource, FILL, reason, false);
+                }
+                fullest(self, node).1 <= limit * ROUNDING
+            })
     }
 
     fn others_in_use(&self, node: usize) -> Vec<usize> {
         self.open_nodes().filter(|&it| it != node && self.is_in_use(it)).collect()
     }
 
-    /// Moves everything off `victim`, or nothing.
-    fn empty(&mut self, victim: usize) -> bool {
+    /// Moves everything off `victim`, or nothing. Each replica keeps to the first limit that it can.
+    fn empty(&mut self, victim: usize, limits: &[f32]) -> bool {
         let takers = self.others_in_use(victim);
         let size = |board: &Board, partition: usize| {
             board
@@ -161,7 +195,9 @@ impl Board<'_> {
         let mut moved = Vec::new();
         for partition in self.heaviest_first(victim, size) {
             let seats = self.seats[partition];
-            if !self.reseat(partition, |board, it| board.replace(&it, victim, &takers, FILL)) {
+            if !self.reseat(partition, |board, it| {
+                limits.iter().find_map(|&limit| board.replace(&it, victim, &takers, limit))
+            }) {
                 for (partition, seats) in moved {
                     self.reseat(partition, |_, _| seats);
                 }

@@ -61,8 +61,7 @@ fn larkspur(shape: Capacity, seed: u64) -> Stage {
     stage
 }
 
-/// `slack` is how far above the lower bound the count of nodes may be.
-fn pack(name: &str, shape: Capacity, slack: f32) {
+fn pack(name: &str, shape: Capacity) {
     let mut stage = larkspur(shape, 1);
     // Some nodes start out overloaded, and no node is emptied until they have been relieved.
     stage.fleet.is_calm = false;
@@ -87,27 +86,27 @@ fn pack(name: &str, shape: Capacity, slack: f32) {
     );
     stage.assert_spread();
     assert!(stage.fullest() <= 1.0);
-    assert!(nodes as f32 <= (1.0 + slack) * at_least as f32);
+    assert!(nodes as f32 <= 1.1 * at_least as f32);
     assert!(later.len() < 8, "it never settles");
 }
 
 #[test]
 fn on_nodes_that_are_short_of_disk_bandwidth() {
-    pack("disk writes", capacity(16.0, 70.0, 4000), 0.1);
+    pack("disk writes", capacity(16.0, 70.0, 4000));
 }
 
 #[test]
 fn on_nodes_that_are_short_of_space() {
-    pack("space", capacity(16.0, 500.0, 750), 0.1);
+    pack("space", capacity(16.0, 500.0, 750));
 }
 
-/// The bound keeps nothing free for a failure, and here one inherited leader is a tenth of a node.
+/// Here one inherited leader is a tenth of a node.
 #[test]
 fn on_nodes_that_are_short_of_processor() {
-    pack("processor", capacity(3.0, 500.0, 4000), 0.2);
+    pack("processor", capacity(3.0, 500.0, 4000));
 }
 
 #[test]
 fn on_nodes_that_are_about_as_short_of_everything() {
-    pack("everything", capacity(3.0, 70.0, 750), 0.1);
+    pack("everything", capacity(3.0, 70.0, 750));
 }

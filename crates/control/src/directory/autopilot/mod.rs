@@ -5,6 +5,7 @@
 //! the same orders as an operator would, and the steward carries them out. So a bad decision costs
 //! speed and never an answer, and nothing here need outlive a term.
 
+mod calm;
 mod census;
 mod logbook;
 mod packing;

@@ -13,14 +13,14 @@ use rookery_packer::{self as packer, Bounds, Capacity, Demand, Outlook, Plan, Re
 use rookery_runtime::{Moment, NodeId};
 
 use super::Census;
+use super::calm::{Calm, Need};
 use crate::Result;
 use crate::directory::Office;
 use crate::directory::rows::{Rows, SHARED, Single};
 use crate::record::{Change, Move, PartitionRecord, TenantRecord};
 
-/// Nothing is moved merely to save nodes until the fleet has been watched, unchanged and unpressed,
-/// for this long.
-pub(super) const CALM_AFTER: Duration = Duration::from_secs(60);
+/// An aim is logged again if it has been part of no plan for this long.
+const ANNOUNCEMENT_LASTS: Duration = Duration::from_secs(60);
 /// A fleet in which nothing happens is planned for only this often.
 const QUIET_PAUSE: Duration = Duration::from_secs(20);
 /// The moves that may run at once, counted in those of small partitions that nobody is using.
@@ -41,7 +41,7 @@ pub struct Packing {
     pub outlooks: BTreeMap<NodeId, (Capacity, Outlook)>,
     pub bounds: Option<Bounds>,
     pub copysets: Vec<[NodeId; 3]>,
-    pub(super) calm_from: Moment,
+    pub(super) calm: Calm,
     /// The nodes that took part in the last plan. `None` before the term's first.
     open: Option<BTreeSet<NodeId>>,
     /// When the last plan was made and in what circumstances, if it had nothing to do.
@@ -93,14 +93,15 @@ impl Office {
         Ok(())
     }
 
-    /// Returns whether the fleet is calm.
+    /// Returns whether it is time to try for fewer nodes.
     fn note_nodes(&self, now: Moment) -> bool {
         let open = self.nodes_to_pack().into_iter().filter(|node| node.capacity.is_some());
         let (open, mut packing) = (Some(open.map(|node| node.id).collect()), self.packing());
         if packing.open != open {
-            (packing.open, packing.calm_from, packing.settled) = (open, now + CALM_AFTER, None);
+            (packing.open, packing.settled) = (open, None);
+            packing.calm.disturb(now);
         }
-        now >= packing.calm_from
+        packing.calm.is_time_to_tighten(now)
     }
 
     pub(super) fn nodes_to_pack(&self) -> Vec<packer::Node> {
@@ -166,7 +167,7 @@ impl Office {
         }
     }
 
-    fn note_plan(&self, Picture { fleet, plan, .. }: &Picture, now: Moment) {
+    fn note_plan(&self, Picture { fleet, plan, owners }: &Picture, now: Moment) {
         let bounds = Bounds::of(fleet, self.declared());
         let mut packing = self.packing();
         packing.bounds = Some(bounds);
@@ -175,7 +176,16 @@ impl Office {
         });
         (packing.outlooks, packing.copysets) = (outlooks.collect(), plan.copysets.clone());
         if plan.moves.iter().any(|it| matches!(it.reason, Reason::Relieve { .. })) {
-            packing.calm_from = now + CALM_AFTER;
+            packing.calm.disturb(now);
+        }
+        let need = Need {
+            nodes: plan.nodes.iter().filter(|it| it.replicas > 0).count(),
+            fullness: plan.nodes.iter().map(|it| it.fullness.greatest().1).sum(),
+            unmovable: fleet.partitions.iter().filter(|it| !it.is_movable()).count(),
+        };
+        packing.calm.observe(now, need);
+        if fleet.is_calm && plan.moves.is_empty() && !owners.iter().any(|it| it.is_moving()) {
+            packing.calm.rest(now, need);
         }
     }
 
@@ -204,7 +214,7 @@ impl Office {
         let (mut aims, now) = (self.aims(picture), self.cluster().env().now());
         {
             let announced = &mut self.packing().announced;
-            announced.retain(|_, at| now - *at < CALM_AFTER);
+            announced.retain(|_, at| now - *at < ANNOUNCEMENT_LASTS);
             aims.retain(|action, _| announced.insert(action.clone(), now).is_none());
         }
         for (action, reason) in aims {

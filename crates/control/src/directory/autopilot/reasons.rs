@@ -39,7 +39,7 @@ impl Office {
             knee_bytes_per_second: node.capacity.as_ref().map(|it| it.disk.knee_bytes()),
             capacity: node.capacity.clone(),
         });
-        let calm_in = self.packing().calm_from - self.cluster().env().now();
+        let calm_in = self.packing().calm.wait(self.cluster().env().now());
         Ok(FleetPlan {
             autopilot: self.is_autopilot_on().await?,
             calm_in_seconds: calm_in.as_secs(),

@@ -9,7 +9,6 @@ use rookery_cutter::{Cut, Explanation, Goal};
 use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_packer::{Amounts, Demand, Profile, Resource};
 
-use super::packing::CALM_AFTER;
 use super::sizing::{Advice, Measures, Watch};
 use super::{Census, ROUND_PAUSE};
 use crate::Result;
@@ -48,7 +47,7 @@ impl Office {
         for (record, measures) in self.remarkable_tenants() {
             // Until its new partitions have carried their load for a while, they seem to need no nodes.
             if record.splitting && !measures.is_held {
-                self.packing().calm_from = now + CALM_AFTER;
+                self.packing().calm.disturb(now);
             }
             let watch = former.remove(&record.id).filter(|_| !record.splitting);
             let watch = watches.entry(record.id).or_insert(watch.unwrap_or(Watch::new(now)));

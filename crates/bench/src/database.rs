@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::task::AbortHandle;
-use tokio_postgres::config::Host;
+use tokio_postgres::config::{Host, LoadBalanceHosts};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Error, NoTls};
 
 const DEFAULT_PORT: u16 = 5432;
+/// How long a machine may leave a packet unanswered, if there are others to turn to.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
@@ -28,9 +30,22 @@ impl FromStr for Database {
 impl Database {
     /// The same database and credentials behind another `host:port`.
     pub fn at(&self, address: &str) -> Result<Database> {
-        let (host, port) = address.rsplit_once(':').context("an address needs a port")?;
+        self.behind(&[address])
+    }
+
+    /// The same behind several, as if behind a load balancer: each connection goes to any that answers.
+    pub fn behind(&self, addresses: &[impl AsRef<str>]) -> Result<Database> {
         let mut config = Config::new();
-        config.host(host).port(port.parse()?);
+        for address in addresses {
+            let (host, port) =
+                address.as_ref().rsplit_once(':').context("an address needs a port")?;
+            config.host(host).port(port.parse()?);
+        }
+        if addresses.len() > 1 {
+            config.load_balance_hosts(LoadBalanceHosts::Random);
+            config.connect_timeout(SILENCE_MAX).tcp_user_timeout(2 * SILENCE_MAX);
+            config.keepalives_idle(2 * SILENCE_MAX).keepalives_interval(SILENCE_MAX);
+        }
         config.user(self.config.get_user().unwrap_or_default());
         config.password(self.config.get_password().unwrap_or_default());
         config.dbname(self.config.get_dbname().unwrap_or_default());

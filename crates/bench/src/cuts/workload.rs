@@ -11,7 +11,7 @@ use super::tracker::Tracker;
 use crate::database::Database;
 use crate::driver::{self, Figures, Load};
 use crate::process::Processes;
-use crate::tpcc::{self, Isolation, Ledger, Names, Scale, Terminal};
+use crate::tpcc::{self, Ledger, Manner, Names, Scale, Terminal};
 
 const LOADERS: usize = 8;
 /// Of TPC-C's transactions: 45% are orders, 9.5% of them remote, and 43% payments, 15% of them.
@@ -84,8 +84,8 @@ impl Workload {
             Workload::Tpcc(database, ledger, undo) => {
                 let names = if undo.is_some() { Names::Meaningless } else { Names::Specified };
                 let terminals = skewed_terminals(ledger.warehouses() as u32).map(|number| {
-                    let manner = (Isolation::Serializable, names);
-                    Terminal::open_with(database, number, load.seed, manner, ledger.clone())
+                    let manner = Manner { names, ..Manner::USUAL };
+                    Terminal::open(database, number, load.seed, manner, ledger.clone())
                 });
                 let terminals = try_join_all(terminals.take(load.clients as usize)).await?;
                 driver::drive(terminals, load, servers).await

@@ -33,7 +33,7 @@ use crate::database::Database;
 use crate::local::{Api, LocalCluster, Program};
 use crate::process::Processes;
 use crate::report::Format;
-use crate::tpcc::{self, Isolation, Ledger, Terminal};
+use crate::tpcc::{self, Ledger, Manner, Terminal};
 
 /// How many tenants are filled, or checked, at once.
 const AT_ONCE: usize = 16;
@@ -69,7 +69,7 @@ pub struct Fleet {
     api: Option<String>,
     #[arg(long, env = "ROOKERY_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// Deal the tenants over these SQL addresses, instead of using the one in their URLs.
+    /// Connect to any of these SQL addresses, instead of the one in the tenants' URLs.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     gateways: Vec<String>,
     /// Take every Kth tenant, from the Ith. The first part is 0.
@@ -93,6 +93,9 @@ pub struct Run {
     /// The length of a day. Days go by the wall clock, so they carry on from run to run.
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..))]
     day_seconds: u32,
+    /// Orders send a statement for each table and not for each row, as they must across a network.
+    #[arg(long)]
+    batched: bool,
     /// Leave out TPC-C's consistency conditions, which read every table. Its totals are still checked.
     #[arg(long)]
     skip_conditions: bool,
@@ -146,13 +149,12 @@ impl Fleet {
             (None, Some(url), Some(token)) => Api::new(url, token),
             (None, ..) => anyhow::bail!("give --dir, or --api and --token"),
         };
-        let tenants = self.roll.call().tenants.into_iter().enumerate();
+        let tenants = self.roll.call().tenants.into_iter();
         let mine = tenants.skip(self.part.index).step_by(self.part.count);
-        let residents = mine.map(|(number, tenant)| {
-            let turn = number / self.part.count;
-            let gateway = turn.checked_rem(self.gateways.len()).map(|it| self.gateways[it].clone());
+        let residents = mine.map(|tenant| {
             let context = format!("settle {}", tenant.name);
-            let settling = tokio::spawn(Resident::settle(api.clone(), tenant, gateway));
+            let settling =
+                tokio::spawn(Resident::settle(api.clone(), tenant, self.gateways.clone()));
             async { settling.await?.context(context) }
         });
         stream::iter(residents).buffer_unordered(AT_ONCE).try_collect().await
@@ -168,7 +170,7 @@ impl Run {
     async fn measure(&self) -> Result<Report> {
         let residents = self.fleet.settle().await?;
         let servers = self.fleet.servers().await?;
-        let crews = stream::iter(&residents).map(Resident::crew).buffered(AT_ONCE);
+        let crews = stream::iter(&residents).map(|it| it.crew(self.batched)).buffered(AT_ONCE);
         let crews: Vec<Crew> = crews.try_collect().await?;
         let clock = self.clock().await?;
         eprintln!("{} tenants are ready, and the warm-up begins", residents.len());
@@ -248,11 +250,11 @@ enum Crew {
 }
 
 impl Resident {
-    async fn settle(api: Api, tenant: Tenant, gateway: Option<String>) -> Result<Resident> {
+    async fn settle(api: Api, tenant: Tenant, gateways: Vec<String>) -> Result<Resident> {
         let Tenant { name, size_bytes, tps, .. } = tenant.clone();
         let creating = tokio::task::spawn_blocking(move || api.obtain(&name, size_bytes, tps));
         let database = creating.await??;
-        let database = gateway.map_or(Ok(database.clone()), |it| database.at(&it))?;
+        let database = if gateways.is_empty() { database } else { database.behind(&gateways)? };
         let client = database.connect_within(CONNECT_PATIENCE).await?;
         match client.batch_execute("SELECT 1 FROM filled").await {
             Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
@@ -280,7 +282,7 @@ impl Resident {
         Ok(Resident { tenant, database, record })
     }
 
-    async fn crew(&self) -> Result<Crew> {
+    async fn crew(&self, is_batched: bool) -> Result<Crew> {
         let Resident { tenant, database, record } = self;
         let numbers = stream::iter(0..tenant.connections());
         let crew = match record {
@@ -289,9 +291,9 @@ impl Resident {
                 tellers.try_collect().await.map(Crew::Tellers)
             }
             Record::Orders(ledger) => {
-                let level = Isolation::Serializable;
-                let open = |it| Terminal::open(database, it, tenant.seed, level, ledger.clone());
-                numbers.then(open).try_collect().await.map(Crew::Terminals)
+                let manner = Manner { is_batched, ..Manner::USUAL };
+                let open = |it| Terminal::open(database, it, tenant.seed, manner, ledger.clone());
+                numbers.map(open).buffered(AT_ONCE).try_collect().await.map(Crew::Terminals)
             }
         };
         crew.with_context(|| tenant.name.clone())

@@ -276,7 +276,8 @@ impl driver::Client for Teller {
     }
 
     async fn attempt(&mut self, request: &Request) -> Result<Attempt> {
-        let connection = match self.connection.take() {
+        // As in any pool, one that was closed while it lay idle is replaced, and no request is lost.
+        let connection = match self.connection.take().filter(|it| !it.client.is_closed()) {
             Some(connection) => Ok(connection),
             None => Connection::open(&self.database, &self.books).await,
         };

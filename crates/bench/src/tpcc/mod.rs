@@ -8,6 +8,7 @@
 //! compares what was acknowledged with what the database holds afterwards, and [`consistency`] checks
 //! the database against itself.
 
+mod batches;
 mod consistency;
 mod disguise;
 mod input;
@@ -32,7 +33,7 @@ pub(crate) use self::disguise::{Names, disguise};
 use self::ledger::Audit;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::population::load;
-pub(crate) use self::terminal::{Isolation, Terminal};
+pub(crate) use self::terminal::{Isolation, Manner, Terminal};
 use crate::database::Database;
 use crate::driver::{self, Figures, Load};
 use crate::local::LocalCluster;
@@ -94,6 +95,9 @@ pub enum Options {
         load: Load,
         #[arg(long, value_enum, default_value_t = Isolation::Serializable)]
         isolation: Isolation,
+        /// Send a statement for each table and not for each row: ten round trips, instead of up to 52.
+        #[arg(long)]
+        batched: bool,
         /// Leave the consistency conditions, which read every table, to a later `check`.
         #[arg(long)]
         skip_conditions: bool,
@@ -126,10 +130,11 @@ pub async fn run(options: Options) -> Result<Report> {
                 Some(population::load(&url, warehouses, scale, connections.into()).await?);
             None
         }
-        Options::Run { url, load, isolation, skip_conditions, servers } => {
+        Options::Run { url, load, isolation, batched, skip_conditions, servers } => {
+            let manner = Manner { isolation, is_batched: batched, ..Manner::USUAL };
             let ledger = Arc::new(Ledger::open(&url).await?);
             let terminals = (0..load.clients)
-                .map(|number| Terminal::open(&url, number, load.seed, isolation, ledger.clone()));
+                .map(|number| Terminal::open(&url, number, load.seed, manner, ledger.clone()));
             let terminals = try_join_all(terminals).await?;
             let figures = driver::drive(terminals, load, &servers.find().await?).await?;
             let audit = ledger.audit(&url, &mut report.wrong).await?;

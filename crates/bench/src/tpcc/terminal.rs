@@ -8,6 +8,7 @@ use serde::Serialize;
 use tokio_postgres::Client;
 
 use super::Names;
+use super::batches::Batches;
 use super::input::{Input, User};
 use super::ledger::Ledger;
 use super::statements::Statements;
@@ -34,11 +35,24 @@ impl Isolation {
     }
 }
 
+/// How an application goes about its transactions.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    pub isolation: Isolation,
+    pub names: Names,
+    /// Whether it sends [`Batches`], or a statement for each row.
+    pub is_batched: bool,
+}
+
+impl Manner {
+    pub const USUAL: Manner =
+        Manner { isolation: Isolation::Serializable, names: Names::Specified, is_batched: false };
+}
+
 pub struct Terminal {
     user: User,
     database: Database,
-    isolation: Isolation,
-    names: Names,
+    manner: Manner,
     ledger: Arc<Ledger>,
     /// `None` after it was lost.
     connection: Option<Connection>,
@@ -47,11 +61,13 @@ pub struct Terminal {
 struct Connection {
     client: Client,
     sql: Statements,
+    batches: Option<Batches>,
 }
 
 impl Connection {
-    async fn new(client: Client, names: Names) -> Result<Connection> {
-        Ok(Connection { sql: Statements::prepare(&client, names).await?, client })
+    async fn new(client: Client, Manner { names, is_batched, .. }: Manner) -> Result<Connection> {
+        let batches = if is_batched { Some(Batches::prepare(&client, names).await?) } else { None };
+        Ok(Connection { sql: Statements::prepare(&client, names).await?, batches, client })
     }
 }
 
@@ -60,43 +76,37 @@ impl Terminal {
         database: &Database,
         number: u32,
         seed: u64,
-        isolation: Isolation,
+        manner: Manner,
         ledger: Arc<Ledger>,
     ) -> Result<Terminal> {
-        Terminal::open_with(database, number, seed, (isolation, Names::Specified), ledger).await
-    }
-
-    pub async fn open_with(
-        database: &Database,
-        number: u32,
-        seed: u64,
-        (isolation, names): (Isolation, Names),
-        ledger: Arc<Ledger>,
-    ) -> Result<Terminal> {
-        let connection = Some(Connection::new(database.connect().await?, names).await?);
+        let connection = Some(Connection::new(database.connect().await?, manner).await?);
         let user = User::new(seed, number, ledger.warehouses(), ledger.scale);
-        Ok(Terminal { user, database: database.clone(), isolation, names, ledger, connection })
+        Ok(Terminal { user, database: database.clone(), manner, ledger, connection })
     }
 
     /// After an error the transaction is certainly not applied, though it may still be open.
     async fn transact(&mut self, input: &Input) -> Result<Attempt> {
-        let Connection { client, sql } = match &mut self.connection {
+        let Connection { client, sql, batches } = match &mut self.connection {
             Some(connection) => connection,
             lost => {
                 let client = self.database.connect_within(RECONNECT_PATIENCE).await?;
-                lost.insert(Connection::new(client, self.names).await?)
+                lost.insert(Connection::new(client, self.manner).await?)
             }
         };
         let access = match input {
             Input::OrderStatus { .. } | Input::StockLevel { .. } => " READ ONLY",
             _ => "",
         };
-        let begin = format!("BEGIN ISOLATION LEVEL {}{access}", self.isolation.level());
+        let begin = format!("BEGIN ISOLATION LEVEL {}{access}", self.manner.isolation.level());
         client.batch_execute(&begin).await?;
 
-        let is_isolated = self.isolation == Isolation::Serializable;
+        let is_isolated = self.manner.isolation == Isolation::Serializable;
         let transaction = Transaction { client, sql, ledger: &self.ledger, is_isolated };
-        match transaction.run(input).await? {
+        let ending = match batches {
+            Some(batches) => batches.run(&transaction, input).await?,
+            None => transaction.run(input).await?,
+        };
+        match ending {
             Ending::RollBack => client.batch_execute("ROLLBACK").await?,
             Ending::CommitReads => client.batch_execute("COMMIT").await?,
             Ending::Commit(effect) => match client.batch_execute("COMMIT").await {

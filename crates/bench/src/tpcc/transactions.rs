@@ -18,7 +18,7 @@ use super::statements::Statements;
 /// Twenty orders of at most fifteen lines.
 const RECENT_ITEMS_MAX: i64 = 300;
 
-type Row<'a> = &'a [&'a (dyn ToSql + Sync)];
+pub type Row<'a> = &'a [&'a (dyn ToSql + Sync)];
 
 pub struct Transaction<'a> {
     pub client: &'a Client,
@@ -88,13 +88,28 @@ impl Transaction<'_> {
     /// The warehouse comes first: it is where payments collide, so the loser has wasted least.
     async fn payment(&self, input: &Payment) -> Result<Ending> {
         let Transaction { client, sql, ledger, .. } = self;
-        let Payment { district, customer_district, customer, amount } = input;
+        let Payment { district, customer_district, amount, .. } = input;
         let District { warehouse: w, id: d } = district;
         let District { warehouse: c_w, id: c_d } = customer_district;
         let date = ledger.unique_date();
 
         let warehouse = client.query_one(&sql.pay_warehouse, &[w, amount]).await?;
         let office = client.query_one(&sql.pay_district, &[w, d, amount]).await?;
+        let c = &self.debit(input).await?;
+
+        let names: [&str; 2] = [warehouse.try_get(0)?, office.try_get(0)?];
+        let data = names.join("    ");
+        let entry: Row = &[c_w, c_d, c, w, d, &date, amount, &data];
+        one(client.execute(&sql.insert_history, entry).await?)?;
+        Ok(Ending::Commit(Effect::Paid { district: *district, amount: *amount, date }))
+    }
+
+    /// Charges a payment to its customer, and says who that is.
+    pub async fn debit(&self, input: &Payment) -> Result<i32> {
+        let Transaction { client, sql, .. } = self;
+        let Payment { district, customer_district, customer, amount } = input;
+        let District { warehouse: w, id: d } = district;
+        let District { warehouse: c_w, id: c_d } = customer_district;
         let c = &self.identify(*customer_district, customer).await?;
         let account = client.query_one(&sql.debit_customer, &[c_w, c_d, c, amount]).await?;
         if let Customer::LastName(name) = customer {
@@ -105,12 +120,7 @@ impl Transaction<'_> {
             let noted = client.query_one(&sql.note_bad_credit, &[c_w, c_d, c, &note]).await?;
             ensure!(noted.try_get::<_, &str>(0)?.starts_with(&note), "the note is missing");
         }
-
-        let names: [&str; 2] = [warehouse.try_get(0)?, office.try_get(0)?];
-        let data = names.join("    ");
-        let entry: Row = &[c_w, c_d, c, w, d, &date, amount, &data];
-        one(client.execute(&sql.insert_history, entry).await?)?;
-        Ok(Ending::Commit(Effect::Paid { district: *district, amount: *amount, date }))
+        Ok(*c)
     }
 
     async fn order_status(&self, district: District, customer: &Customer) -> Result<Ending> {
@@ -187,7 +197,7 @@ impl Transaction<'_> {
     }
 }
 
-fn one(rows_changed: u64) -> Result<()> {
+pub fn one(rows_changed: u64) -> Result<()> {
     ensure!(rows_changed == 1, "a statement changed {rows_changed} rows instead of one");
     Ok(())
 }

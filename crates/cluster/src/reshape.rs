@@ -103,7 +103,7 @@ impl Cluster {
                 if goal.contains(&me) && lead.is_none_or(|lead| lead == me) {
                     return true;
                 }
-                if leader.is_spared_by(insistence) {
+                if must_wait(leader, insistence) {
                     self.env.sleep(DRAIN_RETRY).await;
                     return false;
                 }
@@ -149,7 +149,7 @@ impl Cluster {
     ) {
         let draining = leader.drain();
         let may_force =
-            || draining.predecessors() >= DRAINS_BEFORE_FORCE && !leader.is_spared_by(insistence);
+            || draining.predecessors() >= DRAINS_BEFORE_FORCE && !must_wait(leader, insistence);
         if draining.finish(DRAIN_PATIENCE).await || may_force() {
             return self.hand_over(leader, heirs).await;
         }
@@ -159,6 +159,12 @@ impl Cluster {
         }
         self.env.sleep(DRAIN_RETRY).await;
     }
+}
+
+/// A large transaction outlasts any drain, and may have begun after the move was planned.
+fn must_wait(leader: &Leader, insistence: Insistence) -> bool {
+    leader.is_spared_by(insistence)
+        || insistence == Insistence::Sparing && leader.state().is_staging()
 }
 
 pub(crate) struct Membership(pub Arc<Cluster>);

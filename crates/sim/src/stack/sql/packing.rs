@@ -85,15 +85,17 @@ impl Flight {
         }
     }
 
-    /// Gives the first tenant the orders that the autopilot would have, had it not known of a lock.
-    async fn order_sparingly(&self) {
+    /// Gives the first tenant the orders that the autopilot would have, had it not known better.
+    async fn order_sparingly(&self, with_layout: bool) {
         let (home, sparing) = (self.fleet.stack.partitions(0)[0], Insistence::Sparing);
         let (machine, leader) = self.fleet.leader_of(home).unwrap();
         let (node, voters) = (self.stack.listing.nodes.lock()[&machine].clone(), leader.voters());
         let heir = voters.iter().copied().find(|&voter| voter != self.fleet.id(machine));
         let orders = self.fleet.on(machine, |_| async move {
             let whole = Scheme::hashed(vec![home]);
-            node.coordinator.relayout(&whole, 1, sparing, &[]).await.unwrap();
+            if with_layout {
+                node.coordinator.relayout(&whole, 1, sparing, &[]).await.unwrap();
+            }
             node.cluster.reshape(home, &[], &voters, heir, sparing, Duration::from_secs(15)).await
         });
         assert!(orders.await.unwrap().is_err(), "the handover waits");
@@ -106,7 +108,7 @@ impl Flight {
         for holder in &mut holders {
             holder.run_script("SELECT pg_advisory_lock(1)").await.unwrap();
         }
-        self.order_sparingly().await;
+        self.order_sparingly(true).await;
         self.work(90).await;
         for holder in &mut holders {
             holder.run_script("SELECT 1 / pg_advisory_unlock(1)::int").await.unwrap();
@@ -114,6 +116,33 @@ impl Flight {
         assert_eq!(self.moves_done().await, 0);
         self.work(90).await;
         assert_eq!(self.in_use().await.len(), 3, "it was only the locks that held it back");
+    }
+
+    async fn fly_past_a_load(self) {
+        self.found().await;
+        let (home, mut loader) = (
+            self.fleet.stack.partitions(0)[0],
+            SqlSession::new(&self.fleet, &self.stack.listing, 0),
+        );
+        let load = |rows: u32| {
+            format!("INSERT INTO bulk SELECT repeat('x', 100000) FROM generate_series(1, {rows})")
+        };
+        loader.run_script("CREATE TABLE bulk (body text)").await.unwrap();
+        loader.run_script(&format!("BEGIN; {}", load(100))).await.unwrap();
+        let (machine, leader) = self.fleet.leader_of(home).unwrap();
+        assert!(leader.state().is_staging());
+
+        self.order_sparingly(false).await;
+        self.stack.squeeze(machine, true);
+        for _ in 0..8 {
+            loader.run_script(&load(1)).await.unwrap();
+            self.work(3).await;
+        }
+        let shown = self.stack.settled(&self.fleet, 0).await.unwrap();
+        assert_eq!(shown[0].leader, Some(NodeName::Index(machine as u32)), "no move is begun");
+        loader.run_script("COMMIT").await.unwrap();
+        self.work(30).await;
+        assert_ne!(self.fleet.leader_of(home).unwrap().0, machine, "and then it is relieved");
     }
 
     async fn fly(self) {
@@ -168,4 +197,9 @@ fn a_fleet_is_packed_settles_is_relieved_and_keeps_an_operators_order() {
 #[test]
 fn the_autopilot_takes_no_advisory_lock_from_a_session() {
     play(0, Flight::fly_past_locks);
+}
+
+#[test]
+fn relief_waits_for_a_bulk_load_to_commit() {
+    play(0, Flight::fly_past_a_load);
 }

@@ -108,10 +108,10 @@ impl Machine for RealMachine {
 
     fn capacity(&self) -> Option<Capacity> {
         let (learner, since) = &mut *self.learner.lock();
-        let DiskActivity { flush_seconds, log_bytes, bulk_bytes, all_bytes } =
+        let DiskActivity { flush_seconds, log_bytes, bulk_bytes, squared_bytes, all_bytes } =
             self.gauge.take_activity();
         let seconds = std::mem::replace(since, Instant::now()).elapsed().as_secs_f64();
-        let written = Written { log_bytes, bulk_bytes, all_bytes };
+        let written = Written { log_bytes, bulk_bytes, squared_bytes, all_bytes };
         tracing::trace!(seconds, ?written, ?flush_seconds);
         learner.observe(seconds, &flush_seconds, written);
         Some(Capacity {

@@ -93,13 +93,8 @@ impl Server {
             Some(shared) => shared.sql.to_string(),
             None => port::complete(host, sql.port()),
         });
-        let machine = RealMachine::start(
-            cores,
-            cache_bytes,
-            directory.clone(),
-            config.disk.size_bytes,
-            gauge,
-        );
+        let disk_bytes = config.disk.size_bytes;
+        let machine = RealMachine::start(cores, cache_bytes, directory.clone(), disk_bytes, gauge);
         let asked = network.clone();
         let absent_seeds = Box::new(move || asked.absent_seeds());
         let urls_require_tls = config.plaintext.sql < Circle::Private;

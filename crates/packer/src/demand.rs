@@ -12,7 +12,7 @@ use crate::{DiskModel, disk};
 /// A node is full at these shares of what it has. The rest is for tenants that wake, for errors in
 /// the measurements, and for the time that relief takes.
 const CORES_CEILING: f32 = 0.8;
-const KNEE_CEILING: f32 = 0.85;
+const KNEE_CEILING: f32 = 0.8;
 /// The cache holds blocks, and so more than the rows that are wanted.
 const CACHE_CEILING: f32 = 0.6;
 /// Compaction and copies need room of their own.

@@ -2,7 +2,7 @@
 //!
 //! Commits share flushes, so their number costs almost nothing. Bytes cost more than themselves: the
 //! store writes them again, and while it does, each flush of the log queues behind it. A longer flush
-//! then gathers more bytes for the next. So the 99th percentile of the wait follows
+//! then gathers more bytes for the next. Large entries count for up to a quarter more. So the 99th percentile of the wait follows
 //!
 //! ```text
 //! wait(load) = floor / (1 - amplification * load / bandwidth)
@@ -24,11 +24,14 @@ use serde::{Deserialize, Serialize};
 use crate::Load;
 
 /// What the disk may take of a transaction's 50 ms. The rest goes on statements, locks and peers.
-const WAIT_SECONDS_MAX: f64 = 0.030;
+const WAIT_SECONDS_MAX: f64 = 0.033;
 /// A disk that is too slow for that at any load has its knee where it is this much slower still.
 const HOPELESS_SLOWDOWN: f64 = 1.4;
 /// What the log writes for each entry besides the entry.
 const ENTRY_OVERHEAD_BYTES: f32 = 64.0;
+/// An entry of this size would count double, but none counts as larger than the second.
+const DOUBLING_ENTRY_BYTES: f32 = 256e3;
+const LUMP_BYTES_MAX: f32 = 64e3;
 
 /// Long enough to hold two flushes of the store.
 const PERIOD_SECONDS: f64 = 10.0;
@@ -59,7 +62,13 @@ const SAME_DISK_RATIO: f64 = 1.7;
 const PROBE_WEIGHT: f64 = 0.0625;
 
 pub(crate) fn log_bytes_on_disk(load: &Load) -> f32 {
-    load.log_bytes + load.commits * ENTRY_OVERHEAD_BYTES
+    let weight = if load.commits > 0.0 { lumpiness(load.log_bytes / load.commits) } else { 1.0 };
+    load.log_bytes * weight + load.commits * ENTRY_OVERHEAD_BYTES
+}
+
+/// The same bytes in fewer entries come more unevenly, and so make longer queues.
+fn lumpiness(entry_bytes: f32) -> f32 {
+    1.0 + entry_bytes.min(LUMP_BYTES_MAX) / DOUBLING_ENTRY_BYTES
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -111,6 +120,8 @@ pub struct Written {
     pub log_bytes: u64,
     /// Of the log's, those that were part of a bulk load.
     pub bulk_bytes: u64,
+    /// The sum of the squares of its entries' sizes, which says how large a typical byte's entry is.
+    pub squared_bytes: u64,
     /// The log's, the store's, and those that either wrote again.
     pub all_bytes: u64,
 }
@@ -177,7 +188,8 @@ impl DiskLearner {
         period.seconds += seconds;
         let room = PERIOD_FLUSHES_MAX - period.flush_seconds.len();
         period.flush_seconds.extend(flush_seconds.iter().take(room));
-        period.log_bytes += written.log_bytes as f64;
+        let entry_bytes = written.squared_bytes / written.log_bytes.max(1);
+        period.log_bytes += written.log_bytes as f64 * f64::from(lumpiness(entry_bytes as f32));
         period.bulk_bytes += written.bulk_bytes as f64;
         period.all_bytes += written.all_bytes as f64;
         if period.seconds < PERIOD_SECONDS * 0.95 {
@@ -326,7 +338,11 @@ mod tests {
         let [log_bytes, bulk_bytes, all_bytes] =
             [1.0, bulk_share, amplification].map(|times| (load * PERIOD_SECONDS * times) as u64);
         for _ in 0..periods {
-            learner.observe(PERIOD_SECONDS, &flushes, Written { log_bytes, bulk_bytes, all_bytes });
+            learner.observe(
+                PERIOD_SECONDS,
+                &flushes,
+                Written { log_bytes, bulk_bytes, all_bytes, squared_bytes: 0 },
+            );
         }
     }
 

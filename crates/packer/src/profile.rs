@@ -147,6 +147,10 @@ impl Load {
         self.zip(other, f32::max)
     }
 
+    pub fn min(self, other: Load) -> Load {
+        self.zip(other, f32::min)
+    }
+
     fn zip(self, other: Load, join: impl Fn(f32, f32) -> f32) -> Load {
         Load {
             leader_cores: join(self.leader_cores, other.leader_cores),

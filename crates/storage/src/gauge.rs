@@ -9,10 +9,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crate::LogWrite;
 use crate::disk::Disk;
 
 /// Flushes beyond this go unlisted until somebody takes the list.
 const LISTED_FLUSHES_MAX: usize = 1 << 15;
+const BULK_ENTRY_BYTES: u64 = 128 << 10;
 const PROBE_BYTES: std::ops::RangeInclusive<usize> = (64 << 10)..=(4 << 20);
 /// A probe's large write grows until its bytes take this long.
 const PROBE_TIME: Duration = Duration::from_millis(15);
@@ -26,11 +28,23 @@ pub struct DiskActivity {
     pub log_bytes: u64,
     /// Of the log's, those in entries so large that they come from bulk loads, before compression.
     pub bulk_bytes: u64,
+    /// The sum of the squares of the entries' sizes.
+    pub squared_bytes: u64,
     /// The log's, the store's, and those that either writes again.
     pub all_bytes: u64,
 }
 
 impl DiskActivity {
+    pub(crate) fn note_entries(&mut self, writes: &[LogWrite]) {
+        for write in writes {
+            let LogWrite::Append { entries, .. } = write else { continue };
+            for bytes in entries.iter().map(|entry| entry.data.len() as u64) {
+                self.bulk_bytes += if bytes >= BULK_ENTRY_BYTES { bytes } else { 0 };
+                self.squared_bytes = self.squared_bytes.saturating_add(bytes * bytes);
+            }
+        }
+    }
+
     pub(crate) fn note_log_flush(&mut self, bytes: u64, took: Duration) {
         self.log_bytes += bytes;
         if self.flush_seconds.len() < LISTED_FLUSHES_MAX {

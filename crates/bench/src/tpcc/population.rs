@@ -15,9 +15,10 @@ use tokio_postgres::Client;
 
 use super::random::{Random, last_name};
 use super::{DISTRICTS, Scale};
-use crate::database::Database;
+use crate::database::{Database, Setback};
 
 const SEED: u64 = 0;
+const ATTEMPTS_MAX: usize = 5;
 const COPY_MESSAGE_BYTES: usize = 64 * 1024;
 /// Earlier than any transaction's date, which the ledger relies on.
 const LOADED_AT: &str = "2020-01-01 00:00:00";
@@ -86,9 +87,23 @@ pub async fn load(
 /// Each statement is its own transaction.
 async fn run_each(client: &Client, script: &str) -> Result<()> {
     for statement in script.split(';').map(str::trim).filter(|statement| !statement.is_empty()) {
-        client.batch_execute(statement).await.with_context(|| statement.to_owned())?;
+        insist(|| client.batch_execute(statement)).await.with_context(|| statement.to_owned())?;
     }
     Ok(())
+}
+
+/// A load that outgrows its node is split midway, and told to try again.
+async fn insist<T, F>(attempt: impl Fn() -> F) -> Result<T, tokio_postgres::Error>
+where
+    F: Future<Output = Result<T, tokio_postgres::Error>>,
+{
+    for _ in 1..ATTEMPTS_MAX {
+        match attempt().await {
+            Err(error) if Setback::of(&error) == Setback::Retryable => eprintln!("again: {error}"),
+            outcome => return outcome,
+        }
+    }
+    attempt().await
 }
 
 /// Rows that are generated together.
@@ -141,15 +156,15 @@ impl Rows {
     async fn copy(self, client: &Client) -> Result<u64> {
         let Rows { table, text, count } = self;
         let statement = format!("COPY {table} FROM STDIN");
-        let send = async {
+        let text = Bytes::from(text);
+        let send = || async {
             let mut sink = std::pin::pin!(client.copy_in(&statement).await?);
-            let mut text = Bytes::from(text);
-            while !text.is_empty() {
-                sink.feed(text.split_to(COPY_MESSAGE_BYTES.min(text.len()))).await?;
+            for chunk in text.chunks(COPY_MESSAGE_BYTES) {
+                sink.feed(text.slice_ref(chunk)).await?;
             }
             sink.finish().await
         };
-        let copied = send.await.with_context(|| statement.clone())?;
+        let copied = insist(send).await.with_context(|| statement.clone())?;
         ensure!(copied == count, "{statement} reported {copied} rows of {count}");
         Ok(count)
     }

@@ -9,7 +9,7 @@ use rookery_runtime::NodeId;
 
 use stage::{GB, Stage, capacity, cpu, log};
 
-/// Each has a ceiling of 3.2 cores, and of 21 MB of log a second.
+/// Each has a ceiling of 3.2 cores, and of 20 MB of log a second.
 fn nodes(count: u64, zones: u64) -> Stage {
     Stage::new(count, zones, capacity(4.0, 100.0, 100))
 }

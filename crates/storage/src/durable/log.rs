@@ -185,12 +185,6 @@ impl<F: FileSystem> DurableLog<F> {
     }
 }
 
-fn bulk_bytes(write: &LogWrite) -> u64 {
-    let LogWrite::Append { entries, .. } = write else { return 0 };
-    let sizes = entries.iter().map(|entry| entry.data.len() as u64);
-    sizes.filter(|&bytes| bytes >= COMPRESS_FROM_BYTES).sum()
-}
-
 /// Adds `write` to `batch`, and brings `held`, the indexes of its group's entries, up to date.
 fn encode(write: LogWrite, held: &mut Range<u64>, batch: &mut LogBatch) -> Result<()> {
     let set_floor = |batch: &mut LogBatch, group: GroupId, floor: u64| {
@@ -227,7 +221,7 @@ fn encode(write: LogWrite, held: &mut Range<u64>, batch: &mut LogBatch) -> Resul
 
 impl<F: FileSystem + 'static> Log for DurableLog<F> {
     fn write(&self, writes: Vec<LogWrite>) -> Result<()> {
-        self.disk.activity.lock().bulk_bytes += writes.iter().map(bulk_bytes).sum::<u64>();
+        self.disk.activity.lock().note_entries(&writes);
         if writes.is_empty() {
             return Ok(());
         }

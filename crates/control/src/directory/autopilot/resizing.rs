@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rookery_cutter::{Cut, Explanation, Goal};
 use rookery_layout::{PartitionId, Scheme, TenantId};
-use rookery_packer::{Amounts, Demand, Profile, Resource};
+use rookery_packer::{Amounts, Demand, Load, Profile, Resource};
 
 use super::sizing::{Advice, Measures, Watch};
 use super::{Census, ROUND_PAUSE};
@@ -22,6 +22,8 @@ const PRESENT_SECONDS: f64 = 10.0;
 /// Load beyond this multiple of its rate is only lent to it, and counts once it has lasted this long.
 const RATE_PLANNED_FOR: f32 = 1.5;
 const LASTING_SECONDS: f64 = 90.0;
+/// Transactions of this many rows are a bulk load. It will end, and a split would abort it.
+const BULK_ROWS: f32 = 500.0;
 
 type Watches = BTreeMap<TenantId, Watch>;
 
@@ -158,7 +160,12 @@ fn measure(census: &Census, record: &TenantRecord, ceilings: Amounts) -> Option<
         demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling).greatest()
     };
     let present = |it: &&Profile| {
-        strain(it, it.mean(now, LASTING_SECONDS).max(it.mean(now, PRESENT_SECONDS) * planned))
+        let [lasting, present] = [LASTING_SECONDS, PRESENT_SECONDS].map(|span| it.mean(now, span));
+        let is_bulk = present.rows_written > BULK_ROWS * present.transactions;
+        strain(
+            it,
+            if is_bulk { Load::default() } else { lasting.min(present).max(present * planned) },
+        )
     };
     let strains: Vec<_> = profiles.iter().map(present).collect();
     let (busiest, all) =

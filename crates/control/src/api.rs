@@ -189,6 +189,8 @@ pub struct PartitionProfile {
     pub leader: Option<String>,
     pub stored_bytes: u64,
     pub working_set_bytes: u64,
+    /// The reads that went to the disk, since the directory last changed its leader.
+    pub cache_misses: u64,
     /// Over the last few seconds.
     pub now: Load,
     /// Over the last day.

@@ -24,6 +24,7 @@ pub struct Meter {
     log_bytes: AtomicU64,
     billed_bytes: AtomicU64,
     rows_written: AtomicU64,
+    cache_misses: AtomicU64,
     copied_bytes: AtomicU64,
     crossings: AtomicU64,
     latencies: LatencyCounter,
@@ -38,6 +39,7 @@ pub struct Usage {
     pub entries: u64,
     pub log_bytes: u64,
     pub rows_written: u64,
+    pub cache_misses: u64,
 }
 
 impl Meter {
@@ -60,6 +62,7 @@ impl Meter {
             entries: self.entries.load(Relaxed),
             log_bytes: self.log_bytes.load(Relaxed),
             rows_written: self.rows_written.load(Relaxed),
+            cache_misses: self.cache_misses.load(Relaxed),
         }
     }
 
@@ -115,6 +118,10 @@ impl Meter {
         self.log_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
+    pub(crate) fn count_cache_miss(&self) {
+        self.cache_misses.fetch_add(1, Relaxed);
+    }
+
     pub(crate) fn count_rows(&self, rows: usize) {
         self.rows_written.fetch_add(rows as u64, Relaxed);
     }
@@ -129,6 +136,7 @@ impl Sub for Usage {
             entries: self.entries - earlier.entries,
             log_bytes: self.log_bytes - earlier.log_bytes,
             rows_written: self.rows_written - earlier.rows_written,
+            cache_misses: self.cache_misses - earlier.cache_misses,
         }
     }
 }

@@ -128,6 +128,47 @@ fn a_tenant_s_sorts_and_connections_end_at_its_share_and_leave_room_for_others()
     assert_eq!(sql(&other, "SELECT 1"), "1");
 }
 
+/// The cache holds 25 MB. One tenant has read its 4 MB, and then another reads 60 MB, row by row.
+#[test]
+fn a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_it() {
+    let misses_with_shares = |switch: &str| {
+        let cluster = Cluster::start_with(&format!("--node-memory 64MiB --fair-shares {switch}"));
+        let [(modest, few), (hog, many)] =
+            [("modest", 1000), ("hog", 15_000)].map(|(name, rows)| {
+                let url = cluster.create(name);
+                let home = home(&cluster, name);
+                cluster.run(&format!("db move {name} --partition {home} --to 0 --wait"));
+                let fill = format!("SELECT repeat('x', 4000) FROM generate_series(1, {rows})");
+                sql(&url, &format!("{NOTES}; INSERT INTO notes (body) {fill}"));
+                let one = "SELECT length(body) FROM notes WHERE id = n ORDER BY id LIMIT 1";
+                (url, format!("SELECT sum(({one})) FROM generate_series(1, {rows}) n"))
+            });
+        let misses = || {
+            // A profile is never older than the size that it shows.
+            sql(&modest, &add_notes(1));
+            let used_bytes = cluster.json("db show modest")["used_bytes"].as_u64();
+            eventually("the profile", || {
+                let profile = cluster.json("fleet profile modest")["partitions"].get_mut(0)?.take();
+                profile["cache_misses"]
+                    .as_u64()
+                    .filter(|_| profile["stored_bytes"].as_u64() >= used_bytes)
+            })
+        };
+        sql(&modest, &few);
+        beside_a_neighbour(&cluster, || (0..2).for_each(|_| _ = sql(&hog, &many)));
+        let before = misses();
+        assert_eq!(sql(&modest, &few), "4000000");
+        misses() - before
+    };
+    let [with, without] = scope(|scope| {
+        ["on", "off"]
+            .map(|it| scope.spawn(move || misses_with_shares(it)))
+            .map(|it| it.join().unwrap())
+    });
+    println!("of 1000 rows, {with} had left the cache with shares, and {without} without");
+    assert!(with < 100 && without > 500, "{with} and {without}");
+}
+
 fn home(cluster: &Cluster, name: &str) -> u64 {
     cluster.json(&format!("db show {name}"))["partitions"][0]["id"].as_u64().unwrap()
 }

@@ -55,6 +55,7 @@ pub struct Census {
 #[derive(Default)]
 struct Counted {
     profile: Profile,
+    cache_misses: u64,
     leader: Option<NodeId>,
     /// Its transactions, and those that crossed partitions, at the last reading.
     tally: Option<(u64, u64)>,
@@ -147,6 +148,7 @@ impl Counted {
         let before = self.tally.replace(tally).unwrap_or(tally);
         let (transactions, crossed) =
             (tally.0.saturating_sub(before.0), tally.1.saturating_sub(before.1));
+        self.cache_misses += usage.cache_misses;
         if reading.is_staging {
             self.staged_at = now;
         }
@@ -203,6 +205,7 @@ impl Office {
                 leader: leader.map(|node| self.agent().name_of(node)),
                 stored_bytes: profile.stored_bytes,
                 working_set_bytes: profile.working_set_bytes,
+                cache_misses: census.partitions[&partition.id].cache_misses,
                 now: census.present(profile),
                 peak: profile.peak(census.now()),
             })

@@ -285,3 +285,13 @@ deadlocks across partitions. `a_deadlock_between_a_sessions_lock_and_a_row_is_fo
 `the_autopilot_takes_no_advisory_lock_from_a_session`.
 
 **`VACUUM` took any option,** since it has nothing to do with them. They are now checked as PostgreSQL does. `schema.slt`.
+
+**A COPY was aborted by a handover that relieved its node.** Found when a fleet's load failed with 40001. The load
+itself had put the node past its ceiling, and a drain waits only a few seconds. The packer now leaves a partition
+alone while it stages a transaction, and a handover that it had already ordered waits for the commit.
+`relief_waits_for_a_bulk_load_to_commit`.
+
+**A tenant was split in the midst of its first load,** which aborted its COPY, and by a layout cut from nothing but
+COPYs. Found on twelve separate machines. The load filled a node for half a minute, and counted as lasting.
+Transactions of more than 500 rows now strain only the disk's space, and a load that is over strains nothing.
+`a_bulk_load_is_no_reason_to_split_while_it_runs_or_after`.

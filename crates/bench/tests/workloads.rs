@@ -53,6 +53,7 @@ fn tpcc_stays_consistent_when_split_by_hash_and_by_warehouse() {
     let by_hash = share_that_crosses();
     passes(&format!("tpcc split --name shop --warehouses 4 {}", cluster.dir()));
     assert!(share_that_crosses() < by_hash);
+    passes(&format!("{run} --batched"));
 }
 
 #[test]

@@ -129,44 +129,38 @@ fn a_tenant_s_sorts_and_connections_end_at_its_share_and_leave_room_for_others()
 }
 
 /// The cache holds 25 MB. One tenant has read its 4 MB, and then another reads 60 MB, row by row.
+/// With `--fair-shares off` the first then misses every one of its thousand rows, every time.
 #[test]
 fn a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_it() {
-    let misses_with_shares = |switch: &str| {
-        let cluster = Cluster::start_with(&format!("--node-memory 64MiB --fair-shares {switch}"));
-        let [(modest, few), (hog, many)] =
-            [("modest", 1000), ("hog", 15_000)].map(|(name, rows)| {
-                let url = cluster.create(name);
-                let home = home(&cluster, name);
-                cluster.run(&format!("db move {name} --partition {home} --to 0 --wait"));
-                let fill = format!("SELECT repeat('x', 4000) FROM generate_series(1, {rows})");
-                sql(&url, &format!("{NOTES}; INSERT INTO notes (body) {fill}"));
-                let one = "SELECT length(body) FROM notes WHERE id = n ORDER BY id LIMIT 1";
-                (url, format!("SELECT sum(({one})) FROM generate_series(1, {rows}) n"))
-            });
-        let misses = || {
-            // A profile is never older than the size that it shows.
-            sql(&modest, &add_notes(1));
-            let used_bytes = cluster.json("db show modest")["used_bytes"].as_u64();
-            eventually("the profile", || {
-                let profile = cluster.json("fleet profile modest")["partitions"].get_mut(0)?.take();
-                profile["cache_misses"]
-                    .as_u64()
-                    .filter(|_| profile["stored_bytes"].as_u64() >= used_bytes)
-            })
-        };
-        sql(&modest, &few);
-        beside_a_neighbour(&cluster, || (0..2).for_each(|_| _ = sql(&hog, &many)));
-        let before = misses();
-        assert_eq!(sql(&modest, &few), "4000000");
-        misses() - before
-    };
-    let [with, without] = scope(|scope| {
-        ["on", "off"]
-            .map(|it| scope.spawn(move || misses_with_shares(it)))
-            .map(|it| it.join().unwrap())
+    let cluster = Cluster::start_with("--node-memory 64MiB");
+    let [(modest, few), (hog, many)] = [("modest", 1000), ("hog", 15_000)].map(|(name, rows)| {
+        let url = cluster.create(name);
+        cluster.run(&format!("db move {name} --partition {} --to 0 --wait", home(&cluster, name)));
+        let each = format!("FROM generate_series(1, {rows}) n");
+        sql(&url, &format!("{NOTES}; INSERT INTO notes (body) SELECT repeat('x', 4000) {each}"));
+        (url, format!("SELECT sum((SELECT length(body) FROM notes WHERE id = n)) {each}"))
     });
-    println!("of 1000 rows, {with} had left the cache with shares, and {without} without");
-    assert!(with < 100 && without > 500, "{with} and {without}");
+    let misses_after_reading = || {
+        assert_eq!(sql(&modest, &few), "4000000");
+        // A profile's misses are as fresh as the size that it shows.
+        sql(&modest, &add_notes(1));
+        let used_bytes = cluster.json("db show modest")["used_bytes"].as_u64();
+        eventually("the profile", || {
+            let profile = cluster.json("fleet profile modest")["partitions"].get_mut(0)?.take();
+            let is_fresh = profile["stored_bytes"].as_u64() >= used_bytes;
+            profile["cache_misses"].as_u64().filter(|_| is_fresh)
+        })
+    };
+    // The compactions that follow the loads take rows out of the cache too.
+    beside_a_neighbour(&cluster, || {
+        let mut misses = misses_after_reading();
+        assert!(misses > 900, "the rows were on the disk, and only {misses} were missed");
+        eventually("a round in which the rows stay", || {
+            assert_eq!(sql(&hog, &many), "60000000");
+            let before = std::mem::replace(&mut misses, misses_after_reading());
+            (misses - before < 50).then_some(())
+        });
+    });
 }
 
 fn home(cluster: &Cluster, name: &str) -> u64 {

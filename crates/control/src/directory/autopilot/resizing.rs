@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rookery_cutter::{Cut, Explanation, Goal};
 use rookery_layout::{PartitionId, Scheme, TenantId};
-use rookery_packer::{Amounts, Demand, Load, Profile, Resource};
+use rookery_packer::{Amounts, Demand, Load, Profile, Resource, Second};
 
 use super::sizing::{Advice, Measures, Watch};
 use super::{Census, ROUND_PAUSE};
@@ -159,14 +159,7 @@ fn measure(census: &Census, record: &TenantRecord, ceilings: Amounts) -> Option<
         let demand = Demand::new(profile.stored_bytes, working_set_bytes, [(0, load)].into_iter());
         demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling).greatest()
     };
-    let present = |it: &&Profile| {
-        let [lasting, present] = [LASTING_SECONDS, PRESENT_SECONDS].map(|span| it.mean(now, span));
-        let is_bulk = present.rows_written > BULK_ROWS * present.transactions;
-        strain(
-            it,
-            if is_bulk { Load::default() } else { lasting.min(present).max(present * planned) },
-        )
-    };
+    let present = |it: &&Profile| strain(it, load_to_split_for(it, now, planned));
     let strains: Vec<_> = profiles.iter().map(present).collect();
     let (busiest, all) =
         (profiles.iter().map(|it| rate(it)).fold(0.0, f32::max), transactions.max(1.0));
@@ -183,6 +176,32 @@ fn measure(census: &Census, record: &TenantRecord, ceilings: Amounts) -> Option<
     })
 }
 
+/// `planned` is the share of what it does now that is within its tenant's rate.
+fn load_to_split_for(profile: &Profile, now: Second, planned: f32) -> Load {
+    let [lasting, present] = [LASTING_SECONDS, PRESENT_SECONDS].map(|span| profile.mean(now, span));
+    let is_bulk = present.rows_written > BULK_ROWS * present.transactions;
+    if is_bulk { Load::default() } else { lasting.min(present).max(present * planned) }
+}
+
 fn percent(share: f64) -> String {
     format!("{:.1}%", 100.0 * share)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bulk_load_is_no_reason_to_split_while_it_runs_or_after() {
+        let (mut profile, mut now) = (Profile::default(), Second(1e9));
+        let mut cores_after = |seconds: f64, leader_cores, transactions, rows_written| {
+            now.0 += seconds;
+            let load = Load { leader_cores, transactions, rows_written, ..Load::default() };
+            profile.record(now, seconds, load);
+            load_to_split_for(&profile, now, 1.0).leader_cores.round()
+        };
+        assert_eq!(cores_after(90.0, 8.0, 3.0, 2e5), 0.0);
+        assert_eq!(cores_after(15.0, 1.0, 500.0, 5e3), 1.0);
+        assert_eq!(cores_after(15.0, 8.0, 4e3, 4e4), 8.0);
+    }
 }

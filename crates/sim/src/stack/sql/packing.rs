@@ -139,7 +139,7 @@ impl Flight {
             self.work(3).await;
         }
         let shown = self.stack.settled(&self.fleet, 0).await.unwrap();
-        assert_eq!(shown[0].leader, Some(NodeName::Index(machine as u32)), "no move is begun");
+        assert_eq!(shown[0].leader, NodeName::Index(machine as u32), "no move is begun");
         loader.run_script("COMMIT").await.unwrap();
         self.work(30).await;
         assert_ne!(self.fleet.leader_of(home).unwrap().0, machine, "and then it is relieved");

@@ -12,6 +12,7 @@
 pub(crate) mod files;
 pub(crate) mod log;
 mod reclaim;
+mod rows;
 mod scrub;
 mod seal;
 mod store;

@@ -21,6 +21,7 @@ use rocksdb::{
 };
 
 use super::reclaim::{self, Reclaimer};
+use super::rows::{Advice, RowCache, WriteNumber};
 use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
 use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, Visit};
@@ -29,14 +30,14 @@ const STAMP_KEY: &[u8] = b"";
 const AFTER_STAMP_KEY: &[u8] = b"\0";
 
 const CACHE_PERCENT_OF_MEMORY: u64 = 40;
+/// An eighth of the cache holds single rows, and the rest blocks.
+const CACHE_BYTES_PER_ROW_BYTE: u64 = 8;
 const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
 const MEMTABLE_BYTES_MIN: u64 = 4 << 20;
 const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
 const MEMTABLES_MAX: i32 = 4;
 /// Flushed files are compacted this many at a time. RocksDB slows all writers at five times as many.
 const FLUSHED_FILES: u64 = 4;
-/// After this many patches in a row, a row is written whole, so that reading a hot one stays cheap.
-const PATCHES_IN_A_ROW_MAX: usize = 8;
 /// Every range deletion in the memtable slows the reads after it, so this many cause a flush.
 const RANGE_DELETIONS_MAX: usize = 512;
 
@@ -49,11 +50,13 @@ pub struct DurableStore {
     shared: Arc<Shared>,
     unlogged: WriteOptions,
     progress: Arc<Progress>,
+    /// Held for the whole of a write (K1).
     stamp: Mutex<u64>,
 }
 
 struct Shared {
     db: DB,
+    rows: RowCache,
     admission: Mutex<Admission>,
     damage: SyncSender<Error>,
     reclaimer: Reclaimer,
@@ -110,8 +113,15 @@ impl DurableStore {
         unlogged.disable_wal(true); // S1
         let admission = Mutex::new(Admission { since: Instant::now(), bytes: 0 });
         let stamp = Mutex::new(stamp.map_or(0, u64::from_le_bytes));
+        let rows = RowCache::new(row_cache_bytes(options), options.merge);
         Ok(DurableStore {
-            shared: Arc::new(Shared { db, admission, damage, reclaimer: Reclaimer::default() }),
+            shared: Arc::new(Shared {
+                db,
+                rows,
+                admission,
+                damage,
+                reclaimer: Reclaimer::default(),
+            }),
             unlogged,
             progress,
             stamp,
@@ -139,10 +149,15 @@ pub fn cache_bytes(options: &StorageOptions) -> u64 {
     options.memory_bytes / 100 * CACHE_PERCENT_OF_MEMORY
 }
 
+fn row_cache_bytes(options: &StorageOptions) -> u64 {
+    cache_bytes(options) / CACHE_BYTES_PER_ROW_BYTE
+}
+
 fn tuning(options: &StorageOptions) -> Result<Options> {
     let share = |percent| options.memory_bytes / 100 * percent;
     let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes(options) as usize, 0));
+    let block_bytes = cache_bytes(options) - row_cache_bytes(options);
+    table.set_block_cache(&Cache::new_hyper_clock_cache(block_bytes as usize, 0));
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
     table.set_bloom_filter(10.0, false);
@@ -161,7 +176,6 @@ fn tuning(options: &StorageOptions) -> Result<Options> {
             merge_all(merge, base.into_iter().chain(patches))
         },
     );
-    tuning.set_max_successive_merges(PATCHES_IN_A_ROW_MAX);
 
     let memtable_bytes =
         share(MEMTABLE_PERCENT_OF_MEMORY).clamp(MEMTABLE_BYTES_MIN, MEMTABLE_BYTES_MAX);
@@ -228,9 +242,8 @@ impl DurableStore {
         }
     }
 
-    /// S2. The lock keeps stamps in order.
-    fn renew_stamp(&self) -> Result<()> {
-        let mut stamp = self.stamp.lock();
+    /// S2.
+    fn renew_stamp(&self, stamp: &mut u64) -> Result<()> {
         let log_writes = self.progress.log_writes.load(Ordering::Acquire);
         if *stamp < log_writes {
             self.shared.db.put_opt(STAMP_KEY, log_writes.to_le_bytes(), &self.unlogged)?;
@@ -243,10 +256,18 @@ impl DurableStore {
 impl Store for DurableStore {
     fn write(&self, batch: StoreBatch) -> Result<()> {
         let mut writes = WriteBatch::with_capacity_bytes(batch.size_bytes() * 9 / 8 + 64);
+        let (mut stamp, mut hot) = (self.stamp.lock(), Vec::new());
         for write in batch.iter() {
+            let advice = self.shared.rows.note(write);
             match write {
                 StoreWrite::Put { key, value } => writes.put(key, value),
-                StoreWrite::Merge { key, patch } => writes.merge(key, patch),
+                StoreWrite::Merge { key, patch } => match advice {
+                    Some(Advice::WriteWhole(row)) => writes.put(key, row),
+                    Some(Advice::Fetch) | None => {
+                        hot.extend(advice.map(|_| key));
+                        writes.merge(key, patch);
+                    }
+                },
                 StoreWrite::Delete { key } => writes.delete(key),
                 StoreWrite::DeleteRange { start, end } => {
                     let start = start.max(AFTER_STAMP_KEY);
@@ -257,13 +278,17 @@ impl Store for DurableStore {
                 }
             }
         }
-        self.renew_stamp()?;
-        Ok(self.shared.db.write_opt(writes, &self.unlogged)?)
+        self.renew_stamp(&mut stamp)?;
+        self.shared.db.write_opt(writes, &self.unlogged)?;
+        self.shared.rows.finish_write();
+        drop(stamp);
+        hot.into_iter().try_for_each(|key| self.snapshot().get(key, Reach::Disk).map(drop))
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
         Arc::new(DurableSnapshot::new(self.shared.clone(), |shared| View {
             gets: Default::default(),
+            holds: shared.rows.finished(),
             snapshot: shared.db.snapshot(),
         }))
     }
@@ -295,6 +320,7 @@ self_cell::self_cell! {
 struct View<'a> {
     /// By reach, each made on first use.
     gets: [OnceLock<ReadOptions>; 3],
+    holds: WriteNumber,
     snapshot: rocksdb::Snapshot<'a>,
 }
 
@@ -312,10 +338,16 @@ impl View<'_> {
 
 impl Snapshot for DurableSnapshot {
     fn get(&self, key: &[u8], reach: Reach) -> Result<Option<Vec<u8>>> {
-        let view = self.borrow_dependent();
+        let (view, shared) = (self.borrow_dependent(), self.borrow_owner());
+        if let Some(value) = shared.rows.get(key, view.holds) {
+            return Ok(Some(value));
+        }
         let options = view.gets[reach as usize].get_or_init(|| view.options(reach));
-        let shared = self.borrow_owner();
-        Ok(shared.check(shared.db.get_pinned_opt(key, options))?.map(|value| value.to_vec()))
+        let value = shared.check(shared.db.get_pinned_opt(key, options))?;
+        if let Some(value) = value.as_ref().filter(|_| reach != Reach::DiskInPassing) {
+            shared.rows.fill(key, value, view.holds);
+        }
+        Ok(value.map(|value| value.to_vec()))
     }
 
     fn scan(

@@ -159,6 +159,39 @@ fn a_read_limited_to_memory_is_right_or_says_that_it_needs_the_disk() {
     assert_eq!(real, model);
 }
 
+/// Few keys, so that most reads are of cached rows, and old snapshots meet newer versions there.
+#[test]
+fn the_row_cache_gives_every_snapshot_its_own_version() {
+    let mut random = StdRng::seed_from_u64(5);
+    let directory = tempfile::tempdir().unwrap();
+    let store = Storage::create(directory.path(), options()).unwrap().store;
+    let (model, mut pairs) = (MemoryStore::new(merge), Vec::new());
+    for _ in 0..3000 {
+        let mut batch = StoreBatch::default();
+        for _ in 0..random.random_range(1..6) {
+            let (key, value) = (&[random.random_range(1..9)], &[random.random()]);
+            batch.push(match random.random_range(0..300) {
+                0 => DeleteRange { start: key, end: &[9] },
+                1..5 => Delete { key },
+                5..15 => Put { key, value },
+                _ => Merge { key, patch: value },
+            });
+        }
+        model.write(batch.clone()).unwrap();
+        store.write(batch).unwrap();
+        pairs.insert(0, (store.snapshot(), model.snapshot()));
+        pairs.truncate(4);
+        for _ in 0..4 {
+            // Key 8 is never read here, and so is cached only for being patched.
+            let (key, age) = (&[random.random_range(1..8)], random.random_range(0..pairs.len()));
+            assert_eq!(pairs[age].0.get(key, Reach::Disk), pairs[age].1.get(key, Reach::Disk));
+        }
+    }
+    let everything = (Order::Ascending, Reach::Disk, usize::MAX);
+    let [real, model] = [&*store, &model].map(|it| scan(&*it.snapshot(), b""..b"\xff", everything));
+    assert_eq!(real, model);
+}
+
 #[test]
 fn a_long_scan_shows_every_row_and_caches_only_its_first() {
     for order in [Order::Ascending, Order::Descending] {

@@ -1,0 +1,168 @@
+//! The latest values of the keys that were lately read, in front of RocksDB.
+//!
+//! Finding a row in RocksDB takes some thirty dependent reads of memory, and finding it here takes
+//! three. The cache holds one version, and serves every snapshot for which that is the right one:
+//!
+//! K1. Writes are made one at a time, and numbered. A snapshot knows the last that it surely holds.
+//! K2. Before a write reaches RocksDB it changes the cached values, and leaves its number on the
+//!     *stripe* of each key. A snapshot reads or fills a stripe only if it holds that write.
+//! K3. Erasing a range does the same for all keys at once, and voids all that is cached.
+//!
+//! It also keeps hot rows cheap to scan: every few patches, one is replaced by the whole row.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use parking_lot::{Mutex, MutexGuard};
+use quick_cache::unsync::Cache;
+use quick_cache::{DefaultHashBuilder, Weighter};
+
+use crate::{Merge, StoreWrite};
+
+const SHARDS: usize = 256;
+const STRIPES_PER_SHARD: usize = 128;
+const ROW_BYTES_MAX: usize = 2 << 10;
+/// What the cache and the allocator spend on each row, beyond its bytes.
+const OVERHEAD_BYTES: usize = 128;
+const PATCHES_IN_A_ROW_MAX: u32 = 8;
+/// A row that is patched this often and never read is fetched, so that it can be written whole.
+const BLIND_PATCHES_MAX: u32 = 32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteNumber(u64);
+
+pub struct RowCache {
+    shards: Box<[Mutex<Shard>]>,
+    merge: Merge,
+    /// Seeded at random, since tenants choose the keys.
+    hasher: DefaultHashBuilder,
+    finished: AtomicU64,
+    /// The last write that erased a range.
+    erased_by: AtomicU64,
+}
+
+#[repr(align(64))]
+struct Shard {
+    rows: Cache<Key, Row, Weight>,
+    stripes: [Stripe; STRIPES_PER_SHARD],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stripe {
+    written_by: WriteNumber,
+    /// Part of the hash of the last key that was patched and not cached, and how often in a row.
+    blind: (u32, u32),
+}
+
+/// Inline if it is short, which saves a lookup one read of memory.
+type Key = smallvec::SmallVec<[u8; 40]>;
+
+struct Row {
+    value: Box<[u8]>,
+    /// What the snapshot that it was read from held.
+    read_at: WriteNumber,
+    patches: u32,
+}
+
+#[derive(Clone)]
+struct Weight;
+
+impl Weighter<Key, Row> for Weight {
+    fn weight(&self, key: &Key, row: &Row) -> u64 {
+        (OVERHEAD_BYTES + key.len() + row.value.len()) as u64
+    }
+}
+
+/// What the cache advises about a patch.
+pub enum Advice {
+    WriteWhole(Vec<u8>),
+    /// Once it is written.
+    Fetch,
+}
+
+impl RowCache {
+    pub fn new(bytes: u64, merge: Merge) -> RowCache {
+        let shard = |_| {
+            let rows = Cache::with_weighter(bytes / SHARDS as u64, Weight);
+            Mutex::new(Shard { rows, stripes: [Stripe::default(); STRIPES_PER_SHARD] })
+        };
+        let (hasher, finished, erased_by) = Default::default();
+        RowCache { shards: (0..SHARDS).map(shard).collect(), merge, hasher, finished, erased_by }
+    }
+
+    /// K1. Ask before taking the snapshot.
+    pub fn finished(&self) -> WriteNumber {
+        WriteNumber(self.finished.load(SeqCst))
+    }
+
+    /// Says that RocksDB has all that was noted.
+    pub fn finish_write(&self) {
+        self.finished.fetch_add(1, SeqCst);
+    }
+
+    pub fn get(&self, key: &[u8], held: WriteNumber) -> Option<Vec<u8>> {
+        let (shard, stripe, _) = self.place(key);
+        let row = shard.rows.get(key)?;
+        let is_right = shard.stripes[stripe].written_by <= held;
+        (is_right && self.is_unerased(row.read_at.min(held))).then(|| row.value.to_vec())
+    }
+
+    /// Offers what a snapshot has found in RocksDB.
+    pub fn fill(&self, key: &[u8], value: &[u8], held: WriteNumber) {
+        let (mut shard, stripe, _) = self.place(key);
+        let is_latest = shard.stripes[stripe].written_by <= held && self.is_unerased(held);
+        if is_latest && key.len() + value.len() <= ROW_BYTES_MAX {
+            shard.rows.insert(key.into(), Row { value: value.into(), read_at: held, patches: 0 });
+        }
+    }
+
+    /// K2 and K3, for the write that is under way.
+    pub fn note(&self, write: StoreWrite<'_>) -> Option<Advice> {
+        let number = WriteNumber(self.finished().0 + 1);
+        let (StoreWrite::Put { key, .. }
+        | StoreWrite::Merge { key, .. }
+        | StoreWrite::Delete { key }) = write
+        else {
+            self.erased_by.store(number.0, SeqCst);
+            return None;
+        };
+        let (mut shard, stripe, mark) = self.place(key);
+        let Shard { rows, stripes } = &mut *shard;
+        let stripe = &mut stripes[stripe];
+        stripe.written_by = number;
+        let row = rows.peek_mut(key).filter(|row| self.is_unerased(row.read_at));
+        match (row, write) {
+            (Some(mut row), StoreWrite::Put { value, .. }) if value.len() <= ROW_BYTES_MAX => {
+                (row.value, row.patches) = (value.into(), 0);
+                return None;
+            }
+            (Some(mut row), StoreWrite::Merge { patch, .. })
+                if row.value.len() + patch.len() <= ROW_BYTES_MAX =>
+            {
+                row.value = (self.merge)(&row.value, patch).into();
+                row.patches = (row.patches + 1) % PATCHES_IN_A_ROW_MAX;
+                return (row.patches == 0).then(|| Advice::WriteWhole(row.value.to_vec()));
+            }
+            (None, StoreWrite::Merge { .. }) => {
+                let count = if stripe.blind.0 == mark { stripe.blind.1 + 1 } else { 1 };
+                stripe.blind = (mark, count % BLIND_PATCHES_MAX);
+                return (count == BLIND_PATCHES_MAX).then_some(Advice::Fetch);
+            }
+            (None, _) => return None,
+            (Some(_), _) => {}
+        }
+        rows.remove(key);
+        None
+    }
+
+    fn is_unerased(&self, since: WriteNumber) -> bool {
+        self.erased_by.load(SeqCst) <= since.0
+    }
+
+    /// A key's shard, its stripe there, and a little more of its hash.
+    fn place(&self, key: &[u8]) -> (MutexGuard<'_, Shard>, usize, u32) {
+        let hash = self.hasher.hash_one(key);
+        let place = (hash >> 40) as usize;
+        (self.shards[place % SHARDS].lock(), place / SHARDS % STRIPES_PER_SHARD, hash as u32)
+    }
+}

@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use axum::serve::Listener;
+use futures::FutureExt;
 use ppp::v2;
 use rookery_guard::{Circle, Origin};
 use tokio::io::AsyncReadExt;
@@ -42,7 +44,7 @@ impl Doors {
 }
 
 impl Reception {
-    /// Its tasks are not the `Env`'s: a panic in one ends a connection, not the process.
+    /// A panic in one of its tasks ends a connection, not the process.
     pub async fn serve<L: Listener<Io = TcpStream>>(
         self: Arc<Self>,
         mut sql: L,
@@ -50,10 +52,20 @@ impl Reception {
     ) -> Infallible {
         loop {
             tokio::select! {
-                (stream, _) = sql.accept() => tokio::spawn(self.clone().serve_sql(stream)),
-                (stream, _) = api.accept() => tokio::spawn(self.clone().serve_api(stream)),
-            };
+                (stream, _) = sql.accept() => self.pass_to_workers(stream),
+                (stream, _) = api.accept() => drop(tokio::spawn(self.clone().serve_api(stream))),
+}
         }
+    }
+
+    /// The socket leaves this thread's care too, or each statement would wake it.
+    fn pass_to_workers(self: &Arc<Self>, stream: TcpStream) {
+        let (reception, stream) = (self.clone(), stream.into_std());
+        self.node.cluster.env().spawn(async move {
+            if let Ok(stream) = stream.and_then(TcpStream::from_std) {
+                _ = AssertUnwindSafe(reception.serve_sql(stream)).catch_unwind().await;
+            }
+        });
     }
 
     async fn serve_sql(self: Arc<Self>, mut stream: TcpStream) {

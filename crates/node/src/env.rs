@@ -1,42 +1,29 @@
-//! The [`Env`] of a server: tokio's threads and timers, and the machine's clocks.
+//! The [`Env`] of a server: the scheduler's threads, tokio's timers, and the machine's clocks.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use futures::future::{BoxFuture, poll_fn};
 use rand::RngCore;
 use rookery_runtime::{Env, Moment, UnixMicros};
-use tokio::runtime::{Builder, Handle, Runtime};
 
-/// The SQL engine's limits on nesting are set for this.
-const STACK_BYTES: usize = 8 << 20;
-/// Threads for offloaded jobs are started as needed, and end after a few idle seconds.
-const OFFLOAD_THREADS_MAX: usize = 512;
+use crate::scheduler::{self, Scheduler};
 
-pub fn runtime(cores: usize) -> std::io::Result<Runtime> {
-    rookery_function::step_aside_by(|work| tokio::task::block_in_place(work));
-    Builder::new_multi_thread()
-        .worker_threads(cores)
-        .max_blocking_threads(OFFLOAD_THREADS_MAX)
-        .thread_stack_size(STACK_BYTES)
-        .thread_name("rookery")
-        .enable_all()
-        .build()
-}
-
-pub struct TokioEnv {
-    runtime: Handle,
+pub struct ServerEnv {
+    scheduler: &'static Scheduler,
     started: Instant,
 }
 
-impl TokioEnv {
-    pub fn current() -> TokioEnv {
-        TokioEnv { runtime: Handle::current(), started: Instant::now() }
+impl ServerEnv {
+    pub fn start(cores: usize) -> std::io::Result<ServerEnv> {
+        rookery_function::step_aside_by(scheduler::step_aside);
+        Ok(ServerEnv { scheduler: Scheduler::start(cores)?, started: Instant::now() })
     }
 }
 
-impl Env for TokioEnv {
+impl Env for ServerEnv {
     fn now(&self) -> Moment {
         Moment(self.started.elapsed())
     }
@@ -51,16 +38,11 @@ impl Env for TokioEnv {
     }
 
     fn spawn_boxed(&self, mut task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(poll_fn(move |context| poll_vital(&mut task, context)));
+        self.scheduler.spawn(poll_fn(move |context| poll_vital(&mut task, context)));
     }
 
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>) {
-        self.runtime.spawn_blocking(|| vital(job));
-    }
-
-    /// A task that woke itself would keep the thread from its sockets for 61 more turns.
-    fn wake_later(&self, context: &mut Context<'_>) {
-        let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
+        self.scheduler.reactor().spawn_blocking(|| vital(job));
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {

@@ -17,6 +17,7 @@ mod network;
 mod node;
 mod port;
 mod process;
+mod scheduler;
 mod server;
 mod shared_ports;
 

@@ -21,7 +21,7 @@ use crate::api::Api;
 use crate::credentials::Credentials;
 use crate::data_dir::{DataDir, Opened};
 use crate::doors::{Doors, Reception};
-use crate::env::{TokioEnv, runtime};
+use crate::env::ServerEnv;
 use crate::machine::RealMachine;
 use crate::network::TcpNetwork;
 use crate::port::{self, Port};
@@ -41,7 +41,8 @@ pub fn run(config: Config) -> Result<()> {
     process::keep_files_private();
     let cores = config.cores.or(std::thread::available_parallelism().ok());
     let cores = cores.map_or(1, NonZeroUsize::get);
-    let runtime = runtime(cores).context("cannot start the node's threads")?;
+    // This thread keeps the signals and the API, where no tenant's work can hold them up.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(async { Server::start(config, cores)?.serve().await });
     runtime.shutdown_background();
     outcome
@@ -85,7 +86,7 @@ impl Server {
         let (sql, api) = (own.sql.address(), own.api.address());
         tracing::info!("node {name} ({id}): nodes at {listening}, SQL at {sql}, API at {api}");
 
-        let env: SharedEnv = Arc::new(TokioEnv::current());
+        let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
         let info = NodeInfo { id, name, zone: config.zone, address, cell: None };
         let seeds = config.join.iter().map(complete).collect();
         let network = TcpNetwork::new(env.clone(), info, keyring.clone(), seeds);

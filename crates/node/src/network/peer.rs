@@ -186,9 +186,8 @@ impl Peer {
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
         let mut output = Vec::new();
         loop {
-            self.queued.notified().await;
             // Whatever else is ready to run goes first, and may add to this write.
-            tokio::task::yield_now().await;
+            self.queued.notified().await;
             {
                 let outbox = &mut self.state.lock().outbox;
                 outbox.take_turn(&mut output);

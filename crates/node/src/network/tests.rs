@@ -7,22 +7,66 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::executor::block_on;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all, select};
 use parking_lot::Mutex;
 use rookery_guard::{Keyring, Secret};
 use rookery_runtime::ServiceId::{Agent, Backend};
-use rookery_runtime::{CallError, Caller, Link, Network, NodeId, NodeInfo, Service};
+use rookery_runtime::{
+    CallError, Caller, Env, Link, Moment, Network, NodeId, NodeInfo, Service, UnixMicros,
+};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
 use super::TcpNetwork;
-use crate::env::{TokioEnv, runtime};
+use crate::env::ServerEnv;
 use crate::port::Port;
 
 struct Node {
     network: Arc<TcpNetwork>,
     echo: Arc<Echo>,
+    env: Arc<Mortal>,
     runtime: Runtime,
+}
+
+/// A server's `Env` whose tasks all end with its `life`, as they would with their process.
+struct Mortal {
+    env: ServerEnv,
+    life: Link,
+}
+
+impl Env for Mortal {
+    fn now(&self) -> Moment {
+        self.env.now()
+    }
+
+    fn wall_clock(&self) -> UnixMicros {
+        self.env.wall_clock()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.env.sleep(duration)
+    }
+
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
+        let life = self.life.clone();
+        let end = async move { life.broken().await };
+        self.env.spawn_boxed(select(end.boxed(), task).map(drop).boxed());
+    }
+
+    fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>) {
+        self.env.offload_boxed(job);
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.env.fill_random(bytes);
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.env.life.sever();
+        drop(self.pause());
+    }
 }
 
 /// Echoes each request, but holds "wait" back until it is released.
@@ -55,11 +99,12 @@ impl Node {
     }
 
     fn start_at(address: &str, id: u64, secret: &str, seeds: &[&Node]) -> Node {
-        let runtime = runtime(1).unwrap();
+        let (env, runtime) = (ServerEnv::start(1).unwrap(), Runtime::new().unwrap());
+        let env = Arc::new(Mortal { env, life: Link::default() });
         let _entered = runtime.enter();
         let port = Port::claim("node", address.parse().unwrap()).unwrap();
         let network = TcpNetwork::new(
-            Arc::new(TokioEnv::current()),
+            env.clone(),
             NodeInfo {
                 id: NodeId(id),
                 name: id.to_string(),
@@ -73,7 +118,7 @@ impl Node {
         let echo = Arc::new(Echo::default());
         network.serve(Backend, echo.clone());
         network.connect(port.open().unwrap(), Vec::new());
-        Node { network, echo, runtime }
+        Node { network, echo, env, runtime }
     }
 
     fn address(&self) -> String {
@@ -92,7 +137,7 @@ impl Node {
     fn pause(&self) -> mpsc::Sender<()> {
         let (resume, resumed) = mpsc::channel();
         let (pausing, paused) = mpsc::channel();
-        self.runtime.spawn(async move { (pausing.send(()), resumed.recv()) });
+        self.env.env.spawn_boxed(async move { _ = (pausing.send(()), resumed.recv()) }.boxed());
         paused.recv().unwrap();
         resume
     }

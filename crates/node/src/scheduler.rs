@@ -1,0 +1,302 @@
+//! Runs tasks on as few threads as keep up with them.
+//!
+//! A statement is a handful of tasks of a few microseconds each. Waking a thread costs more than any
+//! of them, and two threads that share light work send half as much with each system call. So a
+//! worker goes in *rounds*: it looks at the sockets and timers, and then runs all that this made
+//! ready, and all that those tasks wake, by itself. Others are woken only for two reasons:
+//!
+//! - A round has gone on for [`ROUND_MAX`] with tasks still waiting. Its worker calls for help.
+//! - A worker is held up within one task. The *watch* notices, and calls for it.
+//!
+//! A worker that finds nothing to do waits on the sockets if nobody else is about to look at them,
+//! and otherwise sleeps. Sockets and timers are tokio's, in a runtime that has no thread of its own.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::Poll;
+use std::thread;
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use async_task::Runnable;
+use crossbeam_deque::{Injector, Steal, Stealer, Worker};
+use crossbeam_utils::CachePadded;
+use futures::future::poll_fn;
+use futures::task::AtomicWaker;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::coop::has_budget_remaining;
+
+/// About ten times what it costs to wake a thread.
+static ROUND_MAX: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    Duration::from_micros(std::env::var("ROUND").map_or(100, |it| it.parse().unwrap()))
+});
+const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// The SQL engine's limits on nesting are set for this.
+const STACK_BYTES: usize = 8 << 20;
+/// Threads for jobs that block are started as needed, and end after a few idle seconds.
+const BLOCKING_THREADS_MAX: usize = 512;
+
+thread_local! {
+    static SEAT: RefCell<Option<Seat>> = const { RefCell::new(None) };
+}
+
+pub struct Scheduler {
+    reactor: Runtime,
+    /// Held by whoever is looking at the sockets.
+    looking: Mutex<()>,
+    /// Ends a wait on the sockets.
+    bell: Arc<AtomicWaker>,
+    /// Tasks that were woken by other threads than the workers.
+    arrivals: Injector<Runnable>,
+    desks: Box<[CachePadded<Desk>]>,
+    crew: Mutex<Crew>,
+    watch: Condvar,
+    started: Instant,
+}
+
+/// What the others see of a worker.
+struct Desk {
+    tasks: Stealer<Runnable>,
+    /// When its round began, or [`RESTING`].
+    round_began_nanos: AtomicU64,
+    call: Condvar,
+}
+
+const RESTING: u64 = u64::MAX;
+
+/// What a thread needs to be a worker.
+struct Seat {
+    scheduler: &'static Scheduler,
+    number: usize,
+    tasks: Worker<Runnable>,
+}
+
+#[derive(Default)]
+struct Crew {
+    /// The workers that neither sleep nor wait on the sockets.
+    awake: usize,
+    /// The last to lie down is the first to be called, since its cache is the warmest.
+    asleep: Vec<usize>,
+    is_one_waiting: bool,
+    /// Whether a worker has got up since the watch last looked.
+    has_stirred: bool,
+    is_watch_asleep: bool,
+}
+
+impl Scheduler {
+    /// It lasts as long as the process.
+    pub fn start(workers: usize) -> io::Result<&'static Scheduler> {
+        let bell = Arc::new(AtomicWaker::new());
+        let ringer = bell.clone();
+        let reactor = Builder::new_current_thread()
+            .max_blocking_threads(BLOCKING_THREADS_MAX)
+            .thread_stack_size(STACK_BYTES)
+            .thread_name("rookery-disk")
+            .on_thread_unpark(move || ringer.wake())
+            .enable_all()
+            .build()?;
+        let queues: Vec<_> = (0..workers).map(|_| Worker::new_fifo()).collect();
+        let desk = |tasks: &Worker<_>| {
+            let (round_began_nanos, call) = (RESTING.into(), Condvar::new());
+            CachePadded::new(Desk { tasks: tasks.stealer(), round_began_nanos, call })
+        };
+        let scheduler: &Scheduler = Box::leak(Box::new(Scheduler {
+            reactor,
+            looking: Mutex::default(),
+            bell,
+            arrivals: Injector::new(),
+            desks: queues.iter().map(desk).collect(),
+            crew: Mutex::new(Crew { awake: workers, ..Crew::default() }),
+            watch: Condvar::new(),
+            started: Instant::now(),
+        }));
+        for (number, tasks) in queues.into_iter().enumerate() {
+            Seat { scheduler, number, tasks }.fill()?;
+        }
+
+        thread::Builder::new().name("rookery-watch".into()).spawn(|| scheduler.keep_watch())?;
+        Ok(scheduler)
+    }
+
+    pub fn reactor(&self) -> &Handle {
+        self.reactor.handle()
+    }
+
+    pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
+        let (runnable, task) = async_task::spawn(task, |ready| self.queue(ready));
+        task.detach();
+        runnable.schedule();
+    }
+
+    fn queue(&self, task: Runnable) {
+        let stranger = SEAT.with_borrow(|seat| match seat {
+            Some(seat) if std::ptr::eq(seat.scheduler, self) => {
+                seat.tasks.push(task);
+                None
+            }
+            _ => Some(task),
+        });
+        if let Some(task) = stranger {
+            self.arrivals.push(task);
+            let mut crew = self.crew.lock();
+            if crew.is_one_waiting || crew.awake == 0 {
+                self.call(&mut crew);
+            }
+        }
+    }
+
+    /// Gets one more worker up, if one is resting.
+    fn call(&self, crew: &mut Crew) -> bool {
+        if crew.is_one_waiting {
+            self.bell.wake();
+        } else if let Some(number) = crew.asleep.pop() {
+            self.stir(crew);
+            self.desks[number].call.notify_one();
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn stir(&self, crew: &mut Crew) {
+        (crew.awake, crew.has_stirred) = (crew.awake + 1, true);
+        if mem::take(&mut crew.is_watch_asleep) {
+            self.watch.notify_one();
+        }
+    }
+
+    fn keep_watch(&self) {
+        loop {
+            thread::sleep(WATCH_INTERVAL);
+            let mut crew = self.crew.lock();
+            let is_unattended = !crew.is_one_waiting && !self.is_anyone_within(WATCH_INTERVAL);
+            let holds_up = |desk: &CachePadded<Desk>| {
+                !desk.tasks.is_empty() && !self.is_within(desk, WATCH_INTERVAL)
+            };
+            if is_unattended || self.desks.iter().any(holds_up) {
+                self.call(&mut crew);
+            }
+            if !mem::take(&mut crew.has_stirred) && crew.awake == 0 {
+                crew.is_watch_asleep = true;
+                self.watch.wait(&mut crew);
+            }
+        }
+    }
+
+    fn now_nanos(&self) -> u64 {
+        self.started.elapsed().as_nanos() as u64
+    }
+
+    /// Whether this worker began a round less than `age` ago.
+    fn is_within(&self, desk: &Desk, age: Duration) -> bool {
+        let began = desk.round_began_nanos.load(Relaxed);
+        began != RESTING && self.now_nanos() < began + age.as_nanos() as u64
+    }
+
+    fn is_anyone_within(&self, age: Duration) -> bool {
+        self.desks.iter().any(|desk| self.is_within(desk, age))
+    }
+
+    /// Wakes the tasks whose sockets and timers are ready, which puts them in this thread's queue.
+    /// `waits` is asked, once the bell is in place, whether to wait until there are some.
+    fn look(&self, _turn: MutexGuard<'_, ()>, waits: impl FnOnce() -> bool) {
+        let mut waits = Some(waits);
+        self.reactor.block_on(poll_fn(|context| {
+            let Some(waits) = waits.take() else { return Poll::Ready(()) };
+            self.bell.register(context.waker());
+            if !waits() {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        }));
+    }
+}
+
+impl Seat {
+    fn fill(self) -> io::Result<()> {
+        let thread = thread::Builder::new().name("rookery".into()).stack_size(STACK_BYTES);
+        thread.spawn(move || self.work()).map(drop)
+    }
+
+    /// Returns only if the thread has stepped aside.
+    fn work(self) {
+        let scheduler = self.scheduler;
+        SEAT.set(Some(self));
+        while SEAT.with_borrow(|seat| seat.as_ref().map(Seat::find_tasks).is_some()) {
+            let due_nanos = scheduler.now_nanos() + ROUND_MAX.as_nanos() as u64;
+            // Within this, tokio makes a task yield whose socket or channel is always ready.
+            scheduler.reactor().block_on(async {
+                while let Some(task) = SEAT.with_borrow(|seat| seat.as_ref()?.tasks.pop()) {
+                    task.run();
+                    if scheduler.now_nanos() >= due_nanos || !has_budget_remaining() {
+                        break;
+                    }
+                }
+            });
+        }
+    }
+
+    fn find_tasks(&self) {
+        // A lone task gains nothing from another thread.
+        if self.tasks.len() > 1 && self.scheduler.call(&mut self.scheduler.crew.lock()) {
+            return;
+        }
+        self.begin_round();
+        if self.tasks.is_empty() && !self.steal() {
+            self.rest();
+        }
+    }
+
+    fn begin_round(&self) {
+        self.note_round();
+        while !self.scheduler.arrivals.steal_batch(&self.tasks).is_empty() {}
+        if let Some(turn) = self.scheduler.looking.try_lock() {
+            self.scheduler.look(turn, || false);
+        }
+    }
+
+    fn note_round(&self) {
+        self.desk().round_began_nanos.store(self.scheduler.now_nanos(), Relaxed);
+    }
+
+    fn steal(&self) -> bool {
+        let others = self.scheduler.desks.iter().filter(|desk| !desk.tasks.is_empty());
+        others.map(|desk| desk.tasks.steal_batch(&self.tasks)).any(|it| it != Steal::Empty)
+    }
+
+    fn rest(&self) {
+        let scheduler = self.scheduler;
+        let mut crew = scheduler.crew.lock();
+        if !scheduler.arrivals.is_empty() {
+            return;
+        }
+        self.desk().round_began_nanos.store(RESTING, Relaxed);
+        crew.awake -= 1;
+        if crew.is_one_waiting || scheduler.is_anyone_within(*ROUND_MAX) {
+            crew.asleep.push(self.number);
+            return self.desk().call.wait(&mut crew);
+        }
+        crew.is_one_waiting = true;
+        MutexGuard::unlocked(&mut crew, || {
+            scheduler.look(scheduler.looking.lock(), || scheduler.arrivals.is_empty());
+        });
+        crew.is_one_waiting = false;
+        self.note_round();
+        scheduler.stir(&mut crew);
+    }
+
+    fn desk(&self) -> &Desk {
+        &self.scheduler.desks[self.number]
+    }
+}
+
+/// Runs `work`, which may take seconds, while a new thread takes this one's place. This thread then
+/// ends with the task's present turn.
+pub fn step_aside(work: &mut dyn FnMut()) {
+    if let Some(seat) = SEAT.take() {
+        seat.fill().expect("a thread can be started");
+    }
+    work();
+}

@@ -263,7 +263,7 @@ impl Reply {
     /// Appends the reply to its messages, followed by their length, so that rows are not copied.
     pub fn append_to(&self, wire: &mut Vec<u8>) {
         let wire_bytes = wire.len() as u32;
-        wire.extend(format::encode(self));
+        format::append(wire, self);
         wire.put_u32(wire_bytes);
     }
 

@@ -90,7 +90,8 @@ impl Backend {
             reply.fate = Fate::Committed;
             reply.append_to(&mut wire);
             if !open.kv.has_writes() || wire.len() <= NOTE_BYTES_MAX {
-                return self.commit(*open, ticket, wire).await;
+                // Boxed, since it would otherwise be most of the future of every step.
+                return Box::pin(self.commit(open, ticket, wire)).await;
             }
             wire.truncate(wire_bytes);
         }
@@ -251,7 +252,7 @@ impl Backend {
     }
 
     /// `reply` is what the gateway hears if the commit succeeds, from us or from the receipt.
-    async fn commit(&self, open: Open, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
+    async fn commit(&self, open: Box<Open>, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
         let receipt = open.kv.has_writes().then(|| Receipt { ticket, note: reply.clone() });
         let timed = open.tab.filter(|_| receipt.is_some()).map(|tab| (tab, self.env.now()));
         let outcome = open.kv.commit(receipt, &open.state).await;

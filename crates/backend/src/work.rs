@@ -105,8 +105,11 @@ impl Worker<'_, '_, '_> {
     }
 
     async fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Arc<Prepared>> {
+        if let Some(prepared) = self.sql().0.recall(text, declared).await? {
+            return Ok(prepared);
+        }
         let statement = parsing::statement(self.session.env, text).await?;
-        let prepared = self.sql().0.prepare(&statement, declared).await;
+        let prepared = Box::pin(self.sql().0.prepare_afresh(&statement, declared)).await;
         self.session.effects.rejected = prepared.is_err();
         prepared
     }

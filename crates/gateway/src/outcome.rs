@@ -36,6 +36,8 @@ const RESOLVE_LIMIT: Duration = Duration::from_secs(30);
 const SEARCH_LIMIT: Duration = Duration::from_secs(1);
 /// The longest wait before anything is tried again.
 const PAUSE_MAX: Duration = Duration::from_millis(50);
+/// Enough for most requests, so that they are allocated once.
+const REQUEST_BYTES: usize = 640;
 
 /// A session's transaction at the leader.
 pub struct Remote {
@@ -307,7 +309,9 @@ impl Remote {
     }
 
     fn encode(&self, action: Action<&Step<'_>>) -> Bytes {
-        format::encode(&Request { account: self.tenant.account, action }).into()
+        let mut bytes = Vec::with_capacity(REQUEST_BYTES);
+        format::append(&mut bytes, &Request { account: self.tenant.account, action });
+        bytes.into()
     }
 
     /// Takes up a new size, rate or layout, and notices that the database was dropped.

@@ -110,18 +110,36 @@ impl Prepared {
 }
 
 impl Context<'_> {
-    /// Plans a statement, or finds its plan. It takes no lock, and reads rows only as a sample. `declared` has
-    /// the types that the client gave its parameters, and may stop short.
-    pub async fn prepare(
+    /// The plan that [`Context::prepare_afresh`] has made of this text, if it is still good.
+    pub async fn recall(
+        &mut self,
+        text: &str,
+        declared: &[Option<Type>],
+    ) -> Result<Option<Arc<Prepared>>> {
+        self.refresh().await?;
+        let cached = self.generation().plan(text, declared, self.session.search_path());
+        Ok(cached.filter(|prepared| !prepared.has_drifted(self.kv)))
+    }
+
+    pub(crate) async fn prepare(
+        &mut self,
+        statement: &Arc<Statement>,
+        declared: &[Option<Type>],
+    ) -> Result<Arc<Prepared>> {
+        match self.recall(&statement.text, declared).await? {
+            Some(prepared) => Ok(prepared),
+            None => self.prepare_afresh(statement, declared).await,
+        }
+    }
+
+    /// Plans a statement. It takes no lock, and reads rows only as a sample. `declared` has the
+    /// types that the client gave its parameters, and may stop short.
+    pub async fn prepare_afresh(
         &mut self,
         statement: &Arc<Statement>,
         declared: &[Option<Type>],
     ) -> Result<Arc<Prepared>> {
         self.refresh().await?;
-        let cached = self.generation().plan(&statement.text, declared, self.session.search_path());
-        if let Some(prepared) = cached.filter(|prepared| !prepared.has_drifted(self.kv)) {
-            return Ok(prepared);
-        }
         let plan = |context: &Self| {
             context
                 .plan(statement, declared)

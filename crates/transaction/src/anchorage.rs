@@ -90,6 +90,7 @@ pub struct Anchorage {
     leader: Arc<Leader>,
     owner: Owner,
     layout: Arc<Layout>,
+    has_left: bool,
 }
 
 impl Leader {
@@ -112,7 +113,8 @@ impl Leader {
                 }))
             })
             .await??;
-        let anchorage = Anchorage { leader: self.clone(), owner: transaction.owner(), layout };
+        let anchorage =
+            Anchorage { leader: self.clone(), owner: transaction.owner(), layout, has_left: false };
         Ok((transaction, anchorage))
     }
 }
@@ -125,10 +127,20 @@ impl Anchorage {
     /// For a transaction that reads a snapshot from now on, and so minds no change of layout.
     pub fn leave(&self) {
         if let Ok(mut shared) = self.leader.lock() {
-            shared.harbour.leave(self.owner);
-            if shared.harbour.is_watched() {
-                self.leader.changed();
-            }
+            self.leave_locked(&mut shared);
+        }
+    }
+
+    /// For one who has the leader's mutex anyway, and spares the drop taking it again.
+    pub(crate) fn leave_for_good(&mut self, shared: &mut Shared) {
+        self.leave_locked(shared);
+        self.has_left = true;
+    }
+
+    fn leave_locked(&self, shared: &mut Shared) {
+        shared.harbour.leave(self.owner);
+        if shared.harbour.is_watched() {
+            self.leader.changed();
         }
     }
 
@@ -160,7 +172,9 @@ impl Anchorage {
 
 impl Drop for Anchorage {
     fn drop(&mut self) {
-        self.leave();
+        if !self.has_left {
+            self.leave();
+        }
     }
 }
 

@@ -484,13 +484,12 @@ impl Leader {
         confirmed.await.map_err(|_| kv::Error::LeaderLost)
     }
 
-    pub(crate) fn end(&self, hold: Hold) {
-        let mut shared = self.shared();
+    pub(crate) fn end(&self, shared: &mut Shared, hold: Hold) {
         if shared.deposed {
             shared.viewers.remove(&hold.owner);
             shared.gave_way.remove(&hold.owner);
         } else {
-            self.let_go(&mut shared, hold);
+            self.let_go(shared, hold);
         }
     }
 
@@ -548,11 +547,12 @@ impl Leader {
         drop(stale);
         // One at a time, so that a large batch does not keep every statement waiting for the mutex.
         for (sequel, waiter) in applied {
-            if let Sequel::Committed(holds, anchorage) = sequel {
+            if let Sequel::Committed(holds, mut anchorage) = sequel {
                 let mut shared = self.shared();
                 holds.into_iter().flatten().for_each(|hold| self.let_go(&mut shared, hold));
-                drop(shared);
-                drop(anchorage);
+                if let Some(anchorage) = &mut anchorage {
+                    anchorage.leave_for_good(&mut shared);
+                }
             }
             let _ = waiter.send(());
         }

@@ -148,8 +148,8 @@ impl LocalTransaction {
         self.put_outcome(LANES, &ticket.key(), Some(decided))
     }
 
-    /// Adds the rows that will show that this transaction committed. The lane is locked by a
-    /// transaction of its own, which is returned, since this one may be reading without locks.
+    /// Adds the rows that will show that this transaction committed. If this one may be
+    /// reading without locks, the lane is locked by a transaction of its own, which is returned.
     pub(crate) async fn record_outcome(
         &mut self,
         receipt: Option<Receipt>,
@@ -159,12 +159,12 @@ impl LocalTransaction {
         }
         let Some(Receipt { ticket, note }) = receipt else { return Ok(None) };
         assert!(note.len() <= NOTE_BYTES_MAX);
-        let mut lane = self.leader.begin(None)?;
-        if lane.lock_lane(ticket).await?.is_some() {
+        let mut lane = (!self.is_whole_writer()).then(|| self.leader.begin(None)).transpose()?;
+        if lane.as_mut().unwrap_or(self).lock_lane(ticket).await?.is_some() {
             return Err(kv::Error::LeaderLost);
         }
         self.decide(ticket, Resolution::Committed(note))?;
-        Ok(Some(lane))
+        Ok(lane)
     }
 }
 

@@ -59,6 +59,8 @@ pub struct LocalTransaction {
     pub(crate) buffer: Buffer,
     pub(crate) loans: Loans,
     pub(crate) staging: Staging,
+    /// The last lock that it took to write. A row is mostly written right after it was read so.
+    last_claim: Option<Claim>,
     lock_timeout: Option<Duration>,
     confirmed: bool,
     /// Any later round of confirmation serves this transaction too.
@@ -111,6 +113,7 @@ impl LocalTransaction {
             buffer: Buffer::default(),
             loans: Loans::default(),
             staging: Staging::default(),
+            last_claim: None,
             lock_timeout: None,
             confirmed: false,
             calls: 0,
@@ -149,6 +152,9 @@ impl LocalTransaction {
         {
             self.mode = Mode::ReadOnly(self.current_view(&mut shared));
             shared.viewers.insert(self.owner);
+            if let Some(anchorage) = &mut self.anchorage {
+                anchorage.leave_for_good(&mut shared);
+            }
         }
         self.anchorage = None;
     }
@@ -231,25 +237,32 @@ impl LocalTransaction {
         mut tally: Tally,
     ) -> kv::Result<()> {
         if !self.has_writes() {
-            return self.confirm().await.map(|()| self.leader.count(tally));
-        }
-        if self.used_bytes.is_some() {
-            // Others may have taken the room since it first wrote.
-            self.used_bytes = Some(self.leader.state().used_bytes());
-            self.check_room(self.buffer.net_bytes())?;
+            self.confirm().await?;
+            self.end(tally);
+            return Ok(());
         }
         let mut lane = self.record_outcome(receipt).await?;
         let anchorage = self.anchorage.take().filter(|_| matches!(self.mode, Mode::Writing));
         if let Some(anchorage) = &anchorage {
             anchorage.pass_gate().await?;
         }
-        tally += std::mem::take(&mut self.leader.lock()?.uncounted);
+        {
+            let leader = self.leader.clone();
+            let mut shared = leader.lock()?;
+            if self.used_bytes.is_some() {
+                // Others may have taken the room since it first wrote.
+                self.used_bytes = Some(shared.state.used_bytes());
+                self.check_room(self.buffer.net_bytes())?;
+            }
+            tally += std::mem::take(&mut shared.uncounted);
+        }
         let writes = self.buffer.flatten();
         let plain = writes.runs.is_empty() && writes.discards.is_empty() && !writes.changes_schema;
         let entry = Bytes::from(format::encode(&Command::Commit(writes.to_commit(tally))));
         self.leader.meter().bill(self.account, entry.len());
         let applied = {
             let mut shared = self.leader.lock()?;
+            shared.check_unwounded(self.owner)?;
             if plain && entry.len() <= LENDER_BYTES_MAX && anchorage.is_some() {
                 shared.lenders.push_back((self.owner, entry.clone()));
                 shared.locks.lend(self.owner);
@@ -260,6 +273,24 @@ impl LocalTransaction {
         };
         drop(self);
         applied.await.map_err(|_| kv::Error::OutcomeUnknown)
+    }
+
+    /// Whether it is the whole of a transaction that writes, and so holds its locks to the end.
+    pub(crate) fn is_whole_writer(&self) -> bool {
+        self.anchorage.is_some() && matches!(self.mode, Mode::Writing)
+    }
+
+    /// Lets go of all that it holds, unless a commit has taken that over.
+    fn end(&mut self, tally: Tally) {
+        let Some(hold) = self.hold.take() else { return };
+        let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
+        self.unstage(runs.map(|run| run.id).collect());
+        let mut shared = self.leader.shared();
+        shared.uncounted += tally;
+        if let Some(anchorage) = &mut self.anchorage {
+            anchorage.leave_for_good(&mut shared);
+        }
+        self.leader.end(&mut shared, hold);
     }
 
     /// Takes `claim`, and returns the view to read it in.
@@ -282,6 +313,7 @@ impl LocalTransaction {
             self.intend_to_write().await?;
         }
         let leader = self.leader.clone();
+        let to_write = (!claim.access.writes().is_empty()).then(|| claim.clone());
         loop {
             let (sender, verdict);
             {
@@ -300,6 +332,7 @@ impl LocalTransaction {
                         if let Some(claim) = passing {
                             self.loans.passed = shared.passed(self.owner, &claim);
                         }
+                        self.last_claim = to_write.or(self.last_claim.take());
                         return Ok(self.current_view(&mut shared));
                     }
                     Err(claim) => claim,
@@ -514,7 +547,10 @@ impl LocalTransaction {
                 "index row requires {bytes} bytes, maximum size is {limit}"
             )));
         }
-        self.take(claim).await?;
+        let covers = |last: &Claim| last.is_key(index, key) && last.access.covers(claim.access);
+        if !self.last_claim.take().is_some_and(|last| covers(&last)) {
+            self.take(claim).await?;
+        }
         if index >= IndexId::FIRST_USER {
             self.charge(growth.bytes)?;
             self.buffer.statement().grow(index, growth);
@@ -544,11 +580,7 @@ impl LocalTransaction {
 
 impl Drop for LocalTransaction {
     fn drop(&mut self) {
-        if let Some(hold) = self.hold {
-            let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
-            self.unstage(runs.map(|run| run.id).collect());
-            self.leader.end(hold);
-        }
+        self.end(Tally::default());
     }
 }
 
@@ -572,8 +604,8 @@ struct Relocking<'a> {
 impl Drop for Relocking<'_> {
     fn drop(&mut self) {
         let Some(kept) = self.kept.take() else { return };
-        let LocalTransaction { leader, owner, mode, .. } = self.transaction;
-        *mode = Mode::GaveWay(kept);
+        let LocalTransaction { leader, owner, mode, last_claim, .. } = self.transaction;
+        (*mode, *last_claim) = (Mode::GaveWay(kept), None);
         if let Ok(mut shared) = leader.lock() {
             shared.locks.release(*owner);
             shared.viewers.insert(*owner);

@@ -34,7 +34,9 @@ impl<T: AsRef<str>> Settings<T> {
 
     /// The value that was set, if any was.
     pub fn explicit(&self, name: &str) -> Option<&str> {
-        self.pairs().find(|pair| pair.0 == name).map(|pair| pair.1)
+        // Every statement asks for several that are seldom set, and this is the quick way to say so.
+        let mut pairs = self.0.as_ref().contains(name).then(|| self.pairs())?;
+        pairs.find(|pair| pair.0 == name).map(|pair| pair.1)
     }
 
     /// What `SHOW` says, or `None` if there is no such setting.

@@ -52,9 +52,9 @@ impl Reception {
     ) -> Infallible {
         loop {
             tokio::select! {
-                (stream, _) = sql.accept() => self.pass_to_workers(stream),
-                (stream, _) = api.accept() => drop(tokio::spawn(self.clone().serve_api(stream))),
-}
+                            (stream, _) = sql.accept() => self.pass_to_workers(stream),
+                            (stream, _) = api.accept() => drop(tokio::spawn(self.clone().serve_api(stream))),
+            }
         }
     }
 

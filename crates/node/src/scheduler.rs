@@ -28,10 +28,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
 
-/// About ten times what it costs to wake a thread.
-static ROUND_MAX: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_micros(std::env::var("ROUND").map_or(100, |it| it.parse().unwrap()))
-});
+/// A few times what it costs to wake a thread.
+const ROUND_MAX: Duration = Duration::from_micros(100);
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// The SQL engine's limits on nesting are set for this.
 const STACK_BYTES: usize = 8 << 20;
@@ -274,7 +272,7 @@ impl Seat {
         }
         self.desk().round_began_nanos.store(RESTING, Relaxed);
         crew.awake -= 1;
-        if crew.is_one_waiting || scheduler.is_anyone_within(*ROUND_MAX) {
+        if crew.is_one_waiting || scheduler.is_anyone_within(ROUND_MAX) {
             crew.asleep.push(self.number);
             return self.desk().call.wait(&mut crew);
         }
@@ -299,4 +297,69 @@ pub fn step_aside(work: &mut dyn FnMut()) {
         seat.fill().expect("a thread can be started");
     }
     work();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+    use tokio::sync::{Semaphore, oneshot};
+
+    use super::*;
+
+    /// Only so that a failure is not a hang.
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    /// Runs `hog`, which ends when it is told to, just ahead of a task that needs a timer to tell it.
+    fn beside<F>(workers: usize, hog: impl FnOnce(mpsc::Receiver<()>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let scheduler = Scheduler::start(workers).unwrap();
+        let ((stop, stopping), (end, ended)) = (mpsc::channel(), mpsc::channel());
+        let hog = hog(stopping);
+        scheduler.spawn(async move {
+            scheduler.spawn(hog.map(move |()| end.send(()).unwrap()));
+            scheduler.spawn(async move {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+                stop.send(()).unwrap();
+            });
+        });
+        ended.recv_timeout(PATIENCE).unwrap();
+    }
+
+    #[test]
+    fn a_task_that_blocks_its_worker_is_left_to_it() {
+        beside(2, |stopping| async move { stopping.recv().unwrap() });
+    }
+
+    #[test]
+    fn the_only_worker_can_step_aside() {
+        beside(1, |stopping| async move { step_aside(&mut || stopping.recv().unwrap()) });
+    }
+
+    #[test]
+    fn a_task_that_never_has_to_wait_still_takes_turns() {
+        beside(1, |stopping| async move {
+            let open = Semaphore::new(1);
+            while stopping.try_recv().is_err() {
+                drop(open.acquire().await);
+            }
+        });
+    }
+
+    #[test]
+    fn no_waking_from_another_thread_is_lost() {
+        for workers in [1, 3] {
+            let scheduler = Scheduler::start(workers).unwrap();
+            let (done, finished) = mpsc::channel();
+            for _ in 0..5000 {
+                let ((wake, woken), done) = (oneshot::channel(), done.clone());
+                scheduler.spawn(woken.map(move |_| done.send(()).unwrap()));
+                wake.send(()).unwrap();
+                finished.recv_timeout(PATIENCE).unwrap();
+            }
+        }
+    }
 }

@@ -17,7 +17,7 @@ the directory keeps no table of requests.
 
 **The operator's token** is derived from the cluster's secret, and each node keeps its hash. A random
 token kept in the directory could be rotated on its own, but could not be checked by a node with an
-empty disk while the directory is down, which is exactly when `fleet forget` is needed.
+empty disk while the directory is down, which is exactly when `fleet forget` is needed. Random tokens came later, beside it (whom-to-trust.md).
 
 **Founding** needs every node of `--join`, not a majority: two machines with new disks are a majority
 of three, and would found a second directory beside the one that the third remembers.

@@ -29,6 +29,7 @@ sim: build
 	scripts/sweep kv $(SIM)
 	scripts/sweep split $(SIM)
 	scripts/sweep sql $(SIM)
+	scripts/sweep cells $(SIM)
 
 # A crash after every step of a commit and of a move. `make test` tries a sample of them.
 crash-points: build

@@ -166,6 +166,8 @@ pub struct Node {
     /// Where the other nodes reach it.
     pub peers: SocketAddr,
     pub zone: Option<String>,
+    /// `None` while it does not answer.
+    pub cell: Option<u16>,
     pub log: PathBuf,
 }
 

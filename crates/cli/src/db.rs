@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
-    CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition, NodeName,
-    ResizeDatabase, SplitDatabase, StartedSplit,
+    ChangeCell, CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition,
+    NodeName, ResizeDatabase, SplitDatabase, StartedSplit,
 };
 use serde_json::json;
 use ureq::http::Method;
@@ -79,13 +79,18 @@ pub enum Command {
         wait: bool,
     },
     /// Have a node lead a partition, moving a replica there first if it has none
+    ///
+    /// A database lies in one cell, so if the node is in another, all of it moves there.
     Move {
         name: String,
         /// The partition's id, from `rookery db show`
-        #[arg(long)]
-        partition: u64,
-        #[arg(long, value_name = "NODE")]
-        to: String,
+        #[arg(long, requires = "to", required_unless_present = "cell")]
+        partition: Option<u64>,
+        #[arg(long, value_name = "NODE", requires = "partition")]
+        to: Option<String>,
+        /// Move the whole database to this cell, and let it choose the nodes
+        #[arg(long, conflicts_with_all = ["partition", "to"])]
+        cell: Option<u16>,
         /// Return only when the move has finished
         #[arg(long)]
         wait: bool,
@@ -138,7 +143,11 @@ impl Command {
                 };
                 split(client, &name, &SplitDatabase { partitions, by }, wait)
             }
-            Command::Move { name, partition, to, wait } => {
+            Command::Move { name, cell: Some(cell), wait, .. } => {
+                change_cell(client, &name, cell, wait)
+            }
+            Command::Move { name, partition, to, wait, .. } => {
+                let (partition, to) = partition.zip(to).context("give --partition and --to")?;
                 let order = MovePartition { partition, to: to.as_str().into() };
                 move_partition(client, &name, &order, wait)
             }
@@ -220,6 +229,22 @@ fn split(client: &Client, name: &str, order: &SplitDatabase, wait: bool) -> Resu
             .then_some(now)
     })?;
     Ok(Output::new(&finished, format!("{name} now has {count}{note}")))
+}
+
+fn change_cell(client: &Client, name: &str, cell: u16, wait: bool) -> Result<Output> {
+    let started: Database =
+        client.call(Method::POST, &["databases", name, "passages"], &ChangeCell { cell })?;
+    let progress = format!("moving {name} to cell {cell}");
+    if !wait {
+        return Ok(Output::new(&started, progress));
+    }
+    let _bar = progress_bar(progress);
+    let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
+        (now.database.moves_running == 0 && now.database.moves_done >= started.moves_done)
+            .then_some(now)
+    })?;
+    ensure!(finished.cell == cell, "{name} has already moved on, to cell {}", finished.cell);
+    Ok(Output::new(&finished, format!("moved {name} to cell {cell}")))
 }
 
 fn move_partition(

@@ -122,9 +122,16 @@ fn describe(fleet: &FleetStatus) -> Output {
             None => "up".to_owned(),
         };
         let (replicas, leaders) = (node.replicas.to_string(), node.leaders.to_string());
-        [node.id.to_string(), or_dash(node.zone.as_ref()), replicas, leaders, state]
+        [
+            node.id.to_string(),
+            or_dash(node.cell),
+            or_dash(node.zone.as_ref()),
+            replicas,
+            leaders,
+            state,
+        ]
     };
-    let headings = ["NODE", "ZONE", "REPLICAS", "LEADERS", "STATE"];
+    let headings = ["NODE", "CELL", "ZONE", "REPLICAS", "LEADERS", "STATE"];
     Output::new(fleet, table(headings, fleet.nodes.iter().map(row)))
 }
 

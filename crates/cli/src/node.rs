@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Args};
+use rookery_control::CELL_NODES_DEFAULT;
 use rookery_guard::Circle;
 use rookery_node::{CertificateFiles, Config, DiskSpec, Plaintext, SharedPorts};
 use rustix::process::{getpid, getsid, setsid};
@@ -36,6 +37,9 @@ pub struct Options {
     /// What fails together with this node, such as a rack. Replicas go to different zones
     #[arg(long)]
     zone: Option<String>,
+    /// About how many nodes make a cell. Give every node the same
+    #[arg(long, value_name = "COUNT", default_value_t = CELL_NODES_DEFAULT, value_parser = parse_cell_nodes)]
+    cell_nodes: usize,
     /// What operators call this node [default: its advertised address]
     #[arg(long)]
     name: Option<String>,
@@ -83,9 +87,16 @@ pub struct Options {
     /// For `rookery local`: the SQL and API addresses that all its nodes listen on
     #[arg(long, hide = true, num_args = 2)]
     shared: Option<Vec<SocketAddr>>,
+    /// For `rookery local`: how many nodes share the machine's memory
+    #[arg(long, hide = true, default_value_t = 1)]
+    sharers: usize,
     /// For `rookery local`: leave the caller's session, so that its signals do not come here
     #[arg(long, hide = true)]
     detach: bool,
+}
+
+pub fn parse_cell_nodes(text: &str) -> Result<usize, &'static str> {
+    text.parse().ok().filter(|&nodes| nodes >= 3).ok_or("a cell has at least 3 nodes")
 }
 
 impl Options {
@@ -113,7 +124,11 @@ impl Options {
             secret_file: self.secret.secret_file,
             sql_listen: self.sql_listen.map_or_else(|| above_listen(1), Ok)?,
             api_listen: self.api_listen.map_or_else(|| above_listen(2), Ok)?,
-            shared: self.shared.map(|both| SharedPorts { sql: both[0], api: both[1] }),
+            shared: self.shared.map(|both| SharedPorts {
+                sql: both[0],
+                api: both[1],
+                nodes: self.sharers,
+            }),
             certificate: certificate.map(|(chain, key)| CertificateFiles { chain, key }),
             proxies: self.proxies,
             data_dir: self.data_dir,
@@ -122,6 +137,7 @@ impl Options {
             listen: self.listen,
             advertise: self.advertise,
             join: self.join,
+            cell_nodes: self.cell_nodes,
             public_address: self.public_address,
             disk: self.disk.unwrap_or_default(),
             cores: self.cores,

@@ -13,7 +13,7 @@ mod pace;
 mod reshape;
 mod router;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -153,6 +153,11 @@ impl Cluster {
 
     pub async fn hosted(&self) -> Vec<PartitionId> {
         self.ask(|host| host.hosted().collect()).await
+    }
+
+    /// The nodes that this one shares a replica with, as far as it knows.
+    pub async fn associates(&self) -> BTreeSet<NodeId> {
+        self.ask(|host| host.associates()).await
     }
 
     /// Lets running transactions finish, hands over every leadership, and seeks no more.

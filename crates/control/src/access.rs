@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_guard::{TokenHash, TokenId, hex};
+use serde::{Deserialize, Serialize};
 
 use crate::api::{IssueToken, IssuedToken, Token};
-use crate::databases::{CHANGE_PATIENCE, check_name};
-use crate::directory::{self, Request};
+use crate::databases::check_name;
+use crate::directory::Request;
 use crate::record::TokenRecord;
-use crate::{Control, Error, Result, agent};
+use crate::{Control, Error, Result};
 
 const LABEL_BYTES_MAX: usize = 100;
 /// A customer may make a call this often at each node, and save up for a burst.
@@ -21,7 +22,7 @@ const CALL_INTERVAL: Duration = Duration::from_millis(10);
 const BURST_CALLS_MAX: u32 = 200;
 
 /// Whose databases a caller may see and change.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
     Operator,
     Customer(Arc<str>),
@@ -100,7 +101,7 @@ impl Control {
     /// Keeps a revoked token from changing anything through a node that has not heard of that yet.
     pub(crate) async fn is_still_valid(&self, bearer: &Bearer) -> Result<bool> {
         if bearer.is_revocable {
-            self.mirror.catch_up(CHANGE_PATIENCE).await?;
+            self.catch_up_with_root().await?;
         }
         Ok(self.token_hash(bearer.token).is_some())
     }
@@ -130,8 +131,7 @@ impl Control {
         let (hash, customer) = (TokenHash::of(&token), customer.map(Arc::from));
         let record = TokenRecord { hash, customer, read_only, label, issued_at: env.wall_clock() };
         let about = summary(&record);
-        directory::ask::<()>(&self.cluster, &Request::IssueToken(record), CHANGE_PATIENCE).await?;
-        self.tell_all(agent::Request::CatchUp).await;
+        self.change_fleet_wide::<()>(&Request::IssueToken(record)).await?;
         Ok(IssuedToken { token, about })
     }
 
@@ -150,13 +150,12 @@ impl Control {
                 Error::NotFound("no token has that id; `rookery token list` shows them".into())
             })?;
         let about = summary(&record);
-        directory::ask::<()>(&self.cluster, &Request::RevokeToken(record), CHANGE_PATIENCE).await?;
-        self.tell_all(agent::Request::CatchUp).await;
+        self.change_fleet_wide::<()>(&Request::RevokeToken(record)).await?;
         Ok(about)
     }
 
     async fn tokens_in(&self, scope: &Scope) -> Result<Vec<TokenRecord>> {
-        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        self.catch_up_with_root().await?;
         let is_covered = |record: &&TokenRecord| scope.covers(record.customer.as_deref());
         Ok(self.mirror.read().tokens.values().filter(is_covered).cloned().collect())
     }

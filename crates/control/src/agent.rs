@@ -9,11 +9,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, Status};
-use rookery_runtime::{Caller, NodeId, NodeInfo, Service, ServiceId, format};
+use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::api::AuditQuery;
+use crate::cells::Joining;
 use crate::directory::reply;
 use crate::founding::Founder;
 use crate::machine::{LastReading, Machine};
@@ -71,7 +72,7 @@ pub async fn ask<T: DeserializeOwned>(
     let call = cluster.network().call(node.id, ServiceId::Agent, format::encode(request).into());
     match cluster.env().timeout(patience, call).await {
         Ok(Ok(reply)) => format::decode(&reply)?,
-        _ => Err(Error::Unavailable(format!("node {} does not answer; try again", node.name))),
+        _ => Err(Error::silent(node)),
     }
 }
 
@@ -80,6 +81,7 @@ pub struct Agent {
     pub mirror: Arc<Mirror>,
     pub shelf: Shelf,
     pub founder: Founder,
+    pub joining: Joining,
     pub machine: Arc<dyn Machine>,
     pub last_reading: Mutex<LastReading>,
     forgotten: Mutex<BTreeSet<NodeId>>,
@@ -119,6 +121,7 @@ impl Agent {
         cluster: Arc<Cluster>,
         mirror: Arc<Mirror>,
         shelf: Shelf,
+        joining: Joining,
         absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
         machine: Arc<dyn Machine>,
     ) -> rookery_storage::Result<Arc<Agent>> {
@@ -133,6 +136,7 @@ impl Agent {
             mirror,
             shelf,
             founder,
+            joining,
             machine,
             last_reading,
             forgotten,
@@ -140,17 +144,24 @@ impl Agent {
         }))
     }
 
-    /// Asks every linked node at once, this one too.
+    /// Asks every linked node of this cell at once, this one too.
     pub async fn ask_all<T: DeserializeOwned>(
         &self,
         request: &Request,
         patience: Duration,
     ) -> Vec<(NodeInfo, Result<T>)> {
-        let asks = self.cluster.network().linked().into_iter().map(|node| async {
+        let asks = self.mates().into_iter().map(|node| async {
             let answer = ask(&self.cluster, &node, request, patience).await;
             (node, answer)
         });
         join_all(asks).await
+    }
+
+    /// The linked nodes, but for those of other cells.
+    pub fn mates(&self) -> Vec<NodeInfo> {
+        let (mut nodes, cell) = (self.cluster.network().linked(), self.cell());
+        nodes.retain(|node| CellId::are_near(node.cell, cell));
+        nodes
     }
 
     pub fn me(&self) -> NodeInfo {
@@ -178,6 +189,11 @@ impl Agent {
         self.mirror.read().members.values().map(|member| member.info.clone()).collect()
     }
 
+    /// The old nodes of the tenants that are arriving from other cells.
+    pub fn visitors(&self) -> Vec<NodeInfo> {
+        self.mirror.read().passages.values().flat_map(|record| record.visitors()).cloned().collect()
+    }
+
     /// A node may be awaited after it has left the roster, and then goes by its id.
     async fn acquaintances(&self) -> Vec<NodeInfo> {
         let awaited = self.cluster.status().await.awaited.into_iter();
@@ -194,6 +210,7 @@ impl Agent {
     /// A node's name, or its id if this node has not heard of it.
     pub fn name_of(&self, id: NodeId) -> String {
         let known = self.mirror.read().members.get(&id).map(|member| member.info.clone());
+        let known = known.or_else(|| self.visitors().into_iter().find(|node| node.id == id));
         let linked = || self.cluster.network().linked().into_iter().find(|node| node.id == id);
         known.or_else(linked).map_or_else(|| id.to_string(), |node| node.name)
     }
@@ -223,8 +240,12 @@ impl Agent {
     /// What the directory counts on this node for, and its replicas cannot know of.
     async fn unmet_duty(&self) -> Option<String> {
         let (me, roster) = (self.me(), self.roster());
-        if !self.mirror.has_caught_up() || !roster.contains(&me) {
+        if me.cell.is_none() && self.joining.is_queued() {
+            return Some("more nodes, in other zones, to form a new cell with".into());
+        } else if !self.mirror.has_caught_up() || !roster.contains(&me) {
             return Some("the directory".into());
+        } else if !self.is_alone() && self.mirror.read().cells.is_empty() {
+            return Some("word from the root".into());
         }
         if roster.iter().any(|node| node.name == me.name && node.id != me.id) {
             return Some("the replicas of its former disk to be rebuilt".into());

@@ -39,6 +39,12 @@ pub struct MovePartition {
     pub to: NodeName,
 }
 
+/// Asks for a database to be moved to another cell, whole.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ChangeCell {
+    pub cell: u16,
+}
+
 /// Asks for a database's rows to be spread over this many partitions. One merges them.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SplitDatabase {
@@ -109,6 +115,8 @@ pub struct CreatedDatabase {
 pub struct DatabaseDetail {
     #[serde(flatten)]
     pub database: Database,
+    /// The cell that is responsible for it. Its replicas may still be on their way there.
+    pub cell: u16,
     pub used_bytes: u64,
     pub partitions: Vec<PartitionDetail>,
     pub committed: u64,
@@ -147,6 +155,8 @@ pub struct NodeStatus {
     /// It runs and has caught up, so the next node may safely go.
     pub up: bool,
     pub zone: Option<String>,
+    /// `None` until it has joined one.
+    pub cell: Option<u16>,
     pub replicas: usize,
     pub leaders: usize,
     pub draining: bool,

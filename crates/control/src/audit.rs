@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::api::{AuditEntry, AuditLog, AuditQuery, NodeName};
+use crate::cells::Errand;
 use crate::{Control, agent};
 
 const ENTRIES_DEFAULT: usize = 100;
@@ -22,6 +23,20 @@ impl Control {
     }
 
     pub async fn audit_log(&self, query: AuditQuery) -> AuditLog {
+        let (entries_max, errand) = (query.entries_max(), Errand::Audit(query));
+        let (mut entries, mut not_heard) = (Vec::<AuditEntry>::new(), Vec::new());
+        for (cell, answer) in self.agent.ask_cells(self.agent.cells(), &errand, PATIENCE * 2).await
+        {
+            let contacts = || self.agent.contacts(cell).into_iter().map(|node| node.name).collect();
+            let (theirs, silent): (Vec<_>, Vec<_>) =
+                answer.unwrap_or_else(|_| (Vec::new(), contacts()));
+            entries.extend(theirs);
+            not_heard.extend(silent.iter().map(|name: &String| NodeName::from(name.as_str())));
+        }
+        AuditLog { entries: latest(entries, entries_max), not_heard }
+    }
+
+    pub(crate) async fn audited_here(&self, query: AuditQuery) -> (Vec<AuditEntry>, Vec<String>) {
         let (entries_max, request) = (query.entries_max(), agent::Request::Audited(query));
         let (mut entries, mut not_heard) = (Vec::new(), self.agent.roster());
         for (node, answer) in self.agent.ask_all::<Vec<AuditEntry>>(&request, PATIENCE).await {
@@ -29,9 +44,11 @@ impl Control {
             not_heard.retain(|member| member.id != node.id);
             entries.extend(answer);
         }
-        entries.sort_by_key(|entry| entry.unix_micros);
-        entries.drain(..entries.len().saturating_sub(entries_max));
-        let not_heard = not_heard.iter().map(|node| NodeName::from(node.name.as_str()));
-        AuditLog { entries, not_heard: not_heard.collect() }
+        (latest(entries, entries_max), not_heard.into_iter().map(|node| node.name).collect())
     }
+}
+
+fn latest(mut entries: Vec<AuditEntry>, count: usize) -> Vec<AuditEntry> {
+    entries.sort_by_key(|entry| entry.unix_micros);
+    entries.split_off(entries.len().saturating_sub(count))
 }

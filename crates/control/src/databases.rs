@@ -8,14 +8,15 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rookery_coordinator::{PartitionReport, Report};
 use rookery_layout::{PartitionId, Quota};
-use rookery_runtime::NodeId;
+use rookery_runtime::{CellId, NodeId};
 
 use crate::api::{
-    CreateDatabase, CreatedDatabase, Database, DatabaseDetail, MovePartition, NodeName,
+    ChangeCell, CreateDatabase, CreatedDatabase, Database, DatabaseDetail, MovePartition, NodeName,
     PartitionDetail, ResizeDatabase,
 };
+use crate::cells::Errand;
 use crate::credentials::Password;
-use crate::directory::{self, Request};
+use crate::directory::{self, Destination, Request};
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result, Scope, agent};
 
@@ -51,10 +52,15 @@ impl Control {
         );
         let (text, verifier) =
             env.offload(move || (password.text.clone(), password.verifier())).await;
-        let request =
-            Request::Create { name, customer, quota: Quota { size_bytes, tps }, verifier };
-        let record: TenantRecord = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
-        self.introduce(&record).await;
+        let request = Request::Create {
+            name: name.clone(),
+            customer,
+            quota: Quota { size_bytes, tps },
+            verifier,
+        };
+        let (cell, record) = self.create_somewhere(&name, &request).await?;
+        let introduce = Errand::Introduce(record.home().replicas.clone());
+        _ = self.agent.ask_cell::<usize>(cell, &introduce, REPORT_PATIENCE).await;
         Ok(self.with_url(&record, &text))
     }
 
@@ -69,9 +75,31 @@ impl Control {
     }
 
     pub async fn list_databases(&self, scope: &Scope) -> Result<Vec<Database>> {
+        let mut all = self.list_here(scope).await?;
+        let others = self.agent.other_cells();
+        for (_, theirs) in self
+            .agent
+            .ask_cells::<Vec<_>>(others, &Errand::List(scope.clone()), CHANGE_PATIENCE)
+            .await
+        {
+            all.extend(theirs?);
+        }
+        // One that is changing cells is in both, and has come further in the new one.
+        all.sort_by(|a, b| a.name.cmp(&b.name).then(b.moves_done.cmp(&a.moves_done)));
+        all.dedup_by(|a, b| a.name == b.name);
+        Ok(all)
+    }
+
+    pub(crate) async fn list_here(&self, scope: &Scope) -> Result<Vec<Database>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        let (departures, tenants) = (self.mirror.departures(), self.mirror.tenants());
         let is_covered = |record: &&Arc<TenantRecord>| scope.covers(record.customer.as_deref());
-        Ok(self.mirror.tenants().iter().filter(is_covered).map(|record| summary(record)).collect())
+        Ok(tenants
+            .iter()
+            .chain(&departures)
+            .filter(is_covered)
+            .map(|record| summary(record))
+            .collect())
     }
 
     /// It needs every partition, since a count that left one out would fall, and not the directory.
@@ -79,7 +107,7 @@ impl Control {
         let caught_up = self.mirror.catch_up(REPORT_PATIENCE).await;
         let record = match (caught_up, self.mirrored(scope, name)) {
             (_, Some(record)) => record,
-            (Ok(()), None) => return Err(Error::no_database(name)),
+            (Ok(()), None) => return Err(self.absence_of(scope, name)),
             (Err(error), None) => return Err(error),
         };
         let (home, leaderless) = (record.home().id, |id| self.leaderless(&record, id));
@@ -105,6 +133,7 @@ impl Control {
             };
         Ok(DatabaseDetail {
             database: Database { moves_done, ..summary(&record) },
+            cell: self.cell().unwrap_or(CellId::FIRST).0,
             used_bytes: sum(|it| it.used_bytes),
             partitions: reports.iter().map(describe).collect(),
             committed: sum(|it| it.tally.committed),
@@ -172,12 +201,39 @@ impl Control {
                 partition.0
             )));
         }
+        if let Some(cell) = self.cell_of_stranger(&order.to.to_string()).await? {
+            let lead = Some((partition, order.to.to_string()));
+            return self.send_away(&record, Destination { cell, lead }).await;
+        }
         let mut reports = self.report(&record).await.into_iter().flat_map(|it| it.partitions);
         let seen = reports.find(|it| it.0 == partition).and_then(|it| it.1);
         let (leader, _) = seen.ok_or_else(|| self.leaderless(&record, partition))?;
         let request =
             Request::Move { name: name.to_owned(), partition, leader, to: order.to.to_string() };
         Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+    }
+
+    /// Returns once this cell has given the database up. From then on the move survives any crash.
+    pub async fn change_cell(&self, name: &str, order: ChangeCell) -> Result<Database> {
+        let (record, cell) = (self.current(name).await?, CellId(order.cell));
+        if !self.agent.cells().contains(&cell) {
+            self.catch_up_with_root().await?;
+        }
+        if !self.agent.cells().contains(&cell) {
+            return Err(Error::no_cell(cell));
+        }
+        self.send_away(&record, Destination { cell, lead: None }).await
+    }
+
+    async fn send_away(&self, record: &TenantRecord, to: Destination) -> Result<Database> {
+        let request = Request::Leave { name: record.name.to_string(), id: record.id, to };
+        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+    }
+
+    fn absence_of(&self, scope: &Scope, name: &str) -> Error {
+        let leaving =
+            self.mirror.record(name).filter(|record| scope.covers(record.customer.as_deref()));
+        leaving.map_or(Error::no_database(name), |_| Error::changing_cells(name))
     }
 
     pub(crate) async fn current(&self, name: &str) -> Result<Arc<TenantRecord>> {
@@ -187,7 +243,7 @@ impl Control {
     /// A change that follows must name the record's id, or it could hit a successor of that name.
     pub(crate) async fn current_in(&self, scope: &Scope, name: &str) -> Result<Arc<TenantRecord>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
-        self.mirrored(scope, name).ok_or_else(|| Error::no_database(name))
+        self.mirrored(scope, name).ok_or_else(|| self.absence_of(scope, name))
     }
 
     fn mirrored(&self, scope: &Scope, name: &str) -> Option<Arc<TenantRecord>> {
@@ -195,20 +251,21 @@ impl Control {
     }
 
     pub(crate) async fn report(&self, record: &TenantRecord) -> Option<Report> {
+        record.visitors().iter().for_each(|node| self.cluster.network().introduce(node));
         let hints: Vec<NodeId> = record.home().holders().collect();
         self.coordinator.report(record.home().id, &hints, REPORT_PATIENCE).await
     }
 
     /// Waits until most of a new tenant's own nodes know of it. So wherever it can be served, it
     /// can also be found, even if the directory goes down the very next moment (R12).
-    async fn introduce(&self, record: &TenantRecord) {
+    pub(crate) async fn introduce(&self, replicas: &[NodeId]) -> usize {
         let mut nodes = self.cluster.network().linked();
-        nodes.retain(|node| record.home().replicas.contains(&node.id));
+        nodes.retain(|node| replicas.contains(&node.id));
         let request = agent::Request::CatchUp;
         let tell = |node| agent::ask::<()>(&self.cluster, node, &request, REPORT_PATIENCE);
         let answers: FuturesUnordered<_> = nodes.iter().map(tell).collect();
-        let majority = record.home().replicas.len() / 2 + 1;
-        answers.filter(|answer| ready(answer.is_ok())).take(majority).count().await;
+        let majority = replicas.len() / 2 + 1;
+        answers.filter(|answer| ready(answer.is_ok())).take(majority).count().await
     }
 
     /// Only hurries what the feed would do anyway, so failures do not matter.

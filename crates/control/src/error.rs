@@ -1,6 +1,7 @@
 //! Why a call failed, in one line that says what to do next.
 
 use rookery_runtime::format::FormatError;
+use rookery_runtime::{CellId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -22,6 +23,12 @@ pub enum Error {
     /// The caller may not ask for this.
     #[error("{0}")]
     Forbidden(String),
+    /// There is no room in this cell.
+    #[error("{0}")]
+    Full(String),
+    /// The tenant is another cell's by now.
+    #[error("{0}")]
+    Moved(String),
 }
 
 impl Error {
@@ -39,6 +46,22 @@ impl Error {
 
     pub(crate) fn no_node(name: &str) -> Error {
         Error::NotFound(format!("there is no node {name:?}; `rookery fleet status` names them"))
+    }
+
+    pub(crate) fn no_cell(cell: CellId) -> Error {
+        Error::NotFound(format!("there is no cell {cell}; `rookery fleet status` names them"))
+    }
+
+    pub(crate) fn changing_cells(name: &str) -> Error {
+        Error::Moved(format!("database {name:?} is on its way to another cell; try again"))
+    }
+
+    pub(crate) fn silent(node: &NodeInfo) -> Error {
+        Error::Unavailable(format!("node {} does not answer; try again", node.name))
+    }
+
+    pub(crate) fn silent_cell(cell: CellId) -> Error {
+        Error::Unavailable(format!("cell {cell} does not answer; see `rookery fleet status`"))
     }
 
     pub(crate) fn no_directory() -> Error {

@@ -13,11 +13,13 @@
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
-use rookery_runtime::{NodeId, NodeInfo};
+use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use crate::agent::{self, Agent, Request};
+use crate::cells::{Berth, Errand};
+use crate::directory::RootRequest;
 use crate::placement::{Fleet, Health};
 use crate::record::Member;
 use crate::shelf::{Drawer, Shelf};
@@ -54,7 +56,7 @@ impl Founder {
 }
 
 impl Control {
-    /// Founds the directory on up to three nodes, and registers every node that is linked.
+    /// Founds the directory on up to three nodes, and registers those that fit in its cell.
     pub async fn init(&self) -> Result<()> {
         let nodes = self.agent.assemble().await?;
         agent::ask(&self.cluster, &nodes[0], &Request::Found, FOUNDING_PATIENCE).await
@@ -63,8 +65,8 @@ impl Control {
 
 impl Agent {
     pub async fn knowledge(&self) -> Knowledge {
-        let hosts_it = self.cluster.hosted().await.contains(&PartitionId::DIRECTORY);
-        if hosts_it || !self.roster().is_empty() {
+        let hosts_it = self.cluster.hosted().await.into_iter().any(PartitionId::is_directory);
+        if hosts_it || !self.roster().is_empty() || !self.is_alone() {
             return Knowledge::Founded;
         }
         self.founder.pledge.lock().await.clone().map_or(Knowledge::Nothing, Knowledge::Pledged)
@@ -77,12 +79,14 @@ impl Agent {
             return Err(already_founded());
         }
         self.shelf.keep(Drawer::Pledge, &voters).await?;
-        *pledge = Some(voters);
+        if pledge.insert(voters).contains(&self.cluster.network().me()) {
+            self.settle(Berth::in_first_cell(Vec::new())).await?;
+        }
         Ok(())
     }
 
     /// A link is up a moment before replication uses it, and a founding is announced only once.
-    async fn await_contact(&self, nodes: &[NodeId]) -> Result<()> {
+    pub async fn await_contact(&self, nodes: &[NodeId]) -> Result<()> {
         let env = self.cluster.env();
         let is_in_contact = |alive: Vec<NodeId>| nodes.iter().all(|node| alive.contains(node));
         let contact = async {
@@ -112,16 +116,30 @@ impl Agent {
             agent::ask::<()>(&self.cluster, node, &Request::Pledge(voters.clone()), STEP_PATIENCE)
                 .await?;
         }
-        let created = self.cluster.create(PartitionId::DIRECTORY, &voters, STEP_PATIENCE).await;
+        let created = self.cluster.create(PartitionId::ROOT, &voters, STEP_PATIENCE).await;
         created.map_err(|_| {
             Error::Unavailable("the directory elected no leader; see `rookery fleet status`".into())
         })?;
         // They would register themselves, but a tenant made before that would lack replicas.
-        for node in nodes {
-            let request = directory::Request::Register(node);
-            directory::ask::<()>(&self.cluster, &request, STEP_PATIENCE).await?;
+        let (founders, others): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|it| voters.contains(&it.id));
+        for node in founders.into_iter().chain(others).take(self.joining.cell_nodes) {
+            self.enrol(node, &voters).await?;
         }
         Ok(())
+    }
+
+    async fn enrol(&self, node: NodeInfo, voters: &[NodeId]) -> Result<()> {
+        let (cluster, first) = (&self.cluster, CellId::FIRST);
+        if !voters.contains(&node.id) {
+            let admit = directory::Request::Root(RootRequest::Admit(node.clone()));
+            let berth: Option<Berth> =
+                directory::ask_of(cluster, first, voters, &admit, STEP_PATIENCE).await?;
+            let Some(berth) = berth.filter(|berth| berth.cell.id == first) else { return Ok(()) };
+            self.send_errand::<()>(&node, &Errand::Settle(berth), STEP_PATIENCE).await?;
+        }
+        let register = directory::Request::Register(node);
+        directory::ask_of(cluster, first, voters, &register, STEP_PATIENCE).await
     }
 
     /// The linked nodes, once they include every seed (F1).
@@ -163,7 +181,7 @@ impl Agent {
 fn first_voters(nodes: &[NodeInfo]) -> Result<Vec<NodeId>> {
     let members =
         nodes.iter().map(|info| Member { info: info.clone(), arrival: 0, draining: false });
-    Fleet::new(members.collect(), |_| Health::Alive, |_| 0).place(PartitionId::DIRECTORY, &[])
+    Fleet::new(members.collect(), |_| Health::Alive, |_| 0).place(PartitionId::ROOT, &[])
 }
 
 fn already_founded() -> Error {

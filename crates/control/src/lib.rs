@@ -10,11 +10,14 @@
 //!
 //! The directory's leader also runs the autopilot, which moves tenants by what each node's
 //! `machine` reports them to use.
+//!
+//! All of that is one cell. A large fleet has several, and `cells` is how they reach each other.
 
 mod access;
 mod agent;
 pub mod api;
 mod audit;
+mod cells;
 mod credentials;
 mod databases;
 mod directory;
@@ -45,10 +48,11 @@ use rookery_runtime::{Moment, ServiceId};
 use rookery_storage::Store;
 
 pub use access::{Bearer, Scope};
+pub use cells::{CELL_NODES_DEFAULT, directory_of};
 pub use error::{Error, Result};
 pub use machine::Machine;
 pub use metrics::Gauge;
-pub use tenants::{Tenant, Tenants};
+pub use tenants::{Edition, Tenant, Tenants};
 
 use crate::agent::Agent;
 use crate::directory::Directory;
@@ -64,6 +68,8 @@ pub struct Settings {
     /// The nodes that this one was told to join, and has no link to at the moment.
     pub absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
     pub machine: Arc<dyn Machine>,
+    /// About how many nodes make a cell.
+    pub cell_nodes: usize,
 }
 
 /// One node's part of the control plane, and its door to the rest.
@@ -72,6 +78,7 @@ pub struct Control {
     coordinator: Arc<Coordinator>,
     mirror: Arc<Mirror>,
     agent: Arc<Agent>,
+    tenants: Arc<Tenants>,
     keyring: Keyring,
     /// By customer, for those that have called in the last two seconds.
     calls_paid_until: Mutex<BTreeMap<Arc<str>, Moment>>,
@@ -89,18 +96,22 @@ impl Control {
         settings: Settings,
     ) -> rookery_storage::Result<Arc<Control>> {
         let shelf = Shelf::new(cluster.env().clone(), store);
+        let joining = cells::Joining::new(&cluster, &shelf, settings.cell_nodes)?;
         let mirror = Mirror::start(cluster.clone(), shelf.clone())?;
         let agent = Agent::new(
             cluster.clone(),
             mirror.clone(),
             shelf,
+            joining,
             settings.absent_seeds,
             settings.machine,
         )?;
         cluster.network().serve(ServiceId::Agent, agent.clone());
         cluster.serve(ServiceId::Directory, Directory::service(agent.clone(), coordinator.clone()));
         cluster.env().spawn(upkeep::run(agent.clone()));
-        Ok(Arc::new(Control {
+        cells::start(&agent);
+        let control = Arc::new(Control {
+            tenants: Arc::new(Tenants::new(agent.clone())),
             cluster,
             coordinator,
             mirror,
@@ -110,10 +121,12 @@ impl Control {
             urls_require_tls: settings.urls_require_tls,
             gauges: Mutex::default(),
             public_address: settings.public_address,
-        }))
+        });
+        control.cluster.network().serve(ServiceId::Cell, cells::Errand::service(control.clone()));
+        Ok(control)
     }
 
     pub fn tenants(&self) -> Arc<Tenants> {
-        Arc::new(Tenants::new(self.mirror.clone()))
+        self.tenants.clone()
     }
 }

@@ -12,7 +12,6 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use rookery_layout::PartitionId;
 use rookery_transaction::Latencies;
 
 use crate::Control;
@@ -41,7 +40,7 @@ impl Control {
         let mut page = Page(Registry::with_prefix("rookery"));
         self.measure_node(&mut page).await;
         self.gauges.lock().iter().for_each(|it| page.gauge(it.name, it.help, (it.read)()));
-        let leads_directory = self.cluster.leader(PartitionId::DIRECTORY).is_some();
+        let leads_directory = self.agent.leads_directory();
         page.flag("leads_directory", "Whether this node leads the directory", leads_directory);
         if leads_directory && let Ok(overview) = self.overview().await {
             measure_tenants(&overview, &mut page);

@@ -13,11 +13,11 @@ use std::time::Duration;
 use parking_lot::{RwLock, RwLockReadGuard};
 use rookery_cluster::Cluster;
 use rookery_guard::TokenId;
-use rookery_runtime::NodeId;
+use rookery_runtime::{CellId, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::directory::{self, NEWS_WAIT, Page, Request};
-use crate::record::{Change, Member, Subject, TenantRecord, TokenRecord, Version};
+use crate::record::{CellRecord, Change, Member, Subject, TenantRecord, TokenRecord, Version};
 use crate::shelf::{Drawer, Shelf, Writes};
 use crate::{Error, Result, agent};
 
@@ -42,7 +42,12 @@ pub struct Mirror {
 /// The directory as of `cursor`.
 #[derive(Default)]
 pub struct State {
+    /// Those that this cell is responsible for.
     pub tenants: BTreeMap<Arc<str>, Arc<TenantRecord>>,
+    /// Those that are arriving, and those that are leaving and no longer among `tenants`.
+    pub passages: BTreeMap<Arc<str>, Arc<TenantRecord>>,
+    /// Empty while there is only one.
+    pub cells: BTreeMap<CellId, CellRecord>,
     pub members: BTreeMap<NodeId, Member>,
     pub tokens: BTreeMap<TokenId, TokenRecord>,
     /// How many replicas each node may hold. No entry is zero.
@@ -51,16 +56,33 @@ pub struct State {
 }
 
 impl State {
+    fn remove_tenant(&mut self, name: &str) -> Option<Arc<TenantRecord>> {
+        self.passages.remove(name).or(self.tenants.remove(name))
+    }
+
+    fn departures(&self) -> impl Iterator<Item = &Arc<TenantRecord>> {
+        self.passages.values().filter(|record| record.leaving_for().is_some())
+    }
+
     fn apply(&mut self, change: Change) {
         let former = match change {
             Change::Tenant(record) => {
                 record.holders().for_each(|node| *self.load.entry(node).or_default() += 1);
                 // Removed first, so that the key shares its text with the new record.
-                let former = self.tenants.remove(&record.name);
-                self.tenants.insert(record.name.clone(), Arc::new(record));
+                let (former, record) = (self.remove_tenant(&record.name), Arc::new(record));
+                if record.passage.is_some() {
+                    self.passages.insert(record.name.clone(), record.clone());
+                }
+                if record.leaving_for().is_none() {
+                    self.tenants.insert(record.name.clone(), record);
+                }
                 former
             }
-            Change::Removed { subject: Subject::Tenant(name), .. } => self.tenants.remove(&name),
+            Change::Removed { subject: Subject::Tenant(name), .. } => self.remove_tenant(&name),
+            Change::Cell(cell) => return drop(self.cells.insert(cell.id, cell)),
+            Change::Removed { subject: Subject::Cell(id), .. } => {
+                return drop(self.cells.remove(&id));
+            }
             Change::Token(record) => return drop(self.tokens.insert(record.hash.id(), record)),
             Change::Removed { subject: Subject::Token { id, .. }, .. } => {
                 return drop(self.tokens.remove(&id));
@@ -110,6 +132,16 @@ impl Mirror {
         self.read().tenants.get(name).cloned()
     }
 
+    /// Even of a tenant that is leaving.
+    pub fn record(&self, name: &str) -> Option<Arc<TenantRecord>> {
+        let state = self.read();
+        state.tenants.get(name).or(state.passages.get(name)).cloned()
+    }
+
+    pub fn departures(&self) -> Vec<Arc<TenantRecord>> {
+        self.read().departures().cloned().collect()
+    }
+
     /// Every tenant in order of name, to be gone through without holding up the gateways.
     pub fn tenants(&self) -> Vec<Arc<TenantRecord>> {
         self.read().tenants.values().cloned().collect()
@@ -119,7 +151,9 @@ impl Mirror {
     pub fn copy(&self, beyond: Version) -> Option<(Vec<Change>, Version)> {
         let state = Some(self.read()).filter(|state| state.cursor > beyond)?;
         let members = state.members.values().cloned().map(Change::Member);
-        let tenants = state.tenants.values().map(|record| Change::Tenant((**record).clone()));
+        let members = members.chain(state.cells.values().cloned().map(Change::Cell));
+        let tenants = state.tenants.values().chain(state.departures());
+        let tenants = tenants.map(|record| Change::Tenant((**record).clone()));
         let tokens = state.tokens.values().cloned().map(Change::Token);
         Some((members.chain(tenants).chain(tokens).collect(), state.cursor))
     }
@@ -209,7 +243,10 @@ impl Mirror {
 
     /// A node that was killed has lost its latest changes, and one with a new disk has none.
     async fn copy_from_peers(&self) {
-        for peer in self.cluster.network().linked() {
+        let network = self.cluster.network();
+        let is_mate =
+            |peer: &rookery_runtime::NodeInfo| peer.cell.is_some() && peer.cell == network.cell();
+        for peer in network.linked().into_iter().filter(is_mate) {
             let request = agent::Request::Mirror { beyond: self.read().cursor };
             let copy = agent::ask(&self.cluster, &peer, &request, FETCH_PATIENCE).await;
             if let Ok(Some((all, cursor))) = copy
@@ -231,7 +268,10 @@ impl Mirror {
         }
         self.shelf.write(writes_for(&changes, cursor, base)).await?;
         // `fleet forget` must be able to name a node after any crash, and nodes seldom change.
-        if changes.iter().any(|change| matches!(change.subject(), Subject::Member(_))) {
+        if changes
+            .iter()
+            .any(|change| matches!(change.subject(), Subject::Member(_) | Subject::Cell(_)))
+        {
             self.shelf.flush().await?;
         } else {
             self.unflushed.notify_one();

@@ -1,29 +1,65 @@
-//! The calls of operators, on any node. Status and forgetting need no directory.
+//! The calls of operators, on any node and over all cells. Status and forgetting need no directory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rookery_runtime::{NodeId, NodeInfo};
+use rookery_runtime::{CellId, NodeId, NodeInfo};
+use serde::{Deserialize, Serialize};
 
 use crate::agent::{Report, Request};
 use crate::api::{
     Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeName, NodeStatus,
 };
+use crate::cells::Errand;
 use crate::databases::CHANGE_PATIENCE;
 use crate::{Control, Error, Result, directory};
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+const CELL_PATIENCE: Duration = Duration::from_secs(3);
 
 const RISK: &str = "if a node that remains came back with an old disk, commits that only the \
                     forgotten node still had are lost";
 
+/// One disk, as its cell sees it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    node: NodeInfo,
+    draining: bool,
+    report: Report,
+}
+
+/// The disks that a cell's nodes have heard of.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Disks {
+    known: Vec<NodeInfo>,
+    running: BTreeSet<NodeId>,
+}
+
 impl Control {
     /// The node that is asked.
     pub async fn node_status(&self) -> NodeStatus {
-        self.status_of(&self.agent.me(), Some(self.agent.report().await))
+        self.report_on(self.agent.me(), Some(self.agent.report().await)).into()
     }
 
     pub async fn fleet_status(&self) -> FleetStatus {
+        let mut reports = self.status_here().await;
+        for (cell, theirs) in
+            self.agent.ask_cells(self.agent.other_cells(), &Errand::Status, CELL_PATIENCE).await
+        {
+            // Of a cell that does not answer, only its contacts are known.
+            let contacts =
+                || self.agent.contacts(cell).into_iter().map(|it| self.report_on(it, None));
+            reports.extend(theirs.unwrap_or_else(|_| Vec::from_iter(contacts())));
+        }
+        // One line for each machine: the disk that answers, or else its newest.
+        let by_name: BTreeMap<_, _> =
+            reports.into_iter().map(NodeStatus::from).map(|it| (it.id.clone(), it)).collect();
+        let nodes: Vec<NodeStatus> = by_name.into_values().collect();
+        FleetStatus { nodes_in_use: nodes.iter().filter(|node| node.replicas > 0).count(), nodes }
+    }
+
+    /// The disks that answer come last.
+    pub(crate) async fn status_here(&self) -> Vec<NodeReport> {
         // Without the directory, the mirror's roster is the best there is.
         let (_, reports) = tokio::join!(
             biased;
@@ -32,27 +68,31 @@ impl Control {
         );
         let mut members: Vec<_> = self.mirror.read().members.values().cloned().collect();
         members.sort_by_key(|member| member.arrival);
-        // One line for each machine: the disk that answers, or else its newest.
-        let silent = members.into_iter().map(|member| self.status_of(&member.info, None));
-        let linked = reports.into_iter().map(|(node, report)| self.status_of(&node, report.ok()));
-        let by_name: BTreeMap<_, _> = silent.chain(linked).map(|it| (it.id.clone(), it)).collect();
-        let nodes: Vec<NodeStatus> = by_name.into_values().collect();
-        FleetStatus { nodes_in_use: nodes.iter().filter(|node| node.replicas > 0).count(), nodes }
+        let silent = members.into_iter().map(|member| self.report_on(member.info, None));
+        let linked = reports.into_iter().map(|(node, report)| self.report_on(node, report.ok()));
+        silent.chain(linked).collect()
     }
 
     /// Returns once it is recorded that the node is to hold nothing, or may hold replicas again.
     pub async fn set_draining(&self, node: &str, draining: bool) -> Result<()> {
         let request = directory::Request::Drain { node: node.to_owned(), draining };
-        directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await
+        let cell = self.cell_of_stranger(node).await?.or(self.cell()).unwrap_or(CellId::FIRST);
+        self.agent.ask_directory(cell, &request, CHANGE_PATIENCE).await
     }
 
     /// Switches the autopilot, if `on` is given. Moves that it has begun are finished either way.
     pub async fn autopilot(&self, on: Option<bool>) -> Result<Autopilot> {
-        directory::ask(&self.cluster, &directory::Request::Autopilot { on }, CHANGE_PATIENCE).await
+        let cells: Vec<Autopilot> =
+            self.ask_every_directory(&directory::Request::Autopilot { on }).await?;
+        let on = cells.iter().any(|cell| cell.on);
+        let mut decisions = Vec::from_iter(cells.into_iter().flat_map(|cell| cell.decisions));
+        decisions.sort_by_key(|decision| decision.unix_seconds);
+        Ok(Autopilot { on, decisions })
     }
 
     pub async fn fleet_plan(&self) -> Result<FleetPlan> {
-        directory::ask(&self.cluster, &directory::Request::Plan, CHANGE_PATIENCE).await
+        let plans = self.ask_every_directory(&directory::Request::Plan).await?;
+        plans.into_iter().reduce(FleetPlan::beside).ok_or_else(Error::no_directory)
     }
 
     pub async fn profile(&self, name: &str) -> Result<DatabaseProfile> {
@@ -62,13 +102,18 @@ impl Control {
 
     /// Tells every node that answers to stop waiting for the disks of `node` that do not.
     pub async fn forget(&self, node: &str) -> Result<Forgotten> {
-        let mut roster = self.cluster.network().linked();
-        for (_, known) in self.agent.ask_all(&Request::Acquaintances, STATUS_PATIENCE).await {
-            roster.extend::<Vec<NodeInfo>>(known.unwrap_or_default());
+        let Disks { known: mut roster, mut running } = self.disks_here().await;
+        for (cell, theirs) in
+            self.agent.ask_cells(self.agent.other_cells(), &Errand::Disks, CELL_PATIENCE).await
+        {
+            let theirs =
+                theirs.unwrap_or(Disks { known: self.agent.contacts(cell), ..Disks::default() });
+            roster.extend(theirs.known);
+            running.extend(theirs.running);
         }
         let is_meant = |info: &&NodeInfo| info.name == node;
         let disks: BTreeSet<NodeId> = roster.iter().filter(is_meant).map(|info| info.id).collect();
-        let gone: Vec<NodeId> = disks.difference(&self.agent.linked()).copied().collect();
+        let gone: Vec<NodeId> = disks.difference(&running).copied().collect();
         if disks.is_empty() {
             return Err(Error::no_node(node));
         } else if gone.is_empty() {
@@ -76,10 +121,17 @@ impl Control {
                 "node {node} is running; `rookery fleet drain` empties a node that still answers"
             )));
         }
-        let answers = self.agent.ask_all::<()>(&Request::Forget(gone), CHANGE_PATIENCE).await;
+        let answers = self
+            .agent
+            .ask_cells::<Vec<String>>(
+                self.agent.cells(),
+                &Errand::Forget(gone),
+                CHANGE_PATIENCE * 2,
+            )
+            .await;
         let name = |info: &NodeInfo| NodeName::from(info.name.as_str());
-        let told: BTreeSet<NodeName> =
-            answers.iter().filter(|(_, answer)| answer.is_ok()).map(|(it, _)| name(it)).collect();
+        let told = answers.into_iter().flat_map(|(_, told)| told.unwrap_or_default());
+        let told: BTreeSet<NodeName> = told.map(|name| name.as_str().into()).collect();
         let others: BTreeSet<NodeName> =
             roster.iter().filter(|it| !is_meant(it)).map(name).collect();
         Ok(Forgotten {
@@ -90,7 +142,29 @@ impl Control {
         })
     }
 
-    fn status_of(&self, node: &NodeInfo, report: Option<Report>) -> NodeStatus {
+    pub(crate) async fn disks_here(&self) -> Disks {
+        let mut known = BTreeMap::new();
+        let mut note = |node: NodeInfo| known.insert((node.id, node.name.clone()), node);
+        self.cluster.network().linked().into_iter().for_each(|node| _ = note(node));
+        for (_, theirs) in
+            self.agent.ask_all::<Vec<_>>(&Request::Acquaintances, STATUS_PATIENCE).await
+        {
+            theirs.into_iter().flatten().for_each(|node| _ = note(node));
+        }
+        Disks { known: known.into_values().collect(), running: self.agent.linked() }
+    }
+
+    /// Returns the names of the nodes that were told.
+    pub(crate) async fn forget_here(&self, disks: Vec<NodeId>) -> Vec<String> {
+        let answers = self.agent.ask_all::<()>(&Request::Forget(disks), CHANGE_PATIENCE).await;
+        answers
+            .into_iter()
+            .filter(|(_, answer)| answer.is_ok())
+            .map(|(node, _)| node.name)
+            .collect()
+    }
+
+    fn report_on(&self, node: NodeInfo, report: Option<Report>) -> NodeReport {
         let mirror = self.mirror.read();
         let report = report.unwrap_or_else(|| Report {
             waiting_for: Some("its process, which does not answer".into()),
@@ -98,15 +172,43 @@ impl Control {
             leaders: 0,
             holds_directory: false,
         });
+        let draining = mirror.members.get(&node.id).is_some_and(|member| member.draining);
+        NodeReport { node, draining, report }
+    }
+}
+
+impl From<NodeReport> for NodeStatus {
+    fn from(NodeReport { node, draining, report }: NodeReport) -> NodeStatus {
         NodeStatus {
             id: node.name.as_str().into(),
             up: report.waiting_for.is_none(),
-            zone: node.zone.clone(),
+            zone: node.zone,
+            cell: node.cell.map(|cell| cell.0),
             replicas: report.replicas,
             leaders: report.leaders,
-            draining: mirror.members.get(&node.id).is_some_and(|member| member.draining),
+            draining,
             holds_directory: report.holds_directory,
             waiting_for: report.waiting_for,
         }
+    }
+}
+
+impl FleetPlan {
+    /// The plans of two cells, as one.
+    fn beside(mut self, other: FleetPlan) -> FleetPlan {
+        self.autopilot |= other.autopilot;
+        self.calm_in_seconds = self.calm_in_seconds.max(other.calm_in_seconds);
+        self.nodes_in_use += other.nodes_in_use;
+        self.nodes_planned += other.nodes_planned;
+        self.bounds.at_least += other.bounds.at_least;
+        self.bounds.by_declared_sizes += other.bounds.by_declared_sizes;
+        self.bounds.by_declared_rates += other.bounds.by_declared_rates;
+        self.bounds.by_plain_sums += other.bounds.by_plain_sums;
+        self.copysets += other.copysets;
+        self.reasons.extend(other.reasons);
+        self.nodes.extend(other.nodes);
+        self.moves_planned += other.moves_planned;
+        self.moves.extend(other.moves);
+        self
     }
 }

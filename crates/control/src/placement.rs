@@ -11,7 +11,7 @@ use rookery_runtime::NodeId;
 use crate::record::{Member, Move, PartitionRecord};
 use crate::{Error, Result};
 
-const REPLICAS: usize = 3;
+pub const REPLICAS: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fleet {

@@ -6,11 +6,12 @@ use std::time::Duration;
 use rookery_cutter::Explanation;
 use rookery_guard::{TokenHash, TokenId};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
-use rookery_runtime::{NodeId, NodeInfo, UnixMicros};
+use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
 use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::Verifier;
+use crate::directory::{Deed, Destination};
 
 /// How long the autopilot leaves a tenant as an operator has put it, unless it is switched on again.
 const HOLD: Duration = Duration::from_secs(3600);
@@ -32,6 +33,17 @@ pub struct TenantRecord {
     pub moves_done: u64,
     /// When an operator last moved or split it.
     pub ordered_at: UnixMicros,
+    pub passage: Option<Box<Passage>>,
+}
+
+/// A tenant's way from one cell to another, as each has it. The `offer` names the old cell, and
+/// tells this passage from any other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Passage {
+    /// The rest of the record is as it was when this directory gave the tenant up.
+    Leaving { to: Destination, offer: Deed },
+    /// Some of its replicas may still be on `visitors`.
+    Arriving { offer: Deed, visitors: Vec<NodeInfo> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +83,23 @@ impl TenantRecord {
     }
 
     pub fn moves_running(&self) -> usize {
-        usize::from(self.splitting) + self.serving().filter(|it| it.moving.is_some()).count()
+        let moving = self.serving().filter(|it| it.moving.is_some()).count();
+        usize::from(self.splitting) + usize::from(self.passage.is_some()) + moving
+    }
+
+    pub fn leaving_for(&self) -> Option<CellId> {
+        match self.passage.as_deref()? {
+            Passage::Leaving { to, .. } => Some(to.cell),
+            Passage::Arriving { .. } => None,
+        }
+    }
+
+    /// The nodes of the cell that it is arriving from.
+    pub fn visitors(&self) -> &[NodeInfo] {
+        match self.passage.as_deref() {
+            Some(Passage::Arriving { visitors, .. }) => visitors,
+            _ => &[],
+        }
     }
 
     /// Whether the autopilot must leave it alone.
@@ -165,6 +193,14 @@ impl TokenRecord {
     }
 }
 
+/// All that a node knows of another cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellRecord {
+    pub id: CellId,
+    /// A few of its nodes, in several zones.
+    pub contacts: Vec<NodeInfo>,
+}
+
 /// A place in the feed. Later changes have larger versions, and zero is before them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u64);
@@ -181,10 +217,18 @@ pub enum Subject {
     Tenant(Arc<str>),
     Member(NodeId),
     Token { customer: Option<Arc<str>>, id: TokenId },
+    Cell(CellId),
 }
 
 impl Subject {
     pub const MEMBER_PREFIX: &[u8] = b"m";
+    /// Of the records that are written at the root alone, and that every other directory copies.
+    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"c", b"k"];
+
+    pub fn is_fleet_wide(&self) -> bool {
+        let key = self.key();
+        Subject::FLEET_WIDE_PREFIXES.iter().any(|prefix| key.starts_with(prefix))
+    }
 
     pub fn key(&self) -> Vec<u8> {
         match self {
@@ -193,6 +237,7 @@ impl Subject {
             Subject::Token { customer, id } => {
                 [Subject::token_prefix(customer.as_deref()), id.0.to_be_bytes().into()].concat()
             }
+            Subject::Cell(id) => [&b"c"[..], &id.0.to_be_bytes()].concat(),
         }
     }
 
@@ -209,6 +254,7 @@ pub enum Change {
     Member(Member),
     Removed { subject: Subject, at: UnixMicros },
     Token(TokenRecord),
+    Cell(CellRecord),
 }
 
 impl Change {
@@ -218,6 +264,7 @@ impl Change {
             Change::Member(member) => Subject::Member(member.info.id),
             Change::Token(record) => record.subject(),
             Change::Removed { subject, .. } => subject.clone(),
+            Change::Cell(cell) => Subject::Cell(cell.id),
         }
     }
 }

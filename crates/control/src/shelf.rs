@@ -21,6 +21,8 @@ pub enum Drawer {
     Forgotten = 3,
     /// The nodes on which this one agreed that the directory be founded.
     Pledge = 4,
+    /// This node's cell.
+    Berth = 9,
 }
 
 impl Drawer {

@@ -1,72 +1,189 @@
-//! Finding a tenant by name, for gateways. It works while the directory is down (R12).
+//! Finding a tenant by name, for gateways. It works while any directory is down (R12).
+//!
+//! This cell's tenants are in the mirror. Another cell's is searched for at each login, and the
+//! sighting is kept. While its sessions are busy they have it renewed, and never wait for that.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_layout::{Account, PartitionId};
-use rookery_runtime::NodeId;
+use parking_lot::Mutex;
+use rookery_layout::{Account, PartitionId, TenantId};
+use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 
 use crate::Result;
-use crate::mirror::Mirror;
+use crate::agent::Agent;
+use crate::cells::Sighting;
+use crate::record::TenantRecord;
 
 /// Long enough for the directory to elect a new leader.
 const DIRECTORY_PATIENCE: Duration = Duration::from_secs(5);
+const SIGHTINGS_MAX: usize = 16_384;
+const DROPPED_MAX: usize = 4096;
+/// A change to another cell's tenant reaches its busy sessions about this soon.
+const SIGHTING_LIFETIME: Duration = Duration::from_secs(1);
+/// How often a session looks whether there is a newer sighting.
+const GLANCE_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tenant {
     pub name: String,
     pub account: Account,
     pub home: PartitionId,
-    /// Where to look for the home partition. Only a hint.
-    pub replicas: Vec<NodeId>,
+    /// Where to look for each partition. Only hints.
+    pub replicas: BTreeMap<PartitionId, Vec<NodeId>>,
     pub user: String,
     /// One for each valid password, all with one salt, as PostgreSQL writes them:
     /// `SCRAM-SHA-256$iterations:salt$stored_key:server_key`.
     pub verifiers: Vec<String>,
 }
 
+/// How long what a session knows of its tenant is good for.
+#[derive(Clone, Copy)]
+pub struct Edition {
+    generation: u64,
+    /// Only for a tenant of another cell.
+    until: Option<Moment>,
+}
+
 pub struct Tenants {
-    mirror: Arc<Mirror>,
+    agent: Arc<Agent>,
+    abroad: Mutex<Abroad>,
+}
+
+/// What this node has used of other cells.
+#[derive(Default)]
+struct Abroad {
+    sightings: BTreeMap<String, (Moment, Arc<Sighting>)>,
+    renewing: BTreeSet<TenantId>,
+    dropped: BTreeSet<TenantId>,
 }
 
 impl Tenants {
-    pub(crate) fn new(mirror: Arc<Mirror>) -> Tenants {
-        Tenants { mirror }
+    pub(crate) fn new(agent: Arc<Agent>) -> Tenants {
+        Tenants { agent, abroad: Mutex::default() }
     }
 
-    /// The tenant called `name`, if `user` is its user. Only a miss asks the directory.
+    /// The tenant called `name`, if `user` is its user. Only a miss asks a directory.
     pub async fn lookup(&self, name: &str, user: &str) -> Result<Option<Tenant>> {
         let is_theirs = |tenant: &Tenant| tenant.user == user;
-        if let Some(tenant) = self.get(name).filter(is_theirs) {
+        let mirrored = || self.mirrored(name).filter(is_theirs);
+        if let Some(tenant) = mirrored() {
             return Ok(Some(tenant));
         }
-        // Even if the directory is down, a peer's mirror may have supplied the tenant meanwhile.
-        let caught_up = self.mirror.catch_up(DIRECTORY_PATIENCE).await;
-        self.get(name).filter(is_theirs).map_or(caught_up.map(|()| None), |tenant| Ok(Some(tenant)))
-    }
-
-    /// The tenant as the directory has it now, for when what was known proved stale.
-    pub async fn refresh(&self, name: &str) -> Result<Option<Tenant>> {
-        self.mirror.catch_up(DIRECTORY_PATIENCE).await?;
-        Ok(self.get(name))
+        if self.agent.is_alone() {
+            // Even if the directory is down, a peer's mirror may have supplied the tenant meanwhile.
+            let caught_up = self.agent.mirror.catch_up(DIRECTORY_PATIENCE).await;
+            if self.agent.is_alone() {
+                return mirrored().map_or(caught_up.map(|()| None), |tenant| Ok(Some(tenant)));
+            }
+        }
+        let id = user.strip_prefix('t').and_then(|id| id.parse().ok()).map(TenantId);
+        let seen = self.search(name, id, DIRECTORY_PATIENCE).await?;
+        Ok(seen.map(|seen| self.describe(&seen.record, &seen.nodes)).filter(is_theirs))
     }
 
     /// The tenant as this node last heard of it.
     pub fn get(&self, name: &str) -> Option<Tenant> {
-        let record = self.mirror.tenant(name)?;
-        let verifiers = record.former_verifiers.iter().chain([&record.verifier]);
-        Some(Tenant {
-            name: name.to_owned(),
-            account: record.account(),
-            home: record.home().id,
-            replicas: record.home().holders().collect(),
-            user: record.user(),
-            verifiers: verifiers.map(ToString::to_string).collect(),
-        })
+        let sighted = || self.sighting(name).map(|(_, it)| self.describe(&it.record, &it.nodes));
+        self.mirrored(name).or_else(sighted)
     }
 
-    /// Costs one atomic load, and changes whenever [`Tenants::get`] may answer differently.
-    pub fn generation(&self) -> u64 {
-        self.mirror.generation()
+    /// For a tenant of this cell, it costs one atomic load.
+    pub fn is_current(&self, edition: Edition) -> bool {
+        edition.generation == self.agent.mirror.generation()
+            && edition.until.is_none_or(|until| self.agent.cluster.env().now() < until)
+    }
+
+    /// What has become of a session's tenant. `None` if it has been dropped.
+    pub fn follow(self: &Arc<Self>, known: &Tenant) -> Option<(Tenant, Edition)> {
+        let (generation, id) = (self.agent.mirror.generation(), known.account.tenant);
+        if let Some(tenant) = self.mirrored(&known.name).filter(|it| it.account.tenant == id) {
+            return Some((tenant, Edition { generation, until: None }));
+        } else if self.agent.is_alone() || self.abroad.lock().dropped.contains(&id) {
+            return None;
+        }
+        let now = self.agent.cluster.env().now();
+        let seen = self.sighting(&known.name).filter(|(_, seen)| seen.record.id == id);
+        if seen.as_ref().is_none_or(|(at, _)| now - *at >= SIGHTING_LIFETIME) {
+            self.renew(known.name.clone(), id);
+        }
+        let tenant =
+            seen.map_or_else(|| known.clone(), |(_, it)| self.describe(&it.record, &it.nodes));
+        Some((tenant, Edition { generation, until: Some(now + GLANCE_PAUSE) }))
+    }
+
+    /// For each other cell that `is_wanted`, the nodes through which to reach it.
+    pub fn ways_abroad(&self, is_wanted: impl Fn(CellId) -> bool) -> Vec<Vec<NodeInfo>> {
+        let cells = self.agent.other_cells().into_iter().filter(|&cell| is_wanted(cell));
+        cells.map(|cell| self.agent.ways_into(cell)).collect()
+    }
+
+    pub(crate) async fn search(
+        &self,
+        name: &str,
+        id: Option<TenantId>,
+        patience: Duration,
+    ) -> Result<Option<Arc<Sighting>>> {
+        let (began, last_seen) =
+            (self.agent.cluster.env().now(), self.sighting(name).map(|(_, seen)| seen));
+        let seen = self.agent.search(name, id, last_seen.as_deref(), patience).await?.map(Arc::new);
+        let sightings = &mut self.abroad.lock().sightings;
+        if sightings.get(name).is_some_and(|(at, _)| *at > began) {
+            return Ok(seen);
+        }
+        sightings.remove(name);
+        if let Some(seen) = &seen {
+            if sightings.len() >= SIGHTINGS_MAX {
+                let mut times = Vec::from_iter(sightings.values().map(|(at, _)| *at));
+                let median = *times.select_nth_unstable(SIGHTINGS_MAX / 2).1;
+                sightings.retain(|_, (at, _)| *at > median);
+            }
+            sightings.insert(name.to_owned(), (began, seen.clone()));
+        }
+        Ok(seen)
+    }
+
+    fn renew(self: &Arc<Self>, name: String, id: TenantId) {
+        if !self.abroad.lock().renewing.insert(id) {
+            return;
+        }
+        let tenants = self.clone();
+        self.agent.cluster.env().spawn(async move {
+            let seen = tenants.search(&name, Some(id), Duration::ZERO).await;
+            if seen.is_err() {
+                tenants.agent.cluster.env().sleep(SIGHTING_LIFETIME).await;
+            }
+            let Abroad { renewing, dropped, .. } = &mut *tenants.abroad.lock();
+            renewing.remove(&id);
+            if seen.is_ok_and(|seen| seen.is_none_or(|seen| seen.record.id != id)) {
+                if dropped.len() >= DROPPED_MAX {
+                    dropped.pop_first();
+                }
+                dropped.insert(id);
+            }
+        });
+    }
+
+    fn sighting(&self, name: &str) -> Option<(Moment, Arc<Sighting>)> {
+        self.abroad.lock().sightings.get(name).cloned()
+    }
+
+    fn mirrored(&self, name: &str) -> Option<Tenant> {
+        self.agent.mirror.tenant(name).map(|record| self.describe(&record, record.visitors()))
+    }
+
+    /// `nodes` are those that the tenant may be on, and that may be far.
+    fn describe(&self, record: &TenantRecord, nodes: &[NodeInfo]) -> Tenant {
+        nodes.iter().for_each(|node| self.agent.cluster.network().introduce(node));
+        let verifiers = record.former_verifiers.iter().chain([&record.verifier]);
+        Tenant {
+            name: record.name.to_string(),
+            account: record.account(),
+            home: record.home().id,
+            replicas: record.partitions.iter().map(|it| (it.id, it.holders().collect())).collect(),
+            user: record.user(),
+            verifiers: verifiers.map(ToString::to_string).collect(),
+        }
     }
 }

@@ -8,6 +8,7 @@ use rookery_layout::PartitionId;
 
 use crate::Result;
 use crate::agent::Agent;
+use crate::cells::directory_of;
 use crate::directory::{self, Request};
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
@@ -46,7 +47,7 @@ impl Agent {
         // The mirror is read first: a tenant in it had its partition before the list was made.
         let (me, tenants) = (self.cluster.network().me(), self.mirror.tenants());
         let mut hosted: BTreeSet<PartitionId> = self.cluster.hosted().await.into_iter().collect();
-        hosted.remove(&PartitionId::DIRECTORY);
+        self.cell().inspect(|&cell| _ = hosted.remove(&directory_of(cell)));
         let partitions = tenants.iter().flat_map(|record| &record.partitions);
         let missing = partitions.filter(|it| !hosted.remove(&it.id) && it.relies_on(me)).count();
         Audit { strangers: hosted.into_iter().collect(), missing }

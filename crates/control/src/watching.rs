@@ -1,7 +1,9 @@
 //! The calls of the console, of billing and of load balancers, on any node.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 
 use crate::api::{Activity, Found, Overview, UsageReport};
@@ -13,12 +15,21 @@ use crate::{Control, Error, Result};
 const GLANCE_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Control {
+    /// Of this node's cell.
     pub async fn overview(&self) -> Result<Overview> {
         self.inquire(Question::Overview, GLANCE_PATIENCE).await
     }
 
     pub async fn search_databases(&self, part_of_name: String) -> Result<Found> {
-        self.inquire(Question::Search(part_of_name), GLANCE_PATIENCE).await
+        let request = Request::Watch(Question::Search(part_of_name.clone()));
+        let ask = |cell| self.agent.ask_directory::<Found>(cell, &request, GLANCE_PATIENCE);
+        let found = try_join_all(self.agent.cells().into_iter().map(ask)).await?;
+        let count = found.iter().map(|it| it.count).sum();
+        Ok(Found::best(
+            found.into_iter().flat_map(|it| it.databases).collect(),
+            count,
+            &part_of_name,
+        ))
     }
 
     pub async fn activity(&self, name: &str) -> Result<Activity> {
@@ -29,7 +40,17 @@ impl Control {
 
     /// Of one database, or of all that existed in the month.
     pub async fn usage(&self, name: Option<String>, month: Option<String>) -> Result<UsageReport> {
-        self.inquire(Question::Usage { name, month }, CHANGE_PATIENCE).await
+        if name.is_some() {
+            return self.inquire(Question::Usage { name, month }, CHANGE_PATIENCE).await;
+        }
+        let request = Request::Watch(Question::Usage { name, month });
+        let mut reports: Vec<UsageReport> = self.ask_every_directory(&request).await?;
+        let mut databases =
+            Vec::from_iter(reports.iter_mut().flat_map(|it| it.databases.drain(..)));
+        // One that is changing cells is in both, and has used more by the new one's books.
+        databases.sort_by_key(|it| (it.id, !it.dropped, Reverse(it.usage.transactions)));
+        databases.dedup_by_key(|it| it.id);
+        Ok(UsageReport { databases, ..reports.swap_remove(0) })
     }
 
     /// Fails only if starting the process again might help. It depends on no other node.

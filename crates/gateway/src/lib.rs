@@ -83,7 +83,7 @@ impl Gateway {
         let env = cluster.env().clone();
         let sessions_max = shares.resources().memory_bytes / MEMORY_BYTES_PER_SESSION;
         let sessions_max = sessions_max.min(SESSIONS_MAX) as usize;
-        let roster = Arc::new(Roster::new(cluster.network().me(), sessions_max));
+        let roster = Arc::new(Roster::new(cluster.network().clone(), sessions_max));
         cluster.network().serve(ServiceId::Gateway, roster.clone());
         let boot = env.random_u64();
         Arc::new(Gateway {

@@ -19,7 +19,7 @@ use rookery_backend::protocol::{
     Action, Backlog, Fate, Reply, Request, SessionView, Step, StepId, Then, Verdict, Work,
 };
 use rookery_cluster::RouteError;
-use rookery_control::Tenant;
+use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_transaction::Ticket;
@@ -43,8 +43,7 @@ const REQUEST_BYTES: usize = 640;
 pub struct Remote {
     gateway: Arc<Gateway>,
     tenant: Tenant,
-    /// Of the tenant list, when `tenant` was last compared with it.
-    generation: Option<u64>,
+    edition: Option<Edition>,
     /// Where the transaction runs. The next one starts there too, unless the atlas knows better.
     anchor: PartitionId,
     /// Where the session's advisory locks are, and so where all its transactions must run.
@@ -83,11 +82,17 @@ impl Remote {
             anchor: tenant.home,
             locks_at: None,
             tenant,
-            generation: None,
+            edition: None,
             last_step,
             state,
             backlog,
         }
+    }
+
+    /// As it was last heard of, even if it has been dropped since.
+    pub fn tenant(&mut self) -> &Tenant {
+        _ = self.follow_tenant();
+        &self.tenant
     }
 
     pub fn is_begun(&self) -> bool {
@@ -190,8 +195,8 @@ impl Remote {
         if step.transaction.is_none() {
             step.witness = self.gateway.cluster.witness(self.anchor);
         }
-        let lanes = &self.gateway.lanes;
-        let ticket = (ending == Ending::Commit).then(|| lanes.issue(watch.env.wall_clock()));
+        let ticket =
+            (ending == Ending::Commit).then(|| self.gateway.lanes.issue(watch.env.wall_clock()));
         step.then = ticket.map_or(step.then, Then::Commit);
 
         let mut alarm = None;
@@ -231,7 +236,7 @@ impl Remote {
             };
         }
         if let Some(ticket) = ticket.filter(|_| reply.fate != Fate::Unknown) {
-            lanes.settle(ticket, reply.effects.lingers);
+            self.gateway.lanes.settle(ticket, reply.effects.lingers);
         }
         if let (Some(alarm), Err(error)) = (alarm, &mut reply.result)
             && (error.state == SqlState::QUERY_CANCELED || is_retryable(error))
@@ -261,9 +266,12 @@ impl Remote {
         }
     }
 
-    async fn resolve(&self, ticket: Ticket) -> Reply {
+    async fn resolve(&mut self, ticket: Ticket) -> Reply {
+        let env = self.gateway.env.clone();
         let ask = async {
             loop {
+                // The replicas may be moving. If they were dropped, they say so themselves.
+                _ = self.follow_tenant();
                 match self.call_leader(Action::Resolve(ticket)).await {
                     Ok((_, bytes)) => match format::decode::<rookery_kv::Result<_>>(&bytes) {
                         Ok(Ok(Verdict::Committed(note))) => return Reply::decode(note).ok(),
@@ -279,7 +287,7 @@ impl Remote {
                 self.gateway.env.sleep(PAUSE_MAX).await;
             }
         };
-        self.gateway.env.timeout(RESOLVE_LIMIT, ask).await.ok().flatten().unwrap_or_else(unknown)
+        env.timeout(RESOLVE_LIMIT, ask).await.ok().flatten().unwrap_or_else(unknown)
     }
 
     /// Rolls back whatever is open, and makes ready for the next transaction.
@@ -301,7 +309,7 @@ impl Remote {
 
     async fn call_leader(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
         let request = self.encode(action);
-        let hints = if self.anchor == self.tenant.home { &self.tenant.replicas[..] } else { &[] };
+        let hints = self.tenant.replicas.get(&self.anchor).map_or(&[][..], Vec::as_slice);
         self.gateway
             .cluster
             .call(self.anchor, hints, ServiceId::Backend, request, SEARCH_LIMIT)
@@ -316,12 +324,10 @@ impl Remote {
 
     /// Takes up a new size, rate or layout, and notices that the database was dropped.
     fn follow_tenant(&mut self) -> Result<()> {
-        let generation = Some(self.gateway.tenants.generation());
-        if generation != self.generation {
-            let tenant = self.gateway.tenants.get(&self.tenant.name);
-            let same = tenant.filter(|tenant| tenant.account.tenant == self.tenant.account.tenant);
-            self.tenant = same.ok_or_else(|| self.dropped())?;
-            self.generation = generation;
+        let tenants = &self.gateway.tenants;
+        if !self.edition.is_some_and(|edition| tenants.is_current(edition)) {
+            let (tenant, edition) = tenants.follow(&self.tenant).ok_or_else(|| self.dropped())?;
+            (self.tenant, self.edition) = (tenant, Some(edition));
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The sessions on this node, so that they can be cancelled, counted and told to end.
 //!
 //! A cancel request comes on a connection of its own, which may land on any node. The upper bits of
-//! a session's process id are those of its node's id, so the request is passed to few others.
+//! a session's process id are those of its cell and its node's id, so the request is passed to few others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,8 +9,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rookery_control::Tenants;
 use rookery_layout::TenantId;
-use rookery_runtime::{Caller, Network, NodeId, Service, ServiceId, format};
+use rookery_runtime::{Caller, CellId, NodeId, Service, ServiceId, SharedNetwork, format};
 use rookery_value::{Error, Result, SqlState};
 use tokio::sync::Notify;
 
@@ -20,10 +21,12 @@ use crate::watch::Signal;
 const TENANT_SESSIONS_MAX: usize = 5000;
 /// Nor may it have more than this many times the seats that are left, so some always are.
 const SESSIONS_PER_FREE_MAX: usize = 4;
-const SERIAL_BITS: u32 = 20;
+const SERIAL_BITS: u32 = 16;
+const NODE_BITS: u32 = 7;
+const CELL_BITS: u32 = 31 - NODE_BITS - SERIAL_BITS;
 
 pub struct Roster {
-    me: NodeId,
+    network: SharedNetwork,
     sessions_max: usize,
     state: Mutex<State>,
     emptying: Notify,
@@ -46,14 +49,18 @@ pub struct Seat {
     roster: Arc<Roster>,
 }
 
-fn node_bits(node: NodeId) -> i32 {
+fn cell_bits(cell: Option<CellId>) -> i32 {
+    cell.map_or(0, |cell| i32::from(cell.0) % (1 << CELL_BITS))
+}
+
+fn node_bits(cell: Option<CellId>, node: NodeId) -> i32 {
     // Never zero, so that no process id is.
-    (node.0 % ((1 << (31 - SERIAL_BITS)) - 1) + 1) as i32
+    cell_bits(cell) << NODE_BITS | (node.0 % ((1 << NODE_BITS) - 1) + 1) as i32
 }
 
 impl Roster {
-    pub fn new(me: NodeId, sessions_max: usize) -> Roster {
-        Roster { me, sessions_max, state: Mutex::default(), emptying: Notify::new() }
+    pub fn new(network: SharedNetwork, sessions_max: usize) -> Roster {
+        Roster { network, sessions_max, state: Mutex::default(), emptying: Notify::new() }
     }
 
     pub fn seat(self: &Arc<Self>, tenant: TenantId, secret: i32) -> Result<Seat> {
@@ -73,7 +80,8 @@ impl Roster {
         state.sessions.insert(tenant, sessions + 1);
         let pid = loop {
             state.serial = (state.serial + 1) % (1 << SERIAL_BITS);
-            let pid = node_bits(self.me) << SERIAL_BITS | state.serial;
+            let pid =
+                node_bits(self.network.cell(), self.network.me()) << SERIAL_BITS | state.serial;
             if !state.signals.contains_key(&pid) {
                 break pid;
             }
@@ -98,29 +106,56 @@ impl Roster {
             self.emptying.notified().await;
         }
     }
+
+    /// Says whether a session had yet to be told, and now has been. The client must not learn that.
+    pub async fn cancel(&self, tenants: &Tenants, pid: i32, secret: i32) -> bool {
+        let mut was_found = self.cancel_nearby(pid, secret).await;
+        let is_meant = |cell| cell_bits(Some(cell)) == pid >> (NODE_BITS + SERIAL_BITS);
+        for ways in tenants.ways_abroad(is_meant) {
+            for contact in ways {
+                self.network.introduce(&contact);
+                if let Some(answer) = self.ask(contact.id, (pid, secret, true)).await {
+                    was_found |= answer;
+                    break;
+                }
+            }
+        }
+        was_found
+    }
+
+    async fn cancel_nearby(&self, pid: i32, secret: i32) -> bool {
+        let mut was_found = false;
+        for node in self.network.linked() {
+            if node_bits(node.cell, node.id) == pid >> SERIAL_BITS {
+                was_found |= self.ask(node.id, (pid, secret, false)).await == Some(true);
+            }
+        }
+        was_found
+    }
+
+    async fn ask(&self, node: NodeId, cancellation: Cancellation) -> Option<bool> {
+        let reply =
+            self.network.call(node, ServiceId::Gateway, format::encode(&cancellation).into());
+        format::decode(&reply.await.ok()?).ok()
+    }
 }
 
-/// Says whether a session had yet to be told, and now has been. The client must not learn that.
-pub async fn cancel(network: &dyn Network, pid: i32, secret: i32) -> bool {
-    let mut was_found = false;
-    for node in network.linked().iter().filter(|node| node_bits(node.id) == pid >> SERIAL_BITS) {
-        let reply =
-            network.call(node.id, ServiceId::Gateway, format::encode(&(pid, secret)).into());
-        was_found |= reply.await.is_ok_and(|reply| format::decode(&reply) == Ok(true));
-    }
-    was_found
-}
+/// A session's process id and secret, and whether to pass them on within the cell.
+type Cancellation = (i32, i32, bool);
 
 #[async_trait]
 impl Service for Roster {
     async fn answer(&self, _caller: Caller, request: Bytes) -> Bytes {
-        if let Ok((pid, offered)) = format::decode::<(i32, i32)>(&request)
-            && let Some((secret, signal)) = self.state.lock().signals.get(&pid)
-            && offered == *secret
-        {
-            return format::encode(&signal.cancel()).into();
-        }
-        format::encode(&false).into()
+        let was_found = match format::decode::<Cancellation>(&request) {
+            Ok((pid, secret, true)) => self.cancel_nearby(pid, secret).await,
+            Ok((pid, offered, false)) => {
+                let state = self.state.lock();
+                let session = state.signals.get(&pid).filter(|(secret, _)| *secret == offered);
+                session.is_some_and(|(_, signal)| signal.cancel())
+            }
+            Err(_) => false,
+        };
+        format::encode(&was_found).into()
     }
 }
 

@@ -37,8 +37,6 @@ pub struct Session {
     pub user: String,
     /// That of the password with which it logged in.
     verifier: String,
-    /// Of the tenant list, when that password was last seen to be valid.
-    verified_in: Option<u64>,
     pub remote: Remote,
     pub block: Block,
     pub settings: Layers,
@@ -63,7 +61,6 @@ impl Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
             verifier,
-            verified_in: None,
             remote: Remote::new(gateway.clone(), tenant),
             block: Block::default(),
             settings: Layers::new(settings),
@@ -134,13 +131,7 @@ impl Session {
 
     /// Whoever stole a password must not outstay it.
     fn check_password(&mut self) -> Result<()> {
-        let tenants = &self.gateway.tenants;
-        let generation = Some(tenants.generation());
-        if std::mem::replace(&mut self.verified_in, generation) != generation
-            && let Some(tenant) = tenants.get(&self.database)
-            && tenant.user == self.user
-            && !tenant.verifiers.contains(&self.verifier)
-        {
+        if !self.remote.tenant().verifiers.contains(&self.verifier) {
             let message = "terminating connection because its password has been retired";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message));
         }

@@ -17,7 +17,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::Gateway;
 use crate::client::{Client, violation};
 use crate::message::{self, Output};
-use crate::roster::{self, Seat};
+use crate::roster::Seat;
 use crate::scram::{self, Refusal, Verifier};
 
 const CANCEL_REQUEST: u32 = 80_877_102;
@@ -79,7 +79,7 @@ impl Stranger<'_> {
                 CANCEL_REQUEST => {
                     packet.advance(4);
                     let (pid, secret) = (packet.try_get_i32().ok()?, packet.try_get_i32().ok()?);
-                    if roster::cancel(&**gateway.cluster.network(), pid, secret).await {
+                    if gateway.roster.cancel(&gateway.tenants, pid, secret).await {
                         self.visit.welcome();
                     }
                     break None;

@@ -45,8 +45,15 @@ impl fmt::Display for TenantId {
 pub struct PartitionId(pub u64);
 
 impl PartitionId {
-    /// The partition that lists all tenants and nodes. It is replicated like any other.
-    pub const DIRECTORY: PartitionId = PartitionId(0);
+    /// The first cell's directory, which also knows the other cells. It is replicated like any other.
+    pub const ROOT: PartitionId = PartitionId(0);
+    /// The bits above these are the cell that drew the id.
+    pub const SERIAL_BITS: u32 = 40;
+
+    /// Whether it lists a cell's tenants and nodes.
+    pub fn is_directory(self) -> bool {
+        self.0.trailing_zeros() >= Self::SERIAL_BITS
+    }
 }
 
 impl fmt::Display for PartitionId {

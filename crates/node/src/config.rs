@@ -20,6 +20,8 @@ pub struct Config {
     pub advertise: String,
     /// Some nodes of the cluster, each `HOST` or `HOST:PORT`. The port defaults to `listen`'s.
     pub join: Vec<String>,
+    /// About how many nodes make a cell. It counts at whichever node leads the root.
+    pub cell_nodes: usize,
     pub sql_listen: SocketAddr,
     pub api_listen: SocketAddr,
     /// The `HOST:PORT` in customers' URLs. By default, the shared SQL port, or else this node's own.
@@ -45,6 +47,8 @@ pub struct Config {
 pub struct SharedPorts {
     pub sql: SocketAddr,
     pub api: SocketAddr,
+    /// How many nodes listen on them.
+    pub nodes: usize,
 }
 
 /// Who may do without TLS. Other nodes never may.

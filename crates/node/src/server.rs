@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::pending;
-use rookery_control::Settings;
-use rookery_guard::Circle;
+use rookery_control::{Machine, Settings};
+use rookery_guard::{Circle, Keyring};
 use rookery_runtime::{Network, NodeInfo, SharedEnv};
 use rookery_share::Resources;
 use rookery_storage::{Error, Storage, StorageOptions, Store};
@@ -74,7 +74,6 @@ impl Server {
             newborn,
             storage: Storage { log, store, scrubber, gauge, cache_bytes },
         } = open(&directory, &config, &credentials, resources)?;
-        let (host, _) = port::split(&config.advertise);
         let (keyring, certificates) =
             (credentials.keyring.clone(), credentials.certificates.clone());
         std::thread::spawn(|| credentials.follow_files());
@@ -82,25 +81,17 @@ impl Server {
         let listening = node_port.address();
         let complete = |address: &String| port::complete(address, listening.port());
         let address = complete(&config.advertise);
-        let name = config.name.unwrap_or_else(|| address.clone());
+        let name = config.name.clone().unwrap_or_else(|| address.clone());
         let (sql, api) = (own.sql.address(), own.api.address());
         tracing::info!("node {name} ({id}): nodes at {listening}, SQL at {sql}, API at {api}");
 
         let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
-        let info = NodeInfo { id, name, zone: config.zone, address, cell: None };
+        let info = NodeInfo { id, name, zone: config.zone.clone(), address, cell: None };
         let seeds = config.join.iter().map(complete).collect();
         let network = TcpNetwork::new(env.clone(), info, keyring.clone(), seeds);
-        let public_address = config.public_address.unwrap_or_else(|| match config.shared {
-            Some(shared) => shared.sql.to_string(),
-            None => port::complete(host, sql.port()),
-        });
         let disk_bytes = config.disk.size_bytes;
         let machine = RealMachine::start(cores, cache_bytes, directory.clone(), disk_bytes, gauge);
-        let asked = network.clone();
-        let absent_seeds = Box::new(move || asked.absent_seeds());
-        let urls_require_tls = config.plaintext.sql < Circle::Private;
-        let settings =
-            Settings { keyring, public_address, urls_require_tls, absent_seeds, machine };
+        let settings = settings(&config, sql.port(), keyring, network.clone(), machine);
         let parts = Parts {
             cutter: crate::cutter::in_child,
             env,
@@ -185,8 +176,29 @@ impl Server {
     }
 }
 
+fn settings(
+    config: &Config,
+    sql_port: u16,
+    keyring: Keyring,
+    network: Arc<TcpNetwork>,
+    machine: Arc<dyn Machine>,
+) -> Settings {
+    let own_address = || match config.shared {
+        Some(shared) => shared.sql.to_string(),
+        None => port::complete(port::split(&config.advertise).0, sql_port),
+    };
+    Settings {
+        keyring,
+        public_address: config.public_address.clone().unwrap_or_else(own_address),
+        urls_require_tls: config.plaintext.sql < Circle::Private,
+        absent_seeds: Box::new(move || network.absent_seeds()),
+        machine,
+        cell_nodes: config.cell_nodes,
+    }
+}
+
 fn resources(config: &Config, cores: usize) -> Result<Resources> {
-    let nodes_on_machine = if config.shared.is_some() { config.join.len().max(1) } else { 1 };
+    let nodes_on_machine = config.shared.map_or(1, |shared| shared.nodes.max(1));
     let memory_bytes = match config.memory_bytes {
         Some(bytes) => bytes,
         None => process::memory_bytes()? / nodes_on_machine as u64,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rookery_cluster::Cluster;
 use rookery_layout::PartitionId;
-use rookery_runtime::{NodeId, NodeInfo, SharedEnv};
+use rookery_runtime::{CellId, NodeId, NodeInfo, SharedEnv};
 use rookery_storage::{MemoryLog, MemoryStore, Order, Reach, Store};
 use rookery_transaction::Leader;
 use tracing::info;
@@ -107,6 +107,28 @@ impl Fleet {
         (id.0 & 0xf) as usize
     }
 
+    /// Those that have had a node. Without a control plane there is only the first.
+    pub fn cells(&self) -> Vec<CellId> {
+        let cells = self.wires.cells();
+        if cells.is_empty() { vec![CellId::FIRST] } else { cells.into_keys().collect() }
+    }
+
+    pub fn machines_in(&self, cell: CellId) -> Vec<usize> {
+        self.wires.cells().remove(&cell).map_or(self.machines().collect(), Vec::from_iter)
+    }
+
+    /// The machines of its cell, itself included.
+    pub fn mates(&self, machine: usize) -> Vec<usize> {
+        let cell = self.wires.cells().into_values().find(|mates| mates.contains(&machine));
+        cell.map_or(self.machines().collect(), Vec::from_iter)
+    }
+
+    /// Whether `nodes` include all that now run in the machine's cell.
+    pub fn has_mates(&self, machine: usize, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let nodes = Vec::from_iter(nodes);
+        self.mates(machine).into_iter().all(|mate| nodes.contains(&self.id(mate)))
+    }
+
     /// None if the disk with that id is gone.
     pub fn machine_of(&self, id: NodeId) -> Option<usize> {
         Some(Fleet::machine_named_in(id)).filter(|&machine| self.id(machine) == id)
@@ -148,7 +170,8 @@ impl Fleet {
             scanned.expect("memory does not fail");
             found
         };
-        std::iter::successors(first_after(&PartitionId::DIRECTORY), first_after).collect()
+        let all = std::iter::successors(first_after(&PartitionId::ROOT), first_after);
+        all.filter(|partition| !partition.is_directory()).collect()
     }
 
     /// Does nothing if the node is running.

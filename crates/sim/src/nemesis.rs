@@ -70,6 +70,10 @@ pub enum Fault {
     Squeeze,
     /// Rows move to another layout. Only runs with split tenants have it.
     Relayout,
+    /// A tenant is sent to another cell, and often something fails in the midst of that.
+    Passage,
+    /// Names are created, moved and dropped from several cells at once.
+    Namesakes,
 }
 
 impl Fault {
@@ -172,7 +176,7 @@ impl Nemesis {
                 let status =
                     fleet.on(machine, |node| async move { node.cluster.status().await }).await?;
                 trace!(machine, ?status, "a node is asked whether it has caught up");
-                (status.caught_up && status.alive.len() == fleet.machines().len()).then_some(())
+                (status.caught_up && fleet.has_mates(machine, status.alive)).then_some(())
             };
             fleet.insist(&format!("catch up on machine {machine}"), ready).await;
         }
@@ -187,7 +191,7 @@ impl Nemesis {
         let drained = std::mem::take(&mut self.state.lock().drained);
         join_all(drained.iter().map(|&machine| set(machine, false))).await;
         let &machine =
-            drained.first().filter(|_| fleet.machines().len() > self.crowd.scenario.replicas)?;
+            drained.first().filter(|&&it| fleet.mates(it).len() > self.crowd.scenario.replicas)?;
         set(machine, true).await;
         let empty = || async move { fleet.hosted(machine).await?.is_empty().then_some(()) };
         fleet.insist(&format!("empty machine {machine}"), empty).await;
@@ -253,6 +257,8 @@ impl Nemesis {
             Fault::SchemaChange => drop(self.change_schema(tenant).await),
             Fault::Drain => drop(self.drain(machine).await),
             Fault::Squeeze => drop(self.squeeze(machine).await),
+            Fault::Passage => drop(self.change_cell(tenant).await),
+            Fault::Namesakes => drop(self.contest_names(tenant).await),
             Fault::Lull => self.lull(dice.spread(LULL)).await,
             Fault::LongOutage => {
                 fleet.crash(machine);
@@ -356,6 +362,29 @@ impl Nemesis {
         join(change, OptionFuture::from(splits.then(|| self.relayout(tenant)))).await.0.ok()?
     }
 
+    async fn change_cell(&self, tenant: usize) -> Option<()> {
+        let (fleet, dice) = (&self.fleet, self.dice());
+        let operator = fleet.stack.operator()?;
+        let mishap = async {
+            self.wait(MOMENT.start..MOMENT.end * 8).await;
+            match dice.below(5) {
+                0 => {
+                    self.strike_leader(rookery_control::directory_of(dice.pick(&fleet.cells())))
+                        .await
+                }
+                1 => self.strike_leader(dice.pick(&fleet.stack.partitions(tenant))).await,
+                2 => self.contest_names(tenant).await,
+                _ => None,
+            }
+        };
+        join(operator.change_cell(fleet, tenant), mishap).await.1
+    }
+
+    async fn contest_names(&self, tenant: usize) -> Option<()> {
+        self.fleet.stack.operator()?.contest_names(&self.fleet, tenant).await;
+        Some(())
+    }
+
     async fn squeeze(&self, machine: usize) -> Option<()> {
         let operator = self.fleet.stack.operator()?;
         operator.squeeze(machine, true);
@@ -378,6 +407,9 @@ impl Nemesis {
         info!("the tenants are dropped");
         let drops = (0..self.crowd.scenario.tenants).map(async |tenant| {
             let moving = async {
+                if fleet.cells().len() > 1 && self.dice().one_in(2) {
+                    return operator.change_cell(fleet, tenant).await;
+                }
                 match self.dice().one_in(3) {
                     true => {
                         self.reshape(self.dice().pick(&fleet.stack.partitions(tenant)), true).await
@@ -404,9 +436,8 @@ impl Nemesis {
         for machine in fleet.machines() {
             let clean = || async move {
                 let hosted = fleet.hosted(machine).await?;
-                (hosted.iter().all(|&it| it == PartitionId::DIRECTORY)
-                    && fleet.stored(machine).is_empty())
-                .then_some(())
+                (hosted.iter().all(|&it| it.is_directory()) && fleet.stored(machine).is_empty())
+                    .then_some(())
             };
             fleet.insist(&format!("erase the tenants from machine {machine}"), clean).await;
         }

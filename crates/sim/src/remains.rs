@@ -25,7 +25,7 @@ pub async fn await_erasure(fleet: &Fleet, tenants: usize) {
         retired.extend(fleet.hosted(machine).await.expect("every node runs"));
         retired.extend(fleet.stored(machine));
     }
-    retired.remove(&PartitionId::DIRECTORY);
+    retired.retain(|partition| !partition.is_directory());
     for tenant in 0..tenants {
         let home = fleet.stack.partitions(tenant)[0];
         fleet.insist("list a tenant's partitions", || fleet.stack.voters(fleet, home)).await;

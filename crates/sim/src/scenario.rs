@@ -21,6 +21,8 @@ pub enum Workload {
     Sql,
     /// The same, while nodes send each other messages that cannot be read.
     Garbled,
+    /// The same as `sql`, on several cells that tenants move between.
+    Cells,
 }
 
 #[derive(Clone, Debug)]
@@ -29,6 +31,7 @@ pub struct Scenario {
     /// The odds that a message, request or reply is garbled. Zero means never.
     pub garbling_odds: u32,
     pub machines: usize,
+    pub cell_nodes: usize,
     /// Of each tenant.
     pub replicas: usize,
     pub tenants: usize,
@@ -58,6 +61,14 @@ impl Scenario {
             let plain = Scenario::draw(Workload::Sql, dice);
             return Scenario { garbling_odds: dice.pick(&[30, 300]), ..plain };
         }
+        if workload == Workload::Cells {
+            let (machines, cell_nodes) = dice.pick(&[(6, 3), (6, 3), (8, 4), (9, 3)]);
+            let mut plain = Scenario::draw(Workload::Sql, dice);
+            let passages = 1 + plain.faults.len() / 2;
+            plain.faults.extend(vec![Fault::Passage; passages]);
+            plain.faults.extend(vec![Fault::Namesakes; dice.below(1 + passages)]);
+            return Scenario { machines, cell_nodes, ..plain };
+        }
         let (machines, replicas) = dice.pick(&[(3, 3), (3, 3), (4, 3), (4, 3), (5, 3), (6, 5)]);
         let splits = workload == Workload::Split || workload == Workload::Sql && !dice.one_in(3);
         let mut faults = dice.several(1 + dice.below(Fault::ALL.len()), Fault::ALL);
@@ -74,6 +85,7 @@ impl Scenario {
             workload,
             garbling_odds: 0,
             machines,
+            cell_nodes: machines,
             // The control plane always keeps three.
             replicas: if workload == Workload::Sql { 3 } else { replicas },
             tenants: 1 + dice.below(if splits { 2 } else { 3 }),

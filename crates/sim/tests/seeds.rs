@@ -31,6 +31,11 @@ fn whole_nodes_survive_messages_that_cannot_be_read() {
 }
 
 #[test]
+fn tenants_change_cells_under_faults() {
+    sweep(Workload::Cells, 0..6);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for workload in [Workload::Kv, Workload::Split, Workload::Sql] {
         let [first, again, other] = [1, 1, 2].map(|seed| run(workload, seed, true));

@@ -1,4 +1,4 @@
-//! An operator who never stops moving replicas, and splitting and merging tenants.
+//! An operator who never stops moving replicas, within cells and between them, and splitting and merging tenants.
 //!
 //! A command may fail because of a fault. Whatever it began must then finish or be given up.
 
@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::session::RECOVERY_MAX;
 use super::tenant::Tenant;
-use crate::local::{LocalCluster, Status};
+use crate::local::{LocalCluster, Node, Status};
 
 const REST_MILLIS: std::ops::Range<u64> = 200..3_000;
 const POLL_PAUSE: Duration = Duration::from_millis(200);
@@ -89,7 +89,12 @@ impl<'a> Operator<'a> {
         let (change, order) = if parts == partitions.len() {
             let partition = &partitions.choose(dice).context("no partitions are shown")?["id"];
             let node = dice.random_range(0..self.status.nodes.len());
-            ("move", format!("move {} --partition {partition} --to {node}", self.tenant.name))
+            let (name, cell) = (&self.tenant.name, self.status.nodes[node].cell);
+            match cell.filter(|&cell| shown["cell"] != cell) {
+                None => ("move", format!("move {name} --partition {partition} --to {node}")),
+                Some(cell) if dice.random() => ("passage", format!("move {name} --cell {cell}")),
+                Some(_) => ("passage", format!("move {name} --partition {partition} --to {node}")),
+            }
         } else {
             let change = if parts < partitions.len() { "merge" } else { "split" };
             let by = match dice.random_range(0..3) {
@@ -154,7 +159,8 @@ impl<'a> Operator<'a> {
                 let replicas = partition["replicas"].as_array()?.iter().flat_map(index);
                 let replicas: Vec<usize> = replicas.collect();
                 let mut doomed = replicas.iter().copied().filter(|node| holders.contains(node));
-                let free = self.status.nodes.iter().map(|node| node.index);
+                let is_mate = |node: &&Node| node.cell.is_some_and(|cell| shown["cell"] == cell);
+                let free = self.status.nodes.iter().filter(is_mate).map(|node| node.index);
                 let mut free =
                     free.filter(|node| !holders.contains(node) && !replicas.contains(node));
                 Some((&partition["id"], [doomed.nth(1)?, free.next()?]))

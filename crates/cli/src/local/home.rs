@@ -17,6 +17,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rookery_control::CELL_NODES_DEFAULT;
 use rookery_guard::Secret;
 use serde::{Deserialize, Serialize};
 
@@ -26,13 +27,15 @@ const SHAPE_FILE: &str = "cluster.json";
 const SECRET_FILE: &str = "secret";
 const FIRST_NODE_PORT: u16 = 5;
 const PORTS_PER_NODE: u16 = 3;
-const NODES_MAX: u16 = 200;
+const LATER_SEEDS: usize = 3;
+const NODES_MAX: u16 = 1000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Shape {
     pub nodes: u16,
     pub port: u16,
     pub zones: Option<NonZeroU16>,
+    pub cell_nodes: Option<usize>,
     pub disk: Option<String>,
     pub node_cores: Option<NonZeroUsize>,
     pub node_memory_bytes: Option<u64>,
@@ -42,7 +45,16 @@ pub struct Shape {
 impl Default for Shape {
     fn default() -> Shape {
         let (zones, disk, node_cores, node_memory_bytes, fair_shares) = Default::default();
-        Shape { nodes: 3, port: 6543, zones, disk, node_cores, node_memory_bytes, fair_shares }
+        Shape {
+            nodes: 3,
+            port: 6543,
+            cell_nodes: None,
+            zones,
+            disk,
+            node_cores,
+            node_memory_bytes,
+            fair_shares,
+        }
     }
 }
 
@@ -59,6 +71,20 @@ impl Shape {
 
     pub fn indexes(&self) -> Range<u16> {
         0..self.nodes
+    }
+
+    /// The nodes that found the cluster, and that fill its first cell.
+    pub fn founders(&self) -> Range<u16> {
+        0..self.cell_nodes.unwrap_or(CELL_NODES_DEFAULT).min(self.nodes.into()) as u16
+    }
+
+    /// A node of a later cell needs only a few of the first, and only once.
+    pub fn seeds(&self, index: u16) -> Vec<u16> {
+        let founders = self.founders();
+        match founders.contains(&index) {
+            true => founders.collect(),
+            false => founders.cycle().skip(index.into()).take(LATER_SEEDS).collect(),
+        }
     }
 
     pub fn zone(&self, index: u16) -> Option<String> {

@@ -72,6 +72,9 @@ pub struct ShapeOptions {
     /// Deal the nodes out over this many zones
     #[arg(long, value_name = "COUNT")]
     zones: Option<NonZeroU16>,
+    /// About how many nodes make a cell [default: 100]
+    #[arg(long, value_name = "COUNT", value_parser = crate::node::parse_cell_nodes)]
+    cell_nodes: Option<usize>,
     /// Simulate each node's disk, such as fsync=2ms,iops=500,mib=100
     #[arg(long, value_name = "SPEC")]
     disk: Option<DiskSpec>,
@@ -92,6 +95,7 @@ impl ShapeOptions {
             nodes: self.nodes.unwrap_or(base.nodes),
             port: self.port.unwrap_or(base.port),
             zones: self.zones.or(base.zones),
+            cell_nodes: self.cell_nodes.or(base.cell_nodes),
             disk: self.disk.map(|disk| disk.to_string()).or(base.disk),
             node_cores: self.node_cores.or(base.node_cores),
             node_memory_bytes: self.node_memory.or(base.node_memory_bytes),
@@ -161,12 +165,15 @@ fn restart(dir: &Path, options: ShapeOptions) -> Result<Home> {
 fn serve(home: &Home) -> Result<()> {
     let attempt = || {
         home.check_ports(home.shape.indexes())?;
-        home.start(home.shape.indexes())?;
-        match home.client(0).call::<()>(Method::POST, &["init"], &()) {
-            // A conflict says that an earlier `up` got this far.
-            Err(error) if !error.has_status(StatusCode::CONFLICT) => Err(error.into()),
-            _ => home.await_stage(home.shape.indexes(), Stage::Up),
+        home.start(home.shape.founders())?;
+        // A conflict says that an earlier `up` got this far.
+        if let Err(error) = home.client(0).call::<()>(Method::POST, &["init"], &())
+            && !error.has_status(StatusCode::CONFLICT)
+        {
+            return Err(error.into());
         }
+        home.start(home.shape.founders().end..home.shape.nodes)?;
+        home.await_stage(home.shape.indexes(), Stage::Up)
     };
     attempt().or_else(|error| {
         process::kill(&home.processes(home.shape.indexes()))?;
@@ -223,6 +230,7 @@ struct Node {
     api: String,
     peers: String,
     zone: Option<String>,
+    cell: Option<u16>,
 }
 
 impl Status {
@@ -232,6 +240,7 @@ impl Status {
             index,
             pid: home.process(index).map(|process| process.id),
             up: answer.as_ref().is_some_and(|answer| answer.up),
+            cell: answer.as_ref().and_then(|answer| answer.cell),
             waiting_for: answer.and_then(|answer| answer.waiting_for),
             data_dir: home.data_dir(index).display().to_string(),
             log: home.log_file(index).display().to_string(),

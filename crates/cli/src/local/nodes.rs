@@ -108,7 +108,7 @@ impl Home {
     fn command(&self, index: u16) -> Result<Command> {
         let (shape, own) = (&self.shape, self.shape.node(index));
         let peers: Vec<String> =
-            shape.indexes().map(|it| shape.node(it).peers.to_string()).collect();
+            shape.seeds(index).into_iter().map(|it| shape.node(it).peers.to_string()).collect();
         let mut command = Command::new(env::current_exe()?);
         command.args(["node", "--detach"]);
         command.arg("--data-dir").arg(self.data_dir(index));
@@ -116,9 +116,11 @@ impl Home {
         command
             .arg("--shared")
             .args([shape.shared_sql(), shape.shared_api()].map(|it| it.to_string()));
+        command.args(["--sharers", &shape.nodes.to_string()]);
         let options = [
             ("--name", Some(index.to_string())),
             ("--zone", shape.zone(index)),
+            ("--cell-nodes", shape.cell_nodes.map(|nodes| nodes.to_string())),
             ("--listen", Some(own.peers.to_string())),
             ("--advertise", Some(own.peers.to_string())),
             ("--join", Some(peers.join(","))),

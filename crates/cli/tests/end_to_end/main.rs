@@ -2,6 +2,7 @@
 
 mod altering;
 mod catalog;
+mod cells;
 mod clients;
 mod commands;
 mod cuts;

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use crate::harness::{Cluster, eventually, sql};
 use crate::wire::{Wire, encode, frame, strings};
 
-const CANCEL_REQUEST: u32 = 80_877_102;
+pub const CANCEL_REQUEST: u32 = 80_877_102;
 const GSSENC_REQUEST: u32 = 80_877_104;
 
 #[test]

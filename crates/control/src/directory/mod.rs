@@ -6,9 +6,12 @@
 mod access;
 mod autopilot;
 mod feed;
+mod liaison;
+mod passage;
 mod provision;
 mod reservation;
 mod room;
+mod root;
 mod roster;
 mod rows;
 mod split;
@@ -25,19 +28,22 @@ use parking_lot::Mutex;
 use rookery_cluster::{Cluster, LeaderService};
 use rookery_coordinator::Coordinator;
 use rookery_layout::{PartitionId, Quota, Scheme, TenantId};
-use rookery_runtime::{Caller, NodeId, NodeInfo, ServiceId, format};
+use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, ServiceId, format};
 use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use feed::{NEWS_WAIT, Page};
+pub use passage::Destination;
+pub use root::{Deed, RootRequest};
 pub use watching::Question;
 
 use crate::agent::Agent;
 use crate::api::ResizeDatabase;
+use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
 use crate::placement::Fleet;
-use crate::record::{Member, Provenance, TokenRecord, Version};
+use crate::record::{Author, Member, Provenance, TokenRecord, Version};
 use crate::{Error, Result};
 use autopilot::{Census, Packing};
 use feed::Feed;
@@ -45,6 +51,7 @@ use steward::Steward;
 use watching::Watching;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const PASSING_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Each is answered with an encoded [`Result`] of the type that its comment names.
 #[derive(Debug, Serialize, Deserialize)]
@@ -87,26 +94,57 @@ pub enum Request {
     IssueToken(TokenRecord),
     /// `()`
     RevokeToken(TokenRecord),
+    /// `TenantRecord`, once this directory has given the tenant up.
+    Leave { name: String, id: TenantId, to: Destination },
+    /// `()`, if this cell would take the tenant.
+    Welcome { luggage: Box<passage::Luggage>, by: Author },
+    /// `()`, once this directory has taken the tenant, now or before.
+    Adopt(Box<passage::Luggage>),
+    /// `Progress`
+    Enquire(passage::Enquiry),
+    /// `()`, once this directory has all the fleet-wide records that the root had.
+    Liaise,
+    /// As the request says.
+    Root(RootRequest),
 }
 
-/// Asks the directory's leader, whoever that is or becomes within `patience`.
+/// Asks the leader of this cell's directory, whoever that is or becomes within `patience`.
 pub async fn ask<T: DeserializeOwned>(
     cluster: &Cluster,
     request: &Request,
     patience: Duration,
 ) -> Result<T> {
+    persist(cluster, request, patience, || cluster.network().cell(), &[]).await
+}
+
+/// The same, of a directory that has just been founded on `voters`.
+pub async fn ask_of<T: DeserializeOwned>(
+    cluster: &Cluster,
+    cell: CellId,
+    voters: &[NodeId],
+    request: &Request,
+    patience: Duration,
+) -> Result<T> {
+    persist(cluster, request, patience, || Some(cell), voters).await
+}
+
+async fn persist<T: DeserializeOwned>(
+    cluster: &Cluster,
+    request: &Request,
+    patience: Duration,
+    cell: impl Fn() -> Option<CellId>,
+    hints: &[NodeId],
+) -> Result<T> {
     let request = Bytes::from(format::encode(request));
     let mut last_error = Error::no_directory();
     let attempts = async {
         loop {
-            let call = cluster.call(
-                PartitionId::DIRECTORY,
-                &[],
-                ServiceId::Directory,
-                request.clone(),
-                patience,
-            );
-            if let Ok(Ok(answer)) = call.await.map(|(_, reply)| format::decode(&reply)) {
+            if let Some(partition) = cell().map(directory_of)
+                && let Ok((_, reply)) = cluster
+                    .call(partition, hints, ServiceId::Directory, request.clone(), patience)
+                    .await
+                && let Ok(answer) = format::decode(&reply)
+            {
                 match answer {
                     Err(error @ Error::Unavailable(_)) => last_error = error,
                     answer => return answer,
@@ -119,6 +157,14 @@ pub async fn ask<T: DeserializeOwned>(
     answer.unwrap_or(Err(last_error))
 }
 
+/// Makes one attempt at another cell's request, which that cell repeats if need be.
+pub async fn pass_on(cluster: &Cluster, request: Vec<u8>) -> Bytes {
+    let failure = || reply::<()>(Err(Error::no_directory()));
+    let Some(partition) = cluster.network().cell().map(directory_of) else { return failure() };
+    let call = cluster.call(partition, &[], ServiceId::Directory, request.into(), PASSING_PATIENCE);
+    call.await.map_or_else(|_| failure(), |(_, reply)| reply)
+}
+
 /// What one node keeps in memory for the times when it leads the directory.
 pub struct Directory {
     agent: Arc<Agent>,
@@ -129,6 +175,9 @@ pub struct Directory {
     census: Mutex<Census>,
     packing: Mutex<Packing>,
     watching: Watching,
+    root: Mutex<root::Root>,
+    /// Held while fleet-wide records are copied.
+    copying: tokio::sync::Mutex<()>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
     reserved: Mutex<BTreeMap<NodeId, usize>>,
 }
@@ -153,6 +202,8 @@ impl Directory {
             census,
             packing,
             watching: Watching::default(),
+            root: Mutex::default(),
+            copying: Default::default(),
             reserved,
         })))
     }
@@ -195,6 +246,14 @@ impl LeaderService for Service {
             }
             Ok(Request::IssueToken(record)) => reply(office.issue_token(record).await),
             Ok(Request::RevokeToken(record)) => reply(office.revoke_token(record).await),
+            Ok(Request::Leave { name, id, to }) => {
+                reply(office.order_passage(&name, id, to, Author::Operator).await)
+            }
+            Ok(Request::Welcome { luggage, by }) => reply(office.welcome(&luggage, by)),
+            Ok(Request::Adopt(luggage)) => reply(office.adopt(*luggage).await),
+            Ok(Request::Enquire(enquiry)) => reply(office.enquire(enquiry).await),
+            Ok(Request::Root(request)) => office.answer_as_root(request).await,
+            Ok(Request::Liaise) => reply(office.report_to_root().await),
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),
@@ -215,8 +274,27 @@ impl Office {
         &self.directory.agent.cluster
     }
 
+    fn cell(&self) -> CellId {
+        birthplace(self.leader.partition())
+    }
+
+    fn mirrored_fleet(&self) -> Fleet {
+        let members = self.agent().mirror.read().members.values().cloned().collect();
+        self.fleet(members)
+    }
+
     /// The picture that placement works from. Only `members` need be exact.
     fn fleet(&self, members: Vec<Member>) -> Fleet {
+        self.fleet_with(members, &self.agent().visitors())
+    }
+
+    /// Visitors are being drained, so they are given nothing and relieved of what they have.
+    fn fleet_with(&self, mut members: Vec<Member>, visitors: &[NodeInfo]) -> Fleet {
+        members.extend(visitors.iter().map(|it| Member {
+            info: it.clone(),
+            arrival: 0,
+            draining: true,
+        }));
         let mut load = self.agent().mirror.read().load.clone();
         for (&node, reserved) in self.directory.reserved.lock().iter() {
             *load.entry(node).or_default() += reserved;

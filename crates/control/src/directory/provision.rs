@@ -39,8 +39,14 @@ impl Office {
             return rows.conclude(is_ours.then_some(existing).ok_or_else(duplicate)).await;
         }
         if let Err(refusal) = self.admit(None, quota) {
-            return rows.conclude(Err(refusal)).await;
+            // An earlier attempt may have left a deed, which would keep the name from other cells.
+            rows.confirm().await?;
+            let release = self.release(&mut rows, name).await?;
+            rows.commit().await?;
+            release.await;
+            return Err(Error::Full(refusal.to_string()));
         }
+        self.claim(&mut rows, name).await?;
         let members = rows.members(SHARED).await?;
         let (home, reservation) = self.conceive(&mut rows, members, Some(quota)).await?;
         self.found(&home).await?;
@@ -55,6 +61,7 @@ impl Office {
             splitting: false,
             moves_done: 0,
             ordered_at: Default::default(),
+            passage: None,
         };
         self.book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
@@ -116,17 +123,28 @@ impl Office {
     pub(super) async fn drop_tenant(&self, name: &str, id: TenantId) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
-            return rows.conclude(Ok(())).await;
+            let has_left = rows.has_partition(PartitionId(id.0)).await?;
+            return rows
+                .conclude(if has_left { Err(Error::changing_cells(name)) } else { Ok(()) })
+                .await;
         };
+        self.close_ledger(&mut rows, &record).await?;
+        self.erase(rows, record).await
+    }
+
+    /// `rows` must have the tenant locked.
+    pub(super) async fn erase(&self, mut rows: Rows, record: TenantRecord) -> Result<()> {
+        let (id, release) = (record.id, self.release(&mut rows, &record.name).await?);
         for partition in &record.partitions {
             rows.remove_partition(partition.id).await?;
         }
-        self.close_ledger(&mut rows, &record).await?;
         rows.take_target(id).await?;
         rows.take_provenance(id).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
-        rows.publish(&self.directory.feed, removal).await
+        rows.publish(&self.directory.feed, removal).await?;
+        release.await;
+        Ok(())
     }
 
     /// Records a move for the steward to carry out.
@@ -142,9 +160,10 @@ impl Office {
         let Some(mut record) = rows.tenant(name).await? else {
             return rows.conclude(Err(Error::no_database(name))).await;
         };
-        let (fleet, splitting) = (self.fleet(rows.members(SHARED).await?), record.splitting);
+        let (fleet, is_busy) =
+            (self.fleet(rows.members(SHARED).await?), record.splitting || record.passage.is_some());
         let Some(partition) =
-            record.partition_mut(partition).filter(|it| !splitting && it.retired_at.is_none())
+            record.partition_mut(partition).filter(|it| !is_busy && it.retired_at.is_none())
         else {
             return rows.conclude(Err(Error::busy(name))).await;
         };
@@ -176,7 +195,7 @@ impl Office {
         let mut rows = Rows::locking(&self.leader).await?;
         let mut orphans = Vec::new();
         for partition in partitions {
-            if partition != PartitionId::DIRECTORY && !rows.has_partition(partition).await? {
+            if partition != self.leader.partition() && !rows.has_partition(partition).await? {
                 orphans.push(partition);
             }
         }

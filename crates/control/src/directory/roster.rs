@@ -3,18 +3,22 @@
 //! Each of these owns the roster's lock, and so waits for whoever is placing a replica. A mirror
 //! that catches up under that lock knows of every replica that a node has been given.
 
-use rookery_runtime::{NodeId, NodeInfo};
+use rookery_runtime::{CellId, NodeId, NodeInfo};
 
-use super::Office;
 use super::room::Room;
 use super::rows::{EXCLUSIVE, Rows};
+use super::{Office, RootRequest};
 use crate::record::{Change, Member, Subject};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 impl Office {
     pub(super) async fn register(&self, info: NodeInfo) -> Result<()> {
+        let info = NodeInfo { cell: Some(self.cell()), ..info };
         let mut rows = Rows::locking(&self.leader).await?;
+        if self.cell() == CellId::FIRST {
+            self.note_place(&mut rows, &info).await?;
+        }
         let members = rows.members(EXCLUSIVE).await?;
         if members.iter().any(|member| member.info == info) {
             return rows.conclude(Ok(())).await;
@@ -50,7 +54,7 @@ impl Office {
         draining: bool,
         room: &Room,
     ) -> Result<Member> {
-        let id = self.fleet(members.clone()).named(name)?.id();
+        let id = self.fleet_with(members.clone(), &[]).named(name)?.id();
         members.iter_mut().filter(|it| it.info.id == id).for_each(|it| it.draining = draining);
         let fleet = self.fleet(members);
         let is_stuck = |voters: &[NodeId]| draining && fleet.mend(voters).contains(&id);
@@ -78,7 +82,7 @@ impl Office {
         let mut rows = Rows::locking(&self.leader).await?;
         let members = rows.members(EXCLUSIVE).await?;
         self.agent().mirror.catch_up(PATIENCE).await?;
-        let fleet = self.fleet(members);
+        let fleet = self.fleet_with(members, &[]);
         let is_free = fleet.nodes().any(|node| node.id() == id && node.is_gone() && node.load == 0);
         if !is_free {
             return Ok(());
@@ -86,6 +90,17 @@ impl Office {
         tracing::info!(node = %id, "every replica of a node that is gone has been rebuilt");
         let at = self.cluster().env().wall_clock();
         rows.publish(&self.directory.feed, Change::Removed { subject: Subject::Member(id), at })
-            .await
+            .await?;
+        // Should this fail, the machine goes on counting toward the size of its cell.
+        let name =
+            fleet.nodes().find(|node| node.id() == id && !node.superseded).map(|node| node.name());
+        match name.filter(|name| self.agent().mates().iter().all(|node| node.name != *name)) {
+            Some(name) => {
+                self.agent()
+                    .ask_root(RootRequest::Dismiss(name.into(), self.cell()), PATIENCE)
+                    .await
+            }
+            None => Ok(()),
+        }
     }
 }

@@ -20,14 +20,15 @@ use serde::de::DeserializeOwned;
 
 use super::feed::Feed;
 use super::watching::Ledger;
+use crate::cells::birthplace;
 use crate::record::{Change, Member, Provenance, Subject, TenantRecord, TokenRecord, Version};
 use crate::{Error, Result};
 
 /// From a subject's key to its version.
-const SUBJECTS: IndexId = IndexId::FIRST_USER;
+pub const SUBJECTS: IndexId = IndexId::FIRST_USER;
 /// From a version to itself and its change.
 const FEED: IndexId = IndexId(SUBJECTS.0 + 1);
-/// The partitions that belong to a tenant.
+/// The partitions that belong to a tenant, here or in a cell that it has left for.
 const PARTITIONS: IndexId = IndexId(SUBJECTS.0 + 2);
 /// One row: the version of the newest removal that was trimmed from the feed.
 const FLOOR: IndexId = IndexId(SUBJECTS.0 + 3);
@@ -51,6 +52,12 @@ pub enum Single {
     Decisions,
     /// `BTreeSet<NodeId>`: the nodes that the autopilot keeps empty.
     Spare,
+    /// `Version`: of the latest change to a fleet-wide record.
+    FleetWide = 16,
+    /// `Version`: the root's `FleetWide`, when its records were last copied.
+    Copied,
+    /// `u16`: the id that the root last drew for a cell.
+    LastCell,
 }
 
 const PARTITION_IDS: SequenceId = SequenceId(1);
@@ -60,14 +67,14 @@ const FROM_ONE: SequenceRule =
 pub const SHARED: Access = Access::read(ColumnSet::ALL);
 pub const EXCLUSIVE: Access = Access::EXCLUSIVE;
 
-pub struct Rows(LocalTransaction);
+pub struct Rows(LocalTransaction, PartitionId);
 
 impl Rows {
     /// Reads one committed state, and waits for no writer.
     pub fn snapshot(leader: &Arc<Leader>) -> Result<Rows> {
         let mut transaction = leader.begin(None)?;
         transaction.declare_read_only();
-        Ok(Rows(transaction))
+        Ok(Rows(transaction, leader.partition()))
     }
 
     /// Reads under locks that it keeps, and so waits for writers.
@@ -75,7 +82,7 @@ impl Rows {
         let mut transaction = leader.begin(None)?;
         transaction.begin_statement();
         transaction.intend_to_write().await?;
-        Ok(Rows(transaction))
+        Ok(Rows(transaction, leader.partition()))
     }
 
     /// Ends a transaction that changes nothing, and vouches for what it concluded (R1).
@@ -84,14 +91,25 @@ impl Rows {
         answer
     }
 
+    pub async fn confirm(&mut self) -> Result<()> {
+        Ok(self.0.confirm().await?)
+    }
+
     /// Commits, with `change` as the newest entry of the feed.
     pub async fn publish(mut self, feed: &Feed, change: Change) -> Result<()> {
         let key = change.subject().key();
         if let Some(former) = self.take::<Version>(SUBJECTS, &key).await? {
             self.take::<Version>(FEED, &former.key()).await?;
         }
+        let is_fleet_wide = change.subject().is_fleet_wide();
+        if is_fleet_wide {
+            self.take::<Version>(SINGLES, &[Single::FleetWide as u8]).await?;
+        }
         // Readers of the feed wait for this stamp, so every contended lock is taken before it.
         let stamp = feed.stamp(&mut self)?;
+        if is_fleet_wide {
+            self.put(SINGLES, &[Single::FleetWide as u8], &stamp.version).await?;
+        }
         if !matches!(change, Change::Removed { .. }) {
             self.put(SUBJECTS, &key, &stamp.version).await?;
         }
@@ -132,6 +150,16 @@ impl Rows {
         self.scan(PROFILES, KeyRange::ALL, SHARED, None).await
     }
 
+    pub async fn profile(&mut self, partition: PartitionId) -> Result<Option<Profile>> {
+        let row =
+            self.get::<(PartitionId, _)>(PROFILES, &partition.0.to_be_bytes(), SHARED).await?;
+        Ok(row.map(|(_, profile)| profile))
+    }
+
+    pub async fn remove_profile(&mut self, partition: PartitionId) -> Result<()> {
+        self.take::<PartitionId>(PROFILES, &partition.0.to_be_bytes()).await.map(drop)
+    }
+
     /// Does nothing if the partition has been removed.
     pub async fn set_profile(&mut self, partition: PartitionId, profile: &Profile) -> Result<()> {
         if self.has_partition(partition).await? {
@@ -143,6 +171,10 @@ impl Rows {
 
     pub async fn ledgers(&mut self) -> Result<Vec<Ledger>> {
         self.scan(LEDGERS, KeyRange::ALL, SHARED, None).await
+    }
+
+    pub async fn ledger(&mut self, tenant: TenantId) -> Result<Option<Ledger>> {
+        self.get(LEDGERS, &tenant.0.to_be_bytes(), SHARED).await
     }
 
     pub async fn take_ledger(&mut self, tenant: TenantId) -> Result<Option<Ledger>> {
@@ -172,13 +204,38 @@ impl Rows {
         self.scan(FEED, range, SHARED, Some(limit)).await
     }
 
+    /// Locks the name. It fails for a tenant that has been given up, so nothing can change one (C1).
     pub async fn tenant(&mut self, name: &str) -> Result<Option<TenantRecord>> {
-        let key = Subject::Tenant(name.into()).key();
-        let Some(version) = self.get(SUBJECTS, &key, EXCLUSIVE).await? else { return Ok(None) };
-        match self.change_at(version, EXCLUSIVE).await? {
-            Change::Tenant(record) => Ok(Some(record)),
+        match self.record(name).await? {
+            Some(record) if record.leaving_for().is_some() => Err(Error::changing_cells(name)),
+            record => Ok(record),
+        }
+    }
+
+    /// The same, even if the tenant is leaving.
+    pub async fn record(&mut self, name: &str) -> Result<Option<TenantRecord>> {
+        match self.latest(&Subject::Tenant(name.into()), EXCLUSIVE).await? {
+            Some(Change::Tenant(record)) => Ok(Some(record)),
+            None => Ok(None),
             other => unreachable!("the tenant {name:?} points at {other:?}"),
         }
+    }
+
+    pub async fn latest(&mut self, subject: &Subject, access: Access) -> Result<Option<Change>> {
+        let Some(version) = self.get(SUBJECTS, &subject.key(), access).await? else {
+            return Ok(None);
+        };
+        self.change_at(version, access).await.map(Some)
+    }
+
+    pub async fn fleet_wide(&mut self) -> Result<Vec<Change>> {
+        let mut records = Vec::new();
+        for prefix in Subject::FLEET_WIDE_PREFIXES {
+            for version in self.scan(SUBJECTS, KeyRange::prefixed(prefix), SHARED, None).await? {
+                records.push(self.change_at(version, SHARED).await?);
+            }
+        }
+        Ok(records)
     }
 
     /// The roster. Whoever gives a node a replica shares it, and whoever changes it owns it.
@@ -210,15 +267,21 @@ impl Rows {
     /// Draws an id that is never used again, and owns it until this transaction ends.
     pub async fn add_partition(&mut self) -> Result<PartitionId> {
         let id = self.0.sequence_next(PARTITION_IDS, &FROM_ONE).await?;
-        let id = id.ok_or_else(|| Error::Refused("partition ids have run out".into()))?;
-        let partition = PartitionId(id.unsigned_abs());
+        let partition = id.map(|id| PartitionId(self.1.0 + id.unsigned_abs()));
+        let partition = partition.filter(|&it| birthplace(it) == birthplace(self.1));
+        let partition =
+            partition.ok_or_else(|| Error::Refused("partition ids have run out".into()))?;
         self.put(PARTITIONS, &partition.0.to_be_bytes(), &()).await?;
         Ok(partition)
     }
 
     pub async fn remove_partition(&mut self, partition: PartitionId) -> Result<()> {
         self.take::<()>(PARTITIONS, &partition.0.to_be_bytes()).await?;
-        self.take::<PartitionId>(PROFILES, &partition.0.to_be_bytes()).await.map(drop)
+        self.remove_profile(partition).await
+    }
+
+    pub async fn adopt_partition(&mut self, partition: PartitionId) -> Result<()> {
+        self.set(PARTITIONS, &partition.0.to_be_bytes(), Some(&())).await
     }
 
     pub async fn has_partition(&mut self, partition: PartitionId) -> Result<bool> {
@@ -262,7 +325,7 @@ impl Rows {
         Ok(entry.expect("every subject has its row in the feed").1)
     }
 
-    async fn get<T: DeserializeOwned>(
+    pub async fn get<T: DeserializeOwned>(
         &mut self,
         index: IndexId,
         key: &[u8],
@@ -283,7 +346,21 @@ impl Rows {
         Ok(self.0.insert(index, key, cells::single(&format::encode(value))).await?)
     }
 
-    async fn scan<T: DeserializeOwned>(
+    /// Whatever was there before.
+    pub async fn set<T: Serialize>(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+        value: Option<&T>,
+    ) -> Result<()> {
+        self.take::<()>(index, key).await?;
+        match value {
+            Some(value) => self.put(index, key, value).await,
+            None => Ok(()),
+        }
+    }
+
+    pub async fn scan<T: DeserializeOwned>(
         &mut self,
         index: IndexId,
         range: KeyRange,

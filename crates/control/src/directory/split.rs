@@ -84,7 +84,12 @@ impl Office {
     }
 
     /// An operator's order takes the place of one by the autopilot. Nothing else interrupts a move.
-    async fn may_order(&self, rows: &mut Rows, record: &TenantRecord, by: Author) -> Result<bool> {
+    pub(super) async fn may_order(
+        &self,
+        rows: &mut Rows,
+        record: &TenantRecord,
+        by: Author,
+    ) -> Result<bool> {
         if let Author::Autopilot { ordered_at } = by {
             let is_on = rows.single(Single::Switch).await?.unwrap_or(true);
             return Ok(is_on && !record.is_moving() && record.ordered_at == ordered_at);

@@ -46,6 +46,7 @@ enum Task {
     Move(PartitionId),
     Split(TenantId),
     Reap(TenantId),
+    Passage(TenantId),
 }
 
 impl Default for Steward {
@@ -92,6 +93,10 @@ impl Watch {
 
 impl Office {
     pub(super) fn ensure_steward(&self) {
+        // It is being founded, and may yet turn out to be an orphan.
+        if self.agent().cell() != Some(self.cell()) {
+            return;
+        }
         let this_term = Arc::downgrade(&self.leader);
         let last_term = std::mem::replace(&mut *self.steward().term.lock(), this_term.clone());
         if !last_term.ptr_eq(&this_term) {
@@ -102,7 +107,7 @@ impl Office {
                 if let Err(error) = office.recall_spare_nodes().await {
                     tracing::debug!("could not read which nodes are spare: {error}");
                 }
-                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly());
+                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise());
             });
         }
     }
@@ -153,8 +158,7 @@ impl Office {
                 _ = mirror.catch_up(ROUND_PAUSE).await;
             }
             let generation = mirror.generation();
-            let members = mirror.read().members.values().cloned().collect();
-            let circumstances = (generation, self.leader.voters(), self.fleet(members));
+            let circumstances = (generation, self.leader.voters(), self.mirrored_fleet());
             if settled.as_ref() != Some(&circumstances) {
                 let found_work = self.round(&circumstances.2).await;
                 settled = (!found_work).then_some(circumstances);
@@ -189,6 +193,10 @@ impl Office {
                 self.launch(Task::Split(record.id), self.clone().carry_out_split(record)).await;
             }
         }
+        for record in self.agent().mirror.departures() {
+            found_work = true;
+            self.launch(Task::Passage(record.id), self.clone().see_off(record)).await;
+        }
         for node in fleet.nodes().filter(|node| node.is_gone() && node.load == 0) {
             found_work = true;
             if let Err(error) = self.strike_off(node.id()).await {
@@ -215,10 +223,9 @@ impl Office {
 
     /// The directory needs no record of its own moves: its leader knows its voters.
     pub(super) async fn launch_directory_move(&self, voters: Vec<NodeId>) {
-        let (office, to) = (self.clone(), Move { voters, lead: None });
-        let work =
-            async move { office.reshape(PartitionId::DIRECTORY, &[], &to, Insistence::Firm).await };
-        self.launch(Task::Move(PartitionId::DIRECTORY), work).await;
+        let (office, to, id) = (self.clone(), Move { voters, lead: None }, self.leader.partition());
+        let work = async move { office.reshape(id, &[], &to, Insistence::Firm).await };
+        self.launch(Task::Move(id), work).await;
     }
 
     async fn move_partition(self, name: Arc<str>, id: PartitionId) -> Result<()> {

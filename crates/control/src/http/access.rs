@@ -29,8 +29,18 @@ const FOR_CUSTOMERS: [(&str, &str); 10] = [
     ("DELETE", "/v1/tokens/{id}"),
 ];
 /// All that the audit log keeps of a body. The rest may be a tenant's keys, or somebody's secret.
-const AUDITED_FIELDS: [&str; 9] =
-    ["name", "customer", "operator", "size_bytes", "tps", "partition", "partitions", "to", "on"];
+const AUDITED_FIELDS: [&str; 10] = [
+    "name",
+    "customer",
+    "operator",
+    "size_bytes",
+    "tps",
+    "partition",
+    "partitions",
+    "to",
+    "cell",
+    "on",
+];
 const AUDITED_CHARACTERS_MAX: usize = 200;
 const NEEDS_TLS: &str = "this API needs TLS: use https:// on the same port, or the `rookery` command. \
                          The token that you sent was not looked at, but others may have seen it";

@@ -6,6 +6,7 @@
 mod access;
 mod body;
 mod openapi;
+mod relay;
 mod routes;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 
 pub use openapi::description;
+pub(crate) use relay::Parcel;
 
 use crate::{Control, Error};
 
@@ -27,6 +29,7 @@ type Shared = State<Arc<Control>>;
 pub fn router(control: Arc<Control>) -> Router {
     Router::from(routes::guarded())
         .fallback(async || Error::NotFound("there is no such call".into()))
+        .layer(from_fn_with_state(control.clone(), relay::relay))
         .layer(from_fn_with_state(control.clone(), access::guard))
         .merge(routes::open())
         .route("/openapi.json", get(async || Json(description())))

@@ -47,6 +47,7 @@ fn databases() -> Routes {
         .api_route("/v1/databases/{name}", delete_with(drop_database, does("Drop a database, for good")))
         .api_route("/v1/databases/{name}/explanation", get_with(explain, does("Say how rows are placed, and why")))
         .api_route("/v1/databases/{name}/moves", post_with(move_partition, does("Move a partition's leader")))
+        .api_route("/v1/databases/{name}/passages", post_with(change_cell, does("Move a database to another cell")))
         .api_route("/v1/databases/{name}/splits", post_with(split, does("Split or merge a database")).layer(large))
         .api_route("/v1/databases/{name}/profile", get_with(profile, does("Show what a database uses")))
 }
@@ -137,6 +138,14 @@ async fn move_partition(
     Body(order): Body<MovePartition>,
 ) -> Answer<Database> {
     control.move_partition(&name, order).await.map(Json)
+}
+
+async fn change_cell(
+    State(control): Shared,
+    Path(name): Name,
+    Body(order): Body<ChangeCell>,
+) -> Answer<Database> {
+    control.change_cell(&name, order).await.map(Json)
 }
 
 async fn split(

@@ -277,7 +277,7 @@ impl Host {
             caught_up: self.recall.is_done() && self.slots.values().all(|it| it.debt().is_none()),
             replicas: self.hosted().count(),
             leaders: self.slots.values().filter(serving).count(),
-            holds_directory: self.hosted().any(|it| it == PartitionId::DIRECTORY),
+            holds_directory: self.hosted().any(PartitionId::is_directory),
             alive: alive.into_iter().collect(),
             awaited: self.recall.questions().into_keys().collect(),
         }
@@ -300,6 +300,14 @@ impl Host {
     pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {
         let members = self.slots.iter().filter(|(_, it)| it.record().standing == Standing::Member);
         members.map(|(&partition, _)| partition)
+    }
+
+    /// The members of its replicas, and whoever else it must hear from.
+    pub fn associates(&self) -> BTreeSet<NodeId> {
+        let members = self.hosted().flat_map(|it| self.slots[&it].record().members.all());
+        let mut associates: BTreeSet<NodeId> = self.recall.questions().into_keys().collect();
+        associates.extend(members);
+        associates
     }
 
     /// Acts on a replica, if it is in memory, and wakes it.

@@ -24,7 +24,9 @@ pub use cut::{Cut, Place};
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
         Workload::Kv | Workload::Split => Box::new(kv::KvStack::new(scenario)),
-        Workload::Sql | Workload::Garbled => Box::new(sql::SqlStack::new(scenario.tenants)),
+        Workload::Sql | Workload::Garbled | Workload::Cells => {
+            Box::new(sql::SqlStack::new(scenario.tenants, scenario.cell_nodes))
+        }
     }
 }
 
@@ -98,6 +100,12 @@ pub trait Operator: Send + Sync {
     fn squeeze(&self, machine: usize, is_squeezed: bool);
 
     async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
+
+    /// Orders the tenant to some cell.
+    async fn change_cell(&self, fleet: &Fleet, tenant: usize);
+
+    /// Tries to have two tenants of one name, or one tenant in two cells, and panics if it can.
+    async fn contest_names(&self, fleet: &Fleet, tenant: usize);
 }
 
 /// One of the ways to put a step, which all mean the same. A session ignores one that does not fit.

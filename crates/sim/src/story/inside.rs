@@ -223,7 +223,7 @@ fn partitions_that_were_merged_away_are_erased_though_the_clocks_were_a_year_ahe
 fn a_learner_of_the_directory_whose_disk_is_lost_does_not_stay_a_member() {
     once((Workload::Sql, 0), async |fleet| {
         let operator = fleet.stack.operator().unwrap();
-        let members = || Some(fleet.leader_of(PartitionId::DIRECTORY)?.1.state().members.clone());
+        let members = || Some(fleet.leader_of(PartitionId::ROOT)?.1.state().members.clone());
         let holds = |&machine: &usize| members().unwrap().contains(fleet.id(machine));
         let holder = fleet.machines().find(holds).unwrap();
         let learner = fleet.machines().find(|machine| !holds(machine)).unwrap();

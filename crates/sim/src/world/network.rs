@@ -132,6 +132,10 @@ impl Wires {
         port.connections.lock().clear();
     }
 
+    pub fn cells(&self) -> BTreeMap<CellId, BTreeSet<usize>> {
+        self.state.lock().cells.clone()
+    }
+
     pub fn set_weather(&self, weather: Weather) {
         self.state.lock().weather = weather;
     }

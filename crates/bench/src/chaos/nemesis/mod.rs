@@ -62,7 +62,7 @@ pub enum Fault {
     KillZone,
     /// Its nodes come back with empty disks.
     LoseZone,
-    /// Every node that holds the directory. Needs five nodes.
+    /// Every node that holds a directory. Needs five nodes in each cell.
     KillControlPlane,
     Flood,
     RottenLog,
@@ -93,9 +93,12 @@ impl Fault {
     /// All that a cluster with these nodes should survive.
     pub fn deck(nodes: &[Node]) -> Vec<Fault> {
         let zones: std::collections::BTreeSet<_> = nodes.iter().map(|node| &node.zone).collect();
+        let mates = |node: &Node| nodes.iter().filter(|it| it.cell == node.cell).count();
         let fits = |fault: &Fault| match fault {
             Fault::KillZone | Fault::LoseZone => zones.len() >= 3,
-            Fault::KillControlPlane => nodes.len() >= NODES_BESIDE_DIRECTORY_MIN,
+            Fault::KillControlPlane => {
+                nodes.iter().all(|node| mates(node) >= NODES_BESIDE_DIRECTORY_MIN)
+            }
             _ => *fault != Fault::LyingDisks,
         };
         Fault::value_variants().iter().copied().filter(fits).collect()

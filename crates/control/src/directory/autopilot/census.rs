@@ -80,6 +80,11 @@ impl Census {
         profile.mean(self.now, PRESENT_SECONDS)
     }
 
+    /// Takes up the profile of a partition that has come from another cell.
+    pub fn adopt(&mut self, partition: PartitionId, profile: Profile) {
+        self.partitions.insert(partition, Counted { profile, ..Counted::default() });
+    }
+
     /// The node that was last seen to lead it.
     pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
         self.partitions.get(&partition)?.leader
@@ -121,9 +126,7 @@ impl Census {
                 Some(capacity) => self.capacities.insert(node, capacity),
                 None => self.capacities.remove(&node),
             };
-            for reading in
-                partitions.into_iter().filter(|it| it.partition != PartitionId::DIRECTORY)
-            {
+            for reading in partitions.into_iter().filter(|it| !it.partition.is_directory()) {
                 self.stirred_at = now;
                 self.unsaved.insert(reading.partition);
                 let counted = self.partitions.entry(reading.partition).or_default();

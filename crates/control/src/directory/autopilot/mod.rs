@@ -12,6 +12,7 @@ mod packing;
 mod reasons;
 mod resizing;
 mod room;
+mod shedding;
 mod sizing;
 
 use std::time::Duration;
@@ -26,7 +27,7 @@ const ROUND_PAUSE: Duration = Duration::from_secs(2);
 impl Office {
     /// Runs until the term ends.
     pub(super) async fn fly(&self) {
-        tokio::join!(biased; self.keep_packing(), self.keep_resizing(), self.keep_books());
+        tokio::join!(biased; self.keep_packing(), self.keep_resizing(), self.keep_books(), self.keep_shedding());
     }
 
     async fn keep_packing(&self) {

@@ -105,8 +105,7 @@ impl Office {
     }
 
     pub(super) fn nodes_to_pack(&self) -> Vec<packer::Node> {
-        let members = self.agent().mirror.read().members.values().cloned().collect();
-        let fleet = self.fleet(members);
+        let fleet = self.mirrored_fleet();
         let census = self.directory.census.lock();
         let mut nodes: Vec<_> = fleet.nodes().collect();
         nodes.sort_by_key(|node| node.member.arrival);
@@ -137,6 +136,7 @@ impl Office {
             tenants.iter().flat_map(|record| record.partitions.iter().map(move |it| (record, it)));
         each.map(|(record, partition)| {
             let is_busy = partition.moving.is_some()
+                || record.passage.is_some()
                 || partition.retired_at.is_some()
                 || census.is_loading(partition.id)
                 || census.is_spared(partition.id);
@@ -158,8 +158,8 @@ impl Office {
         let mut voters = self.leader.voters();
         voters.sort_by_key(|&node| node != self.cluster().network().me());
         packer::Partition {
-            id: PartitionId::DIRECTORY,
-            tenant: TenantId(PartitionId::DIRECTORY.0),
+            id: self.leader.partition(),
+            tenant: TenantId(self.leader.partition().0),
             voters,
             demand: Demand::new(DIRECTORY_BYTES, 0, std::iter::empty()),
             is_fixed: false,

@@ -102,7 +102,9 @@ impl Office {
         for due in due.chunks(LEDGERS_PER_COMMIT_MAX) {
             let mut rows = Rows::locking(&self.leader).await?;
             for (id, name) in due {
-                match rows.tenant(name).await?.filter(|record| record.id == *id) {
+                let is_ours =
+                    |record: &TenantRecord| record.id == *id && record.leaving_for().is_none();
+                match rows.record(name).await?.filter(is_ours) {
                     Some(record) => self.book(&mut rows, &record).await?,
                     None => drop(unbooked.lock().remove(id)),
                 }

@@ -24,6 +24,18 @@ const PORTIONS_MAX: usize = 5;
 /// What each active tenant uses of one node: cores, bytes of cache, and bytes of log a second.
 type Uses<'a> = BTreeMap<&'a str, [f32; 3]>;
 
+impl Found {
+    pub(crate) fn best(mut databases: Vec<Glance>, count: usize, wanted: &str) -> Found {
+        let rank = |it: &Glance| match it.database.name == wanted {
+            true => f32::INFINITY,
+            false => it.traffic.map_or(0.0, |traffic| traffic.tps),
+        };
+        databases.sort_by(|one, other| rank(other).total_cmp(&rank(one)));
+        databases.truncate(FOUND_MAX);
+        Found { count, databases }
+    }
+}
+
 impl Office {
     pub(super) fn overview(&self) -> Overview {
         let tenants = self.agent().mirror.tenants();
@@ -59,14 +71,11 @@ impl Office {
     pub(super) fn search(&self, wanted: &str) -> Found {
         let (part, mut tenants) = (wanted.to_ascii_lowercase(), self.agent().mirror.tenants());
         tenants.retain(|record| record.name.to_ascii_lowercase().contains(&part));
-        let mut databases: Vec<_> = tenants.iter().map(|record| self.glance(record)).collect();
-        let rank = |it: &Glance| match it.database.name == wanted {
-            true => f32::INFINITY,
-            false => it.traffic.map_or(0.0, |traffic| traffic.tps),
-        };
-        databases.sort_by(|one, other| rank(other).total_cmp(&rank(one)));
-        databases.truncate(FOUND_MAX);
-        Found { count: tenants.len(), databases }
+        Found::best(
+            tenants.iter().map(|record| self.glance(record)).collect(),
+            tenants.len(),
+            wanted,
+        )
     }
 
     pub(super) fn activity(&self, name: &str) -> Result<Activity> {

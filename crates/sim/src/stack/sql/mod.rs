@@ -1,6 +1,7 @@
 //! Whole nodes, as the server assembles them. Clients are a PostgreSQL driver on in-memory streams,
 //! and the operator uses the control plane's own calls.
 
+mod cells;
 mod machine;
 #[cfg(test)]
 mod packing;
@@ -71,6 +72,7 @@ impl Listing {
 #[derive(Clone)]
 pub struct SqlStack {
     tenants: usize,
+    cell_nodes: usize,
     listing: Arc<Listing>,
 }
 
@@ -79,8 +81,8 @@ fn name(tenant: usize) -> String {
 }
 
 impl SqlStack {
-    pub fn new(tenants: usize) -> SqlStack {
-        SqlStack { tenants, listing: Arc::default() }
+    pub fn new(tenants: usize, cell_nodes: usize) -> SqlStack {
+        SqlStack { tenants, cell_nodes, listing: Arc::default() }
     }
 
     fn tenant_of(&self, partition: PartitionId) -> Option<usize> {
@@ -99,8 +101,8 @@ impl SqlStack {
 
     /// Wakes the tenant, and returns its partitions if all have leaders and no move is running.
     async fn settled(&self, fleet: &Fleet, tenant: usize) -> Option<Vec<PartitionDetail>> {
-        let shown = self.control(fleet, |it| async move {
-            it.show_database(&Scope::Operator, &name(tenant)).await
+        let shown = self.about(fleet, name(tenant), |it, name| async move {
+            it.show_database(&Scope::Operator, &name).await
         });
         let shown = shown.await?.ok()?;
         let ids = shown.partitions.iter().map(|it| PartitionId(it.id));
@@ -126,6 +128,7 @@ impl Stack for SqlStack {
             public_address: "rookery:5432".into(),
             urls_require_tls: false,
             absent_seeds: Box::new(Vec::new),
+            cell_nodes: self.cell_nodes,
             machine: self.listing.machines.lock().entry(machine).or_default().clone(),
         };
         let cutter = |request: &_| Ok(rookery_cutter::answer(request));
@@ -145,6 +148,15 @@ impl Stack for SqlStack {
     async fn found(&self, fleet: &Arc<Fleet>) {
         let founded = self.control(fleet, |it| async move { it.init().await }).await;
         founded.expect("every node runs").expect("a sound fleet can be founded");
+        if fleet.machines().len() > self.cell_nodes {
+            let all_up = || async {
+                let status =
+                    self.control(fleet, |it| async move { it.fleet_status().await }).await?;
+                (status.nodes.iter().filter(|node| node.up).count() == fleet.machines().len())
+                    .then_some(())
+            };
+            fleet.insist("form cells", all_up).await;
+        }
         for tenant in 0..self.tenants {
             let order = CreateDatabase {
                 name: name(tenant),
@@ -195,18 +207,22 @@ impl Stack for SqlStack {
             return Some(());
         }
         let order = MovePartition { partition: partition.0, to };
-        self.control(fleet, |it| async move { it.move_partition(&name(tenant), order).await })
-            .await;
+        self.about(
+            fleet,
+            name(tenant),
+            |it, name| async move { it.move_partition(&name, order).await },
+        )
+        .await;
         None
     }
 
     async fn forget(&self, fleet: &Fleet, node: NodeId) -> Option<()> {
         // A node that has just started knows of nobody, and would say that there is nothing to forget.
-        let links = |machine| Some(fleet.node(machine)?.cluster.network().linked().len());
-        fleet
-            .machines()
-            .all(|machine| links(machine) == Some(fleet.machines().len()))
-            .then_some(())?;
+        let links = |machine| Some(fleet.node(machine)?.cluster.network().linked());
+        let is_linked = |machine| {
+            links(machine).is_some_and(|it| fleet.has_mates(machine, it.iter().map(|it| it.id)))
+        };
+        fleet.machines().all(is_linked).then_some(())?;
         let name = Fleet::machine_named_in(node).to_string();
         match self.control(fleet, |it| async move { it.forget(&name).await }).await? {
             Ok(forgotten) => forgotten.not_told.is_empty().then_some(()),
@@ -220,12 +236,14 @@ impl Stack for SqlStack {
     async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
         let partitions =
             self.settled(fleet, tenant).await?.into_iter().map(|it| PartitionId(it.id));
-        for partition in partitions.chain([PartitionId::DIRECTORY]) {
+        for partition in
+            partitions.chain(fleet.cells().into_iter().map(rookery_control::directory_of))
+        {
             let voters = voters_of(fleet, partition).await?;
             let sound = voters.iter().all(|&voter| fleet.machine_of(voter).is_some());
             (sound && voters.len() >= REPLICAS).then_some(())?;
         }
-        Some(())
+        if fleet.cells().len() > 1 { self.is_at_home(fleet, tenant).await } else { Some(()) }
     }
 
     fn order_split(&self, tenant: usize, cut: Cut) {
@@ -237,9 +255,10 @@ impl Stack for SqlStack {
         let Some((cut, ordered)) = split else { return Some(()) };
         if !ordered {
             let order = schema::order(&cut);
-            let ordering =
-                |it: Arc<Control>| async move { it.split_database(&name(tenant), order).await };
-            let answer = self.control(fleet, ordering).await?;
+            let ordering = |it: Arc<Control>, name: String| async move {
+                it.split_database(&name, order).await
+            };
+            let answer = self.about(fleet, name(tenant), ordering).await?;
             assert!(!matches!(answer, Err(Error::Invalid(_))), "{cut:?} was refused: {answer:?}");
             answer.ok()?;
             info!(tenant, ?cut, "a split is ordered");
@@ -289,9 +308,22 @@ impl Operator for SqlStack {
     }
 
     async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
-        let dropped = self.control(fleet, |it| async move {
-            it.drop_database(&Scope::Operator, &name(tenant)).await
-        });
-        matches!(dropped.await?, Ok(_) | Err(Error::NotFound(_))).then_some(())
+        if fleet.cells().len() > 1 {
+            self.drop_named(fleet, cells::CONTESTED.into()).await?;
+        }
+        self.drop_named(fleet, name(tenant)).await
+    }
+
+    async fn change_cell(&self, fleet: &Fleet, tenant: usize) {
+        self.send_somewhere(fleet, name(tenant)).await;
+    }
+
+    async fn contest_names(&self, fleet: &Fleet, tenant: usize) {
+        let name = name(tenant);
+        futures::join!(
+            self.usurp(fleet, tenant),
+            self.catch_rivals(fleet, &name),
+            self.contest(fleet)
+        );
     }
 }

@@ -1,0 +1,116 @@
+//! A fleet of several cells, which customers and operators see as one.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use serde_json::Value;
+
+use crate::faults::shop;
+use crate::harness::{Cluster, connect, eventually, refusal, sql, success, text};
+use crate::protocol::CANCEL_REQUEST;
+use crate::wire::Wire;
+
+fn nodes_in(cluster: &Cluster, cell: u64) -> Vec<usize> {
+    let fleet = cluster.json("fleet status");
+    let nodes = fleet["nodes"].as_array().unwrap().iter().filter(|node| node["cell"] == cell);
+    nodes.map(|node| node["id"].as_u64().unwrap() as usize).collect()
+}
+
+fn cell_of(cluster: &Cluster, name: &str) -> u64 {
+    cluster.json(&format!("db show {name}"))["cell"].as_u64().unwrap()
+}
+
+fn all_replicas(shown: &Value) -> BTreeSet<usize> {
+    let partitions = shown["partitions"].as_array().unwrap().iter();
+    partitions
+        .flat_map(|it| serde_json::from_value::<Vec<usize>>(it["replicas"].clone()).unwrap())
+        .collect()
+}
+
+/// A command that is sent to one node's own address.
+fn through(cluster: &Cluster, node: usize, words: &str) -> std::process::Command {
+    let mut command = cluster.command(words);
+    command.env("ROOKERY_API", text(&cluster.node(node)["api"]));
+    command
+}
+
+#[test]
+fn a_split_database_changes_cells_under_load_and_every_node_serves_it() {
+    let cluster = Cluster::start_with("--nodes 3 --zones 3 --cell-nodes 3");
+    let url = shop(&cluster, "shop");
+    cluster.run("db split shop --partitions 3 --by hash --wait");
+    cluster.run("local add --nodes 3");
+    assert_eq!((nodes_in(&cluster, 0), nodes_in(&cluster, 1)), (vec![0, 1, 2], vec![3, 4, 5]));
+    cluster.refuses("db move shop --cell 7", "no cell 7");
+
+    // A session in each cell lives through both moves, and they take turns to write.
+    let mut sessions = [0, 3].map(|node| connect(&cluster.url_at(&url, node)).unwrap());
+    let last = thread::scope(|scope| {
+        let tour = scope.spawn(|| {
+            cluster.run("db move shop --cell 1 --wait");
+            assert_eq!(all_replicas(&cluster.json("db show shop")), [3, 4, 5].into());
+            cluster.run("db move shop --partition 1 --to 2 --wait");
+            eventually("the way back", || {
+                (cluster.json("db show shop")["moves_running"] == 0).then_some(())
+            });
+        });
+        let insert = |&id: &usize| {
+            while let Err(error) =
+                sessions[id % 2].batch_execute(&format!("INSERT INTO t VALUES ({id})"))
+            {
+                assert_eq!(error.code().map(|state| state.code()), Some("40001"), "{error:?}");
+            }
+        };
+        (2..).take_while(|_| !tour.is_finished()).inspect(insert).max().unwrap()
+    });
+    assert_eq!((cell_of(&cluster, "shop"), cluster.leader("shop")), (0, 2));
+    for node in 0..6 {
+        let counted = sql(&cluster.url_at(&url, node), "SELECT count(*), max(id) FROM t");
+        assert_eq!(counted, format!("{last}|{last}"));
+    }
+    eventually("old replicas to go", || (cluster.loads() == [4, 4, 4, 1, 1, 1]).then_some(()));
+
+    let token = text(&cluster.json("token create --operator")["token"]);
+    success(through(&cluster, 5, "db usage shop").env("ROOKERY_TOKEN", token));
+    refusal(&mut through(&cluster, 4, "db create shop --size 1GB --tps 1"), "already exists");
+    success(&mut through(&cluster, 4, "db resize shop --tps 300"));
+    assert!(success(&mut through(&cluster, 5, "db list")).contains("300"));
+    success(&mut through(&cluster, 3, "db drop shop"));
+    assert!(sessions[1].batch_execute("SELECT 1 FROM t").is_err());
+    refusal(&mut through(&cluster, 3, "db show shop"), "no database");
+}
+
+#[test]
+fn with_the_root_down_a_node_finds_a_database_that_it_has_never_seen() {
+    let cluster = Cluster::start_with("--nodes 9 --zones 3 --cell-nodes 3");
+    let url = shop(&cluster, "shop");
+    // It ends up in neither the cell that it was made in nor the root's.
+    let home = if cell_of(&cluster, "shop") == 1 { 2 } else { 1 };
+    cluster.run(&format!("db move shop --cell {home} --wait"));
+    let (stranger, host) = (nodes_in(&cluster, 3 - home)[0], nodes_in(&cluster, home)[0]);
+    let far_url = cluster.url_at(&url, stranger);
+    cluster.kill(stranger);
+    cluster.restart(stranger);
+    cluster.await_up(stranger);
+    (0..3).for_each(|node| cluster.kill(node));
+
+    assert_eq!(sql(&far_url, "INSERT INTO t VALUES (2); SELECT count(*) FROM t"), "2");
+    let fleet: Value =
+        serde_json::from_str(&success(&mut through(&cluster, host, "fleet status --json")))
+            .unwrap();
+    let up = fleet["nodes"].as_array().unwrap().iter().map(|node| node["up"] == true);
+    assert_eq!(Vec::from_iter(up), [false, false, false, true, true, true, true, true, true]);
+
+    // A cancellation may land in another cell than its session.
+    let mut wire = Wire::open(&cluster.url_at(&url, host));
+    wire.say(&["query select pg_sleep(600)"]);
+    let key = wire.key.clone();
+    let sleeper = thread::spawn(move || wire.hear());
+    eventually("the cancellation", || {
+        let mut canceller = Wire::dial(&far_url);
+        canceller.send_opening(CANCEL_REQUEST, &key);
+        canceller.hear();
+        sleeper.is_finished().then_some(())
+    });
+    assert!(sleeper.join().unwrap().contains("ERROR 57014"));
+}

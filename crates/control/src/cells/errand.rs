@@ -1,0 +1,177 @@
+//! What any node answers for its whole cell, and the way to ask another cell.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use rookery_layout::TenantId;
+use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Berth;
+use crate::agent::Agent;
+use crate::api::AuditQuery;
+use crate::directory::{self, reply};
+use crate::http::Parcel;
+use crate::{Control, Error, Result, Scope};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Each is answered with an encoded [`Result`] of the type that its comment names. All but the
+/// last can be repeated.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Errand {
+    /// Whatever the cell's directory says to this encoded request.
+    Directory(Vec<u8>),
+    /// `Option<Berth>`: where this new node belongs, unless it has to wait for others.
+    Admit(NodeInfo),
+    /// `()`, once this node, which has no cell, is in touch with those.
+    Convene(Vec<NodeInfo>),
+    /// `()`
+    Settle(Berth),
+    /// `Option<Sighting>`. Without the id that is expected, the mirror first tries to catch up.
+    Find { name: String, id: Option<TenantId> },
+    /// `Vec<NodeInfo>`: those of these that are on the roster.
+    Locate(Vec<NodeId>),
+    /// `bool`: whether a machine of this name is on the roster.
+    Recognize(String),
+    /// `usize`: how many of these nodes have caught up with the directory, once most have.
+    Introduce(Vec<NodeId>),
+    /// `Vec<Database>`
+    List(Scope),
+    /// `()`, once the nodes that answer have the root's latest fleet-wide records.
+    Spread,
+    /// `(Vec<AuditEntry>, Vec<String>)`: with the nodes that did not answer.
+    Audit(AuditQuery),
+    /// `Vec<(NodeInfo, NodeReport)>`
+    Status,
+    /// `Disks`
+    Disks,
+    /// `Vec<String>`: the nodes that will never again wait for those.
+    Forget(Vec<NodeId>),
+    /// `Parcel`: the response to this call of the API.
+    Call(Parcel),
+}
+
+pub struct Runner(Arc<Control>);
+
+impl Errand {
+    pub fn service(control: Arc<Control>) -> Arc<dyn Service> {
+        Arc::new(Runner(control))
+    }
+}
+
+#[async_trait]
+impl Service for Runner {
+    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
+        let (control, agent) = (&self.0, &self.0.agent);
+        match format::decode(&request) {
+            Err(error) => reply::<()>(Err(error.into())),
+            Ok(Errand::Directory(request)) => directory::pass_on(&agent.cluster, request).await,
+            Ok(Errand::Admit(node)) => reply(agent.sponsor(node).await),
+            Ok(Errand::Convene(nodes)) => reply(agent.convene(&nodes).await),
+            Ok(Errand::Settle(berth)) => reply(agent.settle(berth).await),
+            Ok(Errand::Find { name, id }) => reply(agent.find(&name, id).await),
+            Ok(Errand::Locate(ids)) => reply(Ok(agent.locate(&ids))),
+            Ok(Errand::Recognize(name)) => reply(Ok(agent.recognizes(&name))),
+            Ok(Errand::Introduce(nodes)) => reply(Ok(control.introduce(&nodes).await)),
+            Ok(Errand::List(scope)) => reply(control.list_here(&scope).await),
+            Ok(Errand::Spread) => reply(control.spread_here().await),
+            Ok(Errand::Audit(query)) => reply(Ok(control.audited_here(query).await)),
+            Ok(Errand::Status) => reply(Ok(control.status_here().await)),
+            Ok(Errand::Disks) => reply(Ok(control.disks_here().await)),
+            Ok(Errand::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
+            Ok(Errand::Call(parcel)) => reply(Box::pin(parcel.deliver(control.clone())).await),
+        }
+    }
+}
+
+impl Agent {
+    /// Asks one node, of any cell, once.
+    pub async fn send_errand<T: DeserializeOwned>(
+        &self,
+        node: &NodeInfo,
+        errand: &Errand,
+        patience: Duration,
+    ) -> Result<T> {
+        let network = self.cluster.network();
+        network.introduce(node);
+        let call = network.call(node.id, ServiceId::Cell, format::encode(errand).into());
+        match self.cluster.env().timeout(patience, call).await {
+            Ok(Ok(reply)) => format::decode(&reply)?,
+            _ => Err(Error::silent(node)),
+        }
+    }
+
+    /// The nodes through which this one reaches `cell`. Each node has its own order, so that no
+    /// contact hears from the whole fleet.
+    pub fn ways_into(&self, cell: CellId) -> Vec<NodeInfo> {
+        if self.cell().unwrap_or(CellId::FIRST) == cell {
+            return vec![self.me()];
+        }
+        let mut contacts = self.contacts(cell);
+        let turn = self.cluster.network().me().0.checked_rem(contacts.len() as u64);
+        contacts.rotate_left(turn.unwrap_or_default() as usize);
+        contacts
+    }
+
+    /// Asks one contact after another, until one knows the answer or `patience` is over.
+    pub async fn ask_cell<T: DeserializeOwned>(
+        &self,
+        cell: CellId,
+        errand: &Errand,
+        patience: Duration,
+    ) -> Result<T> {
+        let (env, mut last_error) = (self.cluster.env(), Error::silent_cell(cell));
+        let attempts = async {
+            for turn in 0.. {
+                let ways = self.ways_into(cell);
+                let Some(contact) = ways.iter().cycle().nth(turn) else { break };
+                match self.send_errand(contact, errand, patience).await {
+                    Err(error @ Error::Unavailable(_)) => last_error = error,
+                    answer => return Some(answer),
+                }
+                // A third of them may be in a zone that is down.
+                env.sleep(RETRY_PAUSE * u32::from(turn >= ways.len() / 3)).await;
+            }
+            None
+        };
+        let answer = env.timeout(patience, attempts).await;
+        answer.ok().flatten().unwrap_or(Err(last_error))
+    }
+
+    /// Asks them all at once.
+    pub async fn ask_cells<T: DeserializeOwned>(
+        &self,
+        cells: Vec<CellId>,
+        errand: &Errand,
+        patience: Duration,
+    ) -> Vec<(CellId, Result<T>)> {
+        let ask = async |cell| (cell, self.ask_cell(cell, errand, patience).await);
+        join_all(cells.into_iter().map(&ask)).await
+    }
+
+    /// [`directory::ask`], of any cell's directory.
+    pub async fn ask_directory<T: DeserializeOwned>(
+        &self,
+        cell: CellId,
+        request: &directory::Request,
+        patience: Duration,
+    ) -> Result<T> {
+        if self.cell().unwrap_or(CellId::FIRST) == cell {
+            return directory::ask(&self.cluster, request, patience).await;
+        }
+        self.ask_cell(cell, &Errand::Directory(format::encode(request)), patience).await
+    }
+
+    pub async fn ask_root<T: DeserializeOwned>(
+        &self,
+        request: directory::RootRequest,
+        patience: Duration,
+    ) -> Result<T> {
+        self.ask_directory(CellId::FIRST, &directory::Request::Root(request), patience).await
+    }
+}

@@ -1,0 +1,80 @@
+//! One node's part in a fleet of several cells.
+//!
+//! A cell is a cluster of about a hundred nodes, with a directory of its own. The first cell's
+//! directory is also the *root*, which knows the cell of each machine and of each tenant's name, and
+//! a few *contacts* in every cell. A node mirrors its own cell and those contacts, and nothing else.
+//!
+//! A new node asks for a cell (`joining`). Whatever one cell wants of another is an `errand`, which
+//! any of the other's contacts runs. That is how a tenant is found (`search`), and how the calls of
+//! operators reach `everywhere`. While a tenant changes cells, its old and new nodes keep links to
+//! each other (`visitors`).
+//!
+//! While there is only one cell, none of this sends a message.
+
+mod errand;
+mod everywhere;
+mod joining;
+mod search;
+mod visitors;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rookery_layout::PartitionId;
+use rookery_runtime::{CellId, NodeInfo};
+
+pub use errand::Errand;
+pub use joining::{Berth, Joining};
+pub use search::Sighting;
+
+use crate::agent::Agent;
+
+pub const CELL_NODES_DEFAULT: usize = 100;
+
+/// Every cell draws the ids of its partitions from a range that begins with its directory's.
+pub fn directory_of(cell: CellId) -> PartitionId {
+    PartitionId(u64::from(cell.0) << PartitionId::SERIAL_BITS)
+}
+
+/// The cell that made a partition. It may have moved since.
+pub fn birthplace(partition: PartitionId) -> CellId {
+    CellId((partition.0 >> PartitionId::SERIAL_BITS) as u16)
+}
+
+pub fn start(agent: &Arc<Agent>) {
+    let env = agent.cluster.env();
+    env.spawn(agent.clone().join());
+    env.spawn(agent.clone().keep_visitors());
+}
+
+impl Agent {
+    pub fn cell(&self) -> Option<CellId> {
+        self.cluster.network().cell()
+    }
+
+    /// Those that this node has heard of, in order.
+    pub fn cells(&self) -> Vec<CellId> {
+        let mut cells = BTreeSet::from([CellId::FIRST]);
+        cells.extend(self.mirror.read().cells.keys().copied().chain(self.cell()));
+        cells.into_iter().collect()
+    }
+
+    pub fn other_cells(&self) -> Vec<CellId> {
+        let own = self.cell().unwrap_or(CellId::FIRST);
+        self.cells().into_iter().filter(|&cell| cell != own).collect()
+    }
+
+    /// Whether the fleet is this one cell, as far as the mirror knows.
+    pub fn is_alone(&self) -> bool {
+        self.cell().is_none_or(|cell| cell == CellId::FIRST) && self.mirror.read().cells.is_empty()
+    }
+
+    pub fn leads_directory(&self) -> bool {
+        self.cell().and_then(|cell| self.cluster.leader(directory_of(cell))).is_some()
+    }
+
+    pub fn contacts(&self, cell: CellId) -> Vec<NodeInfo> {
+        let mirrored = self.mirror.read().cells.get(&cell).map(|record| record.contacts.clone());
+        mirrored.unwrap_or_else(|| self.joining.first_contacts(cell))
+    }
+}

@@ -1,0 +1,124 @@
+//! The root: what the first cell's directory knows of the whole fleet.
+//!
+//! That is the cell of each name (`deeds`) and of each machine (`admission`), and the records that
+//! every cell copies. It knows no tenant's partitions and no node's load. Each cell's controller
+//! reports to it every few seconds, and hears back only if those records have changed.
+
+mod admission;
+mod deeds;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rookery_runtime::{CellId, Moment, NodeInfo};
+use serde::{Deserialize, Serialize};
+
+pub use deeds::{Conveyance, Deed};
+
+use super::rows::{EXCLUSIVE, Rows, Single};
+use super::{Office, reply};
+use crate::record::{CellRecord, Change, Subject, Version};
+use crate::{Error, Result};
+
+/// A cell that has not reported for this long is the last to be given a tenant.
+const SILENCE_MAX: Duration = Duration::from_secs(6);
+
+/// Each is answered with an encoded [`Result`] of the type that its comment names.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RootRequest {
+    /// `Option<Berth>`: where a node belongs, unless it has to wait for others.
+    Admit(NodeInfo),
+    /// `()`. The machine of this name has left that cell.
+    Dismiss(String, CellId),
+    /// `Option<Deed>`
+    Deed(String),
+    /// `Option<Deed>`, as it is afterwards.
+    Convey(Conveyance),
+    /// `Vec<CellId>`: the cells in which to try to create this name, the best first.
+    Assign(String),
+    /// `Vec<CellId>`: the cells that have room, the emptiest first.
+    Vacancies,
+    /// `Option<(Version, Vec<Change>)>`: every fleet-wide record, unless they are those of `copied`.
+    Report { cell: CellRecord, standing: Standing, copied: Version },
+}
+
+/// How a cell is doing, in a few bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub tenants: usize,
+    pub nodes: usize,
+    /// It has no room for a tenant, or too few nodes.
+    pub is_full: bool,
+}
+
+/// What the root's leader keeps in memory. Its successor hears it all again within seconds.
+#[derive(Default)]
+pub struct Root {
+    standings: BTreeMap<CellId, (Moment, Standing)>,
+    queue: admission::Queue,
+}
+
+impl Office {
+    pub(super) async fn answer_as_root(&self, request: RootRequest) -> Bytes {
+        if self.cell() != CellId::FIRST {
+            return reply::<()>(Err(Error::Unavailable("this directory is not the root".into())));
+        }
+        match request {
+            RootRequest::Admit(node) => reply(self.admit_node(node).await),
+            RootRequest::Dismiss(name, cell) => reply(self.dismiss(&name, cell).await),
+            RootRequest::Deed(name) => reply(self.deed(&name).await),
+            RootRequest::Convey(conveyance) => reply(self.convey(&conveyance).await),
+            RootRequest::Assign(name) => reply(self.assign(&name).await),
+            RootRequest::Vacancies => reply(Ok(self.vacancies())),
+            RootRequest::Report { cell, standing, copied } => {
+                reply(self.hear_report(cell, standing, copied).await)
+            }
+        }
+    }
+
+    fn vacancies(&self) -> Vec<CellId> {
+        let (now, root) = (self.cluster().env().now(), self.directory.root.lock());
+        let has_room =
+            |(at, standing): &(Moment, Standing)| now - *at < SILENCE_MAX && !standing.is_full;
+        let mut cells = Vec::from_iter(root.standings.iter().filter(|(_, it)| has_room(it)));
+        cells.sort_by_key(|(_, (_, standing))| (standing.tenants << 10) / standing.nodes.max(1));
+        cells.into_iter().map(|(&cell, _)| cell).collect()
+    }
+
+    async fn assign(&self, name: &str) -> Result<Vec<CellId>> {
+        let holder = self.deed(name).await?.map(|deed| deed.cell);
+        let mut cells = Vec::from_iter(holder.into_iter().chain(self.vacancies()));
+        // It is up, or this would not be, and it can say for itself why it refuses.
+        cells.extend((!cells.contains(&CellId::FIRST)).then_some(CellId::FIRST));
+        if let Some((_, standing)) = self.directory.root.lock().standings.get_mut(&cells[0]) {
+            standing.tenants += 1;
+        }
+        Ok(cells)
+    }
+
+    async fn hear_report(
+        &self,
+        cell: CellRecord,
+        standing: Standing,
+        copied: Version,
+    ) -> Result<Option<(Version, Vec<Change>)>> {
+        let now = self.cluster().env().now();
+        self.directory.root.lock().standings.insert(cell.id, (now, standing));
+        let is_root = cell.id == CellId::FIRST;
+        if self.agent().mirror.read().cells.get(&cell.id) != Some(&cell) {
+            let mut rows = Rows::locking(&self.leader).await?;
+            let (subject, change) = (Subject::Cell(cell.id), Change::Cell(cell));
+            if rows.latest(&subject, EXCLUSIVE).await?.as_ref() != Some(&change) {
+                rows.publish(&self.directory.feed, change).await?;
+            }
+        }
+        let mut rows = Rows::snapshot(&self.leader)?;
+        let edition = rows.single(Single::FleetWide).await?.unwrap_or_default();
+        let news = match is_root || edition <= copied {
+            true => None,
+            false => Some((edition, rows.fleet_wide().await?)),
+        };
+        rows.conclude(Ok(news)).await
+    }
+}

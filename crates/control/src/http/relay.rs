@@ -1,0 +1,148 @@
+//! Taking a call to the cell that can answer it.
+//!
+//! A call about one database goes, whole, to a node of that database's cell, and so does any call
+//! with `?cell=N`. That node treats it like one of its own, token and all. So no handler need know
+//! that there are other cells, and one that finds its database gone is simply run again elsewhere.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
+use axum::middleware::Next;
+use axum::response::Response;
+use rookery_runtime::{CallError, CellId, ServiceId, format};
+use serde::{Deserialize, Serialize};
+use tower::ServiceExt;
+
+use super::{LAYOUT_BYTES_MAX, Shared};
+use crate::cells::Errand;
+use crate::databases::CHANGE_PATIENCE;
+use crate::{Control, Error, Result};
+
+const RESPONSE_BYTES_MAX: usize = 128 << 20;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// A request or a response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    /// The method, or the status.
+    verb: String,
+    uri: String,
+    headers: Vec<(String, Vec<u8>)>,
+    body: Vec<u8>,
+}
+
+/// Marks a request that has come from another node, and goes no further.
+#[derive(Clone)]
+struct Relayed;
+
+pub async fn relay(State(control): Shared, request: Request, next: Next) -> Result<Response> {
+    let (name, cell) = (database_in(request.uri()), cell_in(request.uri()));
+    let stays = name.is_none() || control.agent.is_alone();
+    if request.extensions().get::<Relayed>().is_some() || stays && cell.is_none() {
+        return Ok(next.run(request).await);
+    }
+    let (head, body) = request.into_parts();
+    let body =
+        to_bytes(body, LAYOUT_BYTES_MAX).await.map_err(|it| Error::Invalid(it.to_string()))?;
+    let run_in = async |cell: Option<CellId>| match cell.filter(|&it| Some(it) != control.cell()) {
+        None => Ok(next.clone().run(Request::from_parts(head.clone(), body.clone().into())).await),
+        Some(cell) => {
+            let (verb, uri) = (head.method.to_string(), head.uri.to_string());
+            Parcel { verb, uri, headers: list(&head.headers), body: body.to_vec() }
+                .send(&control, cell)
+                .await
+        }
+    };
+    let Some(name) = name else { return run_in(cell).await };
+    let env = control.cluster.env();
+    let deadline = env.now() + CHANGE_PATIENCE;
+    let mut cell = match control.mirror.tenant(&name) {
+        Some(_) => Ok(control.cell()),
+        None => control.cell_of_tenant(&name).await,
+    };
+    while env.now() < deadline {
+        if !matches!(cell, Err(Error::Moved(_))) {
+            let asked = cell?;
+            let response = run_in(asked).await?;
+            let is_missing = response.status() == StatusCode::NOT_FOUND;
+            // Something else may be missing, such as a node that the call names.
+            let is_final =
+                async || asked.is_none() || control.cell_of_tenant(&name).await == Ok(asked);
+            if response.status() != StatusCode::MISDIRECTED_REQUEST
+                && (!is_missing || is_final().await)
+            {
+                return Ok(response);
+            }
+        }
+        env.sleep(RETRY_PAUSE).await;
+        cell = control.cell_of_tenant(&name).await;
+    }
+    Err(Error::Unavailable(Error::changing_cells(&name).to_string()))
+}
+
+fn database_in(uri: &Uri) -> Option<String> {
+    uri.path().strip_prefix("/v1/databases/")?.split('/').next().map(str::to_owned)
+}
+
+fn cell_in(uri: &Uri) -> Option<CellId> {
+    uri.query()?.split('&').find_map(|pair| pair.strip_prefix("cell=")?.parse().ok()).map(CellId)
+}
+
+fn list(headers: &HeaderMap) -> Vec<(String, Vec<u8>)> {
+    headers.iter().map(|(name, value)| (name.to_string(), value.as_bytes().to_vec())).collect()
+}
+
+fn garbled(error: impl std::fmt::Display) -> Error {
+    Error::Unavailable(format!("a call could not be passed on: {error}"))
+}
+
+impl Parcel {
+    /// Tries the next contact only if the call has certainly not been made.
+    async fn send(self, control: &Control, cell: CellId) -> Result<Response> {
+        if !control.agent.cells().contains(&cell) {
+            return Err(Error::no_cell(cell));
+        }
+        let (network, errand) = (control.cluster.network(), format::encode(&Errand::Call(self)));
+        for contact in control.agent.ways_into(cell) {
+            network.introduce(&contact);
+            let answer: Parcel =
+                match network.call(contact.id, ServiceId::Cell, errand.clone().into()).await {
+                    Err(CallError::NotSent) => continue,
+                    Err(CallError::Lost) => return Err(Error::silent(&contact)),
+                    Ok(reply) => format::decode::<Result<_>>(&reply)??,
+                };
+            let status: StatusCode = answer.verb.parse().map_err(garbled)?;
+            let (headers, mut response) = (answer.header_map()?, Response::new(answer.body.into()));
+            (*response.status_mut(), *response.headers_mut()) = (status, headers);
+            return Ok(response);
+        }
+        Err(Error::silent_cell(cell))
+    }
+
+    pub async fn deliver(self, control: Arc<Control>) -> Result<Parcel> {
+        let (headers, head) =
+            (self.header_map()?, Request::builder().method(&*self.verb).uri(self.uri));
+        let mut request = head.extension(Relayed).body(Body::from(self.body)).map_err(garbled)?;
+        *request.headers_mut() = headers;
+        let Ok(response) = super::router(control).oneshot(request).await;
+        let (head, body) = response.into_parts();
+        let body = to_bytes(body, RESPONSE_BYTES_MAX).await.map_err(garbled)?.to_vec();
+        Ok(Parcel {
+            verb: head.status.as_str().into(),
+            uri: String::new(),
+            headers: list(&head.headers),
+            body,
+        })
+    }
+
+    fn header_map(&self) -> Result<HeaderMap> {
+        let parse = |(name, value): &(String, Vec<u8>)| {
+            let name: HeaderName = name.parse().map_err(garbled)?;
+            Ok((name, HeaderValue::from_bytes(value).map_err(garbled)?))
+        };
+        self.headers.iter().map(parse).collect()
+    }
+}

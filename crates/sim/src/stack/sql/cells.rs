@@ -1,0 +1,153 @@
+//! An operator of several cells, who also checks that they never disagree about a tenant.
+
+use std::sync::Arc;
+
+use futures::future::{join, join_all};
+use rookery_control::api::{ChangeCell, CreateDatabase, Database};
+use rookery_control::{Control, Error, Scope};
+use rookery_runtime::CellId;
+use tracing::info;
+
+use super::{SqlStack, name};
+use crate::fleet::Fleet;
+
+/// A name that is created, moved and dropped over and over, and never holds rows.
+pub const CONTESTED: &str = "contested";
+
+impl SqlStack {
+    /// Makes a call on some node of the tenant's cell, as the API's relay would.
+    pub(super) async fn about<T, F>(
+        &self,
+        fleet: &Fleet,
+        name: String,
+        call: impl FnOnce(Arc<Control>, String) -> F,
+    ) -> Option<Result<T, Error>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        if fleet.cells().len() == 1 {
+            return self.control(fleet, |it| call(it, name)).await;
+        }
+        let sought = name.clone();
+        let cell =
+            self.control(fleet, |it| async move { it.cell_of_tenant(&sought).await }).await?;
+        let cell = match cell {
+            Ok(Some(cell)) => cell,
+            Ok(None) => return Some(Err(Error::NotFound(name))),
+            Err(error) => return Some(Err(error)),
+        };
+        let answer = self.control_in(fleet, cell, |it| call(it, name)).await?;
+        // It may have left since.
+        Some(answer).filter(|answer| !matches!(answer, Err(Error::NotFound(_))))
+    }
+
+    async fn control_in<T, F>(
+        &self,
+        fleet: &Fleet,
+        cell: CellId,
+        call: impl FnOnce(Arc<Control>) -> F,
+    ) -> Option<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let machine = fleet.dice().pick(&fleet.machines_in(cell));
+        let control = self.listing.nodes.lock()[&machine].control.clone();
+        (control.cell() == Some(cell)).then_some(())?;
+        fleet.on(machine, |_| call(control)).await
+    }
+
+    pub(super) async fn send_somewhere(&self, fleet: &Fleet, name: String) -> Option<()> {
+        let order = ChangeCell { cell: fleet.dice().pick(&fleet.cells()).0 };
+        let send =
+            |it: Arc<Control>, name: String| async move { it.change_cell(&name, order).await };
+        self.about(fleet, name, send).await?.ok().map(drop)
+    }
+
+    async fn try_to_create(&self, fleet: &Fleet, name: String) -> Option<()> {
+        // Its size tells it from its namesakes.
+        let size_bytes = 1 + fleet.dice().below(1 << 30) as u64;
+        let order = CreateDatabase { name, size_bytes, tps: 1, customer: None };
+        let create = |it: Arc<Control>| async move { it.create_database(order, None).await };
+        self.control(fleet, create).await?.ok().map(drop)
+    }
+
+    pub(super) async fn usurp(&self, fleet: &Fleet, tenant: usize) {
+        let created = self.try_to_create(fleet, name(tenant)).await;
+        assert!(created.is_none(), "the name of tenant {tenant} was given out again");
+    }
+
+    pub(super) async fn contest(&self, fleet: &Fleet) {
+        for _ in 0..=fleet.dice().below(4) {
+            let create = || self.try_to_create(fleet, CONTESTED.into());
+            match fleet.dice().below(4) {
+                0 => drop(self.send_somewhere(fleet, CONTESTED.into()).await),
+                1 => drop(join(self.drop_named(fleet, CONTESTED.into()), create()).await),
+                2 => drop(
+                    join(
+                        self.send_somewhere(fleet, CONTESTED.into()),
+                        self.drop_named(fleet, CONTESTED.into()),
+                    )
+                    .await,
+                ),
+                _ => drop(join_all([create(), create()]).await),
+            }
+            self.catch_rivals(fleet, CONTESTED).await;
+        }
+    }
+
+    pub(super) async fn drop_named(&self, fleet: &Fleet, name: String) -> Option<()> {
+        let dropped = self.about(fleet, name, |it, name| async move {
+            it.drop_database(&Scope::Operator, &name).await
+        });
+        matches!(dropped.await?, Ok(_) | Err(Error::NotFound(_))).then_some(())
+    }
+
+    /// What the cell's directory says now, if it can be asked. An order to stay changes nothing.
+    async fn tenure(&self, fleet: &Fleet, cell: CellId, name: &str) -> Option<Option<Database>> {
+        let (name, stay) = (name.to_owned(), ChangeCell { cell: cell.0 });
+        match self
+            .control_in(fleet, cell, |it| async move { it.change_cell(&name, stay).await })
+            .await?
+        {
+            Err(Error::Unavailable(_)) => None,
+            answer => Some(answer.ok()),
+        }
+    }
+
+    /// A tenant that leaves and returns has done more moves. So if a cell has the same one, with as
+    /// many moves, before and after another cell has had its name, both had it at once.
+    pub(super) async fn catch_rivals(&self, fleet: &Fleet, name: &str) -> Option<()> {
+        let mark = |it: Database| (it.size_bytes, it.moves_done);
+        for cell in fleet.cells() {
+            let Some(Some(before)) = self.tenure(fleet, cell, name).await else { continue };
+            let others = fleet.cells().into_iter().filter(|&other| other != cell);
+            let rivals = join_all(others.map(|other| self.tenure(fleet, other, name))).await;
+            let after = self.tenure(fleet, cell, name).await??;
+            let has_rival = rivals.into_iter().any(|rival| rival.flatten().is_some());
+            assert!(
+                !has_rival || mark(before) != mark(after),
+                "two cells are responsible for {name}"
+            );
+            info!("one cell alone is seen to be responsible");
+        }
+        Some(())
+    }
+
+    /// Succeeds once exactly one cell has the tenant, and all its replicas.
+    pub(super) async fn is_at_home(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
+        self.catch_rivals(fleet, CONTESTED).await;
+        self.usurp(fleet, tenant).await;
+        let mut homes = Vec::new();
+        for cell in fleet.cells() {
+            homes.extend(self.tenure(fleet, cell, &name(tenant)).await?.map(|_| cell));
+        }
+        let ([cell], partitions) = (&homes[..], self.settled(fleet, tenant).await?) else {
+            return None;
+        };
+        let machines = Vec::from_iter(fleet.machines_in(*cell).iter().map(usize::to_string));
+        let mut replicas = partitions.iter().flat_map(|partition| &partition.replicas);
+        replicas.all(|node| machines.contains(&node.to_string())).then_some(())
+    }
+}

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites sim crash-points mutants chaos compare fuzz siege bench demo prerequisites
+.PHONY: build test console clients suites sim scale crash-points mutants chaos compare fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -30,6 +30,11 @@ sim: build
 	scripts/sweep split $(SIM)
 	scripts/sweep sql $(SIM)
 	scripts/sweep cells $(SIM)
+
+# Fleets of 100 to 1,000 simulated nodes, with a thousand tenants for each. See docs/cells.md for what
+# the largest takes. For fewer tenants: make scale SCALE="--tenants-per-node 50"
+scale: build
+	for nodes in 100 300 1000; do target/release/rookery-sim --nodes $$nodes $(SCALE) || exit; done
 
 # A crash after every step of a commit and of a move. `make test` tries a sample of them.
 crash-points: build

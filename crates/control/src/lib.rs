@@ -50,7 +50,7 @@ use rookery_storage::Store;
 pub use access::{Bearer, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
 pub use error::{Error, Result};
-pub use machine::Machine;
+pub use machine::{Commons, Machine};
 pub use metrics::Gauge;
 pub use tenants::{Edition, Tenant, Tenants};
 
@@ -97,7 +97,7 @@ impl Control {
     ) -> rookery_storage::Result<Arc<Control>> {
         let shelf = Shelf::new(cluster.env().clone(), store);
         let joining = cells::Joining::new(&cluster, &shelf, settings.cell_nodes)?;
-        let mirror = Mirror::start(cluster.clone(), shelf.clone())?;
+        let mirror = Mirror::start(cluster.clone(), shelf.clone(), settings.machine.clone())?;
         let agent = Agent::new(
             cluster.clone(),
             mirror.clone(),

@@ -1,8 +1,11 @@
 //! What a node tells the autopilot: the partitions that it leads and that did anything, and itself.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_layout::PartitionId;
+use parking_lot::Mutex;
+use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::Capacity;
 use rookery_runtime::Moment;
 use rookery_transaction::{Latencies, Tally, Usage};
@@ -10,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
 use crate::api::{AuditEntry, AuditQuery};
+use crate::record::TenantRecord;
 
 /// The computer that a node runs on.
 pub trait Machine: Send + Sync + 'static {
@@ -22,12 +26,31 @@ pub trait Machine: Send + Sync + 'static {
     /// As it is known by now, if it is. It may block briefly.
     fn capacity(&self) -> Option<Capacity>;
 
+    /// Only for a process that runs many nodes, as the simulator does.
+    fn commons(&self) -> Option<&Commons> {
+        None
+    }
+
     /// Adds to its audit log, if it keeps one. It may block.
     fn audit(&self, _entry: &AuditEntry) {}
 
     /// The latest entries of that log which the query asks for. It may block.
     fn audited(&self, _query: &AuditQuery) -> Vec<AuditEntry> {
         Vec::new()
+    }
+}
+
+/// Lets the mirrors of one process keep one copy of a record between them, and not a hundred.
+#[derive(Default)]
+pub struct Commons(Mutex<BTreeMap<TenantId, Arc<TenantRecord>>>);
+
+impl Commons {
+    pub(crate) fn share(&self, record: TenantRecord) -> Arc<TenantRecord> {
+        let mut records = self.0.lock();
+        if let Some(same) = records.get(&record.id).filter(|known| ***known == record) {
+            return same.clone();
+        }
+        records.entry(record.id).insert_entry(Arc::new(record)).get().clone()
     }
 }
 

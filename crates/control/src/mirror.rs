@@ -13,13 +13,14 @@ use std::time::Duration;
 use parking_lot::{RwLock, RwLockReadGuard};
 use rookery_cluster::Cluster;
 use rookery_guard::TokenId;
+use rookery_layout::PartitionId;
 use rookery_runtime::{CellId, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::directory::{self, NEWS_WAIT, Page, Request};
 use crate::record::{CellRecord, Change, Member, Subject, TenantRecord, TokenRecord, Version};
 use crate::shelf::{Drawer, Shelf, Writes};
-use crate::{Error, Result, agent};
+use crate::{Error, Machine, Result, agent};
 
 /// Callers that can wait for one round. Further ones wait to get in.
 const WAITERS_MAX: usize = 1024;
@@ -32,6 +33,7 @@ const FLUSH_DELAY: Duration = Duration::from_secs(5);
 pub struct Mirror {
     cluster: Arc<Cluster>,
     shelf: Shelf,
+    owner: Owner,
     state: RwLock<State>,
     generation: AtomicU64,
     has_caught_up: AtomicBool,
@@ -52,24 +54,41 @@ pub struct State {
     pub tokens: BTreeMap<TokenId, TokenRecord>,
     /// How many replicas each node may hold. No entry is zero.
     pub load: BTreeMap<NodeId, usize>,
+    /// The partitions that this node may hold, and whether each relies on it.
+    pub own: BTreeMap<PartitionId, bool>,
     cursor: Version,
+}
+
+/// Whose a mirror is.
+struct Owner {
+    node: NodeId,
+    machine: Arc<dyn Machine>,
 }
 
 impl State {
     fn remove_tenant(&mut self, name: &str) -> Option<Arc<TenantRecord>> {
-        self.passages.remove(name).or(self.tenants.remove(name))
+        let former = self.passages.remove(name).or(self.tenants.remove(name))?;
+        former.partitions.iter().for_each(|partition| _ = self.own.remove(&partition.id));
+        Some(former)
     }
 
     fn departures(&self) -> impl Iterator<Item = &Arc<TenantRecord>> {
         self.passages.values().filter(|record| record.leaving_for().is_some())
     }
 
-    fn apply(&mut self, change: Change) {
+    fn apply(&mut self, change: Change, owner: &Owner) {
         let former = match change {
             Change::Tenant(record) => {
                 record.holders().for_each(|node| *self.load.entry(node).or_default() += 1);
                 // Removed first, so that the key shares its text with the new record.
-                let (former, record) = (self.remove_tenant(&record.name), Arc::new(record));
+                let former = self.remove_tenant(&record.name);
+                let record = match owner.machine.commons() {
+                    Some(commons) => commons.share(record),
+                    None => Arc::new(record),
+                };
+                let own =
+                    record.partitions.iter().filter(|it| it.holders().any(|it| it == owner.node));
+                self.own.extend(own.map(|it| (it.id, it.relies_on(owner.node))));
                 if record.passage.is_some() {
                     self.passages.insert(record.name.clone(), record.clone());
                 }
@@ -103,15 +122,21 @@ impl State {
 }
 
 impl Mirror {
-    pub fn start(cluster: Arc<Cluster>, shelf: Shelf) -> rookery_storage::Result<Arc<Mirror>> {
+    pub fn start(
+        cluster: Arc<Cluster>,
+        shelf: Shelf,
+        machine: Arc<dyn Machine>,
+    ) -> rookery_storage::Result<Arc<Mirror>> {
         let cursor = shelf.load(Drawer::Cursor)?.pop().unwrap_or_default();
+        let owner = Owner { node: cluster.network().me(), machine };
         let mut state = State { cursor, ..State::default() };
-        shelf.load(Drawer::Mirror)?.into_iter().for_each(|change| state.apply(change));
+        shelf.load(Drawer::Mirror)?.into_iter().for_each(|change| state.apply(change, &owner));
         let (waiters, queue) = mpsc::channel(WAITERS_MAX);
         let env = cluster.env().clone();
         let mirror = Arc::new(Mirror {
             cluster,
             shelf,
+            owner,
             state: RwLock::new(state),
             generation: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
@@ -280,7 +305,7 @@ impl Mirror {
         if base == Base::Discarded {
             *state = State::default();
         }
-        changes.into_iter().for_each(|change| state.apply(change));
+        changes.into_iter().for_each(|change| state.apply(change, &self.owner));
         state.cursor = cursor;
         self.generation.fetch_add(1, Ordering::Release);
         Ok(())

@@ -20,7 +20,7 @@ const STRANGERS_PER_REQUEST_MAX: usize = 256;
 
 /// How a node's replicas differ from what its mirror says.
 pub struct Audit {
-    /// Held, and of no tenant that the mirror knows. They may be dropped, or brand new.
+    /// Held, and not this node's by the mirror. They may be dropped, moved away, or brand new.
     strangers: Vec<PartitionId>,
     /// How many it should hold and does not. Replication brings those by itself.
     pub missing: usize,
@@ -45,11 +45,11 @@ pub async fn run(agent: Arc<Agent>) {
 impl Agent {
     pub async fn audit(&self) -> Audit {
         // The mirror is read first: a tenant in it had its partition before the list was made.
-        let (me, tenants) = (self.cluster.network().me(), self.mirror.tenants());
+        let own = self.mirror.read().own.clone();
         let mut hosted: BTreeSet<PartitionId> = self.cluster.hosted().await.into_iter().collect();
         self.cell().inspect(|&cell| _ = hosted.remove(&directory_of(cell)));
-        let partitions = tenants.iter().flat_map(|record| &record.partitions);
-        let missing = partitions.filter(|it| !hosted.remove(&it.id) && it.relies_on(me)).count();
+        let missing =
+            own.iter().filter(|&(id, &is_needed)| !hosted.remove(id) && is_needed).count();
         Audit { strangers: hosted.into_iter().collect(), missing }
     }
 

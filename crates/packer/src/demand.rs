@@ -18,7 +18,9 @@ const CACHE_CEILING: f32 = 0.6;
 /// Compaction and copies need room of their own.
 const STORAGE_CEILING: f32 = 0.65;
 /// Even one that is idle is listed in memory, and must be rebuilt if its node is lost.
-const REPLICAS_CEILING: f32 = 30_000.0;
+const REPLICAS_CEILING: f32 = 100_000.0;
+/// A node has one for so much of its cache, which is a fixed share of its memory.
+const CACHE_BYTES_PER_REPLICA: f32 = 4096.0;
 
 /// Until it is measured, a tenant is taken to use these shares of what it declared. Most use less.
 const EXPECTED_SHARE_OF_RATE: f32 = 0.04;
@@ -102,7 +104,7 @@ impl Capacity {
             self.disk.knee_bytes() as f32 * KNEE_CEILING,
             self.cache_bytes as f32 * CACHE_CEILING,
             (self.free_bytes as f32 + stored_bytes) * STORAGE_CEILING,
-            REPLICAS_CEILING,
+            self.replicas_max(),
         ];
         ceilings.iter().all(|it| (1e-3..1e18).contains(it)).then_some(Amounts(ceilings))
     }
@@ -110,7 +112,17 @@ impl Capacity {
     /// All that it has, as a data sheet would put it.
     pub(crate) fn whole(&self, stored_bytes: f32) -> Amounts {
         let (disk, cache) = (self.disk.bytes_per_second as f32, self.cache_bytes as f32);
-        Amounts([self.cores, disk, cache, self.free_bytes as f32 + stored_bytes, REPLICAS_CEILING])
+        Amounts([
+            self.cores,
+            disk,
+            cache,
+            self.free_bytes as f32 + stored_bytes,
+            self.replicas_max(),
+        ])
+    }
+
+    fn replicas_max(&self) -> f32 {
+        REPLICAS_CEILING.min(self.cache_bytes as f32 / CACHE_BYTES_PER_REPLICA)
     }
 
     /// All that it has beyond `in_use`, however badly it would serve with that gone too.

@@ -51,9 +51,9 @@ pub struct Node {
 }
 
 impl Disk {
-    /// The id's last digit is the machine, for whoever reads a trace, and its order is random.
+    /// The id's last three digits are the machine, for whoever reads a trace, and its order is random.
     fn empty(machine: usize, dice: &Dice) -> Disk {
-        let id = NodeId((1 + dice.below(1 << 32) as u64) << 4 | machine as u64);
+        let id = NodeId((1 + dice.below(1 << 32) as u64) << 12 | machine as u64);
         Disk { id, log: Arc::default(), store: MemoryStore::new(rookery_kv::cells::merge).into() }
     }
 
@@ -104,7 +104,7 @@ impl Fleet {
 
     /// Where the disk with that id is, or was.
     pub fn machine_named_in(id: NodeId) -> usize {
-        (id.0 & 0xf) as usize
+        (id.0 & 0xfff) as usize
     }
 
     /// Those that have had a node. Without a control plane there is only the first.
@@ -187,7 +187,7 @@ impl Fleet {
         let info = NodeInfo {
             id,
             name: index.to_string(),
-            zone: None,
+            zone: self.stack.zone(index),
             address: String::new(),
             cell: None,
         };

@@ -23,3 +23,4 @@ mod world;
 
 pub use run::{Report, run};
 pub use scenario::Workload;
+pub use stack::scale;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
-use rookery_sim::{Report, Workload, run};
+use rookery_sim::{Report, Workload, run, scale};
 
 /// Runs Rookery's nodes in a simulated world full of faults, and checks what clients were told.
 #[derive(Parser)]
@@ -32,6 +32,8 @@ struct Options {
     /// Run this seed alone, and print all that happens.
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
+    #[command(flatten)]
+    shape: scale::Shape,
 }
 
 /// How much of its trace is printed with the first failure.
@@ -58,6 +60,10 @@ impl Totals {
 
 fn main() -> ExitCode {
     let options = Options::parse();
+    if options.shape.nodes.is_some() {
+        scale::run(options.shape, options.from);
+        return ExitCode::SUCCESS;
+    }
     let passed =
         options.replay.map_or_else(|| sweep(&options), |seed| replay(options.workload, seed));
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -20,6 +20,7 @@ use crate::fleet::Fleet;
 use crate::scenario::{Scenario, Workload};
 
 pub use cut::{Cut, Place};
+pub use sql::scale;
 
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
@@ -43,6 +44,10 @@ pub struct Hardware {
 pub trait Stack: Send + Sync {
     /// Starts a node.
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster>;
+
+    fn zone(&self, _machine: usize) -> Option<String> {
+        None
+    }
 
     /// Does what the node does on SIGTERM, short of exiting.
     async fn retire(&self, fleet: &Fleet, machine: usize);

@@ -23,8 +23,8 @@ use futures::task::ArcWake;
 use parking_lot::Mutex;
 
 pub use dice::Dice;
-pub use network::{Weather, Wires};
-pub use process::Process;
+pub use network::{SEEDS, Weather, Wires};
+pub use process::{Effort, Process};
 
 /// What one poll costs, so that a task which only yields cannot stop the clock.
 const POLL_MICROS: u64 = 1;
@@ -35,6 +35,8 @@ const POLLS_MAX: u64 = 40_000_000;
 
 pub struct World {
     pub dice: Dice,
+    /// So many polls share the time of one.
+    processors: u64,
     now_micros: AtomicU64,
     /// Numbers tasks and timers.
     serial: AtomicU64,
@@ -88,8 +90,12 @@ impl ArcWake for Task {
 
 impl World {
     pub fn new(seed: u64) -> Arc<World> {
+        World::with_processors(seed, 1)
+    }
+
+    pub fn with_processors(seed: u64, processors: u64) -> Arc<World> {
         let (now_micros, serial, schedule) = Default::default();
-        Arc::new(World { dice: Dice::new(seed), now_micros, serial, schedule })
+        Arc::new(World { dice: Dice::new(seed), processors, now_micros, serial, schedule })
     }
 
     pub fn now(&self) -> Duration {
@@ -182,9 +188,11 @@ impl World {
             schedule.timers.insert(self.timer_key(delay), Timer::Wake(futures::task::waker(task)));
             return Turn::Passed;
         }
-        self.now_micros.store(now + POLL_MICROS, Relaxed);
+        if schedule.polls.is_multiple_of(self.processors) {
+            self.now_micros.store(now + POLL_MICROS, Relaxed);
+        }
         (schedule.running, schedule.polls) = (task.serial, schedule.polls + 1);
-        assert!(schedule.polls < POLLS_MAX, "no progress: tasks spin");
+        assert!(schedule.polls < POLLS_MAX * self.processors, "no progress: tasks spin");
         let event = task.serial ^ now.rotate_left(32);
         schedule.fingerprint =
             (schedule.fingerprint.rotate_left(5) ^ event).wrapping_mul(0x0100_0000_01b3);

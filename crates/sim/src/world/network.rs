@@ -26,7 +26,7 @@ const LONG_DELAY: Range<Duration> = Duration::from_millis(2)..Duration::from_sec
 /// How long one end of a connection takes to notice that the other has closed it.
 const NOTICE_DELAY: Range<Duration> = Duration::from_micros(50)..Duration::from_millis(1200);
 /// Every node is told to join the machines below this index.
-const SEEDS: usize = 12;
+pub const SEEDS: usize = 12;
 const NO_CELL: u16 = u16::MAX;
 const ROUTING_BYTES: usize = 9;
 const SILENCE_MAX: Duration = Duration::from_millis(1200);
@@ -130,6 +130,14 @@ impl Wires {
         let services = std::mem::take(&mut *port.services.lock());
         drop(services);
         port.connections.lock().clear();
+    }
+
+    /// How many other nodes the machine has a connection to, near or far.
+    pub fn links(&self, machine: usize) -> usize {
+        let count = |port: Arc<Port>| {
+            port.connections.lock().values().filter(|end| !end.near.is_broken()).count() - 1
+        };
+        self.port_on(machine).map_or(0, count)
     }
 
     pub fn cells(&self) -> BTreeMap<CellId, BTreeSet<usize>> {
@@ -249,6 +257,12 @@ impl Port {
             .filter(is_missing)
             .cloned()
             .collect()
+    }
+
+    fn count(&self, message: &Bytes, is_remote: bool) {
+        let effort = &mut *self.process.effort.lock();
+        effort.messages += u64::from(is_remote);
+        effort.bytes += if is_remote { message.len() as u64 } else { 0 };
     }
 
     fn can_reach(&self, peer: &Port) -> bool {
@@ -407,6 +421,7 @@ impl Network for Handle {
         assert!(message.len() <= MESSAGE_BYTES_MAX);
         let Handle(port) = self;
         let (dice, weather) = (&port.wires.world.dice, port.wires.state.lock().weather);
+        port.count(&message, to != self.me());
         let is_far = || port.wires.port_of(to).is_some_and(|peer| !port.is_near(&peer));
         let has_no_way = !port.is_connected_to(to) && is_far();
         if !port.process.is_alive() || has_no_way || dice.one_in(weather.loss) {
@@ -424,6 +439,7 @@ impl Network for Handle {
             Some(end) => end,
             None => self.0.reach(to).await.ok_or(CallError::NotSent)?,
         };
+        self.0.count(&request, to != self.me());
         let (caller, origin) = (Caller { node: self.me(), link: far.clone() }, self.0.machine);
         let reply = peer.process.clone().run(async move {
             peer.wires.carry(origin, peer.machine).await;
@@ -433,7 +449,9 @@ impl Network for Handle {
             let reply = match peer.service(id) {
                 Some(service) => {
                     let garble = |bytes| peer.wires.garble(bytes, origin != peer.machine);
-                    Ok(garble(service.answer(caller, garble(request)).await))
+                    let reply = service.answer(caller, garble(request)).await;
+                    peer.count(&reply, origin != peer.machine);
+                    Ok(garble(reply))
                 }
                 None => Err(CallError::NotSent),
             };

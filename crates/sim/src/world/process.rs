@@ -18,6 +18,8 @@ const JOB_TIME_MIN: Duration = Duration::from_micros(20);
 pub struct Process {
     pub name: String,
     pub world: Arc<World>,
+    /// Since it was last taken.
+    pub effort: Mutex<Effort>,
     me: Weak<Process>,
     /// Steady clocks agree on nothing: each starts somewhere else and runs at its own rate.
     steady_start: Duration,
@@ -29,6 +31,14 @@ pub struct Process {
     /// How long the steady clock has stood still.
     frozen_micros: AtomicU64,
     state: Mutex<State>,
+}
+
+/// What a process has sent to others, and how long this computer took to run its tasks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Effort {
+    pub messages: u64,
+    pub bytes: u64,
+    pub busy: Duration,
 }
 
 struct State {
@@ -47,6 +57,7 @@ impl Process {
         Arc::new_cyclic(|me| Process {
             name,
             world: world.clone(),
+            effort: Mutex::default(),
             me: me.clone(),
             steady_start: world.dice.spread(Duration::from_micros(1)..Duration::from_secs(1000)),
             steady_percent: 95 + world.dice.below(11) as u32,

@@ -1,8 +1,8 @@
-//! A [`Log`] made of persistent collections.
+//! A [`Log`] made of a persistent map, so that a copy costs little.
 
 use std::ops::Range;
 
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 use parking_lot::Mutex;
 
 use crate::{Entry, GroupId, Log, LogWrite, Result};
@@ -15,7 +15,7 @@ pub struct MemoryLog {
 #[derive(Clone, Default)]
 struct Group {
     record: Option<Vec<u8>>,
-    entries: Vector<Entry>,
+    entries: Vec<Entry>,
 }
 
 impl MemoryLog {
@@ -28,17 +28,17 @@ impl MemoryLog {
 impl Group {
     /// How many of the entries lie below `index`.
     fn count_below(&self, index: u64) -> usize {
-        let first = self.entries.front().map_or(index, |entry| entry.index);
+        let first = self.entries.first().map_or(index, |entry| entry.index);
         index.saturating_sub(first).min(self.entries.len() as u64) as usize
     }
 
     fn append(&mut self, entries: Vec<Entry>) {
         let Some(first) = entries.first() else { return };
-        self.entries = self.entries.take(self.count_below(first.index));
+        self.entries.truncate(self.count_below(first.index));
         for entry in entries {
-            let expected = self.entries.back().map_or(entry.index, |last| last.index + 1);
+            let expected = self.entries.last().map_or(entry.index, |last| last.index + 1);
             assert_eq!(entry.index, expected, "an append left a gap");
-            self.entries.push_back(entry);
+            self.entries.push(entry);
         }
     }
 }
@@ -56,7 +56,7 @@ impl Log for MemoryLog {
                 }
                 LogWrite::Truncate { group, index } => {
                     if let Some(group) = groups.get_mut(&group) {
-                        group.entries = group.entries.skip(group.count_below(index));
+                        group.entries = group.entries.split_off(group.count_below(index));
                     }
                 }
                 LogWrite::Erase { group } => drop(groups.remove(&group)),
@@ -82,10 +82,10 @@ impl Log for MemoryLog {
     ) -> Result<Option<Vec<Entry>>> {
         let groups = self.groups.lock();
         let Some(group) = groups.get(&group) else { return Ok(None) };
-        let held = group.entries.skip(group.count_below(indexes.start));
+        let held = &group.entries[group.count_below(indexes.start)..];
         let mut entries = Vec::new();
         let mut bytes = 0;
-        for (index, entry) in indexes.zip(&held) {
+        for (index, entry) in indexes.zip(held) {
             bytes += protobuf::Message::compute_size(entry) as usize;
             if entry.index != index || (bytes > bytes_max && !entries.is_empty()) {
                 break;

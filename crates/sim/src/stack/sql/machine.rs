@@ -1,20 +1,28 @@
 //! The [`Machine`] of a simulated node, on which nothing takes processor time.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use rookery_control::Machine;
+use rookery_control::{Commons, Machine};
 use rookery_packer::{Capacity, DiskModel};
+
+use super::scale::Thrift;
 
 #[derive(Default)]
 pub struct SimulatedMachine {
     /// Its disk is said to be so slow that any tenant that writes must be moved off it.
     pub is_squeezed: AtomicBool,
+    pub thrift: Option<Arc<Thrift>>,
 }
 
 impl Machine for SimulatedMachine {
     fn room_bytes(&self) -> u64 {
         u64::MAX
+    }
+
+    fn commons(&self) -> Option<&Commons> {
+        Some(&self.thrift.as_ref()?.commons)
     }
 
     fn cpu_time(&self) -> Duration {
@@ -28,6 +36,7 @@ impl Machine for SimulatedMachine {
             floor_seconds: 0.01,
             limit_seconds: 0.04,
         };
-        Some(Capacity { cores: 64.0, cache_bytes: 1 << 30, free_bytes: 1 << 40, disk })
+        let cache_bytes = self.thrift.as_ref().map_or(1 << 30, |thrift| thrift.cache_bytes);
+        Some(Capacity { cores: 64.0, cache_bytes, free_bytes: 1 << 40, disk })
     }
 }

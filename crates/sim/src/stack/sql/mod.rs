@@ -5,6 +5,7 @@ mod cells;
 mod machine;
 #[cfg(test)]
 mod packing;
+pub mod scale;
 mod schema;
 mod session;
 mod steps;
@@ -73,6 +74,8 @@ impl Listing {
 pub struct SqlStack {
     tenants: usize,
     cell_nodes: usize,
+    /// Only in a fleet that is too large for every node to have its own copy of everything.
+    thrift: Option<Arc<scale::Thrift>>,
     listing: Arc<Listing>,
 }
 
@@ -82,7 +85,7 @@ fn name(tenant: usize) -> String {
 
 impl SqlStack {
     pub fn new(tenants: usize, cell_nodes: usize) -> SqlStack {
-        SqlStack { tenants, cell_nodes, listing: Arc::default() }
+        SqlStack { tenants, cell_nodes, thrift: None, listing: Arc::default() }
     }
 
     fn tenant_of(&self, partition: PartitionId) -> Option<usize> {
@@ -123,13 +126,17 @@ async fn voters_of(fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>>
 impl Stack for SqlStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
         let Hardware { env, network, log, store, newborn } = hardware;
+        let store =
+            self.thrift.as_ref().map_or(store.clone(), |it| it.wrap(store, network.clone()));
+        let fresh =
+            || Arc::new(SimulatedMachine { thrift: self.thrift.clone(), ..Default::default() });
         let settings = Settings {
             keyring: Keyring::new(vec![Secret::from_key([7; 32])]),
             public_address: "rookery:5432".into(),
             urls_require_tls: false,
             absent_seeds: Box::new(Vec::new),
             cell_nodes: self.cell_nodes,
-            machine: self.listing.machines.lock().entry(machine).or_default().clone(),
+            machine: self.listing.machines.lock().entry(machine).or_insert_with(fresh).clone(),
         };
         let cutter = |request: &_| Ok(rookery_cutter::answer(request));
         let resources = rookery_node::Resources { cores: 2, memory_bytes: 1 << 30, is_fair: true };
@@ -138,6 +145,10 @@ impl Stack for SqlStack {
         let node = Arc::new(rookery_node::Node::assemble(parts).expect("memory does not fail"));
         self.listing.nodes.lock().insert(machine, node.clone());
         node.cluster.clone()
+    }
+
+    fn zone(&self, machine: usize) -> Option<String> {
+        self.thrift.is_some().then(|| (machine % scale::ZONES).to_string())
     }
 
     async fn retire(&self, fleet: &Fleet, machine: usize) {

@@ -110,6 +110,12 @@ impl SqlSession {
         self.query(script, false).await.map(drop).inspect_err(|_| self.connection = None)
     }
 
+    pub async fn count(&mut self, table: &str) -> Option<u64> {
+        self.connect().await.ok()?;
+        let counted = self.query(&format!("SELECT count(*) FROM {table}"), false).await.ok()?;
+        counted[0][0].as_ref()?.parse().ok()
+    }
+
     async fn send<T>(
         &mut self,
         request: impl AsyncFnOnce(&Client) -> Result<T, tokio_postgres::Error>,

@@ -8,6 +8,7 @@
 //! report lists the wrong answers that were seen, and any one of them fails the command. Figures
 //! never do, since they depend on the machine.
 
+pub mod cells;
 pub mod chaos;
 pub mod commits;
 pub mod compare;

@@ -228,6 +228,32 @@ impl Api {
             .parse()?)
     }
 
+    /// With so many calls at once. Returns each database, and how long its call took.
+    pub fn create_many(
+        &self,
+        names: &[String],
+        size_bytes: u64,
+        tps: u32,
+        callers: usize,
+    ) -> Result<Vec<(Database, Duration)>> {
+        let create = |name: &String| {
+            let started = Instant::now();
+            Ok((self.create(name, size_bytes, tps)?, started.elapsed()))
+        };
+        let share = |first| {
+            names.iter().skip(first).step_by(callers).map(create).collect::<Result<Vec<_>>>()
+        };
+        let shares = std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((0..callers).map(|first| scope.spawn(move || share(first))));
+            threads
+                .into_iter()
+                .map(|it| it.join().expect("a caller does not panic"))
+                .collect::<Result<Vec<_>>>()
+        })?;
+        Ok((0..names.len()).map(|at| shares[at % callers][at / callers].clone()).collect())
+    }
+
     /// Creates the database, or finds the one that an earlier call made.
     pub fn obtain(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
         Ok(self.obtain_url(name, size_bytes, tps)?.parse()?)

@@ -7,8 +7,8 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, scatter, tenants,
-    tpcc,
+    cells, chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, scatter,
+    tenants, tpcc,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -39,6 +39,8 @@ enum Command {
     Tpcc(Box<tpcc::Options>),
     /// Thousands of small tenants on a local cluster: creating, keeping and waking them.
     Tenants(tenants::Options),
+    /// A local cluster of several cells, serving while directories, the root and a zone fail.
+    Cells(cells::Options),
     /// Larkspur at any scale: many tenants at once in an open loop, each held against the limit.
     #[command(subcommand)]
     Fleet(Box<fleet::Options>),
@@ -82,6 +84,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
         Command::Tpcc(options) => format.publish(&tpcc::run(*options).await?),
         Command::Tenants(options) => format.publish(&tenants::run(options).await?),
+        Command::Cells(options) => format.publish(&cells::run(options).await?),
         Command::Fleet(options) => fleet::run(*options, format).await,
         Command::Chaos(options) => format.publish(&chaos::run(options).await?),
         Command::Moves(options) => format.publish(&moves::run(options).await?),

@@ -1,11 +1,13 @@
 //! What thousands of small, idle tenants cost: to create, to keep, and to wake.
 //!
-//! Tenants are created one after another, and each is given a table of rows that name it, so that
-//! an answer from the wrong tenant shows. The cluster is then left alone and measured. Finally
+//! Tenants are created, and each is given a table of rows that name it, so that
+//! an answer from the wrong tenant shows. The cluster is then left alone, but for any that are
+//! to stay busy, and measured. Finally
 //! tenants that nobody has touched since they were filled are asked one query on a fresh connection:
 //! some now, and others after every node has been killed and restarted.
 
 use std::fmt;
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +17,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
 
+use crate::cells::pulse::Pulse;
 use crate::database::Database;
 use crate::latency::{Latencies, Percentiles};
 use crate::local::{Api, LocalCluster};
@@ -34,6 +37,12 @@ pub struct Options {
     cluster: LocalCluster,
     #[arg(long, default_value_t = 9_000, value_parser = clap::value_parser!(u32).range(2..))]
     tenants: u32,
+    /// How many are created at once.
+    #[arg(long, default_value = "1")]
+    creators: NonZeroUsize,
+    /// How many commit once a second while the nodes are measured.
+    #[arg(long, default_value_t = 0)]
+    busy: usize,
     /// In each tenant's table.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     rows: u32,
@@ -57,17 +66,20 @@ pub async fn run(options: Options) -> Result<Report> {
     let (mut tenants, creations) = create(&status.api(), &options)?;
     let cohort = COHORT.min(creations.len());
     let percentiles = |times: &[Duration]| Latencies::from_iter(times.to_vec()).percentiles();
-    let fills = stream::iter(&tenants).map(Tenant::fill).buffer_unordered(FILLERS);
+    let fills = stream::iter(&tenants)
+        .map(Tenant::fill)
+        .buffer_unordered(FILLERS.max(options.creators.get()));
     let fills: Vec<Duration> = fills.try_collect().await?;
 
     // Both samples span old and new tenants, and share none.
     tenants.shuffle(&mut SmallRng::seed_from_u64(SAMPLE_SEED));
     let sample = |offset| tenants.iter().skip(offset).step_by(2).take(options.wake as usize);
     let mut wrong = Vec::new();
-    let after_load = Phase {
-        idle: meter.watch(&nodes).await?,
-        waking: Waking::measure(sample(0), &mut wrong).await?,
-    };
+    let busy =
+        tenants.iter().rev().take(options.busy).map(|it| (it.name.clone(), it.database.clone()));
+    let busy = Vec::from_iter(busy);
+    let (idle, commits) = meter.watch_beside(&nodes, &busy).await?;
+    let after_load = Phase { idle, commits, waking: Waking::measure(sample(0), &mut wrong).await? };
 
     let killed = cluster.kill(&status.nodes).await?;
     for node in &status.nodes {
@@ -76,7 +88,8 @@ pub async fn run(options: Options) -> Result<Report> {
     let nodes = cluster.all_up().await?.processes()?;
     let restart_seconds = killed.elapsed().as_secs_f64();
     let waking = Waking::measure(sample(1), &mut wrong).await?;
-    let after_restart = Phase { idle: meter.watch(&nodes).await?, waking };
+    let (idle, commits) = meter.watch_beside(&nodes, &busy).await?;
+    let after_restart = Phase { idle, commits, waking };
 
     Ok(Report {
         tenants: tenants.len(),
@@ -93,13 +106,10 @@ pub async fn run(options: Options) -> Result<Report> {
 }
 
 fn create(api: &Api, options: &Options) -> Result<(Vec<Tenant>, Vec<Duration>)> {
-    let create_one = |number| {
-        let name = format!("{}_{number}", options.prefix);
-        let started = Instant::now();
-        let database = api.create(&name, TENANT_SIZE_BYTES, TENANT_TPS)?;
-        Ok((Tenant { name, database, rows: options.rows }, started.elapsed()))
-    };
-    (0..options.tenants).map(create_one).collect()
+    let names = Vec::from_iter((0..options.tenants).map(|it| format!("{}_{it}", options.prefix)));
+    let created = api.create_many(&names, TENANT_SIZE_BYTES, TENANT_TPS, options.creators.get())?;
+    let tenant = |(name, (database, took))| (Tenant { name, database, rows: options.rows }, took);
+    Ok(names.into_iter().zip(created).map(tenant).collect())
 }
 
 struct Tenant {
@@ -168,6 +178,17 @@ struct IdleMeter<'a> {
 }
 
 impl IdleMeter<'_> {
+    /// Also says how long the commits of the `busy` tenants took meanwhile.
+    async fn watch_beside(
+        &self,
+        nodes: &Processes,
+        busy: &[(String, Database)],
+    ) -> Result<(Vec<Idle>, Percentiles)> {
+        let pulse = Pulse::start(busy, Duration::from_secs(1));
+        let (idle, commits) = (self.watch(nodes).await?, pulse.take_latencies());
+        pulse.finish().await.map(|_| (idle, commits))
+    }
+
     async fn watch(&self, nodes: &Processes) -> Result<Vec<Idle>> {
         let started = tokio::time::Instant::now();
         let tenants = f64::from(self.options.tenants);
@@ -208,6 +229,8 @@ struct Idle {
 #[derive(Serialize)]
 struct Phase {
     idle: Vec<Idle>,
+    /// Of the busy tenants.
+    commits: Percentiles,
     waking: Waking,
 }
 
@@ -247,6 +270,9 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.commits.count > 0 {
+            writeln!(f, "busy: commit            {}", self.commits)?;
+        }
         writeln!(f, "wake: connect           {}", self.waking.connect)?;
         writeln!(f, "wake: first query       {}", self.waking.query)?;
         writeln!(f, "wake: both              {}", self.waking.together)?;

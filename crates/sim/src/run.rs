@@ -109,7 +109,8 @@ async fn live(crowd: Arc<Crowd>) {
     };
     join(faults, join_all((0..crowd.scenario.clients).map(|_| crowd.clone().work()))).await;
     audit(&crowd).await;
-    if fleet.stack.operator().is_some() {
+    if let Some(operator) = fleet.stack.operator() {
+        fleet.insist("drop a contested name", || operator.end_contest(fleet)).await;
         remains::await_erasure(fleet, crowd.scenario.tenants).await;
     }
     nemesis.drop_tenants().await;

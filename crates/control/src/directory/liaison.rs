@@ -32,8 +32,9 @@ impl Office {
     }
 
     pub(super) async fn report_to_root(&self) -> Result<()> {
-        // An old mirror would name contacts that are long gone.
-        if !self.agent().mirror.has_caught_up() {
+        // A mirror that is behind would name contacts that are long gone, or none.
+        let listed = self.agent().mirror.read().cells.get(&self.cell()).cloned();
+        if !self.agent().mirror.has_caught_up() || listed != Some(self.own_record()) {
             self.agent().mirror.catch_up(PATIENCE).await?;
         }
         let copied =

@@ -111,6 +111,9 @@ pub trait Operator: Send + Sync {
 
     /// Tries to have two tenants of one name, or one tenant in two cells, and panics if it can.
     async fn contest_names(&self, fleet: &Fleet, tenant: usize);
+
+    /// Drops whatever that has left.
+    async fn end_contest(&self, fleet: &Fleet) -> Option<()>;
 }
 
 /// One of the ways to put a step, which all mean the same. A session ignores one that does not fit.

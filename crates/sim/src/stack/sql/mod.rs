@@ -319,10 +319,11 @@ impl Operator for SqlStack {
     }
 
     async fn drop_tenant(&self, fleet: &Fleet, tenant: usize) -> Option<()> {
-        if fleet.cells().len() > 1 {
-            self.drop_named(fleet, cells::CONTESTED.into()).await?;
-        }
         self.drop_named(fleet, name(tenant)).await
+    }
+
+    async fn end_contest(&self, fleet: &Fleet) -> Option<()> {
+        self.drop_named(fleet, cells::CONTESTED.into()).await
     }
 
     async fn change_cell(&self, fleet: &Fleet, tenant: usize) {

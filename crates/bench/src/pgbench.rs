@@ -209,7 +209,8 @@ impl Books {
     async fn read(client: &Client) -> Result<Books> {
         let count_and_sum = async |table: &str, column: &str| -> Result<(i64, i64)> {
             let query = format!("SELECT count(*), coalesce(sum({column}), 0) FROM pgbench_{table}");
-            let row = client.query_one(&query, &[]).await.context(query)?;
+            // Unnamed, since a pooler may give each round trip another session.
+            let row = client.query_typed_one(&query, &[]).await.context(query)?;
             Ok((row.try_get(0)?, row.try_get(1)?))
         };
         let (rows, accounts) = count_and_sum("accounts", "abalance").await?;

@@ -104,7 +104,7 @@ impl<'a> Contest<'a> {
             for &workload in group {
                 let tuned = sides.iter().map(|&side| self.tune(workload, side));
                 let mut all: Vec<_> = tuned.collect::<Result<_>>()?;
-                self.take_turns(&mut all, |it| workload.subcommand(it.clients, *seconds))?;
+                self.take_turns(&mut all, |it| workload.subcommand(it.side, it.clients, *seconds))?;
                 report.closed_loop.extend(all);
             }
         }
@@ -113,7 +113,7 @@ impl<'a> Contest<'a> {
             let rate = (PACED_SHARE * peer.median().tps) as u32;
             let paced = |&side| Series::new(Workload::Tpcc, side, PACED_CLIENTS);
             report.open_loop = sides.iter().map(paced).collect();
-            let words = |it: &Series| it.workload.subcommand(it.clients, *seconds);
+            let words = |it: &Series| it.workload.subcommand(it.side, it.clients, *seconds);
             self.take_turns(&mut report.open_loop, |it| format!("{} --rate {rate}", words(it)))?;
         }
         for &side in sides.iter().filter(|_| workloads.contains(&Workload::Tpcc)) {
@@ -139,7 +139,7 @@ impl<'a> Contest<'a> {
         let counts = workload.client_counts();
         let mut best = (0.0, counts[1]);
         for &clients in counts.iter().filter(|_| self.options.trial_seconds > 0) {
-            let words = workload.subcommand(clients, self.options.trial_seconds);
+            let words = workload.subcommand(side, clients, self.options.trial_seconds);
             let tps = self.measure(workload, side, &words)?.tps;
             if tps > best.0 {
                 best = (tps, clients);

@@ -1,7 +1,8 @@
 //! The peer: PostgreSQL with two standbys and quorum commit, and PgBouncer in front of it.
 //!
-//! PgBouncer pools whole sessions here. That lets clients keep their prepared statements, and so
-//! is kinder to it than the pooling by transaction that a host would need.
+//! PgBouncer pools transactions, as a host would need, for the databases that pgbench runs on. Its
+//! clients can then keep no prepared statements. It pools whole sessions for any other, which is
+//! kinder to it.
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
@@ -16,6 +17,7 @@ use rustix::process::{Pid, Signal, geteuid, kill_process};
 use super::{Stage, printed};
 
 const BOUNCERS: usize = 4;
+pub const POOLED_BY_TRANSACTION: [&str; 2] = ["bank", "till"];
 const STANDBYS: [&str; 2] = ["first", "second"];
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -114,8 +116,11 @@ impl Peer {
 
     fn start_bouncers(&mut self) -> Result<()> {
         let (port, primary) = (self.pooled_port, self.pooled_port + 1);
+        let server = format!("host=127.0.0.1 port={primary} user=postgres");
+        let pool = |name| format!("{name} = {server} pool_mode=transaction pool_size=64\n");
+        let pools = POOLED_BY_TRANSACTION.map(pool).concat();
         let settings = format!(
-            "[databases]\n* = host=127.0.0.1 port={primary} user=postgres\n[pgbouncer]\n\
+            "[databases]\n{pools}* = {server}\n[pgbouncer]\n\
              listen_addr = 127.0.0.1\nlisten_port = {port}\nso_reuseport = 1\nunix_socket_dir =\n\
              auth_type = any\npool_mode = session\ndefault_pool_size = 128\n\
              server_idle_timeout = 1\nmax_client_conn = 1000\n"

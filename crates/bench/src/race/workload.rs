@@ -6,6 +6,9 @@ use clap::ValueEnum;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::Side;
+use super::peer::POOLED_BY_TRANSACTION;
+
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Workload {
@@ -43,12 +46,12 @@ impl Workload {
     pub fn client_counts(self) -> &'static [u32] {
         match self {
             Workload::HotRow => &[4, 16, 64],
-            Workload::Tpcc => &[16, 32, 64, 128],
-            _ => &[64, 128, 256],
+            Workload::Tpcc => &[16, 32, 64, 128, 256],
+            _ => &[64, 128, 256, 512],
         }
     }
 
-    pub fn subcommand(self, clients: u32, seconds: u32) -> String {
+    pub(super) fn subcommand(self, side: Side, clients: u32, seconds: u32) -> String {
         let pace = format!("--clients {clients} --seconds {seconds}");
         let script = match self {
             // New requests for each run: the same again would find their rows in the cache.
@@ -61,7 +64,9 @@ impl Workload {
             Workload::HotRow => Workload::TpcbLike.name(),
             _ => self.name(),
         };
-        format!("pgbench {pace} --skip-load --skewed --modes prepared --scripts {script}")
+        let is_shared = side == Side::Pooled && POOLED_BY_TRANSACTION.contains(&self.data().0);
+        let mode = if is_shared { "extended" } else { "prepared" };
+        format!("pgbench {pace} --skip-load --skewed --modes {mode} --scripts {script}")
     }
 
     pub fn read(self, report: &Value) -> Result<Run> {

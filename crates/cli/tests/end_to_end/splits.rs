@@ -78,8 +78,8 @@ fn moving_one_family_reads_little_more_than_its_rows() {
         assert_eq!(sql(&url, "select count(*) from account where branch in (3, 10)"), "1000");
         let log = text(&cluster.node(cluster.leader("bank"))["log"]);
         let log = std::fs::read_to_string(log).unwrap();
-        let rows_read = log.rsplit_once("rows_read=").unwrap().1.lines().next().unwrap();
-        rows_read.parse::<u64>().unwrap()
+        let line = log.lines().rfind(|line| line.contains("rows_read")).unwrap();
+        serde_json::from_str::<Value>(line).unwrap()["rows_read"].as_u64().unwrap()
     };
     let from = |branch| json!({"ranges": [{"values": [], "partition": 0}, {"values": [branch], "partition": 1}]});
     cut(from(10), json!([]));

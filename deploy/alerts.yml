@@ -73,8 +73,8 @@ groups:
 
       - alert: RookeryNodeNotCaughtUp
         expr: rookery_caught_up == 0
-        for: 15m
-        labels: { severity: page }
+        for: 30m
+        labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has not caught up."
           action: Stop no other node. `rookery fleet status` says what it waits for.

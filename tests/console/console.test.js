@@ -45,14 +45,25 @@ async function figureComesTo(name, isWanted) {
   }
 }
 
+async function copyWorkingUrl() {
+  await press("Copy", dialog);
+  await sees("Copied");
+  const url = await page.evaluate(() => navigator.clipboard.readText());
+  assert.equal(run("psql", "-XAt", url, "-c", "SELECT 6 * 7"), "42");
+  return url;
+}
+
+async function signIn(token) {
+  await page.getByLabel("Token").fill(token);
+  await press("Sign in");
+}
+
 test("nothing is shown without the right token", async () => {
   await page.goto(ROOKERY_API);
-  await page.getByLabel("Token").fill("wrong");
-  await press("Sign in");
+  await signIn("wrong");
   await sees("token", page.getByRole("alert"));
   await photograph("sign-in");
-  await page.getByLabel("Token").fill(ROOKERY_TOKEN);
-  await press("Sign in");
+  await signIn(ROOKERY_TOKEN);
   await region("Packing").waitFor();
 });
 
@@ -95,11 +106,16 @@ test("the autopilot's moves are shown as they run, and its decisions with their 
   await open("Fleet");
   rookery("fleet autopilot on");
   await sees("since an operator said so", region("Autopilot"));
-  await sees(/Partition \d+ leaves node/, region("Moves"));
+  await sees(/Partition \d+, from nodes/, region("Moves"));
   await sees(/Empty node \d+, since \d+ nodes are enough/, region("Autopilot"));
+  await sleep(DWELL_SECONDS * 1000);
+  await photograph("moving");
+  // With 9,000 tenants, a node has 3,000 replicas to give away.
+  await region("Packing")
+    .getByText(/spare node/)
+    .waitFor({ timeout: 600_000 });
+  await sleep(DWELL_SECONDS * 100);
   await photograph("fleet");
-  await sees(/spare node/, region("Packing"));
-  await photograph("packed");
 });
 
 test("any tenant is found by part of its name", async () => {
@@ -126,12 +142,13 @@ test("a database is created, its copied URL works, and it is resized and dropped
   await photograph("create");
   await dialog.getByLabel("Name").fill("visitor");
   await press("Create");
-  await press("Copy", dialog);
-  await sees("Copied");
-  const url = await page.evaluate(() => navigator.clipboard.readText());
-  assert.equal(run("psql", "-XAt", url, "-c", "SELECT 6 * 7"), "42");
-
+  const first = await copyWorkingUrl();
   await press("Open it");
+  await press("New password");
+  await press("Make one");
+  assert.notEqual(await copyWorkingUrl(), first);
+  await press("Done");
+
   await press("Resize");
   await dialog.getByLabel("Transactions a second").fill("350");
   await press("Resize", dialog);
@@ -154,12 +171,25 @@ test("a node that is killed is shown as such, and the console goes on", async ()
   const { id } = rookery("fleet status").nodes.findLast((node) => node.leaders > 0);
   process.kill(rookery(`local status --dir ${CLUSTER_DIR}`).nodes[id].pid, "SIGKILL");
   const tile = page.getByRole("group", { name: `Node ${id}`, exact: true });
-  await sees("not up", tile);
+  await sees("down", tile);
   await page.emulateMedia({ colorScheme: "dark" });
   await sleep(2500);
   await photograph("dark");
   rookery(`local start --dir ${CLUSTER_DIR} --node ${id}`);
-  await tile.getByText("not up").waitFor({ state: "detached" });
+  await tile.getByText("down").waitFor({ state: "detached" });
+});
+
+test("a second cell is shown by itself, and a database that moves there is still found", async () => {
+  rookery(`local add --dir ${CLUSTER_DIR} --nodes 3`);
+  rookery("db create emigrant --size 1GB --tps 50");
+  rookery("db move emigrant --cell 1 --wait");
+  await press("Cell 1");
+  await figureComesTo("Databases", (shown) => shown === 1);
+  assert.equal(await region("Packing").getByRole("group").count(), 3);
+  await photograph("cell");
+  await search.fill("emigrant");
+  await open("emigrant");
+  await sees("9, 10, 11", region("Partitions"));
 });
 
 test("it fits a phone", async () => {
@@ -168,6 +198,21 @@ test("it fits a phone", async () => {
   await region("Graph").getByRole("img").waitFor();
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 400);
   await photograph("phone");
+});
+
+test("a customer sees its own databases, and neither others nor the fleet", async () => {
+  rookery("db create orders --size 1GB --tps 50 --customer acme");
+  await page.setViewportSize({ width: 1368, height: 800 });
+  await press("Sign out");
+  await signIn(rookery("token create --customer acme").token);
+  await sees('There is no database "shop"');
+  await open("Databases");
+  await sees(/^1 database$/);
+  assert.equal(await page.getByRole("link", { name: "Fleet" }).count(), 0);
+  await open("orders");
+  await sees("Log written");
+  assert.equal(await page.getByRole("alert").count(), 0);
+  await photograph("customer");
 });
 
 test("signing out forgets the token; nothing came from elsewhere, and nothing went wrong", async () => {

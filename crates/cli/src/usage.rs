@@ -4,16 +4,16 @@ use anyhow::Result;
 use rookery_control::api::{DatabaseUsage, UsageReport};
 
 use crate::client::Client;
-use crate::output::{Output, size, table};
+use crate::output::{Output, or_dash, size, table};
 
 pub fn show(client: &Client, name: Option<&str>, month: Option<&str>) -> Result<Output> {
     let path = name.map_or(vec!["usage"], |name| vec!["databases", name, "usage"]);
     let report: UsageReport = client.get_where(&path, month.map(|month| ("month", month)))?;
-    let row = |DatabaseUsage { name, dropped, usage, .. }: &DatabaseUsage| {
+    let row = |DatabaseUsage { name, customer, dropped, usage, .. }: &DatabaseUsage| {
         [
             if *dropped { format!("{name} (dropped)") } else { name.clone() },
+            or_dash(customer.as_ref()),
             usage.transactions.to_string(),
-            usage.rows_written.to_string(),
             size(usage.log_bytes),
             format!("{:.1}", usage.cpu_seconds),
             format!("{:.3}", usage.used_byte_hours / 1e9),
@@ -23,8 +23,8 @@ pub fn show(client: &Client, name: Option<&str>, month: Option<&str>) -> Result<
     };
     let headings = [
         &*report.month,
+        "CUSTOMER",
         "TRANSACTIONS",
-        "ROWS WRITTEN",
         "LOG",
         "CPU SECONDS",
         "USED GB-HOURS",

@@ -6,27 +6,27 @@ const LIVE_MILLISECONDS = 2000;
 /** Longer than a node takes to give up on the directory, so that it can say why. */
 const PATIENCE_MILLISECONDS = 30_000;
 
-/** The token lasts as long as the tab. It is no cookie, so no other site can make use of it. */
-export const token = {
-  get: () => sessionStorage.getItem("token"),
+/** `{ token, isOperator }`, as long as the tab lasts. Unlike a cookie, no other site can use it. */
+export const session = {
+  get: () => JSON.parse(sessionStorage.getItem("session")),
   set(value) {
-    value ? sessionStorage.setItem("token", value) : sessionStorage.removeItem("token");
-    dispatchEvent(new Event("tokenchange"));
+    sessionStorage.setItem("session", JSON.stringify(value));
+    dispatchEvent(new Event("sessionchange"));
   },
 };
 
 export const databasePath = (name, rest = "") => `databases/${encodeURIComponent(name)}${rest}`;
 
 /** Throws the API's own line on failure, with the `status` if there was one. */
-export async function call(method, path, { body, headers, bearer = token.get() } = {}) {
+export async function call(method, path, { body, headers, token = session.get()?.token } = {}) {
   const response = await fetch(`/v1/${path}`, {
     method,
-    headers: { Authorization: `Bearer ${bearer}`, ...headers },
+    headers: { Authorization: `Bearer ${token}`, ...headers },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(PATIENCE_MILLISECONDS),
   }).catch(() => Promise.reject(new Error("the cluster does not answer")));
   if (response.ok) return response.json();
-  if (response.status === 401) token.set(null);
+  if (response.status === 401) session.set(null);
   const { error } = await response.json().catch(() => ({ error: response.statusText }));
   throw Object.assign(new Error(error), { status: response.status });
 }

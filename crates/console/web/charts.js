@@ -130,7 +130,8 @@ export function Graph({ graph: { rows, edges } }) {
       series: [{ type: "graph", ...inset, data, links, lineStyle: { opacity: 0.55 } }],
     };
   }, [rows, edges]);
-  const label = `${count(rows.length, "row")} in ${count(new Set(rows.map((it) => it.partition)).size, "partition")}`;
+  const partitions = new Set(rows.map((row) => row.partition));
+  const label = `${count(rows.length, "row")} in ${count(partitions.size, "partition")}`;
   return html`<${Chart} label=${label} option=${option} shape="tall" />`;
 }
 
@@ -140,8 +141,8 @@ function arrange(rows, edges) {
   const dots = rows.map((row) => ({ ...row, radius: 3.5 + 5 * Math.sqrt(row.uses / most) }));
   const links = edges.map(([source, target]) => ({ source, target }));
   forceSimulation(dots)
-    .force("links", forceLink(links).distance(16))
-    .force("charge", forceManyBody().strength(-32))
+    .force("links", forceLink(links).distance(22))
+    .force("charge", forceManyBody().strength(-26))
     .force(
       "collision",
       forceCollide((dot) => dot.radius + 1),

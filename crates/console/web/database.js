@@ -1,43 +1,58 @@
 // One database: its traffic over time, its graph, its partitions and its month's usage.
 //
 // Its activity comes from the directory, and is followed live. Its partitions and its graph come
-// from the database itself, which that wakes, so they are asked for only when they may have changed.
+// from the database itself and wake it, so they are asked for only when they may have changed.
+// Customers never hear of either.
 
 import { databasePath, useLive } from "./api.js";
 import { Graph, Timeline, hue } from "./charts.js";
-import { DropDialog, ResizeDialog } from "./dialogs.js";
+import { DropDialog, PasswordDialog, ResizeDialog } from "./dialogs.js";
 import { count, duration, number, percent, size } from "./format.js";
 import { html, useState } from "./libraries.js";
-import { Badge, Card, Copyable, Failure, Figure, Quiet, Swatch, Table } from "./parts.js";
+import {
+  Badge,
+  Card,
+  Choices,
+  Copyable,
+  Failure,
+  Figure,
+  Moving,
+  Quiet,
+  Swatch,
+  Table,
+} from "./parts.js";
 
 const P99_SECONDS_MAX = 0.05;
 const USAGE_MILLISECONDS = 30_000;
-const SPANS = { minutes: "10 minutes", day: "Day" };
+const SPANS = Object.entries({ minutes: "10 minutes", day: "Day" });
 
-export function DatabasePage({ name }) {
+export function DatabasePage({ name, isOperator }) {
   const [Dialog, setDialog] = useState(null);
   const { value: activity, error } = useLive(databasePath(name, "/activity"), { stamp: Dialog });
   if (!activity || error?.status === 404)
     return html`<h1>${name}</h1><${Failure} error=${error} />`;
   const { database, traffic } = activity.now;
   const moves = `${database.moves_done} ${database.moves_running}`;
-  return html`
-    <div class="heading">
-      <h1>${name} ${database.moves_running > 0 && html`<${Badge} tone="good">moving<//>`}</h1>
-      <${Copyable} label="URL, without the password" text=${activity.url} />
-      <button onClick=${() => setDialog(() => ResizeDialog)}>Resize</button>
-      <button class="dangerous" onClick=${() => setDialog(() => DropDialog)}>Drop</button>
-    </div>
-    <${Failure} error=${error} />
-    <${Figures} ...${activity.now} />
-    <${Traffic} activity=${activity} />
+  const inside = html`
     <div class="columns uneven">
       <${GraphCard} name=${name} stamp=${database.moves_done} />
       <div class="stack">
         <${Partitions} name=${name} stamp=${`${moves} ${traffic?.tps}`} />
         <${Usage} name=${name} />
       </div>
+    </div>`;
+  return html`
+    <div class="heading">
+      <h1>${name} <small>${database.customer}</small> <${Moving} database=${database} /></h1>
+      <${Copyable} label="URL, without the password" text=${activity.url} />
+      <button onClick=${() => setDialog(() => PasswordDialog)}>New password</button>
+      <button onClick=${() => setDialog(() => ResizeDialog)}>Resize</button>
+      <button class="dangerous" onClick=${() => setDialog(() => DropDialog)}>Drop</button>
     </div>
+    <${Failure} error=${error} />
+    <${Figures} ...${activity.now} />
+    <${Traffic} activity=${activity} />
+    ${isOperator ? inside : html`<${Usage} name=${name} />`}
     ${Dialog && html`<${Dialog} database=${database} onClose=${() => setDialog(null)} />`}`;
 }
 
@@ -45,22 +60,28 @@ function Figures({ database: { tps, size_bytes }, traffic, used_bytes, partition
   const { tps: rate = 0, p50_seconds, p99_seconds, cross_partition_share } = traffic ?? {};
   return html`
     <div class="figures">
-      <${Figure} label="Rate" value=${number(rate)} note="of ${number(tps)} tps" share=${rate / tps} />
-      <${Figure} label="Latency" value=${duration(p99_seconds)} note="p99, median ${duration(p50_seconds)}" share=${p99_seconds / P99_SECONDS_MAX} />
-      <${Figure} label="Size" value=${size(used_bytes)} note="of ${size(size_bytes)}" share=${used_bytes / size_bytes} />
-      <${Figure} label="Cross-partition" value=${percent(cross_partition_share)} note="in ${count(partitions, "partition")}" share=${cross_partition_share ?? 0} />
+      <${Figure} label="Rate" value=${number(rate)} note="of ${number(tps)} tps"
+        share=${rate / tps} />
+      <${Figure} label="Latency" value=${duration(p99_seconds)}
+        note="p99, median ${duration(p50_seconds)}" share=${p99_seconds / P99_SECONDS_MAX} />
+      <${Figure} label="Size" value=${size(used_bytes)} note="of ${size(size_bytes)}"
+        share=${used_bytes / size_bytes} />
+      <${Figure} label="Cross-partition" value=${percent(cross_partition_share)}
+        note="in ${count(partitions, "partition")}" share=${cross_partition_share ?? 0} />
     </div>`;
 }
 
 function Traffic({ activity }) {
   const [span, setSpan] = useState("minutes");
-  const choice = ([key, label]) =>
-    html`<button aria-pressed=${key === span} onClick=${() => setSpan(key)}>${label}</button>`;
   const chart = (label, options) => html`
-    <div><h3>${label}</h3><${Timeline} label=${label} periods=${activity[span]} ...${options} /></div>`;
+    <div>
+      <h3>${label}</h3>
+      <${Timeline} label=${label} periods=${activity[span]} ...${options} />
+    </div>`;
   return html`
-    <${Card} title="Traffic" note="Committed transactions, each timed from its first statement to its commit"
-      aside=${html`<div class="choices">${Object.entries(SPANS).map(choice)}</div>`}>
+    <${Card} title="Traffic"
+      note="Committed transactions, each timed from its first statement to its commit"
+      aside=${html`<${Choices} choices=${SPANS} chosen=${span} onChoose=${setSpan} />`}>
       <div class="thirds">
         ${chart("Transactions a second", {
           lines: { committed: (traffic) => traffic?.tps ?? 0 },
@@ -91,11 +112,16 @@ function GraphCard({ name, stamp }) {
     stamp: `${stamp} ${draws}`,
   });
   const absence = explained ? "No transaction has been traced lately." : "Reading its trace…";
+  const picture =
+    explained?.graph.rows.length > 0
+      ? html`<${Graph} graph=${explained.graph} />`
+      : html`<${Quiet}>${absence}<//>`;
   return html`
-    <${Card} title="Graph" note="A sample of rows, coloured by partition, and joined where a transaction used both"
+    <${Card} title="Graph"
+      note="A sample of rows, coloured by partition, and joined where a transaction used both"
       aside=${html`<button onClick=${() => setDraws(draws + 1)}>Sample again</button>`}>
       <${Failure} error=${error} />
-      ${explained?.graph.rows.length > 0 ? html`<${Graph} graph=${explained.graph} />` : html`<${Quiet}>${absence}<//>`}
+      ${picture}
       <p class="caption">${explained?.summary}</p>
     <//>`;
 }
@@ -121,13 +147,14 @@ function Usage({ name }) {
   const usage = report?.databases[0]?.usage;
   const facts = usage && {
     Transactions: number(usage.transactions),
-    "Rows written": number(usage.rows_written),
     "Log written": size(usage.log_bytes),
     CPU: duration(usage.cpu_seconds),
     Stored: `${size(usage.used_byte_hours)}-hours`,
+    "Size asked for": `${size(usage.size_byte_hours)}-hours`,
   };
+  const fact = ([label, value]) => html`<div><dt>${label}</dt><dd>${value}</dd></div>`;
   return html`
     <${Card} title="Usage this month">
-      <dl>${Object.entries(facts ?? {}).map(([label, value]) => html`<div><dt>${label}</dt><dd>${value}</dd></div>`)}</dl>
+      <dl>${Object.entries(facts ?? {}).map(fact)}</dl>
     <//>`;
 }

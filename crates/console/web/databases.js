@@ -2,50 +2,65 @@
 
 import { useLive } from "./api.js";
 import { count, duration, number, size } from "./format.js";
-import { html } from "./libraries.js";
-import { Badge, DatabaseLink, Failure, Gauge, Quiet, Table } from "./parts.js";
+import { html, useRef } from "./libraries.js";
+import { DatabaseLink, Failure, Gauge, Moving, Quiet, Table } from "./parts.js";
 
-const HEADINGS = ["Name", "Rate against target", "p99", "Used against size", "Partitions"];
+const HEADINGS = [
+  "Name",
+  "Customer",
+  "Transactions a second, of its target",
+  "p99",
+  "Used, of its size",
+  "Partitions",
+];
 
 export function DatabasesPage({ search }) {
   const { value: found, error } = useLive(`search?${new URLSearchParams({ name: search })}`);
+  const absence = search ? `No name has “${search}” in it.` : "There are none yet.";
   return html`
     <h1>Databases <small>${found && summary(found)}</small></h1>
-    <${Failure} error=${error} />
-    ${
-      found &&
-      html`
-      <section class="card">
-        ${
-          found.count > 0
-            ? html`<${Table} headings=${HEADINGS}>${found.databases.map(row)}<//>`
-            : html`<${Quiet}>${search ? `No name has “${search}” in it.` : "There are none yet."}<//>`
-        }
-      </section>`
-    }`;
+    <${Failure} error=${error ?? gap(found?.cells_not_heard)} />
+    ${found?.count === 0 && html`<section class="card"><${Quiet}>${absence}<//></section>`}
+    ${found?.count > 0 && html`<${List} glances=${found.databases} />`}`;
 }
 
-function summary({ count: all, databases }) {
+function gap(cells) {
   return (
-    count(all, "database") +
-    (all > databases.length ? `, the busiest ${databases.length} shown` : "")
+    cells?.length > 0 &&
+    new Error(`those in cell ${cells.join(" and ")} are missing, for want of an answer`)
   );
 }
 
-function row({
-  database: { name, size_bytes, tps, moves_running },
-  traffic,
-  used_bytes,
-  partitions,
-}) {
-  const against = (share, text) =>
-    html`<td><div class="against"><${Gauge} share=${share} />${text}</div></td>`;
+function summary({ count: all, databases }) {
+  const shown = all > databases.length ? `, the busiest ${databases.length} shown` : "";
+  return count(all, "database") + shown;
+}
+
+/** The busiest come first, but rows do not trade places under the pointer. */
+function List({ glances }) {
+  const [card, order] = [useRef(), useRef([])];
+  const place = ({ database }) => order.current.indexOf(database.name) + 1 || Number.MAX_VALUE;
+  const isAimedAt = card.current?.matches(":hover");
+  const shown = isAimedAt ? glances.toSorted((a, b) => place(a) - place(b)) : glances;
+  order.current = shown.map(({ database }) => database.name);
   return html`
-    <tr key=${name}>
-      <td><${DatabaseLink} name=${name} /> ${moves_running > 0 && html`<${Badge} tone="good">moving<//>`}</td>
-      ${against((traffic?.tps ?? 0) / tps, `${traffic ? number(traffic.tps) : "idle,"} of ${number(tps)} tps`)}
+    <section class="card" ref=${card}>
+      <${Table} headings=${HEADINGS}>${shown.map(row)}<//>
+    </section>`;
+}
+
+function row({ database, traffic, used_bytes, partitions }) {
+  const against = (used, limit, format) => html`
+    <div class="against">
+      <${Gauge} share=${used / limit} />${format(used)} of ${format(limit)}
+    </div>`;
+  return html`
+    <tr key=${database.name}>
+      <td><${DatabaseLink} name=${database.name} /> <${Moving} database=${database} /></td>
+      <td>${database.customer}</td>
+      <td>${against(traffic?.tps ?? 0, database.tps, number)}</td>
       <td>${duration(traffic?.p99_seconds)}</td>
-      ${against(used_bytes / size_bytes, `${size(used_bytes)} of ${size(size_bytes)}`)}
+      <td>${against(used_bytes, database.size_bytes, size)}</td>
       <td>${partitions}</td>
     </tr>`;
 }

@@ -1,6 +1,6 @@
-// Everything that changes something: signing in, and creating, resizing and dropping a database.
+// Everything that changes something: signing in, and creating, changing and dropping a database.
 
-import { call, databasePath, token } from "./api.js";
+import { call, databasePath, session } from "./api.js";
 import { parseSize, size } from "./format.js";
 import { html, useEffect, useMemo, useRef, useState } from "./libraries.js";
 import { Copyable, Failure, pageOf } from "./parts.js";
@@ -42,20 +42,35 @@ const Field = ({ label, hint, ...input }) => html`
   ${hint && html`<p class="hint">${hint}</p>`}`;
 
 const QuotaFields = ({ size_bytes, tps }) => html`
-  <${Field} name="size" label="Size" defaultValue=${size(size_bytes)} hint="How large it may grow" />
-  <${Field} name="tps" label="Transactions a second" type="number" min="1" defaultValue=${tps} hint="The rate that it can count on" />`;
+  <${Field} name="size" label="Size" defaultValue=${size(size_bytes)}
+    hint="How large it may grow" />
+  <${Field} name="tps" label="Transactions a second" type="number" min="1" defaultValue=${tps}
+    hint="The rate that it can count on" />`;
+
+const CustomerField = () => html`
+  <${Field} name="customer" label="Customer" required=${false}
+    hint="Whose tokens will reach it. Without one, only operators' do" />`;
+
+const NewUrl = ({ url }) => html`
+  <p>Copy it now. The password in it is not kept, and cannot be shown again.</p>
+  <${Copyable} label="URL" text=${url} />`;
 
 export function SignIn() {
   async function act(fields) {
-    const bearer = fields.token.trim();
-    await call("GET", "node", { bearer });
-    token.set(bearer);
+    const token = fields.token.trim();
+    const refusal = await call("GET", "node", { token }).then(
+      () => null,
+      (error) => error,
+    );
+    if (refusal && refusal.status !== 403) throw refusal;
+    session.set({ token, isOperator: !refusal });
   }
   return html`
     <main class="card sign-in">
       <img src="./rook.svg" alt="" />
       <${Form} title="Sign in to Rookery" verb="Sign in" act=${act}>
-        <${Field} name="token" label="Token" type="password" autofocus hint="As printed by rookery init, or by rookery local status" />
+        <${Field} name="token" label="Token" type="password" autofocus
+          hint="An operator's, as rookery init printed it, or a customer's" />
       <//>
     </main>`;
 }
@@ -64,8 +79,13 @@ export function CreateDialog({ onClose }) {
   const [created, setCreated] = useState(null);
   // If the answer is lost, pressing the button again returns the same database and its password.
   const key = useMemo(() => crypto.getRandomValues(new Uint32Array(8)).join("-"), []);
-  async function create({ name, size, tps }) {
-    const body = { name, size_bytes: parseSize(size), tps: Number(tps) };
+  async function create({ name, size, tps, customer }) {
+    const body = {
+      name,
+      size_bytes: parseSize(size),
+      tps: Number(tps),
+      customer: customer || null,
+    };
     setCreated(await call("POST", "databases", { body, headers: { "Idempotency-Key": key } }));
   }
   async function open() {
@@ -76,13 +96,29 @@ export function CreateDialog({ onClose }) {
     <${Form} title="New database" verb="Create" act=${create} onCancel=${onClose}>
       <${Field} name="name" label="Name" autofocus />
       <${QuotaFields} size_bytes=${10e9} tps=${200} />
+      ${session.get().isOperator && html`<${CustomerField} />`}
     <//>`;
   const telling =
     created &&
     html`
-    <${Form} key="told" title="${created.name} is ready" verb="Open it" act=${open}>
-      <p>Copy its URL now. It has the password in it, which is not kept and cannot be shown again.</p>
-      <${Copyable} label="URL" text=${created.url} />
+    <${Form} key="told" title="The URL of ${created.name}" verb="Open it" act=${open}>
+      <${NewUrl} url=${created.url} />
+    <//>`;
+  return html`<${Modal} onClose=${onClose}>${telling || asking}<//>`;
+}
+
+export function PasswordDialog({ database: { name }, onClose }) {
+  const [made, setMade] = useState(null);
+  const make = async () => setMade(await call("POST", databasePath(name, "/passwords")));
+  const asking = html`
+    <${Form} title="A new password for ${name}" verb="Make one" act=${make} onCancel=${onClose}>
+      <p>The present one works too, until <code>rookery db password ${name} --retire</code>.</p>
+    <//>`;
+  const telling =
+    made &&
+    html`
+    <${Form} key="told" title="The new URL of ${name}" verb="Done" act=${async () => onClose()}>
+      <${NewUrl} url=${made.url} />
     <//>`;
   return html`<${Modal} onClose=${onClose}>${telling || asking}<//>`;
 }
@@ -113,7 +149,8 @@ export function DropDialog({ database: { name }, onClose }) {
   }
   return html`
     <${Modal} onClose=${onClose}>
-      <${Form} title="Drop ${name}" verb="Drop for good" tone="primary dangerous" act=${drop} onCancel=${onClose}>
+      <${Form} title="Drop ${name}" verb="Drop for good" tone="primary dangerous"
+        act=${drop} onCancel=${onClose}>
         <p>All its rows are deleted, and this cannot be undone.</p>
         <${Field} name="name" label="Type its name to confirm" autofocus />
       <//>

@@ -3,48 +3,60 @@
 import { useLive } from "./api.js";
 import { Timeline } from "./charts.js";
 import { duration, number, sentence, size, time } from "./format.js";
-import { html } from "./libraries.js";
+import { html, useState } from "./libraries.js";
 import { Packing } from "./packing.js";
-import { Badge, Card, DatabaseLink, Failure, Figure, Quiet, width } from "./parts.js";
+import { Badge, Card, Choices, DatabaseLink, Failure, Figure, Log, width } from "./parts.js";
 
-/** The nodes' own status needs no directory, so they are drawn even when nothing else can be. */
+/** One cell at a time. Its nodes' status needs no directory, so they are drawn whatever happens. */
 export function FleetPage() {
-  const [status, overview, autopilot] = [
-    useLive("fleet"),
-    useLive("overview"),
-    useLive("fleet/autopilot"),
-  ];
-  const [fleet, nodes] = [overview.value, status.value];
+  const [cell, setCell] = useState(0);
+  const { value: status, error } = useLive("fleet");
+  const cellOf = (node) => node.cell ?? 0;
+  const cells = [...new Set(status?.nodes.map(cellOf))].sort((a, b) => a - b);
+  const choices = cells.map((it) => [it, `Cell ${it}`]);
+  const nodes = status?.nodes.filter((node) => cellOf(node) === cell);
   return html`
-    <h1>Fleet</h1>
-    <${Failure} error=${status.error ?? overview.error} />
-    ${fleet && nodes && html`<${Figures} fleet=${fleet} status=${nodes} />`}
-    ${nodes && html`<${Packing} nodes=${nodes.nodes} packings=${fleet?.nodes ?? []} />`}
-    ${
-      fleet &&
-      nodes &&
-      html`
-      <div class="columns">
-        <${Card} title="Transactions a second" note="Of all databases, over the last ten minutes">
-          <${Timeline} label="The fleet's rate" periods=${fleet.history} format=${number}
-            lines=${{ committed: (traffic) => traffic?.tps ?? 0 }} />
-        <//>
-        <${Savings} fleet=${fleet} inUse=${nodes.nodes_in_use} />
-        <${Decisions} autopilot=${autopilot.value} />
-        <${Moves} moves=${fleet.moves} running=${fleet.moves_running} />
-      </div>`
-    }`;
+    <div class="heading">
+      <h1>Fleet</h1>
+      <${Choices} choices=${choices} chosen=${cell} onChoose=${setCell} />
+    </div>
+    <${Failure} error=${error} />
+    ${nodes && html`<${Cell} key=${cell} cell=${cell} nodes=${nodes} />`}`;
 }
 
-function Figures({ fleet, status: { nodes, nodes_in_use } }) {
+function Cell({ cell, nodes }) {
+  const { value: fleet, error } = useLive(`overview?cell=${cell}`);
+  const inUse = nodes.filter((node) => node.replicas > 0).length;
+  const cards =
+    fleet &&
+    html`
+    <div class="columns">
+      <${Card} title="Transactions a second" note="Of all databases, over the last ten minutes">
+        <${Timeline} label="The fleet's rate" periods=${fleet.history} format=${number}
+          lines=${{ committed: (traffic) => traffic?.tps ?? 0 }} />
+      <//>
+      <${Savings} fleet=${fleet} inUse=${inUse} />
+      <${Decisions} />
+      <${Moves} moves=${fleet.moves} running=${fleet.moves_running} />
+    </div>`;
+  return html`
+    <${Failure} error=${error} />
+    ${fleet && html`<${Figures} fleet=${fleet} inUse=${inUse} all=${nodes.length} />`}
+    <${Packing} nodes=${nodes} packings=${fleet?.nodes ?? []} />
+    ${cards}`;
+}
+
+function Figures({ fleet, inUse, all }) {
   const traffic = fleet.history.at(-1)?.traffic;
-  const saved = fleet.bounds && Math.max(fleet.bounds.by_declared_sizes - nodes_in_use, 0);
+  const saved = fleet.bounds && Math.max(fleet.bounds.by_declared_sizes - inUse, 0);
   return html`
     <div class="figures">
-      <${Figure} label="Nodes in use" value=${number(nodes_in_use)} note="of ${number(nodes.length)}" />
+      <${Figure} label="Nodes in use" value=${number(inUse)} note="of ${number(all)}" />
       <${Figure} label="Nodes saved" value=${number(saved)} note="against declared sizes" />
-      <${Figure} label="Databases" value=${number(fleet.databases)} note="${number(fleet.databases_active)} active" />
-      <${Figure} label="Rate" value=${number(traffic?.tps ?? 0)} note="tps, p99 ${duration(traffic?.p99_seconds)}" />
+      <${Figure} label="Databases" value=${number(fleet.databases)}
+        note="${number(fleet.databases_active)} active" />
+      <${Figure} label="Rate" value=${number(traffic?.tps ?? 0)}
+        note="tps, p99 ${duration(traffic?.p99_seconds)}" />
     </div>`;
 }
 
@@ -63,12 +75,14 @@ function Savings({ fleet: { bounds, declared_bytes, declared_tps, used_bytes }, 
       <span class="amount">${number(nodes)}</span>
     </div>`;
   return html`
-    <${Card} title="Nodes needed" note="Databases hold ${size(used_bytes)}, and are packed by what they use">
+    <${Card} title="Nodes needed"
+      note="Databases hold ${size(used_bytes)}, and are packed by what they use">
       ${ways.map(way)}
     <//>`;
 }
 
-function Decisions({ autopilot }) {
+function Decisions() {
+  const { value: autopilot } = useLive("fleet/autopilot");
   const state =
     autopilot &&
     html`<${Badge} tone=${autopilot.on ? "good" : "warm"}>${autopilot.on ? "on" : "off"}<//>`;
@@ -77,7 +91,7 @@ function Decisions({ autopilot }) {
   const decisions = autopilot?.decisions.toReversed() ?? [];
   return html`
     <${Card} title="Autopilot" note="Its latest decisions, and its reasons" aside=${state}>
-      ${decisions.length > 0 ? html`<ol class="log">${decisions.map(decision)}</ol>` : html`<${Quiet}>It has had nothing to decide.<//>`}
+      <${Log} entries=${decisions.map(decision)} otherwise="It has had nothing to decide." />
     <//>`;
 }
 
@@ -86,21 +100,14 @@ function Moves({ moves, running }) {
   return html`
     <${Card} title="Moves" note="Databases stay in use while they move"
       aside=${running > 0 && html`<${Badge} tone="good">${number(running)} under way<//>`}>
-      ${running > 0 ? html`<ol class="log">${moves.map(move)}</ol>` : html`<${Quiet}>Nothing is moving.<//>`}
+      <${Log} entries=${moves.map(move)} otherwise="Nothing is moving." />
     <//>`;
 }
 
 function describe({ partition, from, to, leader }) {
-  if (partition === null) return "Rows are moving to a new layout";
-  const [left, joined] = [
-    from.filter((it) => !to.includes(it)),
-    to.filter((it) => !from.includes(it)),
-  ];
-  const nodes = (names) => `${names.length === 1 ? "node" : "nodes"} ${names.join(", ")}`;
-  const steps = [
-    left.length > 0 && `leaves ${nodes(left)}`,
-    joined.length > 0 && `goes to ${nodes(joined)}`,
-    leader !== null && `will be led from node ${leader}`,
-  ];
-  return `Partition ${partition} ${new Intl.ListFormat("en-GB").format(steps.filter(Boolean))}`;
+  if (partition === null) return "Its rows, to a new layout";
+  const nodes = (names) =>
+    names.toSorted(new Intl.Collator("en", { numeric: true }).compare).join(", ");
+  if (nodes(from) === nodes(to)) return `The lead of partition ${partition}, to node ${leader}`;
+  return `Partition ${partition}, from nodes ${nodes(from)} to ${nodes(to)}`;
 }

@@ -9,7 +9,7 @@ const digits = (value, most) => value.toLocaleString("en", { maximumSignificantD
 export const number = orDash((it) =>
   it < 10 ? digits(it, 2) : Math.round(it).toLocaleString("en"),
 );
-export const percent = orDash((share) => `${number(Math.round(share * 1000) / 10)}%`);
+export const percent = orDash((share) => `${number(Math.round(share * 1000) / 10 || 0)}%`);
 export const duration = orDash((it) => (it < 1 ? `${number(it * 1000)} ms` : `${number(it)} s`));
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;
 export const time = (unixSeconds) => new Date(unixSeconds * 1000).toLocaleTimeString("en-GB");

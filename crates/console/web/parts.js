@@ -6,9 +6,11 @@ import { html, useRef, useState } from "./libraries.js";
 const COPIED_MILLISECONDS = 1500;
 
 export const pageOf = (name) => `#/databases/${encodeURIComponent(name)}`;
-export const width = (share) => ({ width: `${Math.min(share || 0, 1) * 100}%` });
+export const width = (share) => ({ width: `${Math.min(share > 0 ? share : 0, 1) * 100}%` });
 
 export const DatabaseLink = ({ name }) => html`<a href=${pageOf(name)}>${name}</a>`;
+export const Moving = ({ database }) =>
+  database.moves_running > 0 && html`<${Badge} tone="good">moving<//>`;
 export const Quiet = ({ children }) => html`<p class="quiet">${children}</p>`;
 export const Badge = ({ tone = "", children }) =>
   html`<span class="badge ${tone}">${children}</span>`;
@@ -22,6 +24,10 @@ export const Card = ({ title, note, aside, children }) => html`
     <header><div><h2>${title}</h2>${note && html`<p>${note}</p>`}</div>${aside}</header>
     ${children}
   </section>`;
+
+/** Scrolls when it is long, and says `otherwise` when it is empty. */
+export const Log = ({ entries, otherwise }) =>
+  entries.length > 0 ? html`<ol class="log">${entries}</ol>` : html`<${Quiet}>${otherwise}<//>`;
 
 export const Figure = ({ label, value, note, share }) => html`
   <section class="card figure" aria-label=${label}>
@@ -38,6 +44,13 @@ export const Table = ({ headings, children }) => html`
     <thead><tr>${headings.map((heading) => html`<th>${heading}</th>`)}</tr></thead>
     <tbody>${children}</tbody>
   </table></div>`;
+
+/** Pairs of a value and its label. With only one, there is nothing to choose. */
+export function Choices({ choices, chosen, onChoose }) {
+  const choice = ([value, label]) => html`
+    <button aria-pressed=${value === chosen} onClick=${() => onChoose(value)}>${label}</button>`;
+  return choices.length > 1 && html`<div class="choices">${choices.map(choice)}</div>`;
+}
 
 export function Copyable({ label, text }) {
   const [field, [isCopied, setCopied]] = [useRef(), useState(false)];

@@ -154,6 +154,8 @@ pub struct NodeStatus {
     pub id: NodeName,
     /// It runs and has caught up, so the next node may safely go.
     pub up: bool,
+    /// Its process does, whether or not it has caught up.
+    pub answers: bool,
     pub zone: Option<String>,
     /// `None` until it has joined one.
     pub cell: Option<u16>,

@@ -24,6 +24,7 @@ const RISK: &str = "if a node that remains came back with an old disk, commits t
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     node: NodeInfo,
+    answers: bool,
     draining: bool,
     report: Report,
 }
@@ -165,7 +166,7 @@ impl Control {
     }
 
     fn report_on(&self, node: NodeInfo, report: Option<Report>) -> NodeReport {
-        let mirror = self.mirror.read();
+        let (mirror, answers) = (self.mirror.read(), report.is_some());
         let report = report.unwrap_or_else(|| Report {
             waiting_for: Some("its process, which does not answer".into()),
             replicas: mirror.load.get(&node.id).copied().unwrap_or_default(),
@@ -173,15 +174,16 @@ impl Control {
             holds_directory: false,
         });
         let draining = mirror.members.get(&node.id).is_some_and(|member| member.draining);
-        NodeReport { node, draining, report }
+        NodeReport { node, answers, draining, report }
     }
 }
 
 impl From<NodeReport> for NodeStatus {
-    fn from(NodeReport { node, draining, report }: NodeReport) -> NodeStatus {
+    fn from(NodeReport { node, answers, draining, report }: NodeReport) -> NodeStatus {
         NodeStatus {
             id: node.name.as_str().into(),
             up: report.waiting_for.is_none(),
+            answers,
             zone: node.zone,
             cell: node.cell.map(|cell| cell.0),
             replicas: report.replicas,

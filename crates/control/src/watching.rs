@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use serde::de::DeserializeOwned;
 
 use crate::api::{Activity, Found, Overview, UsageReport};
 use crate::databases::CHANGE_PATIENCE;
 use crate::directory::{self, Question, Request};
-use crate::{Control, Error, Result};
+use crate::{Control, Error, Result, Scope};
 
 /// Whoever watches asks again soon, and would rather hear that something is wrong.
 const GLANCE_PATIENCE: Duration = Duration::from_secs(3);
@@ -20,30 +20,44 @@ impl Control {
         self.inquire(Question::Overview, GLANCE_PATIENCE).await
     }
 
-    pub async fn search_databases(&self, part_of_name: String) -> Result<Found> {
-        let request = Request::Watch(Question::Search(part_of_name.clone()));
-        let ask = |cell| self.agent.ask_directory::<Found>(cell, &request, GLANCE_PATIENCE);
-        let found = try_join_all(self.agent.cells().into_iter().map(ask)).await?;
-        let count = found.iter().map(|it| it.count).sum();
-        Ok(Found::best(
-            found.into_iter().flat_map(|it| it.databases).collect(),
-            count,
-            &part_of_name,
-        ))
+    /// In every cell that answers, so that trouble in one hides no database of another.
+    pub async fn search_databases(&self, scope: Scope, part_of_name: String) -> Result<Found> {
+        let request = Request::Watch(Question::Search(scope, part_of_name.clone()));
+        let (mut databases, mut count, mut cells_not_heard) = (Vec::new(), 0, Vec::new());
+        let ask = async |cell| {
+            (cell, self.agent.ask_directory::<Found>(cell, &request, GLANCE_PATIENCE).await)
+        };
+        for (cell, answer) in join_all(self.agent.cells().into_iter().map(ask)).await {
+            match answer {
+                Ok(found) => {
+                    count += found.count;
+                    databases.extend(found.databases);
+                }
+                Err(error) if self.agent.is_alone() => return Err(error),
+                Err(_) => cells_not_heard.push(cell.0),
+            }
+        }
+        Ok(Found { cells_not_heard, ..Found::best(databases, count, &part_of_name) })
     }
 
-    pub async fn activity(&self, name: &str) -> Result<Activity> {
-        let question = Question::Activity { name: name.to_owned() };
+    pub async fn activity(&self, scope: Scope, name: &str) -> Result<Activity> {
+        let question = Question::Activity(scope, name.to_owned());
         let activity: Activity = self.inquire(question, GLANCE_PATIENCE).await?;
         Ok(Activity { url: self.url(&activity.now.user, name), ..activity })
     }
 
-    /// Of one database, or of all that existed in the month.
-    pub async fn usage(&self, name: Option<String>, month: Option<String>) -> Result<UsageReport> {
-        if name.is_some() {
-            return self.inquire(Question::Usage { name, month }, CHANGE_PATIENCE).await;
-        }
-        let request = Request::Watch(Question::Usage { name, month });
+    pub async fn usage(
+        &self,
+        scope: Scope,
+        name: String,
+        month: Option<String>,
+    ) -> Result<UsageReport> {
+        self.inquire(Question::Usage { scope, name, month }, CHANGE_PATIENCE).await
+    }
+
+    /// Of every database that existed in the month.
+    pub async fn all_usage(&self, month: Option<String>) -> Result<UsageReport> {
+        let request = Request::Watch(Question::AllUsage { month });
         let mut reports: Vec<UsageReport> = self.ask_every_directory(&request).await?;
         let mut databases =
             Vec::from_iter(reports.iter_mut().flat_map(|it| it.databases.drain(..)));

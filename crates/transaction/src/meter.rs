@@ -38,6 +38,8 @@ pub struct Usage {
     pub busy: Duration,
     pub entries: u64,
     pub log_bytes: u64,
+    /// See [`Meter::billed_bytes`].
+    pub billed_bytes: u64,
     pub rows_written: u64,
     pub cache_misses: u64,
 }
@@ -61,6 +63,7 @@ impl Meter {
             busy: Duration::from_nanos(self.busy_nanos.load(Relaxed)),
             entries: self.entries.load(Relaxed),
             log_bytes: self.log_bytes.load(Relaxed),
+            billed_bytes: self.billed_bytes(),
             rows_written: self.rows_written.load(Relaxed),
             cache_misses: self.cache_misses.load(Relaxed),
         }
@@ -135,6 +138,7 @@ impl Sub for Usage {
             busy: self.busy - earlier.busy,
             entries: self.entries - earlier.entries,
             log_bytes: self.log_bytes - earlier.log_bytes,
+            billed_bytes: self.billed_bytes - earlier.billed_bytes,
             rows_written: self.rows_written - earlier.rows_written,
             cache_misses: self.cache_misses - earlier.cache_misses,
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Bounds, Database, Fullness};
 
-/// The fleet at a glance. It is at most a few seconds old, and asking wakes no database.
+/// One cell at a glance. It is at most a few seconds old, and asking wakes no database.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Overview {
     pub databases: usize,
@@ -90,7 +90,7 @@ pub struct Traffic {
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Search {
-    /// Any part of a name, in either case.
+    /// Any part of a database's name or of its customer's, in either case.
     #[serde(default)]
     pub name: String,
 }
@@ -100,6 +100,8 @@ pub struct Found {
     pub count: usize,
     /// The first hundred: an exact match, then the busiest, then by name.
     pub databases: Vec<Glance>,
+    /// Their databases are missing.
+    pub cells_not_heard: Vec<u16>,
 }
 
 /// A database as it was last measured.
@@ -144,6 +146,7 @@ pub struct DatabaseUsage {
     pub name: String,
     /// A name can be used again after a drop, and this cannot.
     pub id: u64,
+    pub customer: Option<String>,
     pub dropped: bool,
     pub usage: Usage,
 }
@@ -153,8 +156,7 @@ pub struct DatabaseUsage {
 pub struct Usage {
     /// Committed ones, those that only read too.
     pub transactions: u64,
-    pub rows_written: u64,
-    /// Before replication.
+    /// That its own transactions wrote, before replication.
     pub log_bytes: u64,
     /// For which its statements held a thread.
     pub cpu_seconds: f64,

@@ -15,9 +15,12 @@ const TOKEN: &str = "token";
 const FAILURES: &str = "A status from 400 to 499 means that nothing changed. After 503 the call may \
                         or may not have been carried out, and is safe to repeat.";
 
-/// Says in a few words what a route is for. Its handler's types say the rest.
+/// Says in a few words what a route is for, which also names it in generated clients.
+/// Its handler's types say the rest.
 pub fn does(summary: &'static str) -> impl Fn(TransformOperation) -> TransformOperation {
-    move |operation| operation.summary(summary)
+    let words = summary.split([' ', '-']).map(|word| word.replace(['\'', ','], "").to_lowercase());
+    let id = Vec::from_iter(words).join("_");
+    move |operation| operation.summary(summary).id(&id)
 }
 
 pub fn description() -> &'static OpenApi {
@@ -47,6 +50,7 @@ fn introduce(api: TransformOpenApi) -> TransformOpenApi {
     api.title("Rookery")
         .version(env!("CARGO_PKG_VERSION"))
         .summary("Databases and the fleet that they run on. Every node answers every call.")
+        .description("With `?cell=N`, a call that names no database is answered in that cell.")
         .security_scheme(TOKEN, bearer)
         .default_response_with::<Json<Failure>, _>(|response| response.description(FAILURES))
 }

@@ -69,12 +69,12 @@ fn fleet() -> Routes {
 #[rustfmt::skip]
 fn watching() -> Routes {
     Routes::new()
-        .api_route("/v1/overview", get_with(overview, does("Show how the fleet is packed, and what is moving")))
+        .api_route("/v1/overview", get_with(overview, does("Show how a cell is packed, and what is moving")))
         .api_route("/v1/search", get_with(search, does("Find databases by name, the busiest first")))
         .api_route("/v1/usage", get_with(all_usage, does("Show what every database used in a month")))
         .api_route("/v1/databases/{name}/usage", get_with(usage, does("Show what a database used in a month")))
         .api_route("/v1/databases/{name}/activity", get_with(activity, does("Show a database's rate and latency over time")))
-        .api_route("/metrics", get_with(metrics, |it| it.summary("Show this node to Prometheus").response::<200, String>()))
+        .api_route("/metrics", get_with(metrics, |it| it.with(does("Show metrics")).response::<200, String>()))
 }
 
 #[rustfmt::skip]
@@ -211,24 +211,33 @@ async fn overview(State(control): Shared) -> Answer<Overview> {
     control.overview().await.map(Json)
 }
 
-async fn search(State(control): Shared, Query(search): Query<Search>) -> Answer<Found> {
-    control.search_databases(search.name).await.map(Json)
+async fn search(
+    State(control): Shared,
+    Extension(scope): Within,
+    Query(search): Query<Search>,
+) -> Answer<Found> {
+    control.search_databases(scope, search.name).await.map(Json)
 }
 
 async fn all_usage(State(control): Shared, Query(billing): Query<Billing>) -> Answer<UsageReport> {
-    control.usage(None, billing.month).await.map(Json)
+    control.all_usage(billing.month).await.map(Json)
 }
 
 async fn usage(
     State(control): Shared,
+    Extension(scope): Within,
     Path(name): Name,
     Query(billing): Query<Billing>,
 ) -> Answer<UsageReport> {
-    control.usage(Some(name), billing.month).await.map(Json)
+    control.usage(scope, name, billing.month).await.map(Json)
 }
 
-async fn activity(State(control): Shared, Path(name): Name) -> Answer<Activity> {
-    control.activity(&name).await.map(Json)
+async fn activity(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<Activity> {
+    control.activity(scope, &name).await.map(Json)
 }
 
 async fn metrics(State(control): Shared) -> Response {

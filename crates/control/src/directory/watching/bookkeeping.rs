@@ -10,7 +10,7 @@ use crate::api::UsageReport;
 use crate::directory::Office;
 use crate::directory::rows::Rows;
 use crate::record::TenantRecord;
-use crate::{Error, Result};
+use crate::{Error, Result, Scope};
 
 const BOOKING_PAUSE: Duration = Duration::from_secs(30);
 const BOOKINGS_PER_PURGE: u32 = 120;
@@ -57,40 +57,42 @@ impl Office {
     /// Only what is durable is reported, so no count that anyone has seen ever falls.
     pub(super) async fn usage(
         &self,
-        name: Option<String>,
+        scope: &Scope,
+        name: &str,
         month: Option<String>,
     ) -> Result<UsageReport> {
-        let now = self.cluster().env().wall_clock();
-        let month = month.map_or(Ok(Month::of(now)), |text| text.parse())?;
-        let ledgers = match name {
-            Some(name) => vec![self.ledger_of(&name).await?],
-            None => self.all_ledgers().await?,
-        };
-        let databases = ledgers.into_iter().filter_map(|ledger| ledger.report(month, now));
-        Ok(UsageReport { month: month.to_string(), databases: databases.collect() })
-    }
-
-    async fn ledger_of(&self, name: &str) -> Result<Ledger> {
         let mut rows = Rows::locking(&self.leader).await?;
-        let Some(record) = rows.tenant(name).await? else {
+        let Some(record) =
+            rows.tenant(name).await?.filter(|it| scope.covers(it.customer.as_deref()))
+        else {
             return rows.conclude(Err(Error::no_database(name))).await;
         };
         let ledger = self.take_booked(&mut rows, &record).await?;
         rows.put_ledger(&ledger).await?;
-        rows.commit().await.map(|()| ledger)
+        rows.commit().await?;
+        self.usage_in(vec![ledger], month)
     }
 
-    async fn all_ledgers(&self) -> Result<Vec<Ledger>> {
+    pub(super) async fn all_usage(&self, month: Option<String>) -> Result<UsageReport> {
         self.book_all().await?;
         let mut rows = Rows::snapshot(&self.leader)?;
-        let ledgers = rows.ledgers().await;
-        rows.conclude(ledgers).await
+        let ledgers = rows.ledgers().await?;
+        rows.conclude(self.usage_in(ledgers, month)).await
+    }
+
+    fn usage_in(&self, ledgers: Vec<Ledger>, month: Option<String>) -> Result<UsageReport> {
+        let now = self.cluster().env().wall_clock();
+        let month = month.map_or(Ok(Month::of(now)), |text| text.parse())?;
+        let databases = ledgers.into_iter().filter_map(|ledger| ledger.report(month, now));
+        Ok(UsageReport { month: month.to_string(), databases: databases.collect() })
     }
 
     async fn take_booked(&self, rows: &mut Rows, record: &TenantRecord) -> Result<Ledger> {
         let now = self.cluster().env().wall_clock();
         let ledger = rows.take_ledger(record.id).await?;
-        let mut ledger = ledger.unwrap_or_else(|| Ledger::new(record.id, record.name.clone(), now));
+        let mut ledger = ledger.unwrap_or_else(|| {
+            Ledger::new(record.id, record.name.clone(), record.customer.clone(), now)
+        });
         let entry = self.watching().unbooked.lock().remove(&record.id);
         ledger.book(&record.into(), entry.unwrap_or_else(|| Entry::new(record)), now);
         Ok(ledger)

@@ -32,6 +32,7 @@ const MICROS_PER_HOUR: f64 = 3600e6;
 pub struct Ledger {
     pub tenant: TenantId,
     name: Arc<str>,
+    customer: Option<Arc<str>>,
     months: BTreeMap<Month, Usage>,
     /// Hours have been added up to here. From here on they are those of the next two fields.
     as_of: UnixMicros,
@@ -81,8 +82,7 @@ impl Entry {
 
     pub fn add(&mut self, reading: &Reading) {
         self.usage.transactions += reading.latencies.transactions();
-        self.usage.rows_written += reading.usage.rows_written;
-        self.usage.log_bytes += reading.usage.log_bytes;
+        self.usage.log_bytes += reading.usage.billed_bytes;
         self.usage.cpu_seconds += reading.usage.busy.as_secs_f64();
         let (committed, used_bytes) = (reading.tally.committed, reading.stored_bytes);
         self.partitions.insert(reading.partition, Standing { committed, used_bytes });
@@ -91,10 +91,16 @@ impl Entry {
 
 impl Ledger {
     /// It counts nothing until it is first booked.
-    pub fn new(tenant: TenantId, name: Arc<str>, now: UnixMicros) -> Ledger {
+    pub fn new(
+        tenant: TenantId,
+        name: Arc<str>,
+        customer: Option<Arc<str>>,
+        now: UnixMicros,
+    ) -> Ledger {
         Ledger {
             tenant,
             name,
+            customer,
             months: BTreeMap::new(),
             as_of: now,
             quota: None,
@@ -120,7 +126,6 @@ impl Ledger {
 
         let month = self.months.entry(Month::of(self.as_of)).or_default();
         month.transactions += news;
-        month.rows_written += entry.usage.rows_written;
         month.log_bytes += entry.usage.log_bytes;
         month.cpu_seconds += entry.usage.cpu_seconds;
     }
@@ -137,8 +142,13 @@ impl Ledger {
     /// `None` if the tenant did not exist in that month.
     pub fn report(mut self, month: Month, now: UnixMicros) -> Option<DatabaseUsage> {
         self.pass_time(now);
-        let (name, dropped) = (self.name.to_string(), self.quota.is_none());
-        Some(DatabaseUsage { name, id: self.tenant.0, dropped, usage: *self.months.get(&month)? })
+        Some(DatabaseUsage {
+            name: self.name.to_string(),
+            id: self.tenant.0,
+            customer: self.customer.as_deref().map(str::to_owned),
+            dropped: self.quota.is_none(),
+            usage: *self.months.get(&month)?,
+        })
     }
 
     /// A clock that steps back adds nothing until it has caught up.
@@ -221,7 +231,7 @@ mod tests {
 
     #[test]
     fn hours_pass_unwritten_at_the_quota_of_their_time_and_end_with_the_tenant() {
-        let mut ledger = Ledger::new(TenantId(1), "shop".into(), at("2031-12-31T20:00"));
+        let mut ledger = Ledger::new(TenantId(1), "shop".into(), None, at("2031-12-31T20:00"));
         ledger.book(&tenant(100, &[1]), entry(0, &[]), at("2031-12-31T20:00"));
         ledger.book(&tenant(5, &[1]), entry(0, &[(1, 0)]), at("2031-12-31T22:00"));
         let december = usage(&ledger, "2031-12", "2032-03-01T00:00").unwrap();
@@ -243,7 +253,7 @@ mod tests {
     #[test]
     fn transactions_are_counted_once_through_lost_readings_a_merge_and_forgotten_reads() {
         let now = "2031-04-01T00:00";
-        let mut ledger = Ledger::new(TenantId(1), "shop".into(), at(now));
+        let mut ledger = Ledger::new(TenantId(1), "shop".into(), None, at(now));
         let mut book = |terms: Terms, entry| {
             ledger.book(&terms, entry, at(now));
             usage(&ledger, "2031-04", now).unwrap().transactions

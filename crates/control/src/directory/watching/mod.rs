@@ -18,6 +18,7 @@ use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{Office, reply};
+use crate::Scope;
 use crate::machine::Readings;
 use history::History;
 use ledger::Entry;
@@ -29,11 +30,13 @@ pub enum Question {
     /// `Overview`
     Overview,
     /// `Found`
-    Search(String),
+    Search(Scope, String),
     /// `Activity`, without its URL.
-    Activity { name: String },
-    /// `UsageReport`, of one database or of all.
-    Usage { name: Option<String>, month: Option<String> },
+    Activity(Scope, String),
+    /// `UsageReport`
+    Usage { scope: Scope, name: String, month: Option<String> },
+    /// `UsageReport`
+    AllUsage { month: Option<String> },
 }
 
 /// Of the present term.
@@ -49,9 +52,12 @@ impl Office {
     pub(super) async fn answer_watcher(&self, question: Question) -> bytes::Bytes {
         match question {
             Question::Overview => reply(Ok(self.offloaded(Office::overview).await)),
-            Question::Search(part) => reply(Ok(self.offloaded(move |it| it.search(&part)).await)),
-            Question::Activity { name } => reply(self.activity(&name)),
-            Question::Usage { name, month } => reply(self.usage(name, month).await),
+            Question::Search(scope, part) => {
+                reply(Ok(self.offloaded(move |it| it.search(&scope, &part)).await))
+            }
+            Question::Activity(scope, name) => reply(self.activity(&scope, &name)),
+            Question::Usage { scope, name, month } => reply(self.usage(&scope, &name, month).await),
+            Question::AllUsage { month } => reply(self.all_usage(month).await),
         }
     }
 
@@ -66,7 +72,8 @@ impl Office {
         readings.sort_by_key(|reading| reading.partition);
         let Watching { history, unbooked, .. } = self.watching();
         let (mut history, mut unbooked) = (history.lock(), unbooked.lock());
-        for record in self.agent().mirror.tenants() {
+        let tenants = if readings.is_empty() { Vec::new() } else { self.agent().mirror.tenants() };
+        for record in tenants {
             // A partition whose leader has just changed can have two readings.
             for id in record.partitions.iter().map(|partition| partition.id) {
                 let first = readings.partition_point(|reading| reading.partition < id);

@@ -12,7 +12,7 @@ use crate::api::{
 use crate::databases::summary;
 use crate::directory::Office;
 use crate::record::TenantRecord;
-use crate::{Error, Result};
+use crate::{Error, Result, Scope};
 
 /// What a tenant that keeps to its rate is promised.
 const P99_SECONDS_MAX: f32 = 0.050;
@@ -32,7 +32,7 @@ impl Found {
         };
         databases.sort_by(|one, other| rank(other).total_cmp(&rank(one)));
         databases.truncate(FOUND_MAX);
-        Found { count, databases }
+        Found { count, databases, cells_not_heard: Vec::new() }
     }
 }
 
@@ -68,18 +68,22 @@ impl Office {
         }
     }
 
-    pub(super) fn search(&self, wanted: &str) -> Found {
+    pub(super) fn search(&self, scope: &Scope, wanted: &str) -> Found {
         let (part, mut tenants) = (wanted.to_ascii_lowercase(), self.agent().mirror.tenants());
-        tenants.retain(|record| record.name.to_ascii_lowercase().contains(&part));
-        Found::best(
-            tenants.iter().map(|record| self.glance(record)).collect(),
-            tenants.len(),
-            wanted,
-        )
+        let has_part = |name: &str| name.to_ascii_lowercase().contains(&part);
+        tenants.retain(|record| {
+            let customer = record.customer.as_deref();
+            scope.covers(customer) && (has_part(&record.name) || customer.is_some_and(has_part))
+        });
+        let databases = tenants.iter().map(|record| self.glance(record)).collect();
+        Found::best(databases, tenants.len(), wanted)
     }
 
-    pub(super) fn activity(&self, name: &str) -> Result<Activity> {
-        let record = self.agent().mirror.tenant(name).ok_or_else(|| Error::no_database(name))?;
+    pub(super) fn activity(&self, scope: &Scope, name: &str) -> Result<Activity> {
+        let record = self.agent().mirror.tenant(name);
+        let record = record
+            .filter(|it| scope.covers(it.customer.as_deref()))
+            .ok_or_else(|| Error::no_database(name))?;
         let now = self.glance(&record);
         let history = self.watching().history.lock();
         let [minutes, day] = [&history.minutes, &history.day].map(|it| it.of_tenant(record.id));

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites sim scale crash-points mutants chaos compare fuzz siege bench demo prerequisites
+.PHONY: build test console clients suites sim scale crash-points mutants chaos compare cuts fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -55,6 +55,11 @@ compare: build
 # Rookery beside PostgreSQL, for about an hour on 16 cores. Shorter: make bench BENCH="--seconds 10"
 bench: build
 	target/release/rookery-bench race --dir /tmp/rookery-bench --chart docs/speed.svg $(BENCH)
+
+# How well tenants are cut, for half an hour on 16 cores. For some of it: make cuts CUTS="shares rivals"
+cuts: build
+	cargo build --release --workspace --example million
+	@scripts/cuts $(CUTS)
 
 # Bad input at every door. For other seeds: make fuzz FUZZ="--seed 500 --seeds 2000"
 fuzz: build

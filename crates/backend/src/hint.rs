@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use rookery_kv::IndexId;
-use rookery_layout::{Field, Layout};
+use rookery_layout::{Field, KeyHash, Layout, PartitionId};
 use rookery_value::key::{self, Order};
 use rookery_value::{Settings, Type, Value, binary, text};
 use serde::{Deserialize, Serialize};
@@ -17,19 +17,33 @@ use crate::protocol::Arguments;
 
 /// The first row of a long INSERT is among these.
 const ARGUMENTS_TRIED_MAX: usize = 256;
+/// Some drivers send every id as text.
+const CAST_TO: [Type; 2] = [Type::Int8, Type::Uuid];
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Hint {
+    /// Where the statement's first row was this time.
+    pub partition: PartitionId,
     pub recipe: Recipe,
     /// Left out if the gateway said that it has this version.
     pub layout: Option<Arc<Layout>>,
+    /// If the row floats, others of its index that are in the same partition.
+    pub neighbours: Vec<KeyHash>,
 }
 
 /// Which arguments make the locator of a statement's first key.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recipe {
     index: IndexId,
-    parts: Vec<(usize, Field)>,
+    parts: Vec<Part>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Part {
+    argument: usize,
+    field: Field,
+    /// The argument is text, which the statement casts.
+    is_cast: bool,
 }
 
 impl Recipe {
@@ -39,14 +53,19 @@ impl Recipe {
         types: &[Type],
         arguments: &[Value],
     ) -> Option<Recipe> {
-        let mut candidates = Vec::new();
+        let (mut candidates, settings) = (Vec::new(), Settings::default());
         for order in [Order::ASCENDING, Order::DESCENDING] {
-            for (at, (value, &ty)) in
+            for (argument, (value, &ty)) in
                 arguments.iter().zip(types).take(ARGUMENTS_TRIED_MAX).enumerate()
             {
-                let mut bytes = Vec::new();
-                key::encode(value, order, &mut bytes);
-                candidates.push(((at, Field { ty, order }), bytes));
+                let cast = |ty| Some((text::parse(value.as_str()?, ty, &settings).ok()?, ty, true));
+                let casts = CAST_TO.into_iter().filter_map(cast);
+                for (value, ty, is_cast) in [(value.clone(), ty, false)].into_iter().chain(casts) {
+                    let mut bytes = Vec::new();
+                    key::encode(&value, order, &mut bytes);
+                    candidates
+                        .push((Part { argument, field: Field { ty, order }, is_cast }, bytes));
+                }
             }
         }
         let mut parts = Vec::new();
@@ -68,9 +87,9 @@ impl Recipe {
             Arguments::Selected(_) => return None,
         };
         let mut locator = Vec::new();
-        for &(at, Field { ty, order }) in &self.parts {
-            let bytes = (*encoded.get(at)?)?;
-            let value = match formats.is_some_and(|formats| formats.is_binary(at)) {
+        for &Part { argument, field: Field { ty, order }, is_cast } in &self.parts {
+            let bytes = (*encoded.get(argument)?)?;
+            let value = match !is_cast && formats.is_some_and(|it| it.is_binary(argument)) {
                 true => binary::parse(bytes, ty),
                 false => text::utf8(bytes).and_then(|it| text::parse(it, ty, &Settings::default())),
             };
@@ -82,7 +101,7 @@ impl Recipe {
 
 #[cfg(test)]
 mod tests {
-    use rookery_layout::{PartitionId, Scheme};
+    use rookery_layout::Scheme;
 
     use super::*;
 

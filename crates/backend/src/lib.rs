@@ -18,6 +18,7 @@ mod cutting;
 mod declared;
 pub mod hint;
 pub mod parsing;
+pub mod prelude;
 pub mod protocol;
 mod rows;
 mod session;
@@ -65,11 +66,12 @@ impl Backend {
         coordinator: Arc<Coordinator>,
         shares: Arc<Shares>,
         cutter: Cutter,
+        is_tracing: bool,
     ) {
         coordinator.evaluate_with(rookery_sql::evaluate_fragment);
         coordinator.pace_with(shares.clone());
         let env = cluster.env().clone();
-        let (shelf, traces) = (Shelf::new(env.clone()), Traces::new(env.clone()));
+        let (shelf, traces) = (Shelf::new(env.clone()), Traces::new(env.clone(), is_tracing));
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::hint::Hint;
+use crate::prelude::Earlier;
 use crate::settings::Settings;
 use crate::wire::{Column, Formats, Preface};
 
@@ -70,6 +71,8 @@ pub struct Step<'a> {
     pub layout: Option<LayoutVersion>,
     /// The latest term that the gateway's own replica had seen when it sent a first step.
     pub witness: Option<u64>,
+    /// For a transaction that began elsewhere and was adrift: see [`crate::prelude`].
+    pub prelude: Vec<Earlier>,
     #[serde(borrow)]
     pub session: SessionView<'a>,
     pub backlog: Backlog,
@@ -220,7 +223,9 @@ pub struct Effects {
     pub refused: bool,
     /// If it committed, it may hold its locks, that of its ticket's lane too, a moment longer.
     pub lingers: bool,
-    /// With [`Fate::Elsewhere`]: how to go straight there next time.
+    /// It has only read copies so far, so its next step may begin it again at another partition.
+    pub is_adrift: bool,
+    /// If its first row was at another partition: how to go straight there next time.
     pub hint: Option<Box<Hint>>,
     pub notices: Vec<Notice>,
     pub settings: Vec<Change>,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
-use rookery_layout::Account;
+use rookery_layout::{Account, PartitionId};
 use rookery_memory::Shortage;
 use rookery_runtime::{Caller, Link, Moment};
 use rookery_share::{Errand, Tab};
@@ -36,7 +36,7 @@ pub(crate) struct Open {
     began: Moment,
     pub kv: Traced,
     /// `None` while a step runs.
-    tab: Option<Tab>,
+    pub tab: Option<Tab>,
     pub cache: Arc<sql::Cache>,
     pub state: sql::TransactionState,
     pub savepoints: Vec<sql::Savepoint>,
@@ -45,6 +45,19 @@ pub(crate) struct Open {
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
     pub prolonged: Vec<Holder>,
+}
+
+impl Open {
+    /// After a step that only read, and that `is_adrift` unless this finds otherwise. Returns the
+    /// partition that the transaction has failed for want of.
+    fn moor(&mut self, result: &Result<Progress>, is_adrift: &mut bool) -> Option<PartitionId> {
+        *is_adrift = *is_adrift
+            && matches!(result, Ok(Progress::Done { .. }))
+            && self.savepoints.is_empty()
+            && self.portals.is_empty()
+            && self.kv.drift();
+        if *is_adrift { None } else { self.kv.moor() }
+    }
 }
 
 impl Backend {
@@ -118,7 +131,7 @@ impl Backend {
         step: Step<'_>,
         wire: &mut Vec<u8>,
     ) -> Result<(Box<Open>, Reply), Reply> {
-        let (&mut Keeper { leader, caller, account, .. }, holds_locks) =
+        let (&mut Keeper { leader, caller, .. }, holds_locks) =
             (&mut *keeper, step.session.holds_locks);
         if holds_locks {
             keeper.require()?;
@@ -127,7 +140,7 @@ impl Backend {
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
             Some(transaction) => self.shelf.take(transaction).ok_or_else(lost)?,
-            None => self.begin(leader, caller, account, &step).await?,
+            None => self.begin(keeper, &step).await?,
         };
         let owner = open.kv.owner();
         let _bond = keeper.attend(owner, &open.prolonged);
@@ -156,7 +169,7 @@ impl Backend {
             () = leader.loses(owner) => return Err(lost().into()),
         };
         open.tab = open.tab.take().or(tab);
-        if let Some(partition) = open.kv.moor() {
+        if let Some(partition) = open.moor(&result, &mut session.effects.is_adrift) {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
             return Err(Reply { effects, ..Reply::elsewhere(partition) });
         }
@@ -193,13 +206,8 @@ impl Backend {
         }
     }
 
-    async fn begin(
-        &self,
-        leader: &Arc<Leader>,
-        caller: &Caller,
-        account: Account,
-        step: &Step<'_>,
-    ) -> Result<Box<Open>, Reply> {
+    async fn begin(&self, keeper: &mut Keeper<'_>, step: &Step<'_>) -> Result<Box<Open>, Reply> {
+        let &mut Keeper { leader, caller, account, .. } = keeper;
         if matches!(step.then, Then::Stay) && self.shelf.is_full(step.id) {
             return Err(kv_error(kv::Error::Overloaded("too many open transactions".into())).into());
         }
@@ -211,7 +219,7 @@ impl Backend {
                 Begun::Elsewhere(home) => return Err(Reply::elsewhere(home)),
             };
         step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
-        Ok(Box::new(Open {
+        let mut open = Box::new(Open {
             kv: Traced::new(kv, self.traces.sample(account.tenant)),
             cache: leader.attachment(),
             leader: leader.clone(),
@@ -223,7 +231,11 @@ impl Backend {
             portals: BTreeMap::new(),
             stream: None,
             prolonged: Vec::new(),
-        }))
+        });
+        if !step.prelude.is_empty() {
+            Box::pin(self.replay(step, &mut open, keeper)).await?;
+        }
+        Ok(open)
     }
 
     /// Charges the tenant, and waits for its share, before the transaction has any lock (R10).
@@ -235,7 +247,8 @@ impl Backend {
         step: &Step<'_>,
     ) -> Result<Tab, Reply> {
         let tab = self.shares.tab(account, Some(leader), caller.node);
-        let errand = if matches!(step.then, Then::Leave) {
+        // One with a prelude has paid for its beginning already.
+        let errand = if matches!(step.then, Then::Leave) || !step.prelude.is_empty() {
             Errand::Description
         } else {
             Errand::Transaction

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use rookery_coordinator::Detour;
 use rookery_layout::LayoutVersion;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
@@ -51,7 +50,7 @@ impl Worker<'_, '_, '_> {
             }
             (Work::Execute(query, output), _) => {
                 let progress = self.execute(&query, output, commits).await;
-                if progress.is_err() {
+                if self.open.kv.has_detour() {
                     self.session.effects.hint = Box::pin(self.hint(&query)).await;
                 }
                 progress?
@@ -128,6 +127,7 @@ impl Worker<'_, '_, '_> {
         if !prepared.is_pure_read() && !self.open.portals.is_empty() {
             Box::pin(self.finish_portals()).await?;
         }
+        self.session.effects.is_adrift = prepared.is_pure_read();
         self.open.kv.name_statement(query.text);
         let outcome = self.sql().0.execute(&prepared, arguments).await?;
         // Not the plan's columns: the schema may have changed while the statement waited for it.
@@ -148,16 +148,18 @@ impl Worker<'_, '_, '_> {
         self.pump(stream).await
     }
 
-    /// For a query that failed because it is better begun at another partition.
+    /// For a query that is better begun at another partition.
     async fn hint(&mut self, query: &Query<'_>) -> Option<Box<Hint>> {
-        let Detour { layout, index, locator } = self.open.kv.detour().await?;
+        let detour = self.open.kv.detour().await?;
         if let Arguments::Selected(_) = query.arguments {
             return None;
         }
         let (prepared, arguments) = self.bind(query).await.ok()?;
-        let recipe = Recipe::learn(index, &locator, prepared.parameters(), &arguments)?;
-        let layout = Some(layout).filter(|layout| Some(layout.version) != self.known_layout);
-        Some(Box::new(Hint { recipe, layout }))
+        let recipe =
+            Recipe::learn(detour.index, &detour.locator, prepared.parameters(), &arguments)?;
+        let neighbours = self.open.kv.neighbours(&detour).await;
+        let layout = Some(detour.layout).filter(|layout| Some(layout.version) != self.known_layout);
+        Some(Box::new(Hint { partition: detour.partition, recipe, layout, neighbours }))
     }
 
     async fn bind(&mut self, query: &Query<'_>) -> Result<(Arc<Prepared>, Vec<Value>)> {

@@ -81,6 +81,10 @@ pub struct Options {
     #[arg(long, value_name = "on|off", default_value = "on", action = ArgAction::Set)]
     #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     fair_shares: bool,
+    /// Whether layouts can be learnt from transactions. Switch it off only to compare
+    #[arg(long, value_name = "on|off", default_value = "on", action = ArgAction::Set)]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    tracing: bool,
     /// How to write the log, on standard error [default: text on a terminal, else json]
     #[arg(long, value_name = "FORMAT", env = "ROOKERY_LOG_FORMAT")]
     log_format: Option<log::Format>,
@@ -143,6 +147,7 @@ impl Options {
             cores: self.cores,
             memory_bytes: self.memory,
             fair_shares: self.fair_shares,
+            tracing: self.tracing,
         })
     }
 }

@@ -144,7 +144,7 @@ pub(crate) async fn look(
         if bytes >= ANSWER_BYTES_MAX {
             break;
         }
-        sightings.push(if finding && at.get(index, key, Access::UNLOCKED, sees).await?.is_none() {
+        sightings.push(if finding && !at.has(index, key, sees).await? {
             Sighting::Missed
         } else if at.try_lock(index, key, access).await? {
             let row = at.get(index, key, access, sees).await?;

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use rookery_kv::{self as kv, Access, IndexId, Sees, Transaction, cells};
-use rookery_layout::{Layout, Owners, PartitionId};
+use rookery_kv::{
+    self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction, cells,
+};
+use rookery_layout::{KeyHash, Layout, Owners, PartitionId};
 use rookery_transaction::{Leader, Tally};
 use serde_bytes::ByteBuf;
 
@@ -13,6 +15,8 @@ use crate::participant::Request;
 use crate::party::Party;
 
 const KEYS_PER_REQUEST: usize = 1024;
+/// Reading this many costs about as much as the detour that they come with.
+const NEIGHBOURS_MAX: usize = 512;
 /// Longer cells are no keys, and are left out, as is all that follows so many bytes of others.
 const CELL_BYTES_MAX: usize = 64;
 const ROW_BYTES_MAX: usize = 512;
@@ -43,7 +47,7 @@ impl Coordinator {
 impl Party {
     /// Where a floating row is at the moment, found without joining any partition.
     pub async fn probe(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<PartitionId>> {
-        if self.here()?.get(index, key, Access::UNLOCKED, Sees::Everything).await?.is_some() {
+        if self.here()?.has(index, key, Sees::Everything).await? {
             return Ok(Some(self.anchor()));
         }
         let (request, partitions) =
@@ -58,7 +62,24 @@ impl Party {
 }
 
 pub(crate) async fn probe(leader: &Arc<Leader>, index: IndexId, key: &[u8]) -> kv::Result<bool> {
-    Ok(leader.begin(None)?.get(index, key, Access::UNLOCKED, Sees::Everything).await?.is_some())
+    leader.begin(None)?.has(index, key, Sees::Everything).await
+}
+
+pub(crate) async fn neighbours(
+    leader: &Arc<Leader>,
+    index: IndexId,
+    start: Vec<u8>,
+) -> kv::Result<Vec<KeyHash>> {
+    let mut scan = Scan {
+        index,
+        range: KeyRange { start, end: None },
+        direction: Direction::Forward,
+        access: Access::UNLOCKED,
+        sees: Sees::Everything,
+        limit: Some(NEIGHBOURS_MAX),
+    };
+    let rows = leader.begin(None)?.scan(&mut scan).await?;
+    Ok(rows.iter().map(|(key, _)| KeyHash::of(key)).collect())
 }
 
 pub(crate) async fn rows(

@@ -15,8 +15,8 @@
 //!
 //! Rows move by the same transactions (`relayout`, `mover`), so a move needs no recovery of its own.
 //!
-//! Left out: a transaction keeps the anchor of its first row, so a later statement whose rows lie
-//! elsewhere pays a round trip for each read. And only a whole tenant passes hot locks on early.
+//! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
+//! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
 
 mod commit;
 mod deadlock;

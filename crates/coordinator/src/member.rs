@@ -88,7 +88,7 @@ impl Member {
 
     pub fn note(&mut self, op: &Op) {
         self.touched |= op.locks();
-        self.visited |= op.locks() || matches!(op, Op::Find(_) | Op::Look { .. });
+        self.visited |= op.locks() || op.finds();
         self.wrote |= op.writes();
     }
 
@@ -100,7 +100,7 @@ impl Member {
         op: Op,
     ) -> kv::Result<Called> {
         self.note(&op);
-        let (reads, finds) = (op.reads(), matches!(op, Op::Find(_) | Op::Look { .. }));
+        let (reads, finds) = (op.reads(), op.finds());
         let queued = std::mem::take(&mut self.queue);
         self.queue_bytes = 0;
         let mut testimony = Testimony::default();
@@ -116,6 +116,23 @@ impl Member {
                 })
             }
         };
+        self.conclude((reads, finds), answer, testimony)
+    }
+
+    /// [`Member::call`] for the anchor, and an op that [`Op::is_by_key`].
+    pub async fn call_here(&mut self, terms: &Terms, op: &mut Op) -> kv::Result<Called> {
+        self.note(op);
+        let Place::Here(at) = &mut self.place else { unreachable!("it is the anchor") };
+        let answer = op.apply_by_key(at, &terms.site.ceilings).await;
+        self.conclude((op.reads(), op.finds()), answer, Testimony::default())
+    }
+
+    fn conclude(
+        &mut self,
+        (reads, finds): (bool, bool),
+        answer: kv::Result<Answer>,
+        testimony: Testimony,
+    ) -> kv::Result<Called> {
         let reads = reads || finds && !answer.as_ref().is_ok_and(Answer::is_miss);
         self.touched |= reads;
         self.read |= reads;

@@ -75,9 +75,9 @@ pub(crate) enum Op {
     ReopenGate,
     KeepView,
     /// Inserts those of the rows whose keys nobody has locked, and says which.
-    Adopt(IndexId, Vec<Pair>),
+    Adopt(IndexId, #[serde(with = "pairs")] Vec<Pair>),
     /// Inserts copies, without locks: the commit will have a fence up.
-    Copy(IndexId, Vec<Pair>),
+    Copy(IndexId, #[serde(with = "pairs")] Vec<Pair>),
     RaiseFence {
         patience: Duration,
         force: bool,
@@ -102,10 +102,26 @@ pub(crate) enum Answer {
     Row(Option<ByteBuf>),
     Sightings(Vec<Sighting>),
     /// With what is left of the range.
-    Rows(Vec<Pair>, KeyRange),
+    Rows(#[serde(with = "pairs")] Vec<Pair>, KeyRange),
     Id(TransactionId),
     /// To a request that would join: the leader has handed over, and did nothing.
     Departed,
+}
+
+/// Left to itself, serde would copy rows one byte at a time.
+mod pairs {
+    use rookery_kv::Pair;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use serde_bytes::{ByteBuf, Bytes};
+
+    pub fn serialize<S: Serializer>(pairs: &[Pair], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(pairs.iter().map(|(key, row)| (Bytes::new(key), Bytes::new(row))))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<Pair>, D::Error> {
+        let pairs = Vec::<(ByteBuf, ByteBuf)>::deserialize(from)?;
+        Ok(pairs.into_iter().map(|(key, row)| (key.into_vec(), row.into_vec())).collect())
+    }
 }
 
 impl Answer {
@@ -163,6 +179,11 @@ impl Op {
         !blind && self.locks()
     }
 
+    /// Whether it locks only the rows that turn out to be there.
+    pub fn finds(&self) -> bool {
+        matches!(self, Op::Find(_) | Op::Look { .. })
+    }
+
     /// Whether it picks a statement's rows without locking them, as SKIP LOCKED does.
     fn glances(&self) -> bool {
         let (Op::Get(Lookup { access, sees, .. })
@@ -197,8 +218,41 @@ impl Op {
         }
     }
 
+    /// Whether [`Op::apply_by_key`] is all that it needs. Nearly every op is such.
+    pub fn is_by_key(&self) -> bool {
+        use Op::*;
+        matches!(self, Get(_) | GetFresh(_) | Find(_) | Lock(_, Wait::Yes)) && !self.glances()
+            || matches!(self, Insert { .. } | Update { .. } | Delete { .. })
+    }
+
+    /// A read is left as it was, so that it can be made again.
+    pub async fn apply_by_key(
+        &mut self,
+        at: &mut LocalTransaction,
+        ceilings: &Ceilings,
+    ) -> kv::Result<Answer> {
+        let (done, taken) = (|()| Answer::Done, |it: &mut ByteBuf| std::mem::take(it).into_vec());
+        match self {
+            Op::Get(lookup) => get(at, lookup).await.inspect(|it| ceilings.note(lookup, it)),
+            Op::GetFresh(lookup) => get(at, lookup).await,
+            Op::Find(lookup) => match at.has(lookup.index, &lookup.key, lookup.sees).await? {
+                true => get(at, lookup).await,
+                false => Ok(Answer::Flag(false)),
+            },
+            Op::Lock(it, wait) => {
+                at.lock(it.index, &it.key, it.access, *wait).await.map(Answer::Flag)
+            }
+            Op::Insert { index, key, row } => at.insert(*index, key, taken(row)).await.map(done),
+            Op::Update { index, key, old, patch } => {
+                at.update(*index, key, old, taken(patch)).await.map(done)
+            }
+            Op::Delete { index, key, old } => at.delete(*index, key, old).await.map(done),
+            _ => unreachable!("the op is by key"),
+        }
+    }
+
     async fn apply(
-        self,
+        mut self,
         at: &mut LocalTransaction,
         coordinator: &Coordinator,
         ceilings: &Ceilings,
@@ -213,13 +267,11 @@ impl Op {
                 Ok(Answer::Done)
             }
             Op::IntendToWrite => at.intend_to_write().await.map(done),
-            Op::Get(lookup) => get(at, &lookup).await.inspect(|it| ceilings.note(&lookup, it)),
-            Op::GetFresh(lookup) => get(at, &lookup).await,
-            Op::Find(lookup) => {
-                match at.get(lookup.index, &lookup.key, Access::UNLOCKED, lookup.sees).await? {
-                    Some(_) => get(at, &lookup).await,
-                    None => Ok(Answer::Flag(false)),
-                }
+            Op::Get(_) | Op::GetFresh(_) | Op::Find(_) | Op::Lock(_, Wait::Yes) => {
+                self.apply_by_key(at, ceilings).await
+            }
+            Op::Insert { .. } | Op::Update { .. } | Op::Delete { .. } => {
+                self.apply_by_key(at, ceilings).await
             }
             Op::Look { lookups, finding } => {
                 foresight::look(at, lookups, finding, ceilings).await.map(Answer::Sightings)
@@ -237,13 +289,6 @@ impl Op {
             Op::LockRange(index, range, access) => {
                 at.lock_range(index, &range, access).await.map(done)
             }
-            Op::Insert { index, key, row } => {
-                at.insert(index, &key, row.into_vec()).await.map(done)
-            }
-            Op::Update { index, key, old, patch } => {
-                at.update(index, &key, &old, patch.into_vec()).await.map(done)
-            }
-            Op::Delete { index, key, old } => at.delete(index, &key, &old).await.map(done),
             Op::Discard(index) => {
                 // The catalog keeps statements out, but not a mover.
                 at.lock_range(index, &KeyRange::ALL, Access::EXCLUSIVE).await?;
@@ -326,7 +371,7 @@ async fn which(at: &mut LocalTransaction, keys: Vec<(IndexId, ByteBuf)>) -> kv::
     at.leader().await_rows().await?;
     let mut has = Vec::with_capacity(keys.len());
     for (index, key) in keys {
-        has.push(at.get(index, &key, Access::UNLOCKED, Sees::Everything).await?.is_some());
+        has.push(at.has(index, &key, Sees::Everything).await?);
     }
     Ok(has)
 }

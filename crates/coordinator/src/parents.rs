@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::op::Op;
 use crate::party::Party;
-use crate::router::{Router, lookup};
+use crate::router::{Key, Router, lookup};
 
 const PARENTS_MAX: usize = 4096;
 
@@ -27,21 +27,21 @@ type Parent<'k> = (IndexId, &'k [u8]);
 /// Where the parents are that a transaction has locked, or were until it deleted them.
 #[derive(Default)]
 pub(crate) struct Parents {
-    known: FxHashMap<(IndexId, Vec<u8>), PartitionId>,
+    known: FxHashMap<(IndexId, Key), PartitionId>,
     /// The statement may have gathered orphans, which its own query still sees where they were.
     pub gathered: bool,
 }
 
 impl Parents {
     pub fn get(&self, (index, key): Parent<'_>) -> Option<PartitionId> {
-        self.known.get(&(index, key.to_vec())).copied()
+        self.known.get(&(index, key.into())).copied()
     }
 
     pub fn note(&mut self, (index, key): Parent<'_>, partition: PartitionId) {
         if self.known.len() >= PARENTS_MAX {
             self.known.clear();
         }
-        self.known.insert((index, key.to_vec()), partition);
+        self.known.insert((index, key.into()), partition);
     }
 }
 

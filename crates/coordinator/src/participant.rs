@@ -54,6 +54,8 @@ pub(crate) enum Request {
         index: IndexId,
         start: Vec<u8>,
     },
+    /// To any partition: its next keys from this one on.
+    Neighbours(IndexId, ByteBuf),
 }
 
 /// Ops for a transaction's part here.
@@ -128,6 +130,9 @@ impl LeaderService for Services {
             Request::Report => reply(crate::report::own(&site).await),
             Request::Survey(survey) => reply(site.answer_survey(survey).await),
             Request::Probe(index, key) => reply(glance::probe(&leader, index, &key).await),
+            Request::Neighbours(index, start) => {
+                reply(glance::neighbours(&leader, index, start.into_vec()).await)
+            }
             Request::Glance(keys) => reply(glance::rows(&leader, keys).await),
             Request::ReserveIds(count) => reply(leader.reserve_ids(count)),
             Request::SequenceDraw(id, rule, spare, witness) => {

@@ -142,8 +142,25 @@ impl Party {
         Ok(())
     }
 
-    pub async fn call(&mut self, partition: PartitionId, op: Op) -> kv::Result<Answer> {
-        // The usual case is worth doing without the lists of the general one.
+    pub async fn call(&mut self, partition: PartitionId, mut op: Op) -> kv::Result<Answer> {
+        // All else is boxed, since this future is part of every read's and write's, and is copied.
+        if partition == self.anchor() && !self.interrupted && op.is_by_key() {
+            self.check()?;
+            let anchor = self.members.get_mut(&partition).expect("the anchor is a member");
+            self.interrupted = true;
+            let called = anchor.call_here(&self.terms, &mut op).await;
+            match self.hear(partition, called) {
+                Err(kv::Error::LockTimeout) if self.mode == Mode::Reading => {
+                    return Ok(Box::pin(self.call_each(vec![(partition, op)])).await?.remove(0));
+                }
+                answer => return answer,
+            }
+        }
+        Box::pin(self.call_one(partition, op)).await
+    }
+
+    /// A call to one partition is worth making without the lists of a call to several.
+    async fn call_one(&mut self, partition: PartitionId, op: Op) -> kv::Result<Answer> {
         let op = if self.interrupted || op.is_all_or_none() {
             op
         } else {
@@ -162,6 +179,10 @@ impl Party {
         let member = self.members.get_mut(&partition).expect("it was just made");
         self.interrupted = true;
         let called = member.call(&self.terms, partition, op).await;
+        self.hear(partition, called)
+    }
+
+    fn hear(&mut self, partition: PartitionId, called: kv::Result<Called>) -> kv::Result<Answer> {
         self.interrupted = false;
         let Called { answer, read, testimony } =
             called.inspect_err(|lost| self.disband(lost.clone()))?;
@@ -327,7 +348,7 @@ impl Party {
             Box::pin(self.attempt(ops)).await?;
         }
         self.members.values_mut().for_each(|member| member.confirmed = locking && member.read);
-        Ok(())
+        self.here()?.repay_unvouched().await
     }
 
     /// Ends the transaction at one partition.

@@ -21,11 +21,14 @@ use crate::party::Party;
 
 const WHEREABOUTS_MAX: usize = 4096;
 
+/// Nearly every key fits without an allocation.
+pub(crate) type Key = smallvec::SmallVec<[u8; 24]>;
+
 pub(crate) struct Router {
     pub layout: Arc<Layout>,
     pub anchor: PartitionId,
     /// Where rows are that have several possible owners. They are locked, so they stay there.
-    pub whereabouts: FxHashMap<(IndexId, Vec<u8>), PartitionId>,
+    pub whereabouts: FxHashMap<(IndexId, Key), PartitionId>,
     /// The statement has deleted such a row, so its own query may still see it where it was.
     pub displaced: bool,
     pub merges: Vec<Merge>,
@@ -40,12 +43,21 @@ pub(crate) struct Router {
     pub parents: Parents,
 }
 
-/// A transaction that has done nothing yet would rather start where its first row is.
+/// A transaction would rather be anchored where its first row is, copies aside.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mooring {
+    /// It has done nothing yet, and fails if that is elsewhere.
     Loose,
+    /// Its client has been shown copies, so it goes on here, and only notes a detour for next time.
+    Adrift,
     Fast,
     BetterAt(PartitionId),
+}
+
+impl Mooring {
+    pub fn is_open(self) -> bool {
+        matches!(self, Mooring::Loose | Mooring::Adrift)
+    }
 }
 
 impl Router {
@@ -65,23 +77,29 @@ impl Router {
         index: IndexId,
         key: &[u8],
     ) -> kv::Result<()> {
-        if self.mooring == Mooring::Fast {
-            return Ok(());
+        if self.would_detour(owners) {
+            let scheme = &self.layout.scheme;
+            let floating = || scheme.placement(index).floats().then(|| key.to_vec());
+            let locator = scheme.locator(index, key);
+            let is_drawn = |(_, drawn): (_, Drawn)| {
+                locator.as_ref().is_some_and(|it| it.ends_with(&fresh::key_of(drawn.value)))
+            };
+            if self.drawn.is_some_and(is_drawn) {
+                // A second try may draw another value, and so need yet another partition.
+                self.mooring = Mooring::Fast;
+            } else if let Some(locator) = locator.or_else(floating) {
+                self.note_detour(owners[0], (index, locator));
+            }
         }
-        let scheme = &self.layout.scheme;
-        let locator = scheme.locator(index, key);
-        // A second try may draw another value, and so need yet another partition.
-        if let (Mooring::Loose, Some((_, drawn)), Some(locator)) =
-            (self.mooring, self.drawn, &locator)
-            && locator.ends_with(&fresh::key_of(drawn.value))
-        {
-            self.mooring = Mooring::Fast;
-        }
-        let locator = locator.or_else(|| scheme.placement(index).floats().then(|| key.to_vec()));
-        self.route(owners).inspect_err(|_| {
-            let layout = self.layout.clone();
-            self.detour = locator.map(|locator| Detour { layout, index, locator });
-        })
+        self.route(owners)
+    }
+
+    fn would_detour(&self, owners: &[PartitionId]) -> bool {
+        self.mooring.is_open() && matches!(owners, [owner] if *owner != self.anchor)
+    }
+
+    fn note_detour(&mut self, partition: PartitionId, (index, locator): (IndexId, Vec<u8>)) {
+        self.detour = Some(Detour { partition, layout: self.layout.clone(), index, locator });
     }
 
     /// [`Router::route_key`] for a row that is expected to exist. One that floats or moves is
@@ -93,7 +111,7 @@ impl Router {
         (index, key): (IndexId, &[u8]),
     ) -> kv::Result<()> {
         let holder = match *owners {
-            _ if self.mooring != Mooring::Loose || self.layout.is_copied(index) => None,
+            _ if !self.mooring.is_open() || self.layout.is_copied(index) => None,
             [_, _, ..] if self.layout.scheme.placement(index).floats() => {
                 Box::pin(party.probe(index, key)).await?
             }
@@ -113,12 +131,12 @@ impl Router {
 
     /// Where a row is that the transaction has locked, if that could have been elsewhere.
     pub fn whereabouts(&self, index: IndexId, key: &[u8]) -> Option<PartitionId> {
-        self.whereabouts.get(&(index, key.to_vec())).copied()
+        self.whereabouts.get(&(index, key.into())).copied()
     }
 
     /// For a row that is no longer where it was.
     pub fn forget(&mut self, index: IndexId, key: &[u8]) {
-        self.whereabouts.remove(&(index, key.to_vec()));
+        self.whereabouts.remove(&(index, key.into()));
         self.foresight.forget(index, key);
         self.displaced = true;
     }
@@ -131,7 +149,7 @@ impl Router {
         if self.whereabouts.len() >= WHEREABOUTS_MAX {
             self.whereabouts.clear();
         }
-        self.whereabouts.insert((index, key.to_vec()), partition);
+        self.whereabouts.insert((index, key.into()), partition);
     }
 
     pub fn may_remember(&self, index: IndexId, access: Access, sees: Sees) -> bool {
@@ -168,20 +186,26 @@ impl Router {
         if !access.writes().is_empty() {
             party.intend_to_write().await?;
         }
+        if let [owner] = owners[..] {
+            let floating = self.layout.scheme.placement(index).floats().then(|| lookup.clone());
+            let found =
+                party.call(owner, Op::Get(lookup)).await?.into_row().map(|row| (owner, row));
+            floating.inspect(|lookup| self.place(lookup, found.as_ref().map(|it| it.0)));
+            return Ok(found);
+        }
         let mut found = None;
-        if owners.len() > 1 && !self.layout.is_copied(index) {
+        if !self.layout.is_copied(index) {
             let known = self.whereabouts(index, &lookup.key);
             let asked = known.as_ref().map_or(&owners[..], std::slice::from_ref);
             found = party.find(asked, Op::Find(lookup.clone())).await?;
         }
         if found.is_none() {
-            let answers = party.lock_each(&owners, access, Op::Get(lookup.clone())).await?;
+            let answers =
+                Box::pin(party.lock_each(&owners, access, Op::Get(lookup.clone()))).await?;
             found =
                 owners.iter().zip(answers).find_map(|(&it, answer)| Some((it, answer.into_row()?)));
         }
-        if owners.len() > 1 || self.layout.scheme.placement(index).floats() {
-            self.place(&lookup, found.as_ref().map(|it| it.0));
-        }
+        self.place(&lookup, found.as_ref().map(|it| it.0));
         Ok(found)
     }
 
@@ -208,6 +232,8 @@ impl Router {
             };
             match expects_row {
                 true => self.route_to_row(party, &owners, (index, key)).await?,
+                // A key that must be free everywhere leaves it to the row's parent to say where.
+                false if owners.len() > 1 => {}
                 false => self.route_key(&owners, index, key)?,
             }
             if !access.writes().is_empty() {
@@ -215,11 +241,18 @@ impl Router {
             }
             if let Some(found) = self.foresight.get(&lookup) {
                 self.place(&lookup, found.as_ref().map(|it| it.0));
-            } else if owners[..] != [self.anchor] && listed.insert((index, key)) {
+            } else if owners[..] != [self.anchor]
+                && self.whereabouts(index, key) != Some(self.anchor)
+                && listed.insert((index, key))
+            {
                 let sought = expects_row && owners.len() > 1 && !self.layout.is_copied(index);
                 wanted.push(Wanted { lookup, owners, sought });
             }
         }
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        self.route(&[self.anchor])?;
         for (lookup, found) in party.look_ahead(wanted).await? {
             self.place(&lookup, found.as_ref().map(|it| it.0));
             self.foresight.note(lookup, found);
@@ -254,8 +287,8 @@ impl Router {
         if let Some(known) = self.whereabouts(index, key) {
             return Ok([known][..].into());
         }
-        let found =
-            self.get_plainly(party, lookup(index, key, Access::EXISTS, Sees::Everything)).await?;
+        let exists = lookup(index, key, Access::EXISTS, Sees::Everything);
+        let found = Box::pin(self.get_plainly(party, exists)).await?;
         Ok(found.map(|(partition, _)| partition).into_iter().collect())
     }
 
@@ -269,6 +302,13 @@ impl Router {
         let is_fresh = self.fresh.take().is_some_and(|it| (it.0, &it.1[..]) == (index, key));
         self.vouchers.spend(key);
         let partitions = self.destination(party, index, key, &row).await?;
+        // A new key is no argument of its statement, but its family may be.
+        if self.would_detour(&partitions)
+            && let Some(family) = self.layout.scheme.locator_of_row(index, &row)
+        {
+            self.note_detour(partitions[0], family);
+            self.route(&partitions)?;
+        }
         self.route_key(&partitions, index, key)?;
         self.foresight.forget(index, key);
         let op = Op::Insert { index, key: key.to_vec().into(), row: row.into() };
@@ -301,13 +341,20 @@ impl Router {
             return self.place_under(party, parent).await;
         }
         let mut destination = self.layout.scheme.destination(index, key, row);
+        if let (true, Destination::Beside(parent, key)) = (self.mooring.is_open(), &destination) {
+            let owners = self.layout.owners_of_key(*parent, key);
+            self.route_to_row(party, &owners, (*parent, key)).await?;
+        }
         if let Destination::Beside(parent, key) = &destination
             && let Some(known) = self.whereabouts(*parent, key)
             && self.layout.scheme.partitions.contains(&known)
         {
             destination = Destination::Partition(known);
         }
-        party.destination(destination).await
+        match destination {
+            Destination::Partition(partition) => Ok([partition][..].into()),
+            _ => Box::pin(party.destination(destination)).await,
+        }
     }
 
     /// Takes a row to the family that a patch gives it. Returns false if it is there already.

@@ -9,7 +9,7 @@ use rookery_kv::{
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
     TransactionStatus, Wait,
 };
-use rookery_layout::{Destination, Owners, PartitionId};
+use rookery_layout::{Destination, KeyHash, Owners, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{Owner, Receipt};
 use serde::de::DeserializeOwned;
@@ -28,6 +28,8 @@ use crate::snapshot::Cell;
 use crate::{Coordinator, Detour};
 
 const MERGES_MAX: usize = 4;
+/// A gateway would forget the keys of a larger index before it met them again.
+const SIGHTED_ROWS_MAX: i64 = 2 << 20;
 const LOCKED_SCAN_ROWS_MAX: i64 = 10_000;
 
 pub(crate) struct SplitTransaction {
@@ -40,10 +42,18 @@ pub(crate) struct SplitTransaction {
     savepoints: usize,
     spares: Spares,
     growth: Growth,
+    borrowed: Option<Borrowed>,
     id: Option<TransactionId>,
     pub owner: Owner,
     pub wrote: bool,
     pub read_only: bool,
+}
+
+/// The row that was last read for an update, if the anchor has it on loan.
+struct Borrowed {
+    index: IndexId,
+    key: Vec<u8>,
+    rivals: Vec<Vec<u8>>,
 }
 
 enum Unsent {
@@ -83,6 +93,7 @@ impl SplitTransaction {
             unsent: Vec::new(),
             savepoints: 0,
             spares: Spares::default(),
+            borrowed: None,
             id: None,
             wrote: false,
             read_only: false,
@@ -92,6 +103,19 @@ impl SplitTransaction {
     /// Stops looking for a better anchor, and says whether one was found.
     pub fn moor(&mut self) -> Mooring {
         std::mem::replace(&mut self.router.mooring, Mooring::Fast)
+    }
+
+    /// Whether it has so far needed only copies, and so could as well be anchored anywhere.
+    pub fn is_unattached(&self) -> bool {
+        self.router.mooring.is_open() && !self.wrote
+    }
+
+    pub fn set_adrift(&mut self) {
+        self.router.mooring = Mooring::Adrift;
+    }
+
+    pub fn has_detour(&self) -> bool {
+        self.router.detour.is_some() || matches!(self.router.mooring, Mooring::BetterAt(_))
     }
 
     /// Call it before anything else.
@@ -130,6 +154,17 @@ impl SplitTransaction {
         self.router.detour.take()
     }
 
+    /// For a detour to a floating row: the keys that follow it in its partition.
+    pub async fn neighbours(&mut self, detour: &Detour) -> Vec<KeyHash> {
+        let &Detour { partition, ref layout, index, ref locator } = detour;
+        if !layout.scheme.placement(index).floats() || self.site.size(index).rows > SIGHTED_ROWS_MAX
+        {
+            return Vec::new();
+        }
+        let request = Request::Neighbours(index, locator.clone().into());
+        self.coordinator.ask(partition, &request).await.unwrap_or_default()
+    }
+
     pub async fn give_back_spares(&mut self) {
         self.spares.give_back(&self.coordinator, self.router.layout.home()).await;
     }
@@ -158,8 +193,7 @@ impl SplitTransaction {
                 Unsent::Abandon => party.abandon_writes(),
                 Unsent::Discard(index) => {
                     for partition in party.layout.partitions() {
-                        party
-                            .post(partition, Op::Discard(index))
+                        Box::pin(party.post(partition, Op::Discard(index)))
                             .await
                             .inspect_err(|it| party.disband(it.clone()))?;
                     }
@@ -209,6 +243,11 @@ impl SplitTransaction {
         }
         router.route_key(&owners, index, &scan.range.start)?;
         let known = router.merges.iter().position(|merge| merge.continues(scan, fragment));
+        if let (&[owner], None, None) = (&owners[..], known, fragment) {
+            let rows;
+            (rows, scan.range) = party.call(owner, Op::Scan(scan.clone())).await?.into_rows();
+            return Ok(rows);
+        }
         let mut merge = known
             .map_or_else(|| Merge::new(scan, fragment, &owners), |at| router.merges.remove(at));
         let rows = merge.next(&mut party, scan).await?;
@@ -295,8 +334,8 @@ impl Party {
             let new_owner = scheme.locator(index, key).and_then(|it| scheme.locate(index, &it));
             return Ok(new_owner.unwrap_or(anchor));
         };
-        let row = self.here()?.get(index, key, Access::UNLOCKED, Sees::Everything).await?;
-        Ok(if row.is_some() { anchor } else { owners[1 - at] })
+        let is_here = self.here()?.has(index, key, Sees::Everything).await?;
+        Ok(if is_here { anchor } else { owners[1 - at] })
     }
 
     /// Asks the anchor, and then the other owners at once, until one has a row.
@@ -307,19 +346,15 @@ impl Party {
     ) -> kv::Result<Option<(PartitionId, Vec<u8>)>> {
         let (own, others): (Owners, Owners) =
             owners.iter().copied().partition(|&it| it == self.anchor());
-        for asked in [own, others] {
-            self.tally.lookups_fanned_out +=
-                u64::from(asked.len() > 1 && self.terms.account.is_some());
-            let answers = self.broadcast(&asked, op.clone()).await?;
-            if let Some(found) = asked
-                .into_iter()
-                .zip(answers)
-                .find_map(|(it, answer)| Some((it, answer.into_row()?)))
-            {
-                return Ok(Some(found));
-            }
+        if let [anchor] = own[..]
+            && let Some(row) = self.call(anchor, op.clone()).await?.into_row()
+        {
+            return Ok(Some((anchor, row)));
         }
-        Ok(None)
+        self.tally.lookups_fanned_out +=
+            u64::from(others.len() > 1 && self.terms.account.is_some());
+        let answers = Box::pin(self.broadcast(&others, op)).await?;
+        Ok(others.into_iter().zip(answers).find_map(|(it, answer)| Some((it, answer.into_row()?))))
     }
 
     /// Write locks are taken in one order everywhere, or two transactions would deadlock over them.
@@ -372,11 +407,33 @@ impl Transaction for SplitTransaction {
         sees: Sees,
     ) -> kv::Result<Option<Vec<u8>>> {
         let (mut party, router) = self.enter().await?;
-        Ok(router.get(&mut party, lookup(index, key, access, sees)).await?.map(|(_, row)| row))
+        let found = router.get(&mut party, lookup(index, key, access, sees)).await?;
+        if !access.writes().is_empty() {
+            let rivals = party.here()?.rivals(index, key).to_vec();
+            drop(party);
+            self.borrowed =
+                (!rivals.is_empty()).then(|| Borrowed { index, key: key.to_vec(), rivals });
+        }
+        Ok(found.map(|(_, row)| row))
     }
 
     async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
         self.read(scan, None).await
+    }
+
+    fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {
+        let is_asked = |it: &&Borrowed| (it.index, &it.key[..]) == (index, key);
+        self.borrowed.as_ref().filter(is_asked).map_or(&[], |it| &it.rivals)
+    }
+
+    fn vouch(&mut self, index: IndexId, key: &[u8]) {
+        // A vouch that is left out only makes the answer wait.
+        if self.borrowed.take_if(|it| (it.index, &it.key[..]) == (index, key)).is_some()
+            && let Ok(mut party) = self.cell.party.try_lock()
+            && let Ok(here) = party.here()
+        {
+            here.vouch(index, key);
+        }
     }
 
     fn declare_random(&mut self, key: &[u8]) {
@@ -394,11 +451,13 @@ impl Transaction for SplitTransaction {
         access: Access,
         wait: Wait,
     ) -> kv::Result<bool> {
-        if wait == Wait::Yes {
+        if wait == Wait::Yes && !self.router.reads_copy(index, access) {
             return self.get(index, key, access, Sees::Everything).await.map(|_| true);
         }
         let (mut party, router) = self.enter().await?;
-        party.intend_to_write().await?;
+        if wait != Wait::Yes {
+            party.intend_to_write().await?;
+        }
         let op = Op::Lock(lookup(index, key, access, Sees::Everything), wait);
         if router.reads_copy(index, access) {
             return Ok(party.read_copy(op).await?.is_true());
@@ -497,7 +556,7 @@ impl Transaction for SplitTransaction {
     }
 
     fn schema_version(&mut self) -> kv::Result<SchemaVersion> {
-        let present = self.site.leader.state().schema;
+        let present = self.site.leader.schema_version();
         Ok(self.cell.signals.schema.lock().unwrap_or(present))
     }
 

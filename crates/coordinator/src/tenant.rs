@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rookery_kv::{self as kv, IndexId, Transaction};
-use rookery_layout::{Account, Layout, PartitionId};
+use rookery_layout::{Account, KeyHash, Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_transaction::{Leader, LocalTransaction, Owner, Receipt};
 
@@ -34,6 +34,7 @@ pub enum Begun {
 /// Why a transaction is better begun at another partition: its first key has this locator, or if
 /// the index floats, is this.
 pub struct Detour {
+    pub partition: PartitionId,
     pub layout: Arc<Layout>,
     pub index: IndexId,
     pub locator: Vec<u8>,
@@ -95,9 +96,25 @@ impl TenantTransaction {
         if let Mooring::BetterAt(partition) = split.moor() { Some(partition) } else { None }
     }
 
-    /// For a statement that has failed: if that was for want of a better anchor, why.
+    /// Instead of [`TenantTransaction::moor`], for one that has needed only copies. Says if it has.
+    pub fn drift(&mut self) -> bool {
+        let Kind::Split(split) = &mut self.0 else { return false };
+        split.is_unattached().then(|| split.set_adrift()).is_some()
+    }
+
+    pub fn has_detour(&self) -> bool {
+        matches!(&self.0, Kind::Split(split) if split.has_detour())
+    }
+
+    /// If the statement would have been better at another anchor, why.
     pub async fn detour(&mut self) -> Option<Detour> {
         if let Kind::Split(split) = &mut self.0 { split.detour().await } else { None }
+    }
+
+    /// Other floating rows that are where a detour leads, so that they need none of their own.
+    pub async fn neighbours(&mut self, detour: &Detour) -> Vec<KeyHash> {
+        let Kind::Split(split) = &mut self.0 else { return Vec::new() };
+        split.neighbours(detour).await
     }
 
     /// A split transaction starts with locks even so: a snapshot would pause every writer, and most
@@ -130,7 +147,7 @@ impl TenantTransaction {
     pub async fn open_statement(&mut self) -> kv::Result<()> {
         match &self.0 {
             Kind::Whole(_) => Ok(()),
-            Kind::Split(split) => Box::pin(split.await_schema()).await,
+            Kind::Split(split) => split.await_schema().await,
         }
     }
 

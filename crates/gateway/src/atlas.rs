@@ -4,7 +4,8 @@
 //! So nothing is ever refreshed, and whatever misleads or does not fit is simply forgotten.
 //!
 //! A floating row's key says nothing of where it is, so where such rows turned up is noted too, in
-//! one byte each. The key itself is not kept: another key's note is no worse than none.
+//! one byte each. The key itself is not kept: another key's note is no worse than none. One detour
+//! brings notes for hundreds of neighbouring keys, so a table is learnt long before each row is met.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -14,7 +15,7 @@ use parking_lot::RwLock;
 use rookery_backend::hint::{Hint, Recipe};
 use rookery_backend::protocol::Query;
 use rookery_kv::IndexId;
-use rookery_layout::{Layout, LayoutVersion, PartitionId, TenantId};
+use rookery_layout::{KeyHash, Layout, LayoutVersion, PartitionId, TenantId};
 use rookery_runtime::format;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -37,6 +38,21 @@ struct Chart {
     recipes: FxHashMap<u64, Recipe>,
 }
 
+/// Where to send a query.
+pub struct Bearing {
+    pub partition: PartitionId,
+    /// Its first row floats, and so may well be elsewhere.
+    pub is_guess: bool,
+    /// The version that is known here.
+    pub layout: Option<LayoutVersion>,
+}
+
+impl Bearing {
+    pub fn towards(partition: PartitionId) -> Bearing {
+        Bearing { partition, is_guess: false, layout: None }
+    }
+}
+
 fn name(query: &Query<'_>) -> u64 {
     FxBuildHasher.hash_one(query.text)
 }
@@ -47,44 +63,36 @@ fn note(sighting: &AtomicU8, layout: &Layout, partition: PartitionId) {
 }
 
 impl Atlas {
-    /// The version of the layout that is known, and the partition of the query's first row. Unless
-    /// it is corrected, a row that was never seen is taken to be where the query goes `otherwise`.
-    pub fn consult(
-        &self,
-        tenant: TenantId,
-        query: &Query<'_>,
-        otherwise: PartitionId,
-    ) -> (Option<LayoutVersion>, Option<PartitionId>) {
+    /// Unless it is corrected, a row that was never seen is taken to be where the query goes
+    /// `otherwise`.
+    pub fn consult(&self, tenant: TenantId, query: &Query<'_>, otherwise: PartitionId) -> Bearing {
         let charts = self.charts.read();
-        let Some(Chart { layout, recipes, .. }) = charts.get(&tenant) else { return (None, None) };
+        let Some(Chart { layout, recipes, .. }) = charts.get(&tenant) else {
+            return Bearing::towards(otherwise);
+        };
+        let mut bearing = Bearing { layout: Some(layout.version), ..Bearing::towards(otherwise) };
         let first = recipes.get(&name(query)).and_then(|it| it.follow(&query.arguments));
-        let likely = first.and_then(|(index, locator)| {
-            layout.scheme.locate(index, &locator).or_else(|| {
-                let sighting = self.sighting(tenant, index, &locator);
-                let Some(place) = sighting.load(Ordering::Relaxed).checked_sub(1) else {
-                    note(sighting, layout, otherwise);
-                    return None;
-                };
-                layout.scheme.partitions.get(usize::from(place)).copied()
-            })
+        let Some((index, locator)) = first else { return bearing };
+        let likely = layout.scheme.locate(index, &locator).or_else(|| {
+            bearing.is_guess = true;
+            let sighting = self.sighting(tenant, index, KeyHash::of(&locator));
+            let Some(place) = sighting.load(Ordering::Relaxed).checked_sub(1) else {
+                note(sighting, layout, otherwise);
+                return None;
+            };
+            layout.scheme.partitions.get(usize::from(place)).copied()
         });
-        (Some(layout.version), likely)
+        Bearing { partition: likely.unwrap_or(otherwise), ..bearing }
     }
 
-    fn sighting(&self, tenant: TenantId, index: IndexId, key: &[u8]) -> &AtomicU8 {
+    fn sighting(&self, tenant: TenantId, index: IndexId, key: KeyHash) -> &AtomicU8 {
         let all = self.sightings.get_or_init(|| (0..SIGHTINGS).map(|_| AtomicU8::new(0)).collect());
         &all[FxBuildHasher.hash_one((key, index, tenant)) as usize % SIGHTINGS]
     }
 
-    /// For a query that was sent on `to` a partition. Without a hint, any recipe that it had is wrong.
-    pub fn correct(
-        &self,
-        tenant: TenantId,
-        query: &Query<'_>,
-        to: PartitionId,
-        hint: Option<Hint>,
-    ) {
-        let Some(Hint { recipe, layout }) = hint else {
+    /// For a query whose first row was elsewhere. Without a hint, any recipe that it had is wrong.
+    pub fn correct(&self, tenant: TenantId, query: &Query<'_>, hint: Option<Hint>) {
+        let Some(Hint { partition, recipe, layout, neighbours }) = hint else {
             if self
                 .charts
                 .read()
@@ -102,7 +110,9 @@ impl Atlas {
             if let Some((index, key)) = recipe.follow(&query.arguments)
                 && layout.scheme.placement(index).floats()
             {
-                note(self.sighting(tenant, index, &key), layout, to);
+                for key in neighbours.into_iter().chain([KeyHash::of(&key)]) {
+                    note(self.sighting(tenant, index, key), layout, partition);
+                }
             }
             if recipes.len() >= RECIPES_PER_TENANT_MAX {
                 recipes.clear();

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rookery_backend::prelude::Earlier;
 use rookery_backend::protocol::{
     Action, Backlog, Fate, Reply, Request, SessionView, Step, StepId, Then, Verdict, Work,
 };
@@ -26,6 +27,7 @@ use rookery_transaction::Ticket;
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Gateway;
+use crate::atlas::Bearing;
 use crate::client::Client;
 use crate::watch::Watch;
 
@@ -39,6 +41,9 @@ const PAUSE_MAX: Duration = Duration::from_millis(50);
 /// Enough for most requests, so that they are allocated once.
 const REQUEST_BYTES: usize = 640;
 
+/// A transaction that has read more than this stays where it began.
+const PRELUDE_BYTES_MAX: usize = 8 << 10;
+
 /// A session's transaction at the leader.
 pub struct Remote {
     gateway: Arc<Gateway>,
@@ -50,6 +55,8 @@ pub struct Remote {
     locks_at: Option<PartitionId>,
     last_step: StepId,
     state: State,
+    /// All the steps of a transaction that is adrift, and otherwise none.
+    prelude: Vec<Earlier>,
     pub backlog: Backlog,
 }
 
@@ -85,6 +92,7 @@ impl Remote {
             edition: None,
             last_step,
             state,
+            prelude: Vec::new(),
             backlog,
         }
     }
@@ -136,12 +144,12 @@ impl Remote {
         let leaves = ending == Ending::AsFound && transaction.is_none();
         let then = if leaves { Then::Leave } else { Then::Stay };
         let backlog = self.backlog.clone();
-        let (tenant, mut layout) = (self.tenant.account.tenant, None);
-        if let (None, Work::Execute(query, _)) = (transaction, &work) {
-            let likely;
-            (layout, likely) = self.gateway.atlas.consult(tenant, query, self.anchor);
-            self.anchor = self.locks_at.or(likely).unwrap_or(self.anchor);
-        }
+        let Bearing { partition, is_guess, layout } = match &work {
+            Work::Execute(query, _) if transaction.is_none() || !self.prelude.is_empty() => {
+                self.gateway.atlas.consult(self.tenant.account.tenant, query, self.anchor)
+            }
+            _ => Bearing::towards(self.anchor),
+        };
         let id = self.last_step;
         let mut step = Step {
             id,
@@ -149,26 +157,34 @@ impl Remote {
             loose: !self.holds_locks(),
             layout,
             witness: None,
+            prelude: Vec::new(),
             session,
             backlog,
             work,
             then,
         };
+        if transaction.is_none() {
+            self.anchor = self.locks_at.unwrap_or(partition);
+        } else if partition != self.anchor || is_guess {
+            // Even where it is already, since only a beginning can be sent on to the right place.
+            let shift = self.shift(partition, &mut step, ending, watch, client.as_deref_mut());
+            if let Some(reply) = Box::pin(shift).await? {
+                return Ok(reply);
+            }
+        }
         let (mut give_up, mut pause) = (None, Duration::ZERO);
         loop {
             self.follow_tenant()?;
             let mut reply = self.attempt(&mut step, ending, watch, client.as_deref_mut()).await;
+            self.learn(&step, &mut reply);
             let may_retry = transaction.is_none() && !reply.effects.refused;
             if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
+                self.extend_prelude(&step, &reply);
                 return Ok(reply);
             }
             // After any other failure the home is the one partition that is sure to exist.
             let better =
                 if let Fate::Elsewhere(partition) = reply.fate { Some(partition) } else { None };
-            if let (Some(better), Work::Execute(query, _)) = (better, &step.work) {
-                let hint = reply.effects.hint.take().map(|it| *it);
-                self.gateway.atlas.correct(tenant, query, better, hint);
-            }
             let next = better.or(self.locks_at);
             (self.anchor, step.loose) = (next.unwrap_or(self.tenant.home), next.is_none());
             let now = self.gateway.env.now();
@@ -180,6 +196,66 @@ impl Remote {
             }
             pause = (pause * 2).clamp(Duration::from_millis(1), PAUSE_MAX);
             watch.check()?;
+        }
+    }
+
+    /// Begins a transaction that is adrift again at `anchor`, with this step. `None` if that came to
+    /// nothing, and it must go on where it is: see [`rookery_backend::prelude`].
+    async fn shift(
+        &mut self,
+        anchor: PartitionId,
+        step: &mut Step<'_>,
+        ending: Ending,
+        watch: Watch<'_>,
+        mut client: Option<&mut Client>,
+    ) -> Result<Option<Reply>> {
+        let former @ (State::Open { node, transaction }, former_anchor) = (self.state, self.anchor)
+        else {
+            return Ok(None);
+        };
+        self.follow_tenant()?;
+        (self.state, self.anchor) = (State::Unbegun, anchor);
+        (step.transaction, step.prelude) = (None, std::mem::take(&mut self.prelude));
+        let mut reply = self.attempt(step, ending, watch, client.as_deref_mut()).await;
+        self.learn(step, &mut reply);
+        if let Fate::Elsewhere(better) = reply.fate {
+            (self.anchor, step.loose) = (better, false);
+            reply = self.attempt(step, ending, watch, client).await;
+        }
+        if reply.result.as_ref().is_err_and(is_retryable) {
+            (self.state, self.anchor) = former;
+            (step.transaction, step.witness, step.prelude) = (Some(transaction), None, Vec::new());
+            return Ok(None);
+        }
+        if reply.fate == Fate::RolledBack {
+            self.state = State::Lost;
+        }
+        let (cluster, request) =
+            (self.gateway.cluster.clone(), self.encode(Action::Rollback(transaction)));
+        self.gateway.env.spawn(async move {
+            // If this fails, the link or the leader is gone, and has taken the transaction along.
+            _ = cluster.call_at(node, former_anchor, ServiceId::Backend, request).await;
+        });
+        Ok(Some(reply))
+    }
+
+    fn learn(&self, step: &Step<'_>, reply: &mut Reply) {
+        let hint = reply.effects.hint.take().map(|it| *it);
+        if let Work::Execute(query, _) = &step.work
+            && (hint.is_some() || matches!(reply.fate, Fate::Elsewhere(_)))
+        {
+            self.gateway.atlas.correct(self.tenant.account.tenant, query, hint);
+        }
+    }
+
+    fn extend_prelude(&mut self, step: &Step<'_>, reply: &Reply) {
+        let is_whole = step.transaction.is_none() || !self.prelude.is_empty();
+        if !(is_whole && reply.effects.is_adrift && reply.fate == Fate::Open) {
+            return self.prelude.clear();
+        }
+        self.prelude.push(Earlier::new(step, &reply.wire));
+        if self.prelude.iter().map(Earlier::size_bytes).sum::<usize>() > PRELUDE_BYTES_MAX {
+            self.prelude = Vec::new();
         }
     }
 
@@ -297,6 +373,7 @@ impl Remote {
             let _ = Box::pin(self.call(Action::Rollback(transaction))).await;
         }
         self.state = State::Unbegun;
+        self.prelude.clear();
         self.backlog = Backlog::default();
     }
 

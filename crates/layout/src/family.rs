@@ -44,6 +44,16 @@ pub struct Table {
     slots: Vec<Slot>,
 }
 
+/// As much of a floating row's key as a note of where it was last seen needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyHash(u32);
+
+impl KeyHash {
+    pub fn of(key: &[u8]) -> KeyHash {
+        KeyHash(xxh3_64(key) as u32)
+    }
+}
+
 const FAMILIES_PER_BUCKET: usize = 16;
 const FAMILIES_PER_BUCKET_MAX: usize = 128;
 

@@ -162,6 +162,14 @@ impl Scheme {
         Some(self.partitions[usize::from(slot.0)])
     }
 
+    /// For a new row that goes by its columns: its family, and an index whose keys that locates.
+    pub fn locator_of_row(&self, index: IndexId, row: &[u8]) -> Option<(IndexId, Vec<u8>)> {
+        let Placement::ByColumns { columns, map } = self.placement(index) else { return None };
+        let shares = |it: &Placement| matches!(it, Placement::ByKey { map: own, .. } if own == map);
+        let (&keyed, _) = self.placements.iter().find(|it| shares(it.1))?;
+        Some((keyed, key_of_row(columns, row)))
+    }
+
     /// Keys around `key` that are known to belong where it does, without a look at their rows.
     pub fn stretch(&self, index: IndexId, key: &[u8]) -> Option<KeyRange> {
         match self.placement(index) {

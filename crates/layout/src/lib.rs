@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use declaration::{
     Declaration, DeclaredFamily, DeclaredMap, DeclaredPlacement, DeclaredRule, Literal,
 };
-pub use family::{Family, FamilyMap, Rule, Slot, Table};
+pub use family::{Family, FamilyMap, KeyHash, Rule, Slot, Table};
 pub use layout::{Destination, Layout, LayoutVersion, Owners, Scheme};
 pub use placement::{Field, KeyColumn, Placement};
 

@@ -41,6 +41,8 @@ pub struct Config {
     pub memory_bytes: Option<u64>,
     /// Off only to show what happens without them.
     pub fair_shares: bool,
+    /// Without a trace, a layout can only be guessed from the schema.
+    pub tracing: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -26,6 +26,8 @@ pub struct Parts {
     /// Offered to SQL clients.
     pub tls: Option<Certificates>,
     pub cutter: Cutter,
+    /// Whether it notes which rows transactions touch, for the cutter.
+    pub is_tracing: bool,
 }
 
 pub struct Node {
@@ -39,11 +41,17 @@ pub struct Node {
 impl Node {
     /// Starts every layer. It blocks while they read from the log and the store.
     pub fn assemble(parts: Parts) -> rookery_storage::Result<Node> {
-        let Parts { env, network, log, store, newborn, settings, resources, tls, cutter } = parts;
+        let Parts { env, network, log, store, newborn, settings, resources, tls, .. } = parts;
         let shares = Shares::start(env.clone(), network.clone(), resources);
         let cluster = Cluster::start(env, network, log, store.clone(), newborn);
         let coordinator = Coordinator::start(&cluster);
-        Backend::start(&cluster, coordinator.clone(), shares.clone(), cutter);
+        Backend::start(
+            &cluster,
+            coordinator.clone(),
+            shares.clone(),
+            parts.cutter,
+            parts.is_tracing,
+        );
         let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
         let gateway = Gateway::start(cluster.clone(), control.tenants(), shares.clone(), tls);
         Ok(Node { cluster, coordinator, control, gateway, shares })

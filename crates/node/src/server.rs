@@ -94,6 +94,7 @@ impl Server {
         let settings = settings(&config, sql.port(), keyring, network.clone(), machine);
         let parts = Parts {
             cutter: crate::cutter::in_child,
+            is_tracing: config.tracing,
             env,
             network: network.clone(),
             log,

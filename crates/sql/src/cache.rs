@@ -25,6 +25,8 @@ pub struct Cache {
     newest: RwLock<Option<Arc<Generation>>>,
     /// By where each table keeps its rows. They outlive changes of the schema.
     statistics: RwLock<FxHashMap<IndexId, Arc<Statistics>>>,
+    /// Held while a table is sampled, or after a split every client would sample it at once.
+    pub(crate) sampling: futures::lock::Mutex<()>,
 }
 
 /// One state of the catalog, and all that was derived from it.

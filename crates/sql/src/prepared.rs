@@ -162,6 +162,13 @@ impl Context<'_> {
         if let Some(spread) = self.kv.spread() {
             spread.recount().await;
         }
+        let _turn = match self.cache.sampling.try_lock() {
+            Some(turn) => turn,
+            None => {
+                has_news = true;
+                self.cache.sampling.lock().await
+            }
+        };
         for table in prepared.bound.unsampled.iter().map(|&oid| prepared.catalog.table(oid)) {
             let rows = self.kv.size(table.rows).rows;
             let known = self.cache.statistics(table.rows);

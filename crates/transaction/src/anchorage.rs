@@ -30,6 +30,12 @@ pub(crate) const LAYOUT: IndexId = IndexId(6);
 const CLOSURE_MAX: Duration = Duration::from_millis(200);
 /// Later snapshots share a pause until it is this old, and must then let the writers through.
 const SHARED_PAUSE_MAX: Duration = Duration::from_millis(30);
+/// Pauses this long are a busy tenant's. Its readers are slow rather than idle, and a snapshot would
+/// not get a writer through soon. So writers then wait for readers some times as long as a pause.
+const DEAR_PAUSE_MIN: Duration = Duration::from_millis(10);
+const DEAR_PAUSES_WAITED: u32 = 4;
+const DEAR_WAIT_MAX: Duration = Duration::from_millis(100);
+const DEAR_FOR: Duration = Duration::from_secs(2);
 /// How long a fence waits for transactions that have only read, before they must give way.
 const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
 
@@ -41,6 +47,8 @@ pub(crate) struct Harbour {
     /// Who has closed the gate, and until when.
     closures: Vec<(Owner, Moment)>,
     closed_at: Moment,
+    /// How long the gate stayed closed the last two times.
+    pauses: [Duration; 2],
     pub fence: Option<Owner>,
 }
 
@@ -67,6 +75,13 @@ impl Harbour {
 
     pub fn is_watched(&self) -> bool {
         self.fence.is_some() || !self.closures.is_empty()
+    }
+
+    /// Whether a writer that has `waited` for a reader should have all writers paused for it.
+    pub fn is_worth_a_pause(&self, waited: Duration, now: Moment) -> bool {
+        let pause = self.pauses[0].min(self.pauses[1]);
+        let is_dear = pause >= DEAR_PAUSE_MIN && now - self.closed_at < DEAR_FOR;
+        !is_dear || waited >= (pause * DEAR_PAUSES_WAITED).min(DEAR_WAIT_MAX)
     }
 
     fn is_closed(&mut self, now: Moment) -> bool {
@@ -207,6 +222,9 @@ impl LocalTransaction {
             // A closure that has run out still held, if no commit has come by to notice.
             let held = harbour.is_closed_by(self.owner());
             harbour.closures.retain(|&(closer, _)| closer != self.owner());
+            if held && harbour.closures.is_empty() {
+                harbour.pauses = [self.leader.env.now() - harbour.closed_at, harbour.pauses[0]];
+            }
             held
         };
         self.leader.changed();

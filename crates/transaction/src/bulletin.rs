@@ -15,6 +15,8 @@ pub(crate) struct Bulletin {
     deposed: AtomicBool,
     draining: AtomicBool,
     entangled: AtomicBool,
+    /// A prepared transaction has yet to apply a change of the catalog.
+    schema_is_due: AtomicBool,
     schema: AtomicU64,
 }
 
@@ -26,6 +28,7 @@ impl Bulletin {
             (&self.deposed, shared.deposed),
             (&self.draining, shared.drain.askers > 0),
             (&self.entangled, entangled),
+            (&self.schema_is_due, shared.prepared.values().any(|it| it.changes_schema)),
         ] {
             if flag.load(Acquire) != value {
                 flag.store(value, Release);
@@ -46,6 +49,10 @@ impl Bulletin {
 
     pub fn is_entangled(&self) -> bool {
         self.entangled.load(Acquire)
+    }
+
+    pub fn is_schema_due(&self) -> bool {
+        self.schema_is_due.load(Acquire)
     }
 
     pub fn schema(&self) -> SchemaVersion {

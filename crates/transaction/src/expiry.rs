@@ -45,7 +45,7 @@ impl Horizon {
 impl Leader {
     pub(crate) async fn horizon(&self) -> kv::Result<Horizon> {
         let view = self.view(&mut *self.lock()?);
-        Horizon::read(&Reader { leader: self, view: &view, layers: &[] }).await
+        Horizon::read(&Reader::committed(self, &view)).await
     }
 
     pub(crate) async fn sweep(self: Arc<Self>) -> kv::Result<()> {

@@ -197,6 +197,10 @@ impl Leader {
         self.shared().state.clone()
     }
 
+    pub fn schema_version(&self) -> kv::SchemaVersion {
+        self.bulletin.schema()
+    }
+
     pub fn meter(&self) -> &Meter {
         &self.meter
     }

@@ -9,6 +9,8 @@
 //!     or if SQL *vouches* that every version of the row would have given the same answer.
 //! L3. Any later read of what was borrowed, or made from it, waits for the lender.
 //! L4. Rows are never lent into or out of existence.
+//! L5. In a split tenant a transaction borrows only at its anchor, which always has a part in its
+//!     commit. That part, a commit or a prepare, is the entry of L1.
 
 use bytes::Bytes;
 use rookery_kv::{self as kv, Access, ColumnSet, IndexId, Sees, cells};
@@ -106,7 +108,7 @@ impl LocalTransaction {
     }
 
     /// L2.
-    pub(crate) async fn repay_unvouched(&mut self) -> kv::Result<()> {
+    pub async fn repay_unvouched(&mut self) -> kv::Result<()> {
         if self.loans.open.iter().all(|loan| loan.rivals.is_empty()) {
             return Ok(());
         }

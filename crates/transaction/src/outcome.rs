@@ -125,7 +125,7 @@ impl LocalTransaction {
         let (index, key) = (IDEMPOTENCY_KEYS, key.as_bytes());
         let view = self.acquire(Claim::key(index, key, Access::EXCLUSIVE)).await?;
         // Not through our own writes: setting the same key twice is no proof of a commit.
-        let committed = Reader { leader: &self.leader, view: &view, layers: &[] };
+        let committed = Reader::committed(&self.leader, &view);
         if committed.get(index, key).await?.is_some() {
             return Err(kv::Error::AlreadyCommitted);
         }
@@ -193,7 +193,7 @@ impl Leader {
         };
         let (running, next_id, view) = self.until(look).await??;
         self.confirm().await?;
-        let reader = Reader { leader: self, view: &view, layers: &[] };
+        let reader = Reader::committed(self, &view);
         Ok(if running {
             TransactionStatus::InProgress
         } else if id.0 >= next_id {

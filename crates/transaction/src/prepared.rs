@@ -63,7 +63,7 @@ pub(crate) struct Prepared {
     record: Arc<Record>,
     holds: [Option<Hold>; 2],
     /// It has yet to apply a change of the catalog.
-    changes_schema: bool,
+    pub changes_schema: bool,
     /// An entry that changes the record is in flight.
     busy: bool,
     /// `None` if it was found in the rows, and so is nobody's business until somebody makes it.
@@ -135,7 +135,7 @@ impl Leader {
 
     async fn inherit(&self) -> kv::Result<()> {
         let view = self.view(&mut *self.lock()?);
-        let reader = Reader { leader: self, view: &view, layers: &[] };
+        let reader = Reader::committed(self, &view);
         let layout = reader.get(LAYOUT, &[]).await?.map(|row| decode(&row)).transpose()?;
         let rows = reader.all(PREPARED).await?;
         let mut shared = self.lock()?;
@@ -175,7 +175,10 @@ impl Leader {
 
     /// The same, for the commits that change the catalog.
     pub async fn await_schema(&self) -> kv::Result<()> {
-        self.await_decided(|prepared| prepared.changes_schema).await
+        if !self.bulletin.is_schema_due() && !self.is_deposed() {
+            return Ok(());
+        }
+        Box::pin(self.await_decided(|prepared| prepared.changes_schema)).await
     }
 
     async fn await_decided(&self, matters: impl Fn(&Prepared) -> bool) -> kv::Result<()> {

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, ColumnSet, Direction, IndexId, KeyRange, Pair, cells};
-use rookery_partition::{Change, Space, View};
+use rookery_partition::{Change, Position, Space, View};
 use rookery_storage::{self as storage, Reach};
 
 use crate::Leader;
 use crate::buffer::{Layer, Pending};
-use crate::locks::Claim;
+use crate::locks::{Claim, Key};
 
 /// The most rows that one step of a scan reads.
 pub(crate) const BATCH_ROWS_MAX: usize = 512;
@@ -21,6 +21,16 @@ pub(crate) struct Reader<'a> {
     pub view: &'a Arc<View>,
     /// Oldest first.
     pub layers: &'a [Layer],
+    pub glimpse: Option<&'a Glimpse>,
+}
+
+/// A committed row that was just read without a lock, and is likely to be read again under one.
+pub(crate) struct Glimpse {
+    /// The last entry that the view had.
+    applied: Position,
+    index: IndexId,
+    key: Key,
+    row: Option<Vec<u8>>,
 }
 
 /// One step of a scan.
@@ -33,7 +43,16 @@ pub(crate) struct Batch {
 /// The first writes of one layer or run within a range, and whether they are all of them.
 type Overlay = (Vec<(Vec<u8>, Pending)>, bool);
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    pub fn committed(leader: &'a Leader, view: &'a Arc<View>) -> Reader<'a> {
+        Reader { leader, view, layers: &[], glimpse: None }
+    }
+
+    pub async fn glimpse(&self, index: IndexId, key: &[u8]) -> kv::Result<Glimpse> {
+        let row = self.get_stored(Space::Committed(index), key).await?;
+        Ok(Glimpse { applied: self.view.state.applied, index, key: Key::from_slice(key), row })
+    }
+
     pub async fn get(&self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
         let mut found: Option<Pending> = None;
         let mut add = |older: &Pending| {
@@ -156,6 +175,12 @@ impl Reader<'_> {
     }
 
     async fn get_stored(&self, space: Space, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
+        if let Some(seen) = self.glimpse
+            && matches!(space, Space::Committed(index) if index == seen.index)
+            && (seen.applied, &seen.key[..]) == (self.view.state.applied, key)
+        {
+            return Ok(seen.row.clone());
+        }
         match self.view.get(space, key, Reach::Memory) {
             Err(storage::Error::NotInMemory) => {
                 let (view, key) = (self.view.clone(), key.to_vec());

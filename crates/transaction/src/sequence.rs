@@ -109,6 +109,16 @@ impl Leader {
             (block.last_value, block.left) = (block.last_value + rule.increment, block.left - 1);
             return Ok(Some((block.last_value, block.streak)));
         }
+        Box::pin(self.reserve_block(id, rule, &mut block)).await
+    }
+
+    /// Returns the first value of the new block.
+    async fn reserve_block(
+        self: &Arc<Self>,
+        id: SequenceId,
+        rule: &SequenceRule,
+        block: &mut Option<Block>,
+    ) -> kv::Result<Option<(i64, Streak)>> {
         // Taken out, so that if this is cancelled midway the next draw trusts only the row.
         let (old, now) = (block.take(), self.env.now());
         let mut transaction = self.begin(None)?;

@@ -21,7 +21,7 @@ use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
 use crate::locks::{Claim, Owner, Role};
 use crate::prepared::STUCK_AFTER;
-use crate::read::{BATCH_ROWS_MAX, Reader};
+use crate::read::{BATCH_ROWS_MAX, Glimpse, Reader};
 use crate::staging::Staging;
 use crate::{Anchorage, Leader, Nudge, Receipt, sequence};
 
@@ -61,6 +61,7 @@ pub struct LocalTransaction {
     pub(crate) staging: Staging,
     /// The last lock that it took to write. A row is mostly written right after it was read so.
     last_claim: Option<Claim>,
+    glimpse: Option<Glimpse>,
     lock_timeout: Option<Duration>,
     confirmed: bool,
     /// Any later round of confirmation serves this transaction too.
@@ -114,6 +115,7 @@ impl LocalTransaction {
             loans: Loans::default(),
             staging: Staging::default(),
             last_claim: None,
+            glimpse: None,
             lock_timeout: None,
             confirmed: false,
             calls: 0,
@@ -293,6 +295,14 @@ impl LocalTransaction {
         self.leader.end(&mut shared, hold);
     }
 
+    /// Only at its anchor, where whoever coordinates it can see to its loans.
+    fn may_borrow(&self) -> bool {
+        self.anchorage.is_some()
+            || self.tethered
+                && self.account.is_some()
+                && self.owner.anchor == self.leader.partition()
+    }
+
     /// Takes `claim`, and returns the view to read it in.
     pub(crate) async fn acquire(&mut self, claim: Claim) -> kv::Result<Arc<View>> {
         self.repay_before(&claim).await?;
@@ -359,6 +369,14 @@ impl LocalTransaction {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Whether a row is here at the moment. It takes no lock, and makes the next read of it cheap.
+    pub async fn has(&mut self, index: IndexId, key: &[u8], sees: Sees) -> kv::Result<bool> {
+        self.staging.await_index(index).await?;
+        let view = self.acquire(Claim::key(index, key, Access::UNLOCKED)).await?;
+        self.glimpse = Some(self.reader(&view, sees).glimpse(index, key).await?);
+        Ok(self.reader(&view, sees).get(index, key).await?.is_some())
     }
 
     /// No key of `range` beyond this is here, or is being put here. It takes no lock.
@@ -451,7 +469,9 @@ impl LocalTransaction {
                 return Err(kv::Error::LeaderLost);
             }
             if writing {
-                shared.locks.clear_readers_before(self.owner);
+                if !self.tethered || shared.harbour.is_worth_a_pause(env.now() - began, env.now()) {
+                    shared.locks.clear_readers_before(self.owner);
+                }
             } else if shared.waiting.contains_key(&self.owner) {
                 shared.locks.ask_to_give_way(self.owner);
             }
@@ -493,7 +513,8 @@ impl LocalTransaction {
     }
 
     pub(crate) fn reader<'a>(&'a self, view: &'a Arc<View>, sees: Sees) -> Reader<'a> {
-        Reader { leader: &self.leader, view, layers: self.buffer.visible(sees) }
+        let (layers, glimpse) = (self.buffer.visible(sees), self.glimpse.as_ref());
+        Reader { leader: &self.leader, view, layers, glimpse }
     }
 
     /// Locks again what was read before and since giving way, and checks that it has not changed.
@@ -654,7 +675,7 @@ impl Transaction for LocalTransaction {
         self.staging.await_index(index).await?;
         let updates =
             !access.writes().is_empty() && !access.writes().overlaps(ColumnSet::EXISTENCE);
-        if updates && self.anchorage.is_some() && index >= IndexId::FIRST_USER {
+        if updates && self.may_borrow() && index >= IndexId::FIRST_USER {
             return self.borrow(index, key, access, sees).await;
         }
         let view = self.acquire(Claim::key(index, key, access)).await?;
@@ -787,7 +808,7 @@ impl Transaction for LocalTransaction {
 
     async fn read_catalog(&mut self) -> kv::Result<(SchemaVersion, Vec<Pair>)> {
         let view = self.peek()?;
-        let reader = Reader { leader: &self.leader, view: &view, layers: &[] };
+        let reader = Reader::committed(&self.leader, &view);
         Ok((view.state.schema, reader.all(IndexId::CATALOG).await?))
     }
 

@@ -53,6 +53,7 @@ const CHUNKS_PER_REPLY: usize = 8;
 
 pub(crate) struct Traces {
     env: SharedEnv,
+    is_on: bool,
     one_in: AtomicU32,
     state: Mutex<State>,
 }
@@ -90,13 +91,13 @@ pub(crate) struct Sample {
 }
 
 impl Traces {
-    pub fn new(env: SharedEnv) -> Arc<Traces> {
-        Arc::new(Traces { env, one_in: AtomicU32::new(1), state: Mutex::default() })
+    pub fn new(env: SharedEnv, is_on: bool) -> Arc<Traces> {
+        Arc::new(Traces { env, is_on, one_in: AtomicU32::new(1), state: Mutex::default() })
     }
 
     pub fn sample(self: &Arc<Self>, tenant: TenantId) -> Option<Box<Sample>> {
         let weight = self.one_in.load(Ordering::Relaxed);
-        if weight > 1 && !self.env.random_u64().is_multiple_of(weight.into()) {
+        if !self.is_on || weight > 1 && !self.env.random_u64().is_multiple_of(weight.into()) {
             return None;
         }
         let lens = self.state.lock().tenants.get(&tenant).and_then(|tail| tail.lens.clone());

@@ -3,9 +3,13 @@
 //! One tenant is loaded, and taken through a list of steps: traffic, splits and drifts. Each stretch
 //! of traffic gives a line of figures, from the counters of `rookery db show` before and after it.
 //! Answers are checked as they come, and the whole database at the end.
+//!
+//! With rivals there are three such tenants on the same nodes, and they take each step in turn. Short
+//! stretches then meet the same weather on a machine that does other work too.
 
 mod app;
 mod bank;
+mod market;
 mod tracker;
 mod workload;
 
@@ -22,8 +26,7 @@ use crate::local::{LocalCluster, Status};
 use crate::report::{self, MIB};
 use crate::tpcc::Scale;
 
-const SIZE_BYTES: u64 = 100_000_000_000;
-const TPS: u32 = 1_000_000;
+const SIZE_BYTES: u64 = 2_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -34,7 +37,13 @@ pub struct Options {
     /// In order, any of: run=SECONDS, rest=SECONDS, workload=PARTITIONS, hash=PARTITIONS, drift=PERCENT
     #[arg(default_values = ["run=20", "workload=4", "run=20", "workload=8", "run=20"])]
     steps: Vec<Step>,
-    /// Warehouses, organisations or circles [default: 16, 500 or 200]
+    /// Also run a tenant that is split by hash instead, and one that is never split.
+    #[arg(long)]
+    rivals: bool,
+    /// The rate that the tenant declares.
+    #[arg(long, default_value_t = 20_000)]
+    tps: u32,
+    /// Warehouses, organisations, shops or circles [default: 16, 500, 500 or 200]
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     groups: Option<u32>,
     #[command(flatten)]
@@ -92,6 +101,7 @@ struct ShownPartition {
 
 #[derive(Serialize)]
 struct Stretch {
+    tenant: String,
     /// The steps since the last traffic.
     after: String,
     partitions: usize,
@@ -113,42 +123,83 @@ struct Stretch {
 
 #[derive(Default, Serialize)]
 pub struct Report {
-    tenant: String,
     stretches: Vec<Stretch>,
     wrong: Vec<String>,
 }
 
+struct Tenant {
+    name: String,
+    role: Role,
+    workload: Workload,
+    /// The steps since the last traffic.
+    after: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    AsTold,
+    Hashed,
+    Unsplit,
+}
+
 pub async fn run(options: Options) -> Result<Report> {
-    let Options { cluster, workload: kind, steps, groups, scale, clients, rate, seed } = options;
-    let (status, tenant) = (cluster.all_up().await?, format!("cuts-{:04x}", rand::random::<u16>()));
-    let database = status.api().create(&tenant, SIZE_BYTES, TPS)?;
-    let workload = Workload::load(kind, database, (groups, scale), seed).await?;
-    let (mut stretches, mut after) = (Vec::new(), Vec::new());
-    for (step, seed) in steps.into_iter().zip(seed << 16..) {
+    let Options { cluster, steps, clients, rate, seed, .. } = &options;
+    let (status, number) = (cluster.all_up().await?, rand::random::<u16>());
+    let roles = [("cut", Role::AsTold), ("hash", Role::Hashed), ("whole", Role::Unsplit)];
+    let (mut tenants, mut report) = (Vec::new(), Report::default());
+    for &(name, role) in &roles[..if options.rivals { roles.len() } else { 1 }] {
+        let name = format!("{name}-{number:04x}");
+        let database = status.api().create(&name, SIZE_BYTES, options.tps)?;
+        let size = (options.groups, options.scale);
+        let workload = Workload::load(options.workload, database, size, *seed).await?;
+        tenants.push(Tenant { name, role, workload, after: Vec::new() });
+    }
+    for (&step, seed) in steps.iter().zip(seed << 16..) {
+        let load = Load { clients: *clients, seconds: 0, warmup_seconds: 0, rate: *rate, seed };
+        for tenant in &mut tenants {
+            let stretch = tenant.take(step, (cluster, &status), load).await?;
+            report.stretches.extend(stretch.inspect(|stretch| eprint!("{stretch}")));
+        }
+    }
+    for tenant in tenants {
+        report.wrong.extend(tenant.workload.audit().await?);
+    }
+    Ok(report)
+}
+
+impl Tenant {
+    async fn take(
+        &mut self,
+        step: Step,
+        (cluster, status): (&LocalCluster, &Status),
+        load: Load,
+    ) -> Result<Option<Stretch>> {
+        let Tenant { name, role, workload, after } = self;
         match step {
             Step::Rest { seconds } => {
                 tokio::time::sleep(Duration::from_secs(seconds)).await;
                 after.push(format!("{seconds} s of rest"));
             }
             Step::Drift { percent } => {
-                workload.drift(percent, seed)?;
+                workload.drift(percent, load.seed)?;
                 after.push(format!("a drift of {percent}%"));
             }
+            Step::Split { .. } if *role == Role::Unsplit => {}
             Step::Split { by, partitions } => {
-                let split = format!("db split {tenant} --partitions {partitions} --by {by} --wait");
+                let by = if *role == Role::Hashed { "hash" } else { by };
+                let split = format!("db split {name} --partitions {partitions} --by {by} --wait");
                 let began = Instant::now();
-                cluster.operate(&status, &split).await?;
+                cluster.operate(status, &split).await?;
                 after.push(format!("a split by {by} ({:.0} s)", began.elapsed().as_secs_f64()));
             }
             Step::Run { seconds } => {
-                let load = Load { clients, seconds, warmup_seconds: 0, rate, seed };
-                let stretch = measure((&cluster, &status, &tenant), &workload, load).await?;
-                stretches.push(Stretch { after: std::mem::take(&mut after).join(", "), ..stretch });
-                eprint!("{}", stretches[stretches.len() - 1]);
+                let stretch = measure((cluster, status, name), workload, Load { seconds, ..load });
+                let after = std::mem::take(after).join(", ");
+                return Ok(Some(Stretch { after, ..stretch.await? }));
             }
         }
+        Ok(None)
     }
-    Ok(Report { tenant, stretches, wrong: workload.audit().await? })
 }
 
 async fn measure(
@@ -171,6 +222,7 @@ async fn measure(
     let (busiest, partitions) =
         (after.partitions.iter().map(anchored).max(), after.partitions.len());
     Ok(Stretch {
+        tenant: tenant.to_owned(),
         after: String::new(),
         partitions,
         per_second: figures.total.per_second,
@@ -198,6 +250,7 @@ impl report::Report for Report {
 impl fmt::Display for Stretch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Stretch { partitions, per_second, p99_ms, retried_percent, busiest_load, .. } = self;
+        write!(f, "{:<11}", self.tenant)?;
         write!(f, "{partitions:>5}{per_second:>8.0}{p99_ms:>8.1}{retried_percent:>7.1}%")?;
         write!(f, "{:>6.1}%{:>6.1}%", self.cross_partition_percent, self.best_percent)?;
         write!(f, "{busiest_load:>8.2}{:>7.3}", self.lookups_fanned_out_each)?;
@@ -209,14 +262,10 @@ impl fmt::Display for Stretch {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Lookups fanned out, lock waits and CPU are for each commit.")?;
         writeln!(
             f,
-            "Tenant {}. Lookups fanned out, lock waits and CPU are for each commit.",
-            self.tenant
-        )?;
-        writeln!(
-            f,
-            "parts     tps  p99 ms retried  cross   best busiest fanned  waits wait ms CPU us    MiB moves  after"
+            "tenant     parts     tps  p99 ms retried  cross   best busiest fanned  waits wait ms CPU us    MiB moves  after"
         )?;
         self.stretches.iter().try_for_each(|stretch| stretch.fmt(f))?;
         if self.wrong.is_empty() { writeln!(f, "Every answer was right.") } else { Ok(()) }

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 
 use super::app::Running;
 use super::bank::Bank;
+use super::market::Market;
 use super::tracker::Tracker;
 use crate::database::Database;
 use crate::driver::{self, Figures, Load};
@@ -25,6 +26,8 @@ pub enum Kind {
     TpccDisguised,
     /// An issue tracker as an ORM writes it
     Orm,
+    /// Shops with one catalogue, which each order reads first. Only some foreign keys are declared
+    Market,
     /// Transfers within circles of accounts, which nothing in the rows reveals. They can drift
     Circles,
     /// Transfers between any two accounts, for which there is no good cut
@@ -35,6 +38,7 @@ pub enum Workload {
     /// With the SQL that takes off its disguise, if it has one.
     Tpcc(Box<Database>, Arc<Ledger>, Option<String>),
     Tracker(Arc<Running<Tracker>>),
+    Market(Arc<Running<Market>>),
     Bank(Arc<Running<Bank>>),
 }
 
@@ -56,6 +60,9 @@ impl Workload {
             Kind::Orm => {
                 Workload::Tracker(Running::load(at, Tracker::new(groups(500), seed)).await?)
             }
+            Kind::Market => {
+                Workload::Market(Running::load(at, Market::new(groups(500), seed)).await?)
+            }
             Kind::Circles | Kind::Strangers => {
                 let bank = Bank::new(groups(200), kind == Kind::Circles, seed);
                 Workload::Bank(Running::load(at, bank).await?)
@@ -69,6 +76,7 @@ impl Workload {
         match self {
             Workload::Tpcc(..) => TPCC_REMOTE_SHARE,
             Workload::Tracker(_) => Tracker::SHARE_BETWEEN_GROUPS,
+            Workload::Market(_) => Market::SHARE_BETWEEN_GROUPS,
             Workload::Bank(bank) => bank.app.share_between_groups,
         }
     }
@@ -91,6 +99,7 @@ impl Workload {
                 driver::drive(terminals, load, servers).await
             }
             Workload::Tracker(tracker) => tracker.drive(load, servers).await,
+            Workload::Market(market) => market.drive(load, servers).await,
             Workload::Bank(bank) => bank.drive(load, servers).await,
         }
     }
@@ -104,6 +113,7 @@ impl Workload {
                 ledger.audit(database, &mut wrong).await.map(|_| wrong)
             }
             Workload::Tracker(tracker) => tracker.audit().await,
+            Workload::Market(market) => market.audit().await,
             Workload::Bank(bank) => bank.audit().await,
         }
     }

@@ -40,11 +40,12 @@ pub struct Shape {
     pub node_cores: Option<NonZeroUsize>,
     pub node_memory_bytes: Option<u64>,
     pub fair_shares: Option<String>,
+    pub tracing: Option<String>,
 }
 
 impl Default for Shape {
     fn default() -> Shape {
-        let (zones, disk, node_cores, node_memory_bytes, fair_shares) = Default::default();
+        let (zones, disk, node_cores, node_memory_bytes, fair_shares, tracing) = Default::default();
         Shape {
             nodes: 3,
             port: 6543,
@@ -54,6 +55,7 @@ impl Default for Shape {
             node_cores,
             node_memory_bytes,
             fair_shares,
+            tracing,
         }
     }
 }

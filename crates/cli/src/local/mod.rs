@@ -87,6 +87,9 @@ pub struct ShapeOptions {
     /// Whether tenants are protected from each other. Switch it off only to compare [default: on]
     #[arg(long, value_parser = ["on", "off"])]
     fair_shares: Option<String>,
+    /// Whether layouts can be learnt from transactions. Switch it off only to compare [default: on]
+    #[arg(long, value_parser = ["on", "off"])]
+    tracing: Option<String>,
 }
 
 impl ShapeOptions {
@@ -100,6 +103,7 @@ impl ShapeOptions {
             node_cores: self.node_cores.or(base.node_cores),
             node_memory_bytes: self.node_memory.or(base.node_memory_bytes),
             fair_shares: self.fair_shares.or(base.fair_shares),
+            tracing: self.tracing.or(base.tracing),
         };
         shape.check()?;
         Ok(shape)

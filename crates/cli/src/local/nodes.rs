@@ -131,6 +131,7 @@ impl Home {
             ("--cores", shape.node_cores.map(|cores| cores.to_string())),
             ("--memory", shape.node_memory_bytes.map(|bytes| bytes.to_string())),
             ("--fair-shares", shape.fair_shares.clone()),
+            ("--tracing", shape.tracing.clone()),
         ];
         for (option, value) in options {
             command.args(value.iter().flat_map(|value| [option, value]));

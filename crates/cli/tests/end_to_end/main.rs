@@ -1,6 +1,7 @@
 //! The real binary, driven from outside. These are one test program so that it is linked once.
 
 mod altering;
+mod anchors;
 mod catalog;
 mod cells;
 mod clients;

@@ -14,6 +14,8 @@ pub struct Cut {
     /// The slot of each hash bucket of families, or if `by_ranges`, of each key.
     pub slots: Vec<u8>,
     pub by_ranges: bool,
+    /// Where there is a cutter, it chooses all but the number of partitions.
+    pub is_learnt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +45,7 @@ impl Cut {
             kept: dice.pick(&[1, 2, PARTITIONS_MAX, PARTITIONS_MAX]),
             slots: (0..1 + dice.below(8)).map(|_| dice.below(partitions) as u8).collect(),
             by_ranges: dice.one_in(2),
+            is_learnt: dice.one_in(4),
         }
     }
 
@@ -51,6 +54,14 @@ impl Cut {
     pub fn by_row(slots: Vec<u8>) -> Cut {
         let partitions = 1 + usize::from(*slots.iter().max().expect("there are rows"));
         let (rows, witnesses) = (Place::ByKey, Place::Whole);
-        Cut { partitions, kept: partitions, rows, witnesses, slots, by_ranges: true }
+        Cut {
+            partitions,
+            kept: partitions,
+            rows,
+            witnesses,
+            slots,
+            by_ranges: true,
+            is_learnt: false,
+        }
     }
 }

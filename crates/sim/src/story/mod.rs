@@ -464,4 +464,5 @@ stories! {
 stories! {
     Sql:
     borrowed_row
+    borrowed_row_of_a_split_tenant
 }

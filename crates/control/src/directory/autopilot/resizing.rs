@@ -19,11 +19,14 @@ use crate::record::{Author, Provenance, TenantRecord};
 
 /// A tenant's present load is its mean over this long.
 const PRESENT_SECONDS: f64 = 10.0;
-/// Load beyond this multiple of its rate is only lent to it, and counts once it has lasted this long.
+/// Load beyond this multiple of its rate is only lent to it. Splitting would spread a flood over its
+/// neighbours' nodes, so that load counts only if it has none, and once it has lasted this long.
 const RATE_PLANNED_FOR: f32 = 1.5;
 const LASTING_SECONDS: f64 = 90.0;
 /// Transactions of this many rows are a bulk load. It will end, and a split would abort it.
 const BULK_ROWS: f32 = 500.0;
+/// A tenant with fewer transactions a second is nobody's neighbour.
+const NEIGHBOUR_RATE_MIN: f32 = 1.0;
 
 type Watches = BTreeMap<TenantId, Watch>;
 
@@ -83,9 +86,22 @@ impl Office {
             return Vec::new();
         };
         let (tenants, census) = (self.agent().mirror.tenants(), self.directory.census.lock());
+        let is_busy = |record: &&Arc<TenantRecord>| {
+            let profiles = record.serving().filter_map(|it| census.profile(it.id));
+            let means = |it: &Profile| {
+                [PRESENT_SECONDS, LASTING_SECONDS].map(|seconds| it.mean(census.now(), seconds))
+            };
+            profiles
+                .map(means)
+                .map(|[present, lasting]| present.max(lasting).transactions)
+                .sum::<f32>()
+                >= NEIGHBOUR_RATE_MIN
+        };
+        let is_crowded = tenants.iter().filter(is_busy).nth(1).is_some();
         let remarkable = |record: Arc<TenantRecord>| {
             let (nodes, is_held) = (capacities.len(), record.is_held(now));
-            let measures = Measures { nodes, is_held, ..measure(&census, &record, ceilings)? };
+            let measures =
+                Measures { nodes, is_held, ..measure(&census, &record, ceilings, is_crowded)? };
             measures.is_remarkable().then_some((record, measures))
         };
         tenants.into_iter().filter_map(remarkable).collect()
@@ -148,7 +164,12 @@ impl Office {
 }
 
 /// All but what is the same for every tenant. `None` until each partition has a profile.
-fn measure(census: &Census, record: &TenantRecord, ceilings: Amounts) -> Option<Measures> {
+fn measure(
+    census: &Census,
+    record: &TenantRecord,
+    ceilings: Amounts,
+    is_crowded: bool,
+) -> Option<Measures> {
     let profiles: Option<Vec<_>> = record.serving().map(|it| census.profile(it.id)).collect();
     let (profiles, now) = (profiles?, census.now());
     let rate = |profile: &Profile| profile.mean(now, PRESENT_SECONDS).transactions;
@@ -159,7 +180,7 @@ fn measure(census: &Census, record: &TenantRecord, ceilings: Amounts) -> Option<
         let demand = Demand::new(profile.stored_bytes, working_set_bytes, [(0, load)].into_iter());
         demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling).greatest()
     };
-    let present = |it: &&Profile| strain(it, load_to_split_for(it, now, planned));
+    let present = |it: &&Profile| strain(it, load_to_split_for(it, now, planned, is_crowded));
     let strains: Vec<_> = profiles.iter().map(present).collect();
     let (busiest, all) =
         (profiles.iter().map(|it| rate(it)).fold(0.0, f32::max), transactions.max(1.0));
@@ -177,10 +198,11 @@ fn measure(census: &Census, record: &TenantRecord, ceilings: Amounts) -> Option<
 }
 
 /// `planned` is the share of what it does now that is within its tenant's rate.
-fn load_to_split_for(profile: &Profile, now: Second, planned: f32) -> Load {
+fn load_to_split_for(profile: &Profile, now: Second, planned: f32, is_crowded: bool) -> Load {
     let [lasting, present] = [LASTING_SECONDS, PRESENT_SECONDS].map(|span| profile.mean(now, span));
     let is_bulk = present.rows_written > BULK_ROWS * present.transactions;
-    if is_bulk { Load::default() } else { lasting.min(present).max(present * planned) }
+    let lent = if is_crowded { Load::default() } else { lasting.min(present) };
+    if is_bulk { Load::default() } else { lent.max(present * planned) }
 }
 
 fn percent(share: f64) -> String {
@@ -198,7 +220,7 @@ mod tests {
             now.0 += seconds;
             let load = Load { leader_cores, transactions, rows_written, ..Load::default() };
             profile.record(now, seconds, load);
-            load_to_split_for(&profile, now, 1.0).leader_cores.round()
+            load_to_split_for(&profile, now, 1.0, false).leader_cores.round()
         };
         assert_eq!(cores_after(90.0, 8.0, 3.0, 2e5), 0.0);
         assert_eq!(cores_after(15.0, 1.0, 500.0, 5e3), 1.0);

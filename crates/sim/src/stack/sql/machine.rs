@@ -14,6 +14,8 @@ pub struct SimulatedMachine {
     /// Its disk is said to be so slow that any tenant that writes must be moved off it.
     pub is_squeezed: AtomicBool,
     pub thrift: Option<Arc<Thrift>>,
+    /// Or only so slow that twenty small commits a second are too many.
+    pub is_small: AtomicBool,
 }
 
 impl Machine for SimulatedMachine {
@@ -30,8 +32,9 @@ impl Machine for SimulatedMachine {
     }
 
     fn capacity(&self) -> Option<Capacity> {
+        let usual = if self.is_small.load(Ordering::Relaxed) { 3e3 } else { 1e9 };
         let disk = DiskModel {
-            bytes_per_second: if self.is_squeezed.load(Ordering::Relaxed) { 100.0 } else { 1e9 },
+            bytes_per_second: if self.is_squeezed.load(Ordering::Relaxed) { 100.0 } else { usual },
             amplification: 2.0,
             floor_seconds: 0.01,
             limit_seconds: 0.04,

@@ -8,6 +8,8 @@ mod packing;
 pub mod scale;
 mod schema;
 mod session;
+#[cfg(test)]
+mod sizing;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -138,10 +140,24 @@ impl Stack for SqlStack {
             cell_nodes: self.cell_nodes,
             machine: self.listing.machines.lock().entry(machine).or_insert_with(fresh).clone(),
         };
-        let cutter = |request: &_| Ok(rookery_cutter::answer(request));
+        // METIS draws from the C library's one generator, so no seed would replay it.
+        let cutter = |request: &rookery_cutter::Request| match request.with_metis {
+            true => Err("METIS is not simulated".to_owned()),
+            false => Ok(rookery_cutter::answer(request)),
+        };
         let resources = rookery_node::Resources { cores: 2, memory_bytes: 1 << 30, is_fair: true };
-        let parts =
-            Parts { env, network, log, store, newborn, settings, resources, tls: None, cutter };
+        let parts = Parts {
+            env,
+            network,
+            log,
+            store,
+            newborn,
+            settings,
+            resources,
+            tls: None,
+            cutter,
+            is_tracing: true,
+        };
         let node = Arc::new(rookery_node::Node::assemble(parts).expect("memory does not fail"));
         self.listing.nodes.lock().insert(machine, node.clone());
         node.cluster.clone()

@@ -60,6 +60,9 @@ pub const CHANGES: [&str; 16] = [
 ];
 
 pub fn order(cut: &Cut) -> SplitDatabase {
+    if cut.is_learnt {
+        return SplitDatabase { partitions: cut.partitions, by: api::Cut::Workload };
+    }
     let by = |column: &str| {
         Some(DeclaredPlacement::By { columns: vec![column.into()], map: Some("map".into()) })
     };

@@ -1,0 +1,90 @@
+//! Taking a transaction to the partition of its rows after it has begun.
+//!
+//! Many begin by reading a price or a setting, from a table that every partition has a copy of. That
+//! says nothing of where the rest will be. While a transaction has only read copies it is *adrift*,
+//! and its gateway keeps its steps as a *prelude*. If the next statement's rows are elsewhere, the
+//! gateway begins a second transaction there, which takes the prelude's steps again.
+//!
+//! P1. Each must answer with the same bytes. All that the client has seen is then an answer of the
+//!     second transaction, under its own locks, and the first can be rolled back.
+//! P2. The first stays open until then. If the second fails in a way that applied nothing, the
+//!     first goes on, so the client sees no error that it would not have seen anyway.
+
+use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+
+use futures::FutureExt;
+use rookery_kv as kv;
+use rookery_runtime::{Env, format};
+use rookery_sql::kv_error;
+use rookery_value::Result;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::Backend;
+use crate::advisory::Keeper;
+use crate::protocol::{Progress, Step, Then};
+use crate::session::Session;
+use crate::step::Open;
+use crate::work::Worker;
+
+/// A step that was taken, and the messages that its client was sent.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Earlier {
+    step: ByteBuf,
+    wire: ByteBuf,
+}
+
+impl Earlier {
+    pub fn new(step: &Step<'_>, wire: &[u8]) -> Earlier {
+        Earlier { step: format::encode(step).into(), wire: wire.to_vec().into() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.step.len() + self.wire.len()
+    }
+}
+
+impl Backend {
+    /// P1. Its error is one that may be retried.
+    pub(crate) async fn replay(
+        &self,
+        step: &Step<'_>,
+        open: &mut Open,
+        keeper: &mut Keeper<'_>,
+    ) -> Result<()> {
+        let mut tab = open.tab.take().expect("the transaction has just begun");
+        let agrees = {
+            let work = pin!(agrees(&step.prelude, open, &*self.env, keeper));
+            tokio::select! {
+                biased;
+                agrees = AssertUnwindSafe(tab.pace(work)).catch_unwind() => agrees.unwrap_or(None),
+                () = self.shelf.cancelled(step.id) => None,
+            }
+        };
+        open.tab = Some(tab);
+        agrees.ok_or_else(|| kv_error(kv::Error::StaleRead))
+    }
+}
+
+async fn agrees(
+    prelude: &[Earlier],
+    open: &mut Open,
+    env: &dyn Env,
+    keeper: &mut Keeper<'_>,
+) -> Option<()> {
+    for (earlier, number) in prelude.iter().zip(0..) {
+        let step: Step<'_> = format::decode(&earlier.step).ok()?;
+        let (mut session, mut wire) = (Session::new(env, step.session, keeper).ok()?, Vec::new());
+        let worker = Worker {
+            open,
+            session: &mut session,
+            wire: &mut wire,
+            begins: number == 0,
+            known_layout: step.layout,
+        };
+        let progress = worker.work(step.backlog, step.work, Then::Stay).await;
+        (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
+    }
+    Some(())
+}

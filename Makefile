@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites sim scale crash-points mutants chaos compare cuts fuzz siege bench demo prerequisites
+.PHONY: build test console clients suites s3 sim scale crash-points mutants chaos compare cuts fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -23,6 +23,10 @@ clients: build
 suites: build
 	@scripts/suites $(SUITES)
 
+# The tests of backups once more, with a real S3 server in place of a directory.
+s3: build
+	@scripts/backups-to-s3
+
 # A long sweep of the simulator. For other seeds, the first and how many: make sim SIM="5000 100000"
 SIM = 0 2000
 sim: build
@@ -36,7 +40,7 @@ sim: build
 scale: build
 	for nodes in 100 300 1000; do target/release/rookery-sim --nodes $$nodes $(SCALE) || exit; done
 
-# A crash after every step of a commit and of a move. `make test` tries a sample of them.
+# A crash after every step of a commit, a move, a backup and a restore. `make test` tries a sample of them.
 crash-points: build
 	EVERY_STEP=1 cargo test --release --workspace --lib crash_points -- --nocapture
 

@@ -12,6 +12,7 @@ use rookery_control::api::{
 use serde_json::json;
 use ureq::http::Method;
 
+use crate::backup;
 use crate::client::{self, Client};
 use crate::output::{Output, list, or_dash, progress_bar, size, table};
 use crate::{explanation, usage};
@@ -63,6 +64,15 @@ pub enum Command {
     },
     /// Delete a database and all its rows, for good
     Drop { name: String },
+    /// Back a database up now, and print the backup's address once it is durable
+    Backup(backup::Take),
+    /// List backups, the latest first
+    Backups {
+        /// A database, which may have been dropped, or the address of its folder
+        name: String,
+    },
+    /// Make a new database from a backup, and print its URL once it is served
+    Restore(backup::Restore),
     /// Spread a database's rows over partitions, or merge them, while it is in use
     Split {
         name: String,
@@ -135,6 +145,9 @@ impl Command {
             }
             Command::Password { name, retire } => change_passwords(client, &name, retire),
             Command::Drop { name } => drop_database(client, &name),
+            Command::Backup(order) => order.run(client),
+            Command::Backups { name } => backup::list(client, &name),
+            Command::Restore(order) => order.run(client),
             Command::Split { name, partitions, by, layout, wait } => {
                 let by = match (layout, by) {
                     (Some(file), _) => read_layout(&file)?,
@@ -161,13 +174,14 @@ pub fn parse_size(text: &str) -> Result<u64, &'static str> {
 }
 
 fn describe(detail: &DatabaseDetail) -> Output {
-    let Database { name, customer, size_bytes, tps, moves_running, moves_done } = &detail.database;
+    let Database { name, customer, size_bytes, tps, moves_running, moves_done, .. } =
+        &detail.database;
     let partitions = detail
         .partitions
         .iter()
         .map(|it| [it.id.to_string(), it.leader.to_string(), list(&it.replicas), size(it.bytes)]);
     let text = [
-        format!("name       {name}"),
+        format!("name       {name}{}", describe_chore(&detail.database)),
         format!("customer   {}", or_dash(customer.as_ref())),
         format!("used       {} of {}", size(detail.used_bytes), size(*size_bytes)),
         format!("rate       {tps} tps"),
@@ -191,8 +205,18 @@ fn change_passwords(client: &Client, name: &str, retire: bool) -> Result<Output>
     Ok(Output::new(&renewed, &renewed.url))
 }
 
+fn describe_chore(database: &Database) -> String {
+    match (&database.failure, database.restoring, database.backing_up) {
+        (Some(failure), true, _) => format!(", which could not be restored: {failure}"),
+        (Some(failure), false, _) => format!(", whose latest backup failed: {failure}"),
+        (None, true, _) => ", which is being restored".into(),
+        (None, false, true) => ", which is being backed up".into(),
+        (None, false, false) => String::new(),
+    }
+}
+
 /// A drop is never sent twice: someone may have taken the name in between.
-fn drop_database(client: &Client, name: &str) -> Result<Output> {
+pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
     match client.call_once::<Database>(Method::DELETE, &["databases", name]) {
         Ok(_) => {}
         Err(lost @ client::Error::Lost(_)) => {

@@ -35,6 +35,8 @@ pub enum Command {
     Forget { node: String },
     /// Switch splitting and packing by measured load on or off, or show its latest decisions
     Autopilot { switch: Option<Switch> },
+    /// Show or change where and how often databases are backed up
+    Backups(crate::backup::Schedule),
     /// Show what the autopilot would move next, and why, without moving anything
     Plan,
     /// Show what a database has been measured to use
@@ -74,6 +76,7 @@ impl Command {
                 Ok(describe_autopilot(&Autopilot { decisions: Vec::new(), ..now }))
             }
             Command::Audit(options) => options.run(client),
+            Command::Backups(order) => order.run(client),
             Command::Plan => Ok(describe_plan(&client.get(&["fleet", "plan"])?)),
             Command::Profile { name } => {
                 Ok(describe_profile(&client.get(&["databases", &name, "profile"])?))

@@ -3,6 +3,7 @@
 //! Every command returns an [`Output`], printed as text or as JSON, or fails with one line.
 
 mod audit;
+mod backup;
 mod client;
 mod db;
 mod examples;

@@ -54,6 +54,7 @@ pub struct Cluster {
     routes: router::Routes,
     pace: Arc<Pace>,
     latencies: Arc<LatencyCounter>,
+    disk: driver::Disk,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
@@ -70,6 +71,7 @@ impl Cluster {
     ) -> Arc<Cluster> {
         let (events, event_queue) = mpsc::unbounded_channel();
         let (questions, question_queue) = mpsc::unbounded_channel();
+        let disk = driver::Disk { log, store };
         let cluster = Arc::new(Cluster {
             env,
             network,
@@ -82,10 +84,10 @@ impl Cluster {
             routes: router::Routes::default(),
             pace: Arc::default(),
             latencies: Arc::default(),
+            disk: disk.clone(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
-        let disk = driver::Disk { log, store };
         cluster.env.spawn(driver::run(cluster.clone(), disk, newborn, event_queue, question_queue));
         cluster.serve(ServiceId::Membership, Arc::new(reshape::Membership(cluster.clone())));
         cluster
@@ -149,6 +151,14 @@ impl Cluster {
     /// A term after which this node's replica of the partition has so far seen no other.
     pub fn witness(&self, partition: PartitionId) -> Option<u64> {
         self.witnessed.read().get(&partition).copied()
+    }
+
+    /// How often the tenant's content has changed in this node's replica, if that has applied all
+    /// that it holds. It wakes nothing (R8).
+    pub async fn revision_at_rest(&self, partition: PartitionId) -> Option<u64> {
+        let driver::Disk { log, store } = self.disk.clone();
+        let read = move || rookery_partition::revision_at_rest(partition, &*log, &*store);
+        self.env.offload(read).await.ok()?
     }
 
     pub async fn hosted(&self) -> Vec<PartitionId> {

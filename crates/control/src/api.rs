@@ -90,6 +90,57 @@ pub struct Explained {
     pub graph: Sketch,
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct OrderBackup {
+    /// Copy it even if it has not changed since its latest backup.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// Asks for a new database that holds what a backup does. By default it has the old one's size and rate.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct RestoreDatabase {
+    pub name: String,
+    /// `DATABASE` for its latest backup, `DATABASE/BACKUP`, or the whole address of either.
+    pub from: String,
+    pub size_bytes: Option<u64>,
+    pub tps: Option<u32>,
+    /// Who is to own it. A customer's token makes it that customer's.
+    pub customer: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Backup {
+    pub name: String,
+    /// What to restore from, on any cluster.
+    pub address: String,
+    /// These three are unknown if it has a `flaw`.
+    pub unix_seconds: Option<i64>,
+    pub used_bytes: Option<u64>,
+    pub stored_bytes: Option<u64>,
+    /// Why it would be refused. Its rows' checksums are compared only when it is restored.
+    pub flaw: Option<String>,
+}
+
+/// What is left out stays as it is. At first that is a backup a day, and seven kept.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct BackupSchedule {
+    /// A directory that every node sees, or `s3://BUCKET/PREFIX`.
+    pub to: Option<String>,
+    /// Zero means only on demand.
+    pub every_seconds: Option<u64>,
+    /// How many of each database's backups stay.
+    pub keep: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct FleetBackups {
+    #[serde(flatten)]
+    pub schedule: BackupSchedule,
+    /// The databases whose restore or latest backup has failed.
+    pub failing: Vec<Database>,
+}
+
 /// What the directory knows of a database.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Database {
@@ -100,6 +151,12 @@ pub struct Database {
     pub tps: u32,
     pub moves_running: u64,
     pub moves_done: u64,
+    /// A backup that was asked for is not yet durable.
+    pub backing_up: bool,
+    /// It is not served until this is false, which it never will be if there is a `failure`.
+    pub restoring: bool,
+    /// Why its restore failed, or else its latest backup.
+    pub failure: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -17,7 +17,7 @@ use crate::api::{
 use crate::cells::Errand;
 use crate::credentials::Password;
 use crate::directory::{self, Destination, Request};
-use crate::record::TenantRecord;
+use crate::record::{Chore, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
 /// PostgreSQL's own limit, past which clients cut a name short.
@@ -36,6 +36,15 @@ impl Control {
         &self,
         order: CreateDatabase,
         request_key: Option<&[u8]>,
+    ) -> Result<CreatedDatabase> {
+        self.create(order, request_key, None).await
+    }
+
+    pub(crate) async fn create(
+        &self,
+        order: CreateDatabase,
+        request_key: Option<&[u8]>,
+        chore: Option<Box<Chore>>,
     ) -> Result<CreatedDatabase> {
         let CreateDatabase { name, size_bytes, tps, customer } = order;
         check_name("database", &name)?;
@@ -57,6 +66,7 @@ impl Control {
             customer,
             quota: Quota { size_bytes, tps },
             verifier,
+            chore,
         };
         let (cell, record) = self.create_somewhere(&name, &request).await?;
         let introduce = Errand::Introduce(record.home().replicas.clone());
@@ -282,6 +292,9 @@ pub(crate) fn summary(record: &TenantRecord) -> Database {
         tps: record.quota.tps,
         moves_running: record.moves_running() as u64,
         moves_done: record.moves_done,
+        backing_up: matches!(record.chore.as_deref(), Some(Chore::Backup { .. })),
+        restoring: record.is_restoring(),
+        failure: record.failure().map(String::from),
     }
 }
 

@@ -44,6 +44,16 @@ impl Error {
         Error::Refused(format!("database {name:?} has a move under way; wait for that to finish"))
     }
 
+    pub(crate) fn restoring(name: &str) -> Error {
+        Error::Refused(format!("database {name:?} is not restored yet; see `rookery db show`"))
+    }
+
+    pub(crate) fn no_vault() -> Error {
+        Error::Refused(
+            "backups have no place yet; give one with `rookery fleet backups --to`".into(),
+        )
+    }
+
     pub(crate) fn no_node(name: &str) -> Error {
         Error::NotFound(format!("there is no node {name:?}; `rookery fleet status` names them"))
     }
@@ -88,5 +98,14 @@ impl From<rookery_storage::Error> for Error {
 impl From<FormatError> for Error {
     fn from(error: FormatError) -> Error {
         Error::Unavailable(error.to_string())
+    }
+}
+
+impl From<rookery_backup::Error> for Error {
+    fn from(error: rookery_backup::Error) -> Error {
+        match error {
+            rookery_backup::Error::Interrupted(_) => Error::Unavailable(error.to_string()),
+            _ => Error::Refused(error.to_string()),
+        }
     }
 }

@@ -17,6 +17,7 @@ mod access;
 mod agent;
 pub mod api;
 mod audit;
+mod backups;
 mod cells;
 mod credentials;
 mod databases;
@@ -41,6 +42,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rookery_backup::{Backups, Vault};
 use rookery_cluster::Cluster;
 use rookery_coordinator::Coordinator;
 use rookery_guard::Keyring;
@@ -70,12 +72,14 @@ pub struct Settings {
     pub machine: Arc<dyn Machine>,
     /// About how many nodes make a cell.
     pub cell_nodes: usize,
+    pub vault: Arc<dyn Vault>,
 }
 
 /// One node's part of the control plane, and its door to the rest.
 pub struct Control {
     cluster: Arc<Cluster>,
     coordinator: Arc<Coordinator>,
+    backups: Arc<Backups>,
     mirror: Arc<Mirror>,
     agent: Arc<Agent>,
     tenants: Arc<Tenants>,
@@ -107,13 +111,16 @@ impl Control {
             settings.machine,
         )?;
         cluster.network().serve(ServiceId::Agent, agent.clone());
-        cluster.serve(ServiceId::Directory, Directory::service(agent.clone(), coordinator.clone()));
+        let backups = Backups::start(cluster.clone(), coordinator.clone(), settings.vault);
+        let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
+        cluster.serve(ServiceId::Directory, directory);
         cluster.env().spawn(upkeep::run(agent.clone()));
         cells::start(&agent);
         let control = Arc::new(Control {
             tenants: Arc::new(Tenants::new(agent.clone())),
             cluster,
             coordinator,
+            backups,
             mirror,
             agent,
             keyring: settings.keyring,

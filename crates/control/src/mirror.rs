@@ -18,7 +18,9 @@ use rookery_runtime::{CellId, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::directory::{self, NEWS_WAIT, Page, Request};
-use crate::record::{CellRecord, Change, Member, Subject, TenantRecord, TokenRecord, Version};
+use crate::record::{
+    CellRecord, Change, Charter, Member, Subject, TenantRecord, TokenRecord, Version,
+};
 use crate::shelf::{Drawer, Shelf, Writes};
 use crate::{Error, Machine, Result, agent};
 
@@ -56,6 +58,7 @@ pub struct State {
     pub load: BTreeMap<NodeId, usize>,
     /// The partitions that this node may hold, and whether each relies on it.
     pub own: BTreeMap<PartitionId, bool>,
+    pub charter: Charter,
     cursor: Version,
 }
 
@@ -106,6 +109,8 @@ impl State {
             Change::Removed { subject: Subject::Token { id, .. }, .. } => {
                 return drop(self.tokens.remove(&id));
             }
+            Change::Charter(charter) => return self.charter = charter,
+            Change::Removed { subject: Subject::Charter, .. } => unreachable!("it is only amended"),
             Change::Member(member) => return drop(self.members.insert(member.info.id, member)),
             Change::Removed { subject: Subject::Member(id), .. } => {
                 return drop(self.members.remove(&id));
@@ -179,8 +184,9 @@ impl Mirror {
         let members = members.chain(state.cells.values().cloned().map(Change::Cell));
         let tenants = state.tenants.values().chain(state.departures());
         let tenants = tenants.map(|record| Change::Tenant((**record).clone()));
+        let charter = [Change::Charter(state.charter.clone())];
         let tokens = state.tokens.values().cloned().map(Change::Token);
-        Some((members.chain(tenants).chain(tokens).collect(), state.cursor))
+        Some((members.chain(charter).chain(tenants).chain(tokens).collect(), state.cursor))
     }
 
     /// Grows whenever anything in the mirror has changed.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_backup::{Address, Source};
 use rookery_cutter::Explanation;
 use rookery_guard::{TokenHash, TokenId};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
@@ -34,6 +35,7 @@ pub struct TenantRecord {
     /// When an operator last moved or split it.
     pub ordered_at: UnixMicros,
     pub passage: Option<Box<Passage>>,
+    pub chore: Option<Box<Chore>>,
 }
 
 /// A tenant's way from one cell to another, as each has it. The `offer` names the old cell, and
@@ -44,6 +46,22 @@ pub enum Passage {
     Leaving { to: Destination, offer: Deed },
     /// Some of its replicas may still be on `visitors`.
     Arriving { offer: Deed, visitors: Vec<NodeInfo> },
+}
+
+/// What is to be done between a tenant and a backup, or why that could not be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Chore {
+    /// `order` tells it from an earlier one, whose backup may lack later commits.
+    Backup {
+        order: u64,
+        is_fresh: bool,
+    },
+    FailedBackup(String),
+    Restore {
+        source: Source,
+        partitions: usize,
+    },
+    FailedRestore(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +123,22 @@ impl TenantRecord {
     /// Whether the autopilot must leave it alone.
     pub fn is_held(&self, now: UnixMicros) -> bool {
         self.ordered_at > now - HOLD
+    }
+
+    /// Whether it lacks some of its rows, and so must not be served.
+    pub fn is_restoring(&self) -> bool {
+        matches!(self.chore.as_deref(), Some(Chore::Restore { .. } | Chore::FailedRestore(_)))
+    }
+
+    pub fn has_chore_to_do(&self) -> bool {
+        matches!(self.chore.as_deref(), Some(Chore::Backup { .. } | Chore::Restore { .. }))
+    }
+
+    pub fn failure(&self) -> Option<&str> {
+        match self.chore.as_deref()? {
+            Chore::FailedBackup(reason) | Chore::FailedRestore(reason) => Some(reason),
+            Chore::Backup { .. } | Chore::Restore { .. } => None,
+        }
     }
 
     pub fn is_moving(&self) -> bool {
@@ -201,6 +235,29 @@ pub struct CellRecord {
     pub contacts: Vec<NodeInfo>,
 }
 
+/// What an operator has decided for the whole fleet, and every node must know.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub backups: Option<BackupPolicy>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupPolicy {
+    pub root: Address,
+    /// `None` if they are taken only on demand.
+    pub period: Option<Duration>,
+    pub keep: u32,
+    /// Drawn once, to tell this cluster's backups from another's in the same place.
+    pub cluster: u32,
+}
+
+/// A change to the [`Charter`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Amendment {
+    /// What is left out stays as it is. A period of zero is none.
+    Backups { root: Option<Address>, period: Option<Duration>, keep: Option<u32> },
+}
+
 /// A place in the feed. Later changes have larger versions, and zero is before them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u64);
@@ -218,12 +275,13 @@ pub enum Subject {
     Member(NodeId),
     Token { customer: Option<Arc<str>>, id: TokenId },
     Cell(CellId),
+    Charter,
 }
 
 impl Subject {
     pub const MEMBER_PREFIX: &[u8] = b"m";
     /// Of the records that are written at the root alone, and that every other directory copies.
-    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"c", b"k"];
+    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"c", b"f", b"k"];
 
     pub fn is_fleet_wide(&self) -> bool {
         let key = self.key();
@@ -238,6 +296,7 @@ impl Subject {
                 [Subject::token_prefix(customer.as_deref()), id.0.to_be_bytes().into()].concat()
             }
             Subject::Cell(id) => [&b"c"[..], &id.0.to_be_bytes()].concat(),
+            Subject::Charter => b"f".to_vec(),
         }
     }
 
@@ -255,6 +314,7 @@ pub enum Change {
     Removed { subject: Subject, at: UnixMicros },
     Token(TokenRecord),
     Cell(CellRecord),
+    Charter(Charter),
 }
 
 impl Change {
@@ -265,6 +325,7 @@ impl Change {
             Change::Token(record) => record.subject(),
             Change::Removed { subject, .. } => subject.clone(),
             Change::Cell(cell) => Subject::Cell(cell.id),
+            Change::Charter(_) => Subject::Charter,
         }
     }
 }

@@ -80,12 +80,13 @@ impl Tenants {
         }
         let id = user.strip_prefix('t').and_then(|id| id.parse().ok()).map(TenantId);
         let seen = self.search(name, id, DIRECTORY_PATIENCE).await?;
-        Ok(seen.map(|seen| self.describe(&seen.record, &seen.nodes)).filter(is_theirs))
+        Ok(seen.and_then(|seen| self.describe(&seen.record, &seen.nodes)).filter(is_theirs))
     }
 
     /// The tenant as this node last heard of it.
     pub fn get(&self, name: &str) -> Option<Tenant> {
-        let sighted = || self.sighting(name).map(|(_, it)| self.describe(&it.record, &it.nodes));
+        let sighted =
+            || self.sighting(name).and_then(|(_, it)| self.describe(&it.record, &it.nodes));
         self.mirrored(name).or_else(sighted)
     }
 
@@ -108,9 +109,11 @@ impl Tenants {
         if seen.as_ref().is_none_or(|(at, _)| now - *at >= SIGHTING_LIFETIME) {
             self.renew(known.name.clone(), id);
         }
-        let tenant =
-            seen.map_or_else(|| known.clone(), |(_, it)| self.describe(&it.record, &it.nodes));
-        Some((tenant, Edition { generation, until: Some(now + GLANCE_PAUSE) }))
+        let tenant = seen.and_then(|(_, it)| self.describe(&it.record, &it.nodes));
+        Some((
+            tenant.unwrap_or_else(|| known.clone()),
+            Edition { generation, until: Some(now + GLANCE_PAUSE) },
+        ))
     }
 
     /// For each other cell that `is_wanted`, the nodes through which to reach it.
@@ -170,20 +173,20 @@ impl Tenants {
     }
 
     fn mirrored(&self, name: &str) -> Option<Tenant> {
-        self.agent.mirror.tenant(name).map(|record| self.describe(&record, record.visitors()))
+        self.agent.mirror.tenant(name).and_then(|record| self.describe(&record, record.visitors()))
     }
 
-    /// `nodes` are those that the tenant may be on, and that may be far.
-    fn describe(&self, record: &TenantRecord, nodes: &[NodeInfo]) -> Tenant {
+    /// `nodes` are those that the tenant may be on, and that may be far. One that is half restored is not there.
+    fn describe(&self, record: &TenantRecord, nodes: &[NodeInfo]) -> Option<Tenant> {
         nodes.iter().for_each(|node| self.agent.cluster.network().introduce(node));
         let verifiers = record.former_verifiers.iter().chain([&record.verifier]);
-        Tenant {
+        (!record.is_restoring()).then(|| Tenant {
             name: record.name.to_string(),
             account: record.account(),
             home: record.home().id,
             replicas: record.partitions.iter().map(|it| (it.id, it.holders().collect())).collect(),
             user: record.user(),
             verifiers: verifiers.map(ToString::to_string).collect(),
-        }
+        })
     }
 }

@@ -20,6 +20,7 @@
 
 mod commit;
 mod deadlock;
+mod export;
 mod foresight;
 mod fresh;
 mod glance;
@@ -55,6 +56,7 @@ use rookery_transaction::Owner;
 use serde::de::DeserializeOwned;
 
 pub use deadlock::Bond;
+pub use export::{Export, Inventory};
 use participant::{Notice, Request};
 pub use relayout::Progress;
 pub use report::{PartitionReport, Report};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
+use crate::export::{Ask, Inventory};
 use crate::foresight::{self, Sighting};
 use crate::fresh::Ceilings;
 use crate::participant::Request;
@@ -84,6 +85,7 @@ pub(crate) enum Op {
     },
     LowerFence,
     SetLayout(Box<Layout>),
+    Export(Ask),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,6 +108,7 @@ pub(crate) enum Answer {
     Id(TransactionId),
     /// To a request that would join: the leader has handed over, and did nothing.
     Departed,
+    Inventory(Box<Inventory>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -309,6 +312,7 @@ impl Op {
             Op::RaiseFence { patience, force } => {
                 at.raise_fence(patience, force).await.map(Answer::Flag)
             }
+            Op::Export(ask) => Box::pin(ask.answer(at, coordinator)).await,
             Op::LowerFence => at.lower_fence().map(done),
             Op::SetLayout(layout) => {
                 at.set_layout(&layout);

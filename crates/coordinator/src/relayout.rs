@@ -21,7 +21,7 @@ use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot};
 use rookery_runtime::NodeId;
-use rookery_transaction::Insistence;
+use rookery_transaction::{Insistence, Leader};
 use serde::{Deserialize, Serialize};
 
 use crate::mover::Moved;
@@ -126,6 +126,21 @@ impl Coordinator {
                 }
             }
         }
+    }
+
+    /// Joins partitions that were each filled from a backup into one tenant, with their rows where
+    /// `layout` has them. It does nothing to a tenant that has ever had a layout.
+    pub async fn unite(self: &Arc<Self>, home: &Arc<Leader>, layout: Layout) -> kv::Result<()> {
+        let cell = self.own_party(&self.site(home)).await?.enrol();
+        let mut party = cell.party.lock().await;
+        if party.layout.version != LayoutVersion::default() {
+            return Ok(());
+        }
+        party.terms.version = None;
+        let all = layout.partitions();
+        party.raise_fences(&all).await?;
+        party.broadcast(&all, Op::SetLayout(Box::new(layout))).await?;
+        party.commit(None).await
     }
 
     /// Whether a fence would take advisory locks from a session, for a move that can wait.

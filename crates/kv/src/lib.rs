@@ -38,9 +38,19 @@ pub struct IndexId(pub u32);
 impl IndexId {
     /// The tenant's schema. A commit that writes here advances the [`SchemaVersion`].
     pub const CATALOG: IndexId = IndexId(0);
+    pub const IDEMPOTENCY_KEYS: IndexId = IndexId(3);
+    pub const SEQUENCES: IndexId = IndexId(5);
     /// The ids between the catalog and this one hold the partition's own records, which do not
     /// count against the tenant's size.
     pub const FIRST_USER: IndexId = IndexId(16);
+    /// Those below [`IndexId::FIRST_USER`] that belong to the tenant, and not to one partition's life.
+    pub const TENANTS_OWN: [IndexId; 3] =
+        [IndexId::CATALOG, IndexId::IDEMPOTENCY_KEYS, IndexId::SEQUENCES];
+
+    /// Whether a backup holds it.
+    pub fn is_content(self) -> bool {
+        self >= IndexId::FIRST_USER || IndexId::TENANTS_OWN.contains(&self)
+    }
 }
 
 /// Grows with every commit that changes the catalog.

@@ -20,6 +20,7 @@ mod process;
 mod scheduler;
 mod server;
 mod shared_ports;
+mod vault;
 
 pub use config::{CertificateFiles, Config, Plaintext, SharedPorts};
 pub use credentials::read_secret;

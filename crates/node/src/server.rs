@@ -26,6 +26,7 @@ use crate::machine::RealMachine;
 use crate::network::TcpNetwork;
 use crate::port::{self, Port};
 use crate::shared_ports::Sharing;
+use crate::vault::ObjectVault;
 use crate::{Config, Node, Parts, SharedPorts, gauges, process};
 
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
@@ -111,13 +112,14 @@ impl Server {
         std::thread::spawn(|| found.send(scrubber.await_damage()));
         network.connect(node_port.open()?, directory.peers());
         let api = Api::new(&node, certificates);
+        let reception = Reception {
+            node: Arc::new(node),
+            api,
+            plaintext: config.plaintext,
+            proxies: config.proxies,
+        };
         Ok(Server {
-            reception: Arc::new(Reception {
-                node: Arc::new(node),
-                api,
-                plaintext: config.plaintext,
-                proxies: config.proxies,
-            }),
+            reception: Arc::new(reception),
             network,
             store,
             directory,
@@ -194,6 +196,7 @@ fn settings(
         urls_require_tls: config.plaintext.sql < Circle::Private,
         absent_seeds: Box::new(move || network.absent_seeds()),
         machine,
+        vault: Arc::new(ObjectVault::default()),
         cell_nodes: config.cell_nodes,
     }
 }

@@ -91,6 +91,7 @@ impl Applier<'_> {
             }
         }
         self.state.schema.0 += u64::from(commit.changes_schema);
+        self.state.revision += u64::from(commit.changes_content());
         self.state.tally += commit.tally;
         self.state.staged.extend(commit.pins.iter().map(|&run| (run, true)));
         self.unstage(&commit.drops);

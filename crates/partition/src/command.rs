@@ -72,6 +72,16 @@ pub struct Commit<'a> {
     pub drops: Vec<RunId>,
 }
 
+impl Commit<'_> {
+    /// A prepare counts, since its client may be told of the commit before the decision is logged.
+    pub(crate) fn changes_content(&self) -> bool {
+        self.part == Part::Prepare
+            || !self.runs.is_empty()
+            || !self.discards.is_empty()
+            || self.writes.iter().any(|write| write.index.is_content())
+    }
+}
+
 /// Counts of a tenant's transactions, kept by the partitions where they were anchored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {

@@ -43,5 +43,5 @@ pub use members::Members;
 pub use message::Envelope;
 pub use record::Position;
 pub use state::State;
-pub use survey::Survey;
+pub use survey::{Survey, revision_at_rest};
 pub use view::{Space, View};

@@ -98,6 +98,10 @@ pub enum ServiceId {
     Share,
     /// What any node answers for its whole cell.
     Cell,
+    /// Taking a backup and loading one, at the leader of a tenant's partition.
+    Backup,
+    /// What backups ask of any node.
+    Vault,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

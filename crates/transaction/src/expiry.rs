@@ -19,7 +19,7 @@ use crate::Leader;
 use crate::outcome::{IDEMPOTENCY_KEYS, LANES, Outcome, TRANSACTIONS, decode};
 use crate::read::Reader;
 
-const HORIZON: IndexId = IndexId(4);
+pub(crate) const HORIZON: IndexId = IndexId(4);
 
 pub(crate) const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(30);
 pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
@@ -37,6 +37,11 @@ pub(crate) struct Horizon {
 }
 
 impl Horizon {
+    pub fn expire_below(&mut self, stamps: u64) {
+        self.marks.clear();
+        self.stamps = stamps;
+    }
+
     pub async fn read(reader: &Reader<'_>) -> kv::Result<Horizon> {
         reader.get(HORIZON, &[]).await?.map_or_else(|| Ok(Horizon::default()), |row| decode(&row))
     }

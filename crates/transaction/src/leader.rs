@@ -36,7 +36,7 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(15);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 const DECISION_PATIENCE: Duration = Duration::from_millis(250);
 /// A unique id is the term followed by a count. Raft gives a term one leader, so none repeats.
-const COUNT_BITS: u32 = 38;
+pub(crate) const COUNT_BITS: u32 = 38;
 const TERM_BITS: u32 = 63 - COUNT_BITS;
 
 /// Tells a transaction that spans partitions to give way. It must not wait, or call the leader.
@@ -52,6 +52,8 @@ pub struct Leader {
     pub(crate) bulletin: Bulletin,
     /// The source of rounds and unique ids.
     pub(crate) count: AtomicU64,
+    /// Added to the term in unique ids, in a tenant that was restored from a backup.
+    pub(crate) terms_skipped: AtomicU64,
     pub(crate) opened: OnceCell<()>,
     changing: Notify,
     deposing: Notify,
@@ -176,6 +178,7 @@ impl Leader {
             shared,
             bulletin,
             count: AtomicU64::new(0),
+            terms_skipped: AtomicU64::new(0),
             opened,
             changing,
             deposing,
@@ -442,10 +445,11 @@ impl Leader {
             self.tell(Event::HandOver { partition: self.partition, heirs: Vec::new() });
             return Err(kv::Error::LeaderLost);
         }
-        if self.term >> TERM_BITS != 0 {
+        let term = self.term + self.terms_skipped.load(Ordering::SeqCst);
+        if term >> TERM_BITS != 0 {
             return Err(kv::Error::TooLarge("the database has run out of transaction ids".into()));
         }
-        Ok(self.term << COUNT_BITS | count)
+        Ok(term << COUNT_BITS | count)
     }
 
     /// Resolves once the command is applied, and fails if the leadership ends first.

@@ -33,6 +33,7 @@ mod moves_told;
 mod outcome;
 mod prepared;
 mod read;
+mod restore;
 mod sequence;
 mod staging;
 mod transaction;

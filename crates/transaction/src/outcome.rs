@@ -26,7 +26,7 @@ use crate::{Leader, LocalTransaction, expiry};
 
 pub(crate) const LANES: IndexId = IndexId(1);
 pub(crate) const TRANSACTIONS: IndexId = IndexId(2);
-pub(crate) const IDEMPOTENCY_KEYS: IndexId = IndexId(3);
+pub(crate) const IDEMPOTENCY_KEYS: IndexId = IndexId::IDEMPOTENCY_KEYS;
 
 pub const NOTE_BYTES_MAX: usize = 4 << 10;
 

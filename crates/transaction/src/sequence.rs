@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 
 use crate::Leader;
 
-pub(crate) const SEQUENCES: IndexId = IndexId(5);
+pub(crate) const SEQUENCES: IndexId = IndexId::SEQUENCES;
 
 const BLOCK_VALUES_MAX: i128 = 1 << 14;
 /// A block that is used up sooner than this is followed by a larger one.

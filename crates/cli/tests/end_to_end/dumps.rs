@@ -9,7 +9,7 @@ use crate::catalog::{assert_same, load, script};
 use crate::harness::{Cluster, connect, eventually, sql, success};
 use crate::reference::{Postgres, program};
 
-const ROWS: &str = r#"
+pub const ROWS: &str = r#"
     INSERT INTO customer (email, "Nick Name", tags, profile)
     SELECT n || '@example.com', E'tab\t, line\n, \\ and é', ARRAY['a b', NULL, '"'], to_jsonb(n)
     FROM generate_series(1, 500) n;
@@ -19,7 +19,7 @@ const ROWS: &str = r#"
     REFRESH MATERIALIZED VIEW moods"#;
 
 /// PostgreSQL's dump of a database, with the rows of each table in order.
-fn contents(url: &str) -> String {
+pub fn contents(url: &str) -> String {
     let dump = success(program("pg_dump").arg(url));
     // Its first and last commands have a random key.
     let mut lines: Vec<_> = dump.lines().filter(|line| !line.contains("restrict ")).collect();

@@ -2,6 +2,7 @@
 
 mod altering;
 mod anchors;
+mod backups;
 mod catalog;
 mod cells;
 mod clients;

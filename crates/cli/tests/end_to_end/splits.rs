@@ -93,7 +93,7 @@ fn moving_one_family_reads_little_more_than_its_rows() {
 }
 
 /// Stops the clients however the test ends.
-struct Stop<'a>(&'a AtomicBool);
+pub struct Stop<'a>(pub &'a AtomicBool);
 
 impl Drop for Stop<'_> {
     fn drop(&mut self) {

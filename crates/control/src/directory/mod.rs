@@ -4,7 +4,9 @@
 //! change is one transaction, so a crash at any step leaves all of it or nothing.
 
 mod access;
+mod archivist;
 mod autopilot;
+mod charter;
 mod feed;
 mod liaison;
 mod passage;
@@ -25,6 +27,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rookery_backup::Backups;
 use rookery_cluster::{Cluster, LeaderService};
 use rookery_coordinator::Coordinator;
 use rookery_layout::{PartitionId, Quota, Scheme, TenantId};
@@ -43,8 +46,9 @@ use crate::api::ResizeDatabase;
 use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
 use crate::placement::Fleet;
-use crate::record::{Author, Member, Provenance, TokenRecord, Version};
+use crate::record::{Amendment, Author, Chore, Member, Provenance, TokenRecord, Version};
 use crate::{Error, Result};
+use archivist::Calendar;
 use autopilot::{Census, Packing};
 use feed::Feed;
 use steward::Steward;
@@ -61,7 +65,13 @@ pub enum Request {
     /// `bool`: whether there may be changes. Waits up to [`NEWS_WAIT`] for some.
     AwaitNews { after: Version },
     /// `TenantRecord`. A tenant that has this very verifier was made by this very request.
-    Create { name: String, customer: Option<String>, quota: Quota, verifier: Verifier },
+    Create {
+        name: String,
+        customer: Option<String>,
+        quota: Quota,
+        verifier: Verifier,
+        chore: Option<Box<Chore>>,
+    },
     /// `TenantRecord`
     Resize { name: String, id: TenantId, resize: ResizeDatabase },
     /// `()`. It names the id, so that a repeat cannot drop a successor of the same name.
@@ -106,6 +116,10 @@ pub enum Request {
     Liaise,
     /// As the request says.
     Root(RootRequest),
+    /// `Charter`, as it is afterwards.
+    Amend(Amendment),
+    /// `TenantRecord`, once the order is recorded.
+    BackUp { name: String, id: TenantId, is_fresh: bool },
 }
 
 /// Asks the leader of this cell's directory, whoever that is or becomes within `patience`.
@@ -169,6 +183,8 @@ pub async fn pass_on(cluster: &Cluster, request: Vec<u8>) -> Bytes {
 pub struct Directory {
     agent: Arc<Agent>,
     coordinator: Arc<Coordinator>,
+    backups: Arc<Backups>,
+    calendar: Calendar,
     feed: Feed,
     steward: Steward,
     /// Of the present term.
@@ -192,11 +208,17 @@ struct Office {
 struct Service(Arc<Directory>);
 
 impl Directory {
-    pub fn service(agent: Arc<Agent>, coordinator: Arc<Coordinator>) -> Arc<dyn LeaderService> {
+    pub fn service(
+        agent: Arc<Agent>,
+        coordinator: Arc<Coordinator>,
+        backups: Arc<Backups>,
+    ) -> Arc<dyn LeaderService> {
         let (feed, steward, census, packing, reserved) = Default::default();
         Arc::new(Service(Arc::new(Directory {
             agent,
             coordinator,
+            backups,
+            calendar: Calendar::default(),
             feed,
             steward,
             census,
@@ -220,8 +242,8 @@ impl LeaderService for Service {
 
             Ok(Request::Changes { after }) => reply(office.changes(after).await),
             Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),
-            Ok(Request::Create { name, customer, quota, verifier }) => {
-                reply(office.create(&name, customer, quota, verifier).await)
+            Ok(Request::Create { name, customer, quota, verifier, chore }) => {
+                reply(office.create(&name, customer, quota, verifier, chore).await)
             }
             Ok(Request::Resize { name, id, resize }) => {
                 reply(office.resize(&name, id, resize).await)
@@ -236,6 +258,10 @@ impl LeaderService for Service {
             Ok(Request::Provenance(id)) => reply(office.provenance(id).await),
             Ok(Request::Autopilot { on }) => reply(office.autopilot(on).await),
             Ok(Request::Profile { name }) => reply(office.profile(&name)),
+            Ok(Request::Amend(amendment)) => reply(office.amend(amendment).await),
+            Ok(Request::BackUp { name, id, is_fresh }) => {
+                reply(office.order_backup(&name, id, is_fresh).await)
+            }
             Ok(Request::Plan) => reply(office.fleet_plan().await),
             Ok(Request::Watch(question)) => office.answer_watcher(question).await,
             Ok(Request::AddPassword { name, id, verifier }) => {

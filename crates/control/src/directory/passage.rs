@@ -131,6 +131,7 @@ impl Office {
         let is_at_rest =
             !record.is_moving() && record.partitions.iter().all(|it| it.moving.is_none());
         Ok(is_at_rest
+            && !record.is_restoring()
             && (by == Author::Operator || !is_new && self.may_order(rows, record, by).await?))
     }
 

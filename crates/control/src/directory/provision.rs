@@ -18,7 +18,7 @@ use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::api::ResizeDatabase;
 use crate::credentials::Verifier;
-use crate::record::{Change, Member, PartitionRecord, Subject, TenantRecord};
+use crate::record::{Change, Chore, Member, PartitionRecord, Subject, TenantRecord};
 use crate::{Error, Result};
 
 const CREATE_PATIENCE: Duration = Duration::from_secs(4);
@@ -30,6 +30,7 @@ impl Office {
         customer: Option<String>,
         quota: Quota,
         verifier: Verifier,
+        chore: Option<Box<Chore>>,
     ) -> Result<TenantRecord> {
         let mut rows = Rows::locking(&self.leader).await?;
         if let Some(existing) = rows.tenant(name).await? {
@@ -62,6 +63,7 @@ impl Office {
             moves_done: 0,
             ordered_at: Default::default(),
             passage: None,
+            chore,
         };
         self.book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;

@@ -16,8 +16,9 @@ use rookery_layout::{Scheme, TenantId};
 use rookery_transaction::Insistence;
 
 use super::Office;
+use super::reservation::Reservation;
 use super::rows::{Rows, SHARED, Single};
-use crate::record::{Author, Change, PartitionRecord, Provenance, TenantRecord};
+use crate::record::{Author, Change, Member, PartitionRecord, Provenance, TenantRecord};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
@@ -40,6 +41,9 @@ impl Office {
         let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
             return rows.conclude(Err(Error::no_database(name))).await;
         };
+        if record.is_restoring() {
+            return rows.conclude(Err(Error::restoring(name))).await;
+        }
         let count = scheme.partitions.len();
         scheme.partitions = record.serving().map(|partition| partition.id).take(count).collect();
         if !self.may_order(&mut rows, &record, provenance.author).await? {
@@ -52,23 +56,15 @@ impl Office {
                 .await;
         }
         let members = rows.members(SHARED).await?;
-        let leader = |it: &PartitionRecord| {
-            self.directory.census.lock().leader(it.id).unwrap_or(it.replicas[0])
-        };
-        let (mut leaders, linked) =
-            (Vec::from_iter(record.serving().map(leader)), self.agent().linked());
-        let mut births = Vec::new();
+        let (first_born, mut reservations) = (record.partitions.len(), Vec::new());
         while scheme.partitions.len() < count {
-            let mut birth = self.conceive(&mut rows, members.clone(), None).await?;
-            // The point of a split is that its partitions are led from different nodes.
-            let leads = |node| leaders.iter().filter(|&&it| it == node).count();
-            birth.0.replicas.sort_by_key(|&node| (!linked.contains(&node), leads(node)));
-            leaders.push(birth.0.replicas[0]);
-            scheme.partitions.push(birth.0.id);
-            births.push(birth);
+            let (born, reservation) =
+                self.conceive_beside(&mut rows, &members, &record.partitions).await?;
+            scheme.partitions.push(born.id);
+            record.partitions.push(born);
+            reservations.push(reservation);
         }
-        let (born, reservations): (Vec<_>, Vec<_>) = births.into_iter().unzip();
-        record.partitions.extend(born.iter().cloned());
+        let born = &record.partitions[first_born..];
         room.admit_split(&record, &scheme.partitions)?;
         try_join_all(born.iter().map(|partition| self.found(partition))).await?;
         record.splitting = true;
@@ -81,6 +77,24 @@ impl Office {
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         self.nudge_steward();
         Ok(record)
+    }
+
+    /// Another partition for a tenant. The point of that is to be led from another node.
+    pub(super) async fn conceive_beside(
+        &self,
+        rows: &mut Rows,
+        members: &[Member],
+        siblings: &[PartitionRecord],
+    ) -> Result<(PartitionRecord, Reservation)> {
+        let leader = |it: &PartitionRecord| {
+            self.directory.census.lock().leader(it.id).unwrap_or(it.replicas[0])
+        };
+        let serving = siblings.iter().filter(|it| it.retired_at.is_none());
+        let (leaders, linked) = (Vec::from_iter(serving.map(leader)), self.agent().linked());
+        let mut birth = self.conceive(rows, members.to_vec(), None).await?;
+        let leads = |node| leaders.iter().filter(|&&it| it == node).count();
+        birth.0.replicas.sort_by_key(|&node| (!linked.contains(&node), leads(node)));
+        Ok(birth)
     }
 
     /// An operator's order takes the place of one by the autopilot. Nothing else interrupts a move.

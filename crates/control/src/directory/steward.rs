@@ -42,11 +42,12 @@ pub struct Steward {
 
 /// What the steward does only one of at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Task {
+pub(super) enum Task {
     Move(PartitionId),
     Split(TenantId),
     Reap(TenantId),
     Passage(TenantId),
+    Chore(TenantId),
 }
 
 impl Default for Steward {
@@ -107,7 +108,7 @@ impl Office {
                 if let Err(error) = office.recall_spare_nodes().await {
                     tracing::debug!("could not read which nodes are spare: {error}");
                 }
-                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise());
+                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.keep_calendar());
             });
         }
     }
@@ -189,6 +190,10 @@ impl Office {
             if record.partitions.iter().any(|partition| self.has_outstayed(partition)) {
                 self.launch(Task::Reap(record.id), self.clone().reap(record.name.clone())).await;
             }
+            if record.has_chore_to_do() {
+                found_work = true;
+                self.launch(Task::Chore(record.id), self.clone().do_chore(record.clone())).await;
+            }
             if record.splitting {
                 self.launch(Task::Split(record.id), self.clone().carry_out_split(record)).await;
             }
@@ -207,7 +212,11 @@ impl Office {
     }
 
     /// Starts a task, unless it is already running. A move first waits until there is room.
-    async fn launch(&self, task: Task, work: impl Future<Output = Result<()>> + Send + 'static) {
+    pub(super) async fn launch(
+        &self,
+        task: Task,
+        work: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
         let Some(running) = Running::claim(self.clone(), task) else { return };
         // Splits take none, since they last long and must not keep repairs waiting.
         let slots = u32::from(matches!(task, Task::Move(_)));

@@ -16,7 +16,7 @@ use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
 use crate::api::{AuditEntry, Failure};
 use crate::{Bearer, Control, Error, Result, Scope};
 
-const FOR_CUSTOMERS: [(&str, &str); 13] = [
+const FOR_CUSTOMERS: [(&str, &str); 17] = [
     ("GET", "/v1/databases"),
     ("POST", "/v1/databases"),
     ("GET", "/v1/databases/{name}"),
@@ -27,12 +27,16 @@ const FOR_CUSTOMERS: [(&str, &str); 13] = [
     ("GET", "/v1/databases/{name}/activity"),
     ("GET", "/v1/databases/{name}/usage"),
     ("GET", "/v1/search"),
+    ("GET", "/v1/databases/{name}/state"),
+    ("GET", "/v1/databases/{name}/backups"),
+    ("POST", "/v1/databases/{name}/backups"),
+    ("POST", "/v1/restores"),
     ("GET", "/v1/tokens"),
     ("POST", "/v1/tokens"),
     ("DELETE", "/v1/tokens/{id}"),
 ];
 /// All that the audit log keeps of a body. The rest may be a tenant's keys, or somebody's secret.
-const AUDITED_FIELDS: [&str; 10] = [
+const AUDITED_FIELDS: [&str; 13] = [
     "name",
     "customer",
     "operator",
@@ -43,6 +47,9 @@ const AUDITED_FIELDS: [&str; 10] = [
     "to",
     "cell",
     "on",
+    "from",
+    "every_seconds",
+    "keep",
 ];
 const AUDITED_CHARACTERS_MAX: usize = 200;
 const NEEDS_TLS: &str = "this API needs TLS: use https:// on the same port, or the `rookery` command. \

@@ -24,7 +24,7 @@ type Answer<T> = Result<Json<T>>;
 
 /// The calls that need a token.
 pub fn guarded() -> Routes {
-    databases().merge(fleet()).merge(watching()).merge(access())
+    databases().merge(backups()).merge(fleet()).merge(watching()).merge(access())
 }
 
 /// The calls that anyone may make.
@@ -50,6 +50,18 @@ fn databases() -> Routes {
         .api_route("/v1/databases/{name}/passages", post_with(change_cell, does("Move a database to another cell")))
         .api_route("/v1/databases/{name}/splits", post_with(split, does("Split or merge a database")).layer(large))
         .api_route("/v1/databases/{name}/profile", get_with(profile, does("Show what a database uses")))
+}
+
+#[rustfmt::skip]
+fn backups() -> Routes {
+    Routes::new()
+        .api_route("/v1/databases/{name}/backups", get_with(backups_of, does("List a database's backups, the latest first")))
+        .api_route("/v1/databases/{name}/backups", post_with(back_up, does("Order a backup, which is durable once `backing_up` ends without a `failure`")))
+        .api_route("/v1/databases/{name}/state", get_with(state_of, does("Show whether a database is being backed up or restored, without waking it")))
+        .api_route("/v1/backups/{place}", get_with(backups_at, does("List all backups under a name or an address")))
+        .api_route("/v1/restores", post_with(restore, does("Make a new database from a backup, once for each Idempotency-Key")))
+        .api_route("/v1/fleet/backups", get_with(backup_schedule, does("Show where and when backups are taken, and which fail")))
+        .api_route("/v1/fleet/backups", patch_with(schedule_backups, does("Change where and when backups are taken")))
 }
 
 #[rustfmt::skip]
@@ -158,6 +170,56 @@ async fn split(
 
 async fn profile(State(control): Shared, Path(name): Name) -> Answer<DatabaseProfile> {
     control.profile(&name).await.map(Json)
+}
+
+async fn backups_of(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<Vec<Backup>> {
+    control.backups_of(&scope, &name).await.map(Json)
+}
+
+async fn back_up(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+    Body(order): Body<OrderBackup>,
+) -> Answer<Database> {
+    control.back_up(&scope, &name, order).await.map(Json)
+}
+
+async fn state_of(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<Database> {
+    control.state_of(&scope, &name).await.map(Json)
+}
+
+async fn backups_at(State(control): Shared, Path(place): Name) -> Answer<Vec<Backup>> {
+    control.backups_at(&place).await.map(Json)
+}
+
+async fn restore(
+    State(control): Shared,
+    Extension(scope): Within,
+    headers: HeaderMap,
+    Body(order): Body<RestoreDatabase>,
+) -> Answer<CreatedDatabase> {
+    let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
+    control.restore_database(&scope, order, request_key).await.map(Json)
+}
+
+async fn backup_schedule(State(control): Shared) -> Answer<FleetBackups> {
+    control.schedule_backups(BackupSchedule::default()).await.map(Json)
+}
+
+async fn schedule_backups(
+    State(control): Shared,
+    Body(order): Body<BackupSchedule>,
+) -> Answer<FleetBackups> {
+    control.schedule_backups(order).await.map(Json)
 }
 
 async fn init(State(control): Shared) -> Answer<()> {

@@ -373,6 +373,23 @@ pub fn is_temporary(schema: &str) -> bool {
     schema.starts_with(TEMPORARY_PREFIX)
 }
 
+/// Takes sessions' temporary schemas, and all that is in them, out of a catalog's rows. Returns the
+/// indexes that held their rows.
+pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
+    let catalog = Catalog::decode(rows)?;
+    let is_passing = |entry: &&Entry| match (entry, entry.names().first()) {
+        (Entry::Schema(schema), _) => is_temporary(&schema.name),
+        (_, name) => name.is_some_and(|&(schema, _)| is_temporary(&catalog.schema(schema).name)),
+    };
+    let passing = BTreeSet::from_iter(catalog.entries().filter(is_passing).map(Entry::oid));
+    let keys = BTreeSet::from_iter(passing.iter().map(|oid| oid.key().to_vec()));
+    rows.retain(|(key, _)| !keys.contains(key));
+    let tables = catalog.tables().filter(|table| passing.contains(&table.oid));
+    Ok(tables
+        .flat_map(|it| it.indexes.iter().map(|index| index.entries).chain([it.rows]))
+        .collect())
+}
+
 /// `pg_temp` stands for the session's temporary schema, which is on its search path if it has one.
 pub fn unaliased<'a>(search_path: &'a [String], schema: &'a str) -> &'a str {
     let own = || search_path.iter().find(|name| is_temporary(name));

@@ -1,6 +1,8 @@
 //! Whole nodes, as the server assembles them. Clients are a PostgreSQL driver on in-memory streams,
 //! and the operator uses the control plane's own calls.
 
+#[cfg(test)]
+mod backups;
 mod cells;
 mod machine;
 #[cfg(test)]
@@ -11,6 +13,7 @@ mod session;
 #[cfg(test)]
 mod sizing;
 mod steps;
+mod vault;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,6 +38,7 @@ use super::{Cut, Hardware, Operator, Session, Stack};
 use crate::fleet::Fleet;
 use machine::SimulatedMachine;
 use session::{Connection, SqlSession};
+use vault::{Files, SimulatedVault};
 
 /// Larger than any message, so that no schedule depends on how long the driver's own names are.
 const STREAM_BYTES: usize = 1 << 20;
@@ -46,6 +50,7 @@ pub struct Listing {
     nodes: Mutex<BTreeMap<usize, Arc<rookery_node::Node>>>,
     machines: Mutex<BTreeMap<usize, Arc<SimulatedMachine>>>,
     tenants: Mutex<Vec<Tenant>>,
+    files: Arc<Files>,
     /// Connections that are between transactions, by tenant and machine. A new one costs more than
     /// many statements, for the hashing of its password.
     pool: Mutex<BTreeMap<(usize, usize), Vec<Connection>>>,
@@ -136,6 +141,7 @@ impl Stack for SqlStack {
             keyring: Keyring::new(vec![Secret::from_key([7; 32])]),
             public_address: "rookery:5432".into(),
             urls_require_tls: false,
+            vault: Arc::new(SimulatedVault(env.clone(), self.listing.files.clone())),
             absent_seeds: Box::new(Vec::new),
             cell_nodes: self.cell_nodes,
             machine: self.listing.machines.lock().entry(machine).or_insert_with(fresh).clone(),

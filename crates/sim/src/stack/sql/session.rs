@@ -126,7 +126,7 @@ impl SqlSession {
         Ok(answer)
     }
 
-    async fn query(&mut self, sql: &str, extended: bool) -> Result<Table, Failure> {
+    pub async fn query(&mut self, sql: &str, extended: bool) -> Result<Table, Failure> {
         let table = if extended {
             let cells = |row: &tokio_postgres::Row| (0..row.len()).map(|at| row.get(at)).collect();
             let rows = self.send(async |client| client.query_typed(sql, &[]).await).await?;

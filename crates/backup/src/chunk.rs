@@ -1,0 +1,69 @@
+//! A few megabytes of rows in one file: a list of pages, compressed with LZ4.
+
+use bytes::Bytes;
+use rookery_kv::{IndexId, Pair};
+use rookery_runtime::format;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::manifest::{Checksum, checksum};
+
+/// Before compression, and give or take a page. A backup holds about three times this in memory.
+pub(crate) const CHUNK_BYTES: usize = 8 << 20;
+/// What a row takes in memory besides its bytes.
+const ROW_OVERHEAD_BYTES: usize = 64;
+
+/// Rows of one index, as one read gave them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Page {
+    index: IndexId,
+    rows: Vec<(ByteBuf, ByteBuf)>,
+}
+
+/// What the manifest says of a chunk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    /// Whose rows they are, among the manifest's parts. `None` for those that every partition has.
+    pub part: Option<usize>,
+    pub pages: u64,
+    pub bytes: u64,
+    checksum: Checksum,
+}
+
+impl Page {
+    pub fn new(index: IndexId, rows: Vec<Pair>) -> Page {
+        Page { index, rows: rows.into_iter().map(|(key, row)| (key.into(), row.into())).collect() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.rows.iter().map(|(key, row)| key.len() + row.len() + ROW_OVERHEAD_BYTES).sum()
+    }
+
+    pub fn into_rows(self) -> (IndexId, Vec<Pair>) {
+        let rows = self.rows.into_iter().map(|(key, row)| (key.into_vec(), row.into_vec()));
+        (self.index, rows.collect())
+    }
+}
+
+impl Chunk {
+    pub fn name(number: usize) -> String {
+        format!("{number:06}.rows")
+    }
+
+    /// This and [`Chunk::unpack`] compute for some tens of milliseconds.
+    pub fn pack(part: Option<usize>, pages: Vec<Page>) -> (Chunk, Bytes) {
+        let file = lz4_flex::compress_prepend_size(&format::encode(&pages));
+        let (pages, bytes) = (pages.len() as u64, file.len() as u64);
+        (Chunk { part, pages, bytes, checksum: checksum(&file) }, file.into())
+    }
+
+    /// `None` if the file is not the one that was packed (K2).
+    pub fn unpack(&self, file: &[u8]) -> Option<Vec<Page>> {
+        let file = Some(file).filter(|file| checksum(file) == self.checksum)?;
+        let pages: Vec<Page> =
+            format::decode(&lz4_flex::decompress_size_prepended(file).ok()?).ok()?;
+        let is_sound =
+            pages.len() as u64 == self.pages && pages.iter().all(|it| it.index.is_content());
+        is_sound.then_some(pages)
+    }
+}

@@ -1,0 +1,154 @@
+//! The file that makes a folder a backup, and says all that a restore must know.
+//!
+//! ```text
+//! "rookery backup\n" | the format's version (1) | Manifest | SHA-256 of all before it (32)
+//! ```
+//!
+//! The first two and the last stay as they are in every version, so that damage is never taken for a
+//! newer format, nor a newer format for damage.
+
+use bytes::Bytes;
+use ring::digest::{SHA256, digest};
+use rookery_layout::{Layout, PartitionId, Quota};
+use rookery_runtime::UnixMicros;
+use rookery_runtime::format::{self, FormatError};
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::Chunk;
+use crate::{Address, Error, Result, Vault};
+
+pub(crate) const NAME: &str = "manifest";
+const MAGIC: &[u8] = b"rookery backup\n";
+/// Enough for the largest layout, and the chunks of the largest tenant.
+const BYTES_MAX: u64 = 1 << 30;
+
+pub(crate) type Checksum = [u8; 32];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub database: String,
+    pub quota: Quota,
+    pub taken_at: UnixMicros,
+    pub used_bytes: u64,
+    /// It may be in the midst of a move, which the restored tenant then finishes.
+    pub layout: Layout,
+    /// Each partition and its revision. Those that the rows belong in come first, in the scheme's order.
+    pub parts: Vec<(PartitionId, u64)>,
+    /// No unique id in the rows has a later term than this one.
+    pub(crate) last_id: u64,
+    pub(crate) chunks: Vec<Chunk>,
+}
+
+pub(crate) fn checksum(bytes: &[u8]) -> Checksum {
+    digest(&SHA256, bytes).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+pub(crate) fn damaged(folder: &Address, what: impl std::fmt::Display) -> Error {
+    Error::Refused(format!("the backup {folder} is damaged: {what}; use another"))
+}
+
+impl Manifest {
+    /// What it takes in the vault.
+    pub fn stored_bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.bytes).sum()
+    }
+
+    pub(crate) fn seal(&self) -> Bytes {
+        let mut bytes = [MAGIC, &format::encode(self)].concat();
+        bytes.extend(checksum(&bytes));
+        bytes.into()
+    }
+
+    /// Reads a folder's manifest, and sees that every chunk is there at its full size. `None` means
+    /// that the backup was never finished (K1).
+    pub(crate) async fn open(
+        vault: &dyn Vault,
+        folder: &Address,
+    ) -> Result<Option<(Manifest, Checksum)>> {
+        let files = vault.list(folder).await?.files;
+        let bytes = match files.get(NAME) {
+            None => None,
+            Some(..=BYTES_MAX) => vault.get(&folder.join(NAME)).await?,
+            Some(_) => return Err(damaged(folder, "its manifest is too large")),
+        };
+        let Some(bytes) = bytes else { return Ok(None) };
+        let (manifest, sum) = Manifest::unseal(&bytes, folder)?;
+        for (number, chunk) in manifest.chunks.iter().enumerate() {
+            let name = Chunk::name(number);
+            match files.get(&name) {
+                Some(&bytes) if bytes == chunk.bytes => {}
+                Some(_) => return Err(damaged(folder, format!("{name} has the wrong size"))),
+                None => return Err(damaged(folder, format!("{name} is missing"))),
+            }
+        }
+        Ok(Some((manifest, sum)))
+    }
+
+    fn unseal(bytes: &[u8], folder: &Address) -> Result<(Manifest, Checksum)> {
+        let (body, sum) = (bytes.split_last_chunk())
+            .filter(|(body, sum)| body.starts_with(MAGIC) && checksum(body) == **sum)
+            .ok_or_else(|| damaged(folder, "its manifest has the wrong checksum"))?;
+        match format::decode::<Manifest>(&body[MAGIC.len()..]) {
+            Ok(manifest) if manifest.is_sound() => Ok((manifest, *sum)),
+            Ok(_) | Err(FormatError::Malformed) => {
+                Err(damaged(folder, "its manifest makes no sense"))
+            }
+            Err(error) => Err(Error::Refused(format!("cannot read the backup {folder}: {error}"))),
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        let mut schemes = self.layout.leaving.iter().chain([&self.layout.scheme]);
+        schemes.all(|scheme| scheme.check().is_ok())
+            && self.parts.iter().map(|part| part.0).eq(in_order(&self.layout))
+    }
+}
+
+/// A layout's partitions, as a manifest lists them.
+pub(crate) fn in_order(layout: &Layout) -> Vec<PartitionId> {
+    let staying = &layout.scheme.partitions;
+    let leaving = layout.partitions().into_iter().filter(|it| !staying.contains(it));
+    staying.iter().copied().chain(leaving).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sealed() -> Vec<u8> {
+        let manifest = Manifest {
+            database: "shop".into(),
+            quota: Quota { size_bytes: 1, tps: 1 },
+            taken_at: UnixMicros(1),
+            used_bytes: 0,
+            layout: Layout::whole(PartitionId(1)),
+            parts: vec![(PartitionId(1), 7)],
+            last_id: 1,
+            chunks: Vec::new(),
+        };
+        manifest.seal().into()
+    }
+
+    fn refusal(bytes: &[u8]) -> String {
+        Manifest::unseal(bytes, &Address::parse("/shop").unwrap()).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn no_changed_bit_and_no_lost_end_goes_unnoticed() {
+        for bit in 0..8 * sealed().len() {
+            let mut bytes = sealed();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(refusal(&bytes).contains("wrong checksum"));
+            assert!(refusal(&sealed()[..bit / 8]).contains("wrong checksum"));
+        }
+    }
+
+    #[test]
+    fn a_newer_backup_is_refused_as_such() {
+        let mut bytes = sealed();
+        bytes.truncate(bytes.len() - size_of::<Checksum>());
+        bytes[MAGIC.len()] = u8::MAX;
+        bytes.extend(checksum(&bytes));
+        assert!(refusal(&bytes).contains("format 255 is newer"));
+    }
+}

@@ -1,0 +1,151 @@
+//! The commands that take, list, restore and schedule backups.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use jiff::{SignedDuration, Span, SpanRelativeTo, Timestamp};
+use rookery_control::api::{
+    Backup, BackupSchedule, CreatedDatabase, Database, FleetBackups, OrderBackup, RestoreDatabase,
+};
+use ureq::http::{Method, StatusCode};
+
+use crate::client::Client;
+use crate::db::{drop_database, parse_size};
+use crate::output::{Output, or_dash, size, spinner, table};
+
+#[derive(Args)]
+pub struct Take {
+    name: String,
+    /// Copy it even if it has not changed since its latest backup
+    #[arg(long)]
+    force: bool,
+    /// Return at once; `rookery db show` says when it is done
+    #[arg(long)]
+    no_wait: bool,
+}
+
+#[derive(Args)]
+pub struct Restore {
+    /// The new database
+    name: String,
+    /// DATABASE for its latest backup, DATABASE/BACKUP, or the whole address of either
+    #[arg(long, value_name = "BACKUP")]
+    from: String,
+    /// How large it may grow [default: as the old one]
+    #[arg(long, value_parser = parse_size)]
+    size: Option<u64>,
+    /// The transactions a second that it can count on [default: as the old one]
+    #[arg(long)]
+    tps: Option<u32>,
+    /// Whose tokens are to reach it [default: as for `db create`]
+    #[arg(long)]
+    customer: Option<String>,
+    /// Print its URL at once; `rookery db show` says when it is served
+    #[arg(long)]
+    no_wait: bool,
+}
+
+#[derive(Args)]
+pub struct Schedule {
+    /// A directory that every node sees, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    to: Option<String>,
+    /// How often, such as 6h or 1d, or `never` [at first: 1d]
+    #[arg(long, value_name = "PERIOD", value_parser = parse_period)]
+    every: Option<Duration>,
+    /// How many of each database's backups stay [at first: 7]
+    #[arg(long, value_name = "COUNT")]
+    keep: Option<u32>,
+}
+
+impl Take {
+    pub fn run(self, client: &Client) -> Result<Output> {
+        let (name, path) = (&self.name, ["databases", &self.name, "backups"]);
+        let ordered: Database =
+            client.call(Method::POST, &path, &OrderBackup { force: self.force })?;
+        if self.no_wait {
+            return Ok(Output::new(&ordered, format!("backing up {name}")));
+        }
+        let _spinner = spinner(format!("backing up {name}"));
+        if let Some(failure) = await_chore(client, name)?.failure {
+            bail!("{name} was not backed up: {failure}");
+        }
+        match client.get::<Vec<Backup>>(&path)?.first() {
+            Some(latest @ Backup { flaw: None, address, .. }) => Ok(Output::new(latest, address)),
+            _ => bail!("the backup of {name} has been removed or damaged; take another"),
+        }
+    }
+}
+
+fn await_chore(client: &Client, name: &str) -> Result<Database> {
+    let is_over = |it: &Database| it.failure.is_some() || !it.backing_up && !it.restoring;
+    Ok(client.poll(&["databases", name, "state"], |now| Some(now).filter(is_over))?)
+}
+
+pub fn list(client: &Client, place: &str) -> Result<Output> {
+    let backups: Vec<Backup> = match client.get(&["databases", place, "backups"]) {
+        Err(error) if place.contains('/') || error.has_status(StatusCode::NOT_FOUND) => {
+            client.get(&["backups", place])?
+        }
+        backups => backups?,
+    };
+    let row = |it: &Backup| {
+        let taken = it.unix_seconds.and_then(|seconds| Timestamp::from_second(seconds).ok());
+        let [used, stored] = [it.used_bytes, it.stored_bytes].map(|bytes| or_dash(bytes.map(size)));
+        [or_dash(taken), used, stored, it.flaw.clone().unwrap_or(it.address.clone())]
+    };
+    Ok(Output::new(
+        &backups,
+        table(["TAKEN", "ROWS", "STORED", "ADDRESS"], backups.iter().map(row)),
+    ))
+}
+
+impl Restore {
+    pub fn run(self, client: &Client) -> Result<Output> {
+        let Restore { name, from, size: size_bytes, tps, customer, no_wait } = self;
+        let order = RestoreDatabase { name: name.clone(), from, size_bytes, tps, customer };
+        let mut created: CreatedDatabase = client.call(Method::POST, &["restores"], &order)?;
+        if !no_wait {
+            let _spinner = spinner(format!("restoring {name}"));
+            created.database = await_chore(client, &name)?;
+            if created.database.restoring {
+                drop_database(client, &name)?;
+                bail!("{name} was not restored: {}", created.database.failure.unwrap_or_default());
+            }
+        }
+        Ok(Output::new(&created, &created.url))
+    }
+}
+
+impl Schedule {
+    pub fn run(self, client: &Client) -> Result<Output> {
+        let every_seconds = self.every.map(|period| period.as_secs());
+        let order = BackupSchedule { to: self.to, every_seconds, keep: self.keep };
+        let now: FleetBackups = client.call(Method::PATCH, &["fleet", "backups"], &order)?;
+        let BackupSchedule { to: Some(to), every_seconds: Some(seconds), keep: Some(keep) } =
+            &now.schedule
+        else {
+            return Ok(Output::new(&now, "there are no backups; give a place with --to"));
+        };
+        let when = match i64::try_from(*seconds).unwrap_or(i64::MAX) {
+            0 => "on demand".into(),
+            seconds => format!("every {:#}", SignedDuration::from_secs(seconds)),
+        };
+        let mut text = format!("databases are backed up {when} to {to}, and each keeps {keep}");
+        if !now.failing.is_empty() {
+            let row = |it: &Database| [it.name.clone(), or_dash(it.failure.as_ref())];
+            text += &format!("\n\n{}", table(["FAILING", "REASON"], now.failing.iter().map(row)));
+        }
+        Ok(Output::new(&now, text))
+    }
+}
+
+fn parse_period(text: &str) -> Result<Duration, &'static str> {
+    let span =
+        text.parse::<Span>().and_then(|it| it.to_duration(SpanRelativeTo::days_are_24_hours()));
+    let period = span.ok().filter(|it| it.as_secs() > 0).map(SignedDuration::unsigned_abs);
+    period
+        .or((text == "never").then_some(Duration::ZERO))
+        .ok_or("a period looks like 6h or 1d, or is `never`")
+}

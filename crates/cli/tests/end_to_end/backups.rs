@@ -1,0 +1,265 @@
+//! Backups, from the operator's side. The simulator has crashes at every step of one.
+//!
+//! They go to a directory. `scripts/backups-to-s3` names a bucket instead, in `BACKUP_BUCKET`, and the
+//! directory in which its server keeps that, in `BACKUP_BUCKET_DIR`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+use std::thread;
+
+use tempfile::TempDir;
+
+use crate::catalog::{assert_same, load, script};
+use crate::dumps::{ROWS, contents};
+use crate::harness::{Cluster, connect, eventually, sql, text, try_sql};
+use crate::splits::Stop;
+
+struct Place {
+    address: String,
+    files: TempDir,
+}
+
+impl Place {
+    fn new() -> Place {
+        let parent =
+            std::env::var_os("BACKUP_BUCKET_DIR").map_or_else(std::env::temp_dir, PathBuf::from);
+        let files = TempDir::with_prefix_in("backups", &parent).unwrap();
+        let root = std::env::var("BACKUP_BUCKET").unwrap_or(parent.display().to_string());
+        Place { address: format!("{root}/{}", files.path().file_name().unwrap().display()), files }
+    }
+
+    /// For a cluster that backs up only when it is told to.
+    fn of(cluster: &Cluster) -> Place {
+        let place = Place::new();
+        cluster.run(&format!("fleet backups --to {} --every never", place.address));
+        place
+    }
+
+    fn file(&self, backup: &str, name: &str) -> PathBuf {
+        self.files.path().join(&backup[self.address.len() + 1..]).join(name)
+    }
+}
+
+fn addresses(cluster: &Cluster, name: &str) -> Vec<String> {
+    let backups = cluster.json(&format!("db backups {name}"));
+    backups.as_array().unwrap().iter().map(|backup| text(&backup["address"])).collect()
+}
+
+fn state(outcome: Result<String, postgres::Error>) -> String {
+    outcome.unwrap_err().code().unwrap().code().to_owned()
+}
+
+#[test]
+fn another_cluster_restores_all_that_a_database_had_and_goes_on_from_there() {
+    let (old, new) = (Cluster::start(), Cluster::start());
+    let place = Place::of(&old);
+    let once =
+        "BEGIN; SET LOCAL rookery.idempotency_key = 'k'; INSERT INTO heap VALUES (0); COMMIT";
+    for (name, url) in [("whole", old.create("whole")), ("split", old.create_split("split"))] {
+        // Its first ids are those that a new tenant would draw again.
+        sql(
+            &url,
+            "CREATE SEQUENCE first START 7; CREATE TABLE heap AS SELECT generate_series(1, 300)",
+        );
+        sql(&url, &format!("SELECT nextval('first'); {once}"));
+        load(&url, &script("schema.sql"));
+        sql(&url, ROWS);
+        let id = sql(&url, "SELECT pg_current_xact_id()");
+        let mut session = connect(&url).unwrap();
+        session.batch_execute("CREATE TEMP TABLE scratch AS SELECT 1").unwrap();
+        old.run(&format!("db backup {name}"));
+
+        let copy = new.run(&format!("db restore {name} --from {}/{name}", place.address));
+        // A sequence goes on after the values that its leader had reserved.
+        let settled = |url| {
+            contents(url).lines().filter(|it| !it.contains("setval")).collect::<Vec<_>>().join("\n")
+        };
+        assert_same(&settled(&copy), &settled(&url));
+        let size = |cluster: &Cluster| cluster.show(name)["partitions"].as_array().unwrap().len();
+        assert_eq!(size(&new), size(&old));
+        assert_eq!(sql(&copy, "SELECT count(*) FROM pg_class WHERE relname = 'scratch'"), "0");
+        assert_eq!(sql(&copy, &format!("SELECT pg_xact_status('{id}')")), "NULL");
+        assert_eq!(state(try_sql(&copy, once)), "RK001");
+        for round in 1..=2 {
+            sql(&copy, "INSERT INTO heap SELECT generate_series(1, 3000)");
+            sql(&copy, &format!("INSERT INTO customer (email) VALUES ('new{round}@example.com')"));
+            assert_eq!(sql(&copy, "SELECT count(*) FROM heap"), (301 + 3000 * round).to_string());
+            let shown = new.show(name);
+            let (home, heir) = (&shown["partitions"][0]["id"], (new.leader(name) + 1) % 3);
+            new.run(&format!("db move {name} --partition {home} --to {heir} --wait"));
+        }
+        assert_eq!(
+            sql(&copy, "CREATE SEQUENCE next; SELECT nextval('next'), nextval('first')"),
+            "1|8"
+        );
+    }
+}
+
+#[test]
+fn a_backup_that_is_damaged_cut_short_or_unfinished_is_refused() {
+    let cluster = Cluster::start();
+    sql(
+        &cluster.create("shop"),
+        "CREATE TABLE t AS SELECT md5(n::text) FROM generate_series(1, 999) n",
+    );
+    cluster.refuses("db backup shop", "backups have no place yet");
+    let place = Place::of(&cluster);
+    let backup = cluster.run("db backup shop");
+    let flip: fn(&Path) = |file| {
+        let mut bytes = fs::read(file).unwrap();
+        bytes[40] ^= 1;
+        fs::write(file, bytes).unwrap();
+    };
+    let cut: fn(&Path) = |file| fs::write(file, &fs::read(file).unwrap()[..40]).unwrap();
+    let lose: fn(&Path) = |file| fs::remove_file(file).unwrap();
+    for (name, harm, reason) in [
+        ("000001.rows", flip, "000001.rows has the wrong checksum"),
+        ("000001.rows", cut, "000001.rows has the wrong size"),
+        ("000000.rows", lose, "000000.rows is missing"),
+        ("manifest", flip, "manifest has the wrong checksum"),
+        ("manifest", cut, "manifest has the wrong checksum"),
+        ("manifest", lose, "there is no finished backup"),
+    ] {
+        let file = place.file(&backup, name);
+        let sound = fs::read(&file).unwrap();
+        harm(&file);
+        cluster.refuses("db restore copy --from shop", reason);
+        cluster.refuses("db show copy", "there is no database");
+        fs::write(file, sound).unwrap();
+    }
+
+    flip(&place.file(&backup, "000001.rows"));
+    let half = cluster.run(&format!("db restore half --from {backup} --no-wait"));
+    eventually("its failure", || cluster.show("half")["failure"].as_str().map(drop));
+    assert_eq!(state(try_sql(&half, "SELECT 1")), "3D000", "it has its schema and no rows");
+    cluster.refuses("db split half --partitions 2", "is not restored yet");
+
+    assert_ne!(cluster.run("db backup shop --force"), backup);
+    cluster.run("db drop shop");
+    assert_eq!(addresses(&cluster, "shop").len(), 2, "backups outlive their database");
+    cluster.refuses("db restore shop --from shop --size 1KB", "give a larger size");
+    assert_eq!(sql(&cluster.run("db restore shop --from shop"), "SELECT count(*) FROM t"), "999");
+
+    lose(&place.files.path().join("rookery-backups.txt"));
+    cluster.refuses("db backup shop", "every node must see the same place");
+    assert!(cluster.run("fleet backups").contains("FAILING"));
+}
+
+#[test]
+fn a_customer_reaches_only_the_backups_of_databases_that_it_has() {
+    let cluster = Cluster::start();
+    let _place = Place::of(&cluster);
+    let token = cluster.run("token create --customer ann");
+    let hers = |words: &str| format!("{words} --token {token}");
+    sql(&cluster.create("shop"), "CREATE TABLE secrets ()");
+    let theirs = cluster.json("db backup shop");
+    for words in ["db backup shop", "db restore copy --from shop"] {
+        cluster.refuses(&hers(words), "there is no database");
+    }
+
+    cluster.run("db drop shop");
+    sql(&cluster.run(&hers("db create shop --size 1GB --tps 9")), "CREATE TABLE t AS SELECT 1");
+    assert_eq!(cluster.run(&hers("db backups shop --json")), "[]");
+    let (name, address) = (text(&theirs["name"]), text(&theirs["address"]));
+    for from in ["shop".into(), format!("shop/{name}"), address] {
+        assert!(
+            !cluster
+                .command(&hers(&format!("db restore copy --from {from}")))
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+    }
+    let own = text(&cluster.json(&hers("db backup shop"))["name"]);
+    let copy = cluster.run(&hers(&format!("db restore copy --from shop/{own}")));
+    assert_eq!(
+        (sql(&copy, "TABLE t"), text(&cluster.show("copy")["customer"])),
+        ("1".into(), "ann".into())
+    );
+}
+
+#[test]
+fn a_schedule_copies_what_has_changed_and_keeps_the_latest() {
+    let (cluster, place) = (Cluster::start(), Place::new());
+    let [busy, idle] = ["busy", "idle"].map(|name| cluster.create(name));
+    [&busy, &idle].iter().for_each(|url| _ = sql(url, "CREATE TABLE t AS SELECT 0 AS n"));
+    cluster.run(&format!("fleet backups --to {} --every 1s --keep 2", place.address));
+    let latest = |name| addresses(&cluster, name).first().cloned();
+    let mut seen = vec![eventually("a first backup", || latest("busy"))];
+    for _ in 0..3 {
+        sql(&busy, "UPDATE t SET n = n + 1");
+        sql(&idle, "SELECT * FROM t");
+        seen.insert(0, eventually("the next", || latest("busy").filter(|it| *it != seen[0])));
+    }
+    eventually("the old to go", || (addresses(&cluster, "busy") == seen[..2]).then_some(()));
+    assert!(!place.file(&seen[2], "000000.rows").exists());
+    assert_eq!([cluster.run("db backup idle")], addresses(&cluster, "idle")[..]);
+    let before_last = cluster.run(&format!("db restore past --from {}", seen[1]));
+    assert_eq!(sql(&before_last, "SELECT n FROM t"), "2");
+}
+
+#[test]
+fn backups_add_up_while_money_and_rows_move_and_nodes_are_killed() {
+    const TELLERS: i64 = 3;
+    let cluster = Cluster::start();
+    let (_place, url) = (Place::of(&cluster), cluster.create("bank"));
+    sql(&url, "CREATE TABLE account (id int PRIMARY KEY, balance int, note text)");
+    sql(
+        &url,
+        "INSERT INTO account SELECT n, 100, repeat(md5(n::text), 40) FROM generate_series(0, 7999) n",
+    );
+    let (stop, sent) = (AtomicBool::new(false), AtomicI64::new(0));
+    let transfer = |own: i64, client: &mut postgres::Client| {
+        let change =
+            |id, by| format!("UPDATE account SET balance = balance + {by} WHERE id = {id};");
+        let other = TELLERS + rand::random_range(0..8000 - TELLERS);
+        client
+            .batch_execute(&(change(own, -1) + &change(other, 1)))
+            .map(|()| sent.fetch_add(1, SeqCst))
+    };
+    thread::scope(|scope| {
+        let _stop = Stop(&stop);
+        for own in 0..TELLERS {
+            let (url, stop) = (&url, &stop);
+            scope.spawn(move || {
+                while !stop.load(SeqCst) {
+                    let mut client = eventually("a connection", || connect(url).ok());
+                    while !stop.load(SeqCst) && transfer(own, &mut client).is_ok() {}
+                }
+            });
+        }
+        let upset = |name: &str| {
+            let leader = cluster.leader(name);
+            cluster.kill(leader);
+            cluster.restart(leader);
+            cluster.await_up(leader);
+        };
+        let settled = |name: &str, field: &str| {
+            let shown = || Some(cluster.show(name)).filter(|it| it[field] == false);
+            assert_eq!(eventually(field, shown)["failure"].as_str(), None);
+        };
+        for (round, partitions) in [3, 2].into_iter().enumerate() {
+            cluster.run(&format!("db split bank --partitions {partitions}"));
+            let (acknowledged, name) = (sent.load(SeqCst), format!("copy{round}"));
+            cluster.run("db backup bank --no-wait");
+            if round == 0 {
+                upset("bank");
+            }
+            settled("bank", "backing_up");
+            let copy = cluster.run(&format!("db restore {name} --from bank --no-wait"));
+            upset(&name);
+            settled(&name, "restoring");
+            assert_eq!(sql(&copy, "SELECT count(*), sum(balance) FROM account"), "8000|800000");
+            let kept =
+                sql(&copy, &format!("SELECT sum(100 - balance) FROM account WHERE id < {TELLERS}"));
+            assert!(kept.parse::<i64>().unwrap() >= acknowledged);
+            for name in ["bank", &name] {
+                let is_still = || (cluster.show(name)["moves_running"] == 0).then_some(());
+                eventually("the split's end", is_still);
+            }
+            assert_eq!(sql(&copy, "SELECT count(*), sum(balance) FROM account"), "8000|800000");
+        }
+    });
+}

@@ -1,0 +1,140 @@
+//! The calls about backups, on any node.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use rookery_backup::{Address, Entry, Series};
+
+use crate::api::{
+    Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
+    RestoreDatabase,
+};
+use crate::databases::{CHANGE_PATIENCE, check_name, summary};
+use crate::directory::{self, Request};
+use crate::record::{Amendment, BackupPolicy, Charter, Chore};
+use crate::{Control, Error, Result, Scope};
+
+const KEEP_MAX: u32 = 1000;
+
+impl Control {
+    /// Makes whatever change is asked for, once the nodes of this cell have shown that they see the place.
+    pub async fn schedule_backups(&self, order: BackupSchedule) -> Result<FleetBackups> {
+        if order.keep.is_some_and(|keep| !(1..=KEEP_MAX).contains(&keep)) {
+            return Err(Error::Invalid(format!("keep from 1 to {KEEP_MAX} backups")));
+        }
+        if order != BackupSchedule::default() {
+            let root =
+                order.to.as_deref().map(Address::parse).transpose().map_err(Error::Invalid)?;
+            if let Some(root) = &root {
+                self.backups.claim(root).await?;
+            }
+            let (period, keep) = (order.every_seconds.map(Duration::from_secs), order.keep);
+            let request = Request::Amend(Amendment::Backups { root, period, keep });
+            self.change_fleet_wide::<Charter>(&request).await?;
+        }
+        let schedule = self.backup_policy().await?.map(|policy| BackupSchedule {
+            to: Some(policy.root.to_string()),
+            every_seconds: Some(policy.period.unwrap_or_default().as_secs()),
+            keep: Some(policy.keep),
+        });
+        let mut failing = self.list_databases(&Scope::Operator).await?;
+        failing.retain(|database| database.failure.is_some());
+        Ok(FleetBackups { schedule: schedule.unwrap_or_default(), failing })
+    }
+
+    /// Returns once the order is recorded. The backup will have every commit from before this call.
+    pub async fn back_up(&self, scope: &Scope, name: &str, order: OrderBackup) -> Result<Database> {
+        self.backup_policy().await?.ok_or_else(Error::no_vault)?;
+        let id = self.current_in(scope, name).await?.id;
+        let request = Request::BackUp { name: name.to_owned(), id, is_fresh: order.force };
+        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+    }
+
+    /// What the directory has of a database at this moment. It wakes nothing.
+    pub async fn state_of(&self, scope: &Scope, name: &str) -> Result<Database> {
+        Ok(summary(&*self.current_in(scope, name).await?))
+    }
+
+    /// Those of the database that has this name now, the latest first.
+    pub async fn backups_of(&self, scope: &Scope, name: &str) -> Result<Vec<Backup>> {
+        let policy = self.backup_policy().await?.ok_or_else(Error::no_vault)?;
+        let series = policy.series(&*self.current_in(scope, name).await?);
+        let entries = self.backups.list(&series.folder(), |name| series.has(name)).await?;
+        Ok(entries.into_iter().map(describe).collect())
+    }
+
+    /// All that are under a name or an address: of dropped databases too, and of other clusters.
+    pub async fn backups_at(&self, place: &str) -> Result<Vec<Backup>> {
+        let entries = self.backups.list(&self.locate(place).await?, |_| true).await?;
+        Ok(entries.into_iter().map(describe).collect())
+    }
+
+    /// Returns once the database is recorded. It is then filled whatever crashes, and served when full.
+    pub async fn restore_database(
+        &self,
+        scope: &Scope,
+        order: RestoreDatabase,
+        request_key: Option<&[u8]>,
+    ) -> Result<CreatedDatabase> {
+        let RestoreDatabase { name, from, size_bytes, tps, customer } = order;
+        let customer = scope.owner(customer)?;
+        check_name("database", &name)?;
+        let series = self.series_meant(scope, &from, &name).await?;
+        let is_wanted = |backup: &str| series.as_ref().is_none_or(|series| series.has(backup));
+        let (source, manifest) = self.backups.find(&self.locate(&from).await?, is_wanted).await?;
+        if size_bytes.is_some_and(|size_bytes| size_bytes < manifest.used_bytes) {
+            let used = ByteSize(manifest.used_bytes).display().si();
+            return Err(Error::Invalid(format!("the backup holds {used}; give a larger size")));
+        }
+        let size_bytes = size_bytes.unwrap_or(manifest.quota.size_bytes);
+        let order =
+            CreateDatabase { name, customer, size_bytes, tps: tps.unwrap_or(manifest.quota.tps) };
+        let chore = Chore::Restore { source, partitions: manifest.parts.len() };
+        self.create(order, request_key, Some(Box::new(chore))).await
+    }
+
+    /// A name means the database that has it now, unless that is the one being made. A customer can
+    /// mean nothing else, since the rest of a name's backups may be those of its earlier owners.
+    async fn series_meant(&self, scope: &Scope, from: &str, new: &str) -> Result<Option<Series>> {
+        let (database, backup) = from.split_once('/').map_or((from, None), |it| (it.0, Some(it.1)));
+        if *scope == Scope::Operator && (backup.is_some() || from == new) {
+            return Ok(None);
+        }
+        let policy = self.backup_policy().await?.ok_or_else(Error::no_vault)?;
+        let seen = self.tenants.search(database, None, CHANGE_PATIENCE).await?;
+        let series = match seen.filter(|seen| scope.covers(seen.record.customer.as_deref())) {
+            Some(seen) => policy.series(&seen.record),
+            None if *scope == Scope::Operator => return Ok(None),
+            None => return Err(Error::no_database(database)),
+        };
+        if backup.is_some_and(|backup| backup.contains('/') || !series.has(backup)) {
+            return Err(Error::not_for_customers());
+        }
+        Ok(Some(series))
+    }
+
+    async fn backup_policy(&self) -> Result<Option<BackupPolicy>> {
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        Ok(self.mirror.read().charter.backups.clone())
+    }
+
+    async fn locate(&self, place: &str) -> Result<Address> {
+        if place.starts_with('/') || place.contains(':') {
+            return Address::parse(place).map_err(Error::Invalid);
+        }
+        let root = self.backup_policy().await?.ok_or_else(Error::no_vault)?.root;
+        Address::parse(&format!("{root}/{place}")).map_err(Error::Invalid)
+    }
+}
+
+fn describe(Entry { name, address, manifest }: Entry) -> Backup {
+    let sound = manifest.as_ref().ok();
+    Backup {
+        name,
+        address: address.to_string(),
+        unix_seconds: sound.map(|it| it.taken_at.0.div_euclid(1_000_000)),
+        used_bytes: sound.map(|it| it.used_bytes),
+        stored_bytes: sound.map(|it| it.stored_bytes()),
+        flaw: manifest.as_ref().err().map(ToString::to_string),
+    }
+}

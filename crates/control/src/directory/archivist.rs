@@ -1,0 +1,222 @@
+//! Seeing backups and restores through, at the directory's leader.
+//!
+//! One that was asked for is a [`Chore`] in its tenant's record, which the steward tries until it is
+//! done or has failed for good. So it survives any crash. The schedule needs no record: the vault says
+//! when each tenant was last backed up, and the [`Calendar`] only saves asking it again too soon.
+//!
+//! V1. A restored tenant is created with its chore, and nobody is let in while it has that.
+//! V2. The chore ends only once every partition has committed all its rows and the layout.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rookery_backup::{self as backup, Need, Order, Outcome, Placed, Series, Source};
+use rookery_layout::TenantId;
+use rookery_runtime::Moment;
+use tokio::sync::Semaphore;
+
+use super::Office;
+use super::rows::{Rows, SHARED};
+use super::steward::Task;
+use crate::record::{BackupPolicy, Change, Chore, TenantRecord};
+use crate::{Error, Result};
+
+const SCHEDULED_AT_ONCE_MAX: usize = 16;
+const TICK: Duration = Duration::from_millis(500);
+/// The tenants are gone through ten times a period, and at least this often. A scheduled backup that
+/// has failed is tried again then.
+const SWEEP_PAUSE_MAX: Duration = Duration::from_secs(60);
+
+pub struct Calendar {
+    /// When each tenant is next due, under the policy that was last seen.
+    due: Mutex<(Option<BackupPolicy>, BTreeMap<TenantId, Moment>)>,
+    slots: Arc<Semaphore>,
+}
+
+impl Default for Calendar {
+    fn default() -> Calendar {
+        Calendar { due: Mutex::default(), slots: Arc::new(Semaphore::new(SCHEDULED_AT_ONCE_MAX)) }
+    }
+}
+
+impl BackupPolicy {
+    pub fn series(&self, record: &TenantRecord) -> Series {
+        let (root, database) = (self.root.clone(), record.name.to_string());
+        Series { root, database, cluster: self.cluster, tenant: record.id }
+    }
+}
+
+fn placed(record: &TenantRecord) -> Vec<Placed> {
+    record.serving().map(|it| (it.id, it.holders().collect())).collect()
+}
+
+impl Office {
+    pub(super) async fn order_backup(
+        &self,
+        name: &str,
+        id: TenantId,
+        is_fresh: bool,
+    ) -> Result<TenantRecord> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let mut record = match rows.tenant(name).await?.filter(|record| record.id == id) {
+            None => return rows.conclude(Err(Error::no_database(name))).await,
+            Some(record) if record.is_restoring() => {
+                return rows.conclude(Err(Error::restoring(name))).await;
+            }
+            Some(record) => record,
+        };
+        let is_fresh = is_fresh
+            || matches!(record.chore.as_deref(), Some(Chore::Backup { is_fresh: true, .. }));
+        record.chore = Some(Box::new(Chore::Backup { order: rows.draw()?, is_fresh }));
+        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        self.nudge_steward();
+        Ok(record)
+    }
+
+    pub(super) async fn do_chore(self, seen: Arc<TenantRecord>) -> Result<()> {
+        match seen.chore.as_deref() {
+            Some(&Chore::Backup { is_fresh, .. }) => {
+                let need = if is_fresh { Need::Fresh } else { Need::Current };
+                match self.back_up(&seen, need).await {
+                    Err(error @ backup::Error::Interrupted(_)) => Err(error.into()),
+                    outcome => self.conclude_chore(&seen, outcome.err().map(failed_backup)).await,
+                }
+            }
+            Some(Chore::Restore { source, partitions }) => {
+                self.restore(&seen, source, *partitions).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn back_up(&self, record: &TenantRecord, need: Need) -> backup::Result<Outcome> {
+        let policy = self.agent().mirror.read().charter.backups.clone();
+        let policy = policy.ok_or_else(|| backup::Error::Refused(Error::no_vault().to_string()))?;
+        let order =
+            Order { series: policy.series(record), quota: record.quota, need, keep: policy.keep };
+        self.directory.backups.back_up(&order, &placed(record)).await
+    }
+
+    /// The tenant's record, locked, unless its chore is no longer the one that was seen.
+    async fn still(&self, seen: &TenantRecord) -> Result<Option<(Rows, TenantRecord)>> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let record = rows.tenant(&seen.name).await?;
+        Ok(record.filter(|it| (it.id, &it.chore) == (seen.id, &seen.chore)).map(|it| (rows, it)))
+    }
+
+    async fn conclude_chore(&self, seen: &TenantRecord, failure: Option<Chore>) -> Result<()> {
+        let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
+        record.chore = failure.map(Box::new);
+        if let Some(reason) = record.failure() {
+            tracing::warn!(tenant = %record.id, "a backup or a restore has failed: {reason}");
+        }
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
+        // Or the steward would find the same chore there, and do it again.
+        self.agent().mirror.catch_up(crate::upkeep::PATIENCE).await
+    }
+
+    async fn restore(&self, seen: &TenantRecord, source: &Source, partitions: usize) -> Result<()> {
+        let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
+        let layout = match self.directory.backups.restore(source, &placed(&record)).await {
+            Ok(layout) => layout,
+            Err(backup::Error::Refused(reason)) => {
+                return self.conclude_chore(seen, Some(Chore::FailedRestore(reason))).await;
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let Some((mut rows, mut record)) = self.still(seen).await? else { return Ok(()) };
+        (record.chore, record.splitting) = (None, layout.leaving.is_some()); // V2
+        if record.splitting {
+            rows.set_target(record.id, &layout.scheme).await?;
+        }
+        tracing::info!(tenant = %record.id, "a tenant has been restored");
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    /// Gives a tenant that is being restored as many partitions as its backup has.
+    async fn provide(
+        &self,
+        seen: &TenantRecord,
+        partitions: usize,
+    ) -> Result<Option<TenantRecord>> {
+        let Some((mut rows, mut record)) = self.still(seen).await? else { return Ok(None) };
+        if record.partitions.len() == partitions {
+            return rows.conclude(Ok(Some(record))).await;
+        }
+        let (members, mut reservations) = (rows.members(SHARED).await?, Vec::new());
+        while record.partitions.len() < partitions {
+            let (born, reservation) =
+                self.conceive_beside(&mut rows, &members, &record.partitions).await?;
+            record.partitions.push(born);
+            reservations.push(reservation);
+        }
+        try_join_all(record.partitions[1..].iter().map(|partition| self.found(partition))).await?;
+        rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
+        Ok(Some(record))
+    }
+
+    /// Runs until the term ends.
+    pub(super) async fn keep_calendar(&self) {
+        let (env, calendar, mut sweep_at) =
+            (self.cluster().env(), &self.directory.calendar, Moment::default());
+        loop {
+            env.sleep(TICK).await;
+            let policy = self.agent().mirror.read().charter.backups.clone();
+            let period = policy.as_ref().and_then(|policy| policy.period);
+            if calendar.due.lock().0 != policy {
+                (*calendar.due.lock(), sweep_at) = ((policy, BTreeMap::new()), env.now());
+            }
+            let Some(period) = period.filter(|_| env.now() >= sweep_at) else { continue };
+            sweep_at = env.now() + (period / 10).min(SWEEP_PAUSE_MAX);
+            for name in self.tenants_due() {
+                let slot = calendar.slots.clone().acquire_owned().await;
+                let record = self.agent().mirror.tenant(&name);
+                let Some(record) = record.filter(|it| !it.is_restoring()) else { continue };
+                let (office, task) = (self.clone(), Task::Chore(record.id));
+                let work = async move {
+                    let _slot = slot;
+                    office.back_up_on_schedule(&record, period).await
+                };
+                self.launch(task, work).await;
+            }
+        }
+    }
+
+    /// It also forgets those that have been dropped.
+    fn tenants_due(&self) -> Vec<Arc<str>> {
+        let (mut tenants, now) = (self.agent().mirror.tenants(), self.cluster().env().now());
+        let due = &mut self.directory.calendar.due.lock().1;
+        due.retain(|_, at| *at > now);
+        tenants.retain(|record| !due.contains_key(&record.id) && !record.has_chore_to_do());
+        tenants.iter().map(|record| record.name.clone()).collect()
+    }
+
+    async fn back_up_on_schedule(&self, seen: &TenantRecord, period: Duration) -> Result<()> {
+        let (began, due) = (self.cluster().env().now(), &self.directory.calendar.due);
+        let policy = due.lock().0.clone();
+        let outcome = self.back_up(seen, Need::Within(period)).await;
+        if let (Ok(outcome), (current, due)) = (&outcome, &mut *due.lock())
+            && *current == policy
+        {
+            due.insert(
+                seen.id,
+                began + if let Outcome::NotDue(rest) = *outcome { rest } else { period },
+            );
+        }
+        match (outcome, seen.chore.as_deref()) {
+            (Err(error), None) => self.conclude_chore(seen, Some(failed_backup(error))).await,
+            (Ok(Outcome::Taken | Outcome::Unchanged), Some(Chore::FailedBackup(_))) => {
+                self.conclude_chore(seen, None).await
+            }
+            (outcome, _) => Ok(outcome.map(drop)?),
+        }
+    }
+}
+
+fn failed_backup(error: backup::Error) -> Chore {
+    Chore::FailedBackup(error.to_string())
+}

@@ -1,0 +1,35 @@
+# Backups: a tenant's own rows, from one snapshot, with the vault as the only record
+
+**Problem.** Nine thousand tenants, most idle, and some larger than a node and in the midst of a split. A backup must be one
+instant, hold nobody up, and come back on a cluster that has never heard of it.
+
+## What to copy
+Weighed on paper; only the last was built.
+- *The store's files.* Fast, and incremental for free. But all tenants share them, and partitions are on different nodes.
+- *SQL text,* as `pg_dump` makes it, which already works and stays the way out to PostgreSQL. A restore would build every index and
+  check every constraint again, and would start as one partition, which the largest tenants do not fit in.
+- **Chosen:** *the keys and rows of each partition,* read by a transaction that gives way before it has read anything. Long readers
+  already had a snapshot across partitions that outlasts moves and splits, so there is no new protocol to get wrong.
+
+A backup in mid-split keeps the layout with both its schemes. The restored tenant gets as many partitions, and finishes the move as if
+its leader had crashed. I first meant to route each row to its place while loading, which for floating rows means a lookup for each.
+
+## Knowing that a tenant is idle
+- *The autopilot's census* knows who did anything, but a lost reading is only a gap there, and here would be a lost backup.
+- *The log's last index* grows with every election, so waking a tenant to back it up would make it look changed. So does the hourly
+  mark of `expiry`, which a backup that is long enough sets off by itself.
+- **Chosen:** a *revision* in each partition's state, which only the tenant's own rows advance, read from the replicas' disks.
+  All of them must agree, and must have applied their whole logs: an acknowledged commit may be in two logs and in no store.
+
+## Who remembers
+A table of backups in the directory would be quicker to list, and would be wrong as soon as somebody cleaned the bucket: an idle tenant
+would then never be copied again. So the schedule asks the vault, which costs a few requests a tenant and period. Only what an operator has
+asked for is in the directory, as one field of the tenant's record.
+
+## What was nearly wrong
+- **Unique ids begin with a Raft term,** and are the keys of tables without a primary key and the names of sequences. A new partition's
+  terms begin again, so a restored tenant's inserts would have overwritten its rows. Found by reading, before any code. It now skips the old terms.
+- **The first sweep of crashes never caught a split under way.** It passed, and its own count of backups in mid-move was zero: the simulated
+  vault was slower than the split. The vault is now mostly quick, and the test fails on a count of zero.
+- **Removing a folder as if it were a file** is harmless on Amazon's S3 and an error on the server that `make s3` uses. It also showed that a
+  failure to remove old backups was reported as a failure of the new one.

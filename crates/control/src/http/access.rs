@@ -78,7 +78,7 @@ pub async fn guard(State(control): Shared, request: Request, next: Next) -> Resp
     } else {
         unauthorized()
     };
-    control.audit(AuditEntry { status: Some(response.status().as_u16()), ..entry }).await;
+    record(&control, AuditEntry { status: Some(response.status().as_u16()), ..entry }).await;
     response
 }
 
@@ -116,11 +116,18 @@ async fn serve(
             return Ok(unauthorized());
         }
         // The caller may hang up, or this node die, with the change made and no answer to record.
-        control.audit(entry.clone()).await;
+        record(control, entry.clone()).await;
         request = Request::from_parts(head, Body::from(body));
     }
     request.extensions_mut().insert(bearer.scope.clone());
     Ok(next.run(request).await)
+}
+
+/// A call that comes from no address was passed on by another node, which records it.
+async fn record(control: &Control, entry: AuditEntry) {
+    if !entry.address.is_empty() {
+        control.audit(entry).await;
+    }
 }
 
 fn token(request: &Request) -> Option<&str> {

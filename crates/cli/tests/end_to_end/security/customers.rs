@@ -224,3 +224,36 @@ fn any_node_knows_tokens_and_passwords_while_the_directory_is_down() {
     assert!(asks(&revoked).starts_with("HTTP/1.1 401"));
     assert!(connect(&new).is_ok() && connect(&old).is_err());
 }
+
+#[test]
+fn a_node_of_another_cell_is_no_way_around_any_of_this() {
+    let cluster = Cluster::start_with("--nodes 6 --zones 3 --cell-nodes 3");
+    let [ann, eve] =
+        ["ann", "eve"].map(|it| cluster.json(&format!("token create --customer {it}")));
+    let old = cluster.run("db create shop --size 1GB --tps 7 --customer ann");
+    let cell = cluster.json("db show shop")["cell"].as_u64().unwrap();
+    let fleet = cluster.json("fleet status");
+    let far = fleet["nodes"].as_array().unwrap().iter().position(|it| it["cell"] != cell).unwrap();
+    let api = text(&cluster.node(far)["api"]);
+    let by =
+        |who: &Value, words: &str| format!("{words} --api {api} --token {}", text(&who["token"]));
+
+    for words in ["db show shop", "db drop shop", "db password shop"] {
+        cluster.refuses(&by(&eve, words), "no database");
+    }
+    assert_eq!(cluster.run(&by(&eve, "db list --json")), "[]");
+    let mut thief = connect(&cluster.url_at(&old, far)).unwrap();
+    let new = cluster.run(&by(&ann, "db password shop"));
+    cluster.run(&by(&ann, "db password shop --retire"));
+    assert!(
+        connect(&cluster.url_at(&old, far)).is_err() && connect(&cluster.url_at(&new, far)).is_ok()
+    );
+    eventually("the thief's end", || thief.batch_execute("select 1").err());
+    cluster.run(&format!("token revoke {}", text(&ann["id"])));
+    cluster.refuses(&by(&ann, "db show shop"), "does not know this token");
+
+    let log = cluster.json("fleet audit eve");
+    let is_the_drop = |it: &&Value| it["method"] == "DELETE" && it["status"] == 404;
+    let drops = Vec::from_iter(log["entries"].as_array().unwrap().iter().filter(is_the_drop));
+    assert!(drops.len() == 1 && drops[0]["address"] == "127.0.0.1", "{drops:?}");
+}

@@ -17,7 +17,8 @@ use tokio::sync::oneshot;
 use crate::Cluster;
 
 /// How long a request waits here for an election before it is sent to try another replica.
-const ELECTION_WAIT_MAX: Duration = Duration::from_millis(300);
+/// That starts a rival election, so it is long enough for thousands to be held at once.
+const ELECTION_WAIT_MAX: Duration = Duration::from_millis(700);
 
 /// A service that runs at the leaders of partitions.
 #[async_trait]

@@ -63,9 +63,10 @@ pub(crate) async fn run(
 }
 
 async fn tick(cluster: Arc<Cluster>) {
+    let linked = || Vec::from_iter(cluster.network.linked().iter().map(|node| node.id));
     for ticks in 1_u64.. {
-        let linked = cluster.network.linked().iter().map(|node| node.id).collect();
-        cluster.tell(Event::Tick { linked });
+        let told = linked();
+        cluster.tell(Event::Tick { linked: told.clone() });
         cluster.pace.review(cluster.env.now());
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
             let now = cluster.env.now();
@@ -76,7 +77,14 @@ async fn tick(cluster: Arc<Cluster>) {
                 !waiters.is_empty()
             });
         }
-        cluster.env.sleep(TICK).await;
+        // No election can start until the host has heard that the leader's node is gone.
+        let change = async {
+            cluster.call_lost.notified().await;
+            while linked() == told {
+                cluster.call_lost.notified().await;
+            }
+        };
+        cluster.env.timeout(TICK, change).await.ok();
     }
 }
 

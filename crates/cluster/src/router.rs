@@ -18,6 +18,9 @@ const ROUTES_MAX: usize = 1 << 17;
 /// The pause after asking every likely node in vain doubles between these.
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
+/// A replica that has yet to notice that its leader is gone is given this long, this often.
+const NAP: Duration = Duration::from_millis(50);
+const NAPS_MAX: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RouteError {
@@ -61,7 +64,7 @@ impl Cluster {
         let request = Knock::Fresh.seal(partition, request);
         let known = self.routes.get(partition);
         let (mut next, mut asked) = (known, Vec::new());
-        let (mut deadline, mut pause) = (None, PAUSE_MIN);
+        let (mut deadline, mut pause, mut naps) = (None, PAUSE_MIN, 0);
         loop {
             let Some(node) = next.take().or_else(|| self.next_to_ask(partition, hints, &asked))
             else {
@@ -82,6 +85,13 @@ impl Cluster {
                     return Ok((node, reply));
                 }
                 Verdict::Gone => return Err(RouteError::Gone),
+                // Asked at once, the next replica would be elected in place of the intended heir.
+                Verdict::Elsewhere(Some(leader))
+                    if naps < NAPS_MAX && asked.contains(&leader) && !self.is_linked(leader) =>
+                {
+                    self.env.sleep(NAP).await;
+                    (next, naps) = (Some(node), naps + 1);
+                }
                 Verdict::Elsewhere(leader) => {
                     // A node that was asked before may since have won, so it is asked once more.
                     asked.push(node);
@@ -119,8 +129,15 @@ impl Cluster {
                 .ok_or(RouteError::Lost)
                 .inspect_err(|_| self.network.sever(node)),
             Err(CallError::NotSent) => Ok(Verdict::Elsewhere(None)),
-            Err(CallError::Lost) => Err(RouteError::Lost),
+            Err(CallError::Lost) => {
+                self.call_lost.notify_one();
+                Err(RouteError::Lost)
+            }
         }
+    }
+
+    fn is_linked(&self, node: NodeId) -> bool {
+        self.network.linked().iter().any(|linked| linked.id == node)
     }
 
     /// Every gateway asks in the same order, so they mostly start one election and not several.

@@ -14,8 +14,10 @@ mod peer;
 mod secure;
 #[cfg(test)]
 mod tests;
+mod vigil;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -43,6 +45,7 @@ pub struct TcpNetwork {
     this: Weak<TcpNetwork>,
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     services: RwLock<BTreeMap<ServiceId, Arc<dyn Service>>>,
+    links_lost: AtomicU64,
     /// Never breaks.
     link_to_self: Link,
 }
@@ -65,6 +68,7 @@ impl TcpNetwork {
             book: AddressBook::new(seeds),
             peers: RwLock::default(),
             services: RwLock::default(),
+            links_lost: AtomicU64::new(0),
             link_to_self: Link::default(),
         })
     }

@@ -146,6 +146,7 @@ impl TcpNetwork {
         self.peers.write().retain(|_, entered| !Arc::ptr_eq(entered, &peer));
         peer.close();
         if is_news {
+            self.links_lost.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             tracing::info!("lost the link to node {name} ({id}): {error}");
         }
     }

@@ -26,11 +26,8 @@ use tokio::sync::{Notify, oneshot};
 use super::TcpNetwork;
 use super::frame::{CallId, Inbox, Kind, Outbox, TURN_BYTES_MAX};
 use super::secure::Stream;
+use super::vigil::{TICK, Vigil};
 
-const TICK: Duration = Duration::from_millis(200);
-/// Silence is counted in ticks that this node lived through, not read off a clock, so a node that
-/// was itself paused does not blame its peers.
-const SILENT_TICKS_MAX: u32 = 5;
 /// This also bounds the tasks and the replies that a peer's requests can cause.
 const OPEN_CALLS_MAX: usize = 1 << 16;
 
@@ -221,12 +218,14 @@ impl Peer {
     }
 
     async fn watch(&self, network: &Arc<TcpNetwork>) -> io::Result<Infallible> {
-        let mut silent_ticks = 0;
-        while silent_ticks < SILENT_TICKS_MAX {
+        let mut vigil = Vigil::default();
+        loop {
             tokio::time::sleep(TICK).await;
-            let heard = self.heard.swap(false, Ordering::Relaxed);
-            silent_ticks = if heard { 0 } else { silent_ticks + 1 };
-            if !self.spoke.swap(false, Ordering::Relaxed) {
+            let links_lost = network.links_lost.load(Ordering::Relaxed);
+            if vigil.gives_up(self.heard.swap(false, Ordering::Relaxed), links_lost) {
+                return Err(io::Error::other("the peer fell silent"));
+            }
+            if vigil.must_ping(self.spoke.swap(false, Ordering::Relaxed)) {
                 self.tell(Kind::Ping, Bytes::new());
             }
             if !self.is_near() {
@@ -234,7 +233,6 @@ impl Peer {
                 self.review(network);
             }
         }
-        Err(io::Error::other("the peer fell silent"))
     }
 
     fn deliver(self: &Arc<Self>, network: &Arc<TcpNetwork>, kind: Kind, body: Bytes) {

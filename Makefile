@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites s3 sim scale crash-points mutants chaos compare cuts fuzz siege bench demo prerequisites
+.PHONY: build test console clients suites s3 sim scale crash-points mutants regressions chaos compare cuts fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -47,6 +47,10 @@ crash-points: build
 # Plants twenty bugs, one at a time, and shows that the simulator finds each.
 mutants: prerequisites
 	@scripts/plant-bugs $(MUTANTS)
+
+# Takes the fixes of past bugs out, one at a time, and shows that the test of each then fails.
+regressions: prerequisites
+	@scripts/unmend-bugs $(REGRESSIONS)
 
 # Real processes under load and faults. For a longer run: make chaos CHAOS="--seconds 3600"
 chaos: build

@@ -195,11 +195,14 @@ impl Host {
 
 #[cfg(test)]
 mod tests {
+    use raft::eraftpb::{self, MessageType};
     use rookery_runtime::Moment;
+    use rookery_storage::{MemoryLog, MemoryStore};
 
     use super::*;
+    use crate::message::RaftMessage;
     use crate::record::Record;
-    use crate::{Effect, Members, Position, Survey};
+    use crate::{Effect, Event, Members, Position, Survey, TICK};
 
     #[test]
     fn a_dropped_replica_does_not_wait_to_recall_because_a_peer_has_yet_to_drop_its_own() {
@@ -238,6 +241,69 @@ mod tests {
             matches!(effect, Effect::Send { envelope, .. } if envelope.messages.iter().any(is_question))
         }));
         report(&mut host, 2, vec![leader], Vec::new());
+        assert!(host.status().caught_up);
+    }
+
+    const PARTITION: PartitionId = PartitionId(7);
+    const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+    fn newborn() -> Host {
+        Host::new(VOTERS[0], true, Survey { records: Vec::new() }, 0, Moment::default())
+    }
+
+    /// Does the host's jobs until it has no more, and returns what its replica has sent.
+    fn settle(host: &mut Host) -> Vec<ReplicaMessage> {
+        let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
+        let (mut effects, mut sent) = (host.flush(), Vec::new());
+        while let Some(effect) = effects.pop() {
+            match effect {
+                Effect::Run(job) => {
+                    host.step(host.out.now, Event::Done(job.run(&log, &store).unwrap()));
+                    effects.extend(host.flush());
+                }
+                Effect::Send { envelope, .. } => sent.extend(envelope.messages),
+                _ => {}
+            }
+        }
+        let of_replica = |message| match message {
+            Message::Replica(_, message) => Some(message),
+            _ => None,
+        };
+        sent.into_iter().filter_map(of_replica).collect()
+    }
+
+    fn heartbeat(commit: u64) -> Message {
+        let (msg_type, term) = (MessageType::MsgHeartbeat, Position::BIRTH.term + 1);
+        let message = eraftpb::Message { msg_type, term, commit, ..Default::default() };
+        Message::Replica(PARTITION, ReplicaMessage::Raft(RaftMessage::new(message)))
+    }
+
+    #[test]
+    fn a_candidate_asks_again_for_the_votes_that_it_has_not_heard_of() {
+        let (mut host, partition) = (newborn(), PARTITION);
+        host.step(Moment::default(), Event::Create { partition, voters: VOTERS.into() });
+        settle(&mut host);
+        host.step(Moment::default(), Event::Want { partition });
+        host.step(Moment(TICK), Event::Tick { linked: VOTERS.into() });
+        let Some(ReplicaMessage::Raft(request)) = settle(&mut host).pop() else { panic!("none") };
+        assert_eq!(request.into_raft(1, 2).unwrap().msg_type, MessageType::MsgRequestVote);
+    }
+
+    #[test]
+    fn a_replica_that_was_added_again_tells_a_leader_that_credits_it_with_its_former_log() {
+        let mut host = newborn();
+        host.create(PARTITION, Members { voters: VOTERS.into(), ..Members::default() });
+        host.receive_message(VOTERS[1], heartbeat(100));
+        assert!(matches!(settle(&mut host)[..], [ReplicaMessage::Overrated]));
+    }
+
+    #[test]
+    fn a_node_does_not_wait_for_a_silent_leader_of_a_partition_that_it_does_not_hold() {
+        let mut host = newborn();
+        host.out.peers.hear(VOTERS[1], Default::default(), Moment::default());
+        host.receive_message(VOTERS[1], heartbeat(0));
+        assert!(!host.status().caught_up);
+        host.step(Moment(TICK), Event::Tick { linked: vec![VOTERS[0]] });
         assert!(host.status().caught_up);
     }
 }

@@ -130,3 +130,36 @@ fn a_tenant_is_not_billed_for_the_rows_that_a_split_writes() {
         assert_eq!(totals().1, before.1);
     });
 }
+
+/// No one write is slow enough for the node to call its log stalled.
+#[test]
+fn a_leader_whose_disk_crawls_hands_over() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, BULKY).await;
+        let leader = fleet.leader_of(BULKY).unwrap().1;
+        slow_down(&fleet, 0, Duration::from_secs(3));
+        let write = async || {
+            let mut writer = leader.begin(None)?;
+            let key = writer.owner().id.to_be_bytes();
+            writer.insert(IndexId(99), &key, cells::single(b"row")).await?;
+            writer.commit(None).await
+        };
+        fleet.insist("hand over", async || write().await.err()).await;
+        slow_down(&fleet, 0, Process::JOB_TIME_USUAL);
+    });
+}
+
+/// Machine 2 is alive, and cannot catch up until it has heard from machine 1.
+#[test]
+fn a_leader_is_not_deposed_for_an_heir_that_lacks_its_log() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, BULKY).await;
+        let leader = fleet.leader_of(BULKY).unwrap().1;
+        fleet.wires.cut(1, 2);
+        fleet.crash(2);
+        fleet.start(2);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        assert!(!hand_to(&fleet, 2).await && !leader.is_deposed());
+        fleet.wires.mend(1, 2);
+    });
+}

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_backend::resolve_layout;
 use rookery_history::{Counter, Step};
 use rookery_kv::{Access, IndexId, Transaction, Wait, cells};
-use rookery_layout::PartitionId;
+use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_transaction::{Leader, Tally};
 
 use super::{HOME, Schedule, Stage, perform, reshape, schedules, split, spread, with_crowd};
@@ -233,11 +234,13 @@ fn a_learner_of_the_directory_whose_disk_is_lost_does_not_stay_a_member() {
             .insist("invite a learner", async || members().filter(|it| !it.learners.is_empty()))
             .await;
         operator.set_draining(&fleet, holder, false).await.unwrap();
+        // Each mirror must have heard, or the steward would begin another move.
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        assert_eq!(members().unwrap().learners.len(), 1);
         fleet.wipe(learner);
         fleet.start(learner);
-        fleet
-            .insist("remove the learner", async || members().filter(|it| it.learners.is_empty()))
-            .await;
+        fleet.outside.sleep(Duration::from_secs(12)).await;
+        assert_eq!(members().unwrap().learners, []);
     });
 }
 
@@ -250,5 +253,38 @@ fn nowait_is_told_to_retry_when_only_a_move_is_in_its_way() {
         mover.insert(index, b"key", cells::single(b"row")).await.unwrap();
         let taken = asker.lock(index, b"key", Access::EXCLUSIVE, Wait::No).await;
         assert_eq!(taken, Err(rookery_kv::Error::StaleLayout));
+    });
+}
+
+/// Its client is told once all have prepared, and it is counted with the decision.
+#[test]
+fn a_report_counts_a_commit_that_is_prepared_and_about_to_be_decided() {
+    on_stage(async |fleet| {
+        let leader = leader(&fleet).await;
+        let before = leader.settled_state().await.unwrap().0.tally.committed;
+        let (writer, tally) =
+            (leader.begin(None).unwrap(), Tally { committed: 1, ..Tally::default() });
+        let owner = writer.owner();
+        writer.prepare(vec![HOME], tally, None).await.unwrap();
+        let deciding = async {
+            fleet.outside.sleep(Duration::from_millis(50)).await;
+            leader.decide(owner, true).await.unwrap();
+        };
+        let (report, ()) = futures::future::join(leader.settled_state(), deciding).await;
+        assert_eq!(report.unwrap().0.tally.committed, before + 1);
+    });
+}
+
+#[test]
+fn a_layout_is_not_called_invalid_because_its_tenant_has_no_leader() {
+    once((Workload::Kv, 0), async |fleet| {
+        (0..3).for_each(|machine| fleet.crash(machine));
+        let resolved = fleet.on(3, |node| async move {
+            let account = Account { tenant: TenantId(1), quota: Quota { size_bytes: 1, tps: 1 } };
+            let layout = Default::default();
+            resolve_layout(&node.cluster, account, HOME, &[], &layout, vec![HOME]).await
+        });
+        assert_eq!(resolved.await, Some(None));
+        run::start(&fleet).await;
     });
 }

@@ -450,6 +450,7 @@ stories! {
     debt_to_a_lost_log
     removed_while_away
     removal_outlives_a_power_cut
+    fourth_voter_is_removed_before_a_power_cut
     doomed_reader
     commit_in_doubt
     reader_gives_way

@@ -4,6 +4,9 @@ Each entry says what went wrong, how it was found, its cause, and what now preve
 *story* is a script in `crates/sim/stories`, and a *seed* is replayed by `rookery-sim --replay`.
 New entries go at the end.
 
+`make regressions` takes fixes out again, one at a time, and shows that the test of each then fails. It
+covers those in `tests/mended-bugs`, whose tests need no real process.
+
 ## Before this list was kept
 These are rebuilt from the commits, the tests and the other entries of the journal. Where none of them
 says how a bug was found, nor does this.
@@ -21,7 +24,7 @@ such a stall. Story `removed_while_away`.
 **A removal was forgotten in a power cut** (e21c400). Raft may forget that an entry is committed, but
 the removed voter had gone and was needed for a majority of the old members. A change of members is now
 logged at once, and rows are erased only after their tombstone is durable (D6). Story
-`removal_outlives_a_power_cut`.
+`fourth_voter_is_removed_before_a_power_cut`, since a swap no longer has that moment.
 
 **A new leader waited for a follower that waited for it** (b96c25a). It offered snapshots only once it
 served, and could not serve without the follower that needed one. Story `leader_needs_snapshot`.
@@ -31,9 +34,10 @@ in order. The simulator's sweeps install snapshots under every fault.
 
 **A replica that was removed and added again never caught up** (60e674a). Its leader counted an answer
 from before it was erased, and it ignored heartbeats that credited it with too much. It now says so.
+`a_replica_that_was_added_again_tells_a_leader_that_credits_it_with_its_former_log`.
 
 **A lost request for a vote cost a whole term** (561ae9e), and each barren term doubled the pause before
-the next. A candidate now repeats its requests.
+the next. A candidate now repeats its requests. `a_candidate_asks_again_for_the_votes_that_it_has_not_heard_of`.
 
 **A lone partition never took up a new layout** (1164de8). Leaders learn a layout from a prepared
 commit, and a commit with one writer was not prepared, so the move never ended. The simulator's `split`
@@ -112,7 +116,7 @@ one could not reach a partition at the other. Such nodes now link by way of a th
 
 **`db split --layout` called a layout invalid when the tenant had no leader.** Found by reading, while
 giving the simulator declared layouts. It now says that the database is unavailable, and the `sql`
-workload fails on any layout of its own that is called invalid.
+workload fails on any layout of its own that is called invalid. `a_layout_is_not_called_invalid_because_its_tenant_has_no_leader`.
 
 **Requests waited for ever at a leader that could not commit.** Found by the `sql` workload, as a
 `db show` that never returned. One follower's disk was lost, and the other had restarted and was waiting
@@ -122,6 +126,8 @@ down after ten seconds without a majority's answer, and the simulator bounds the
 **`db show` could miss a commit across partitions that had just been acknowledged.** Found by
 `a_declared_layout_keeps_each_family_in_one_partition` on a busy machine. The client is told once all have
 prepared, and the count rises with the decision. A report now waits for the decisions that are under way.
+`a_report_counts_a_commit_that_is_prepared_and_about_to_be_decided`.
+
 **A long reader held a handover up for a second, and was then aborted.** Found by reading the
 drain, in search of a pause that `rookery-bench moves` showed. The drain waited for every open transaction, and the end of a
 leadership ended them all, though one that reads a snapshot needs no leader. See
@@ -153,13 +159,14 @@ the rows at home. The mover now waits for such commits before it asks where a pa
 fleet, which ended on four nodes. A leader is removed by its heir, whose steward saw four voters and dropped one
 before it had read which nodes were spare. It now reads that first (`sim/src/stack/sql/packing.rs`).
 **`moves_done` fell**, though the counters of `db show` only grow. Found once chaos compared each answer with
-the last. A node that could not reach the directory answered from its mirror. It now says null, as the other
-counters do when their partition is out of reach. `databases_serve_new_connections_while_the_directory_is_down`.
+the last. A node that could not reach the directory answered from its mirror. It then said null, which is no
+number. Now the tenant's home remembers the most that was told, and `db show` fails while a partition has no leader.
+`the_count_of_moves_that_is_told_does_not_fall_with_a_mirror_that_is_behind`.
 
 **A move to a replica that lagged kept it from ever catching up.** Found by chaos, in four runs of six, as a
 node that was not `up` 90 s after a restart and came up when the load stopped. The leader handed over to an heir
 that was merely alive; that failed, cost a term, and had the heir begin its snapshot again, every two seconds.
-It showed once snapshots were paced. A leader now hands over only to an heir that keeps up. Story `heir_lags`.
+It showed once snapshots were paced. A leader now hands over only to an heir that keeps up. `a_leader_is_not_deposed_for_an_heir_that_lacks_its_log`.
 
 **Losing a zone while a replica moved within it stopped the partition for good.** Found by reading the code while
 writing chaos's `lose-zone`, which had not yet hit the few milliseconds. The group had four voters, two of
@@ -177,7 +184,7 @@ key. Test `half_a_snapshot_of_a_dropped_partition_does_not_outlive_a_restart`.
 
 **The pause of a replica's move grew with its size,** to half a second at 2 GB. The heir had the whole log,
 but had yet to apply all that was committed while it was being filled. A leader now asks before it drains.
-Only `rookery-bench moves` would show it again, since no test asserts a speed.
+`a_leader_keeps_serving_until_its_heir_has_applied_the_log`.
 
 **A split tenant's long statement could wait for ever for its turn.** Found by `rookery-bench chaos` in `make test`,
 before fair shares landed. A call to a partition on the same node runs inside its caller's task. Both took turns, so
@@ -222,12 +229,13 @@ The keys were compared for equality, and PostgreSQL compares their bytes. `tests
 **`NOWAIT` failed, and `SKIP LOCKED` skipped rows, that only the mover had locked.** 2 of 45 seeds of
 `rookery-bench compare`, on the moving tenant. Both now wait out Rookery's own short transactions, as they
 already did a commit that is under way, and get 40001 if that is itself waiting for them. Still open: `SKIP LOCKED` looks without locks, so it can miss a
-row at both ends of its move. `locking_without_waiting_is_not_refused_for_a_move`.
+row at both ends of its move. `locking_without_waiting_is_not_refused_for_a_move`,
+`nowait_is_told_to_retry_when_only_a_move_is_in_its_way`.
 
 **A leader on a very slow disk kept its tenants waiting for minutes.** Found by chaos's `slow-disk`: at 2.5 s a
 flush, during a split, statements had no answer in 90 s. A node gave up leading only if one write took 4 s. Now
 three slow writes in a row have it hand each partition to a voter whose log is quick, if there is one.
-`a_log_crawls_when_it_is_slow_again_and_again_and_not_for_one_hiccup`, and `slow-disk` in `make chaos`.
+`a_leader_whose_disk_crawls_hands_over`, and `slow-disk` in `make chaos`.
 
 **A node whose store had failed went on saying that it was up**, and stopped only at its next write, when the
 disk had room again. Found by chaos's `full-disk` on all nodes. The flush that failed was the mirror's, which
@@ -244,7 +252,8 @@ knew it by its machine's name, and replicas that had restarted waited for it. Fo
 workload, in one seed of 1,592. The disk had just been promoted when it was lost, and the steward gave
 the move another goal, after which no record named it. A record now keeps the nodes that its move has
 abandoned until that move ends. Another seed showed the same of a learner of the directory, so learners
-now count too, and no move ends before its own are gone. That half has no test but the sweeps. `a_node_that_a_move_is_turned_away_from_still_counts_as_a_holder`.
+now count too, and no move ends before its own are gone. `a_node_that_a_move_is_turned_away_from_still_counts_as_a_holder`,
+`a_learner_of_the_directory_whose_disk_is_lost_does_not_stay_a_member`.
 
 **A split copied an index that was being dropped,** and the new partitions kept its entries for good.
 Found by the `sql` workload's look inside the partitions, in one seed of 1,465. A move copied the tables
@@ -254,7 +263,7 @@ now comes first. `an_index_that_is_dropped_during_a_split_is_not_copied`.
 **A node was not `up` while a partition that it had left was without its leader.** Found by the story
 `removed_while_away`, under a new schedule. A late message from that leader made the node ask it about the
 partition, and it waited for the answer although it held nothing. It now gives such a question up when the
-peer falls silent.
+peer falls silent. `a_node_does_not_wait_for_a_silent_leader_of_a_partition_that_it_does_not_hold`.
 
 **Rows outlived their tenant on a disk whose store was newer than its log.** Found by the `sql` workload,
 which ends by dropping every tenant. The survey at startup looked only at partitions that the log knew of.
@@ -262,8 +271,8 @@ It now walks the store too. `rows_of_which_an_older_log_knows_nothing_are_erased
 
 **Stopping a node that led 8,961 tenants aborted a short transaction elsewhere.** Found by `rookery-bench
 outage`. All were handed over at once, and it seems that the heirs were too busy for one drain to end within its
-second. Handovers are now spaced out, and the same command, with 9,000, showed no error. It is too large for
-`make test`.
+second. Handovers are now spaced out, and the same command, with 9,000, showed no error. 
+`a_node_that_is_stopping_does_not_hand_over_all_its_partitions_at_once`.
 
 **`SET a[2147483647] = 1` made an array that could not be read back.** Found by
 `every_function_survives_extreme_arguments`. The assignment built its array without the check of bounds that
@@ -303,3 +312,24 @@ waited. It now evicts the oldest, as the SQL port does. `silent_strangers_do_not
 
 **Rows could be read by every user of the machine,** if the operator had made the data directory beforehand. Found by reading. The
 store's files had the default mode. A node now sets its umask. `no_credential_is_in_any_file_log_or_argument_and_the_files_are_private`.
+
+**A tenant was billed for its own splits,** and could begin nothing for over a minute. Found by chaos, as a near miss of
+its 90 s; see [near-misses.md](near-misses.md) for this and the next four. Its share counted all the log that its
+partitions wrote. It now counts its own transactions'. `a_tenant_is_not_billed_for_the_rows_that_a_split_writes`.
+
+**One large write stopped a small tenant for 40 s,** since it kept its locks while it was held to the tenant's rate. The
+log now has a floor, as the processor had. `a_bulk_write_does_not_stop_a_small_tenant_for_long`.
+
+**A repair ran at 2 MB a second,** behind the moves with which it shared its node's least pace. It now goes first, and has a
+floor of its own. `a_repair_waits_neither_for_moves_nor_for_a_high_p99`.
+
+**Moving a leader had a replica begin its snapshot again,** ten times in one recovery. A move now waits for the snapshot.
+`a_replica_on_an_old_disk_catches_up_though_the_lead_is_moved_to_and_fro`.
+
+**A lost node's partitions all went to one survivor,** whichever noticed first, and not to the heirs that the packer had
+kept room on. Found by `rookery-bench outage`, whose victim led 3,003 tenants and whose next led 5,981. A gateway now
+gives the intended heir time to notice. `a_lost_leader_is_followed_by_its_heir_though_another_replica_notices_first`.
+
+**A partition that was merged away under a clock that ran ahead was never erased.** Found by reading, while teaching the
+simulator's audit to look for such remains. It was kept until two minutes after a time that had yet to come.
+`partitions_that_were_merged_away_are_erased_though_the_clocks_were_a_year_ahead`.

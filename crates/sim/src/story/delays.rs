@@ -5,8 +5,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rookery_kv::{IndexId, Transaction, cells};
 use rookery_layout::PartitionId;
+use rookery_runtime::ServiceId;
 use rookery_transaction::{Insistence, Leader};
 
 use super::inside::{create, once};
@@ -161,5 +163,29 @@ fn a_leader_is_not_deposed_for_an_heir_that_lacks_its_log() {
         fleet.outside.sleep(Duration::from_secs(2)).await;
         assert!(!hand_to(&fleet, 2).await && !leader.is_deposed());
         fleet.wires.mend(1, 2);
+    });
+}
+
+/// The packer keeps room for a partition at its heir, and nowhere else.
+#[test]
+fn a_lost_leader_is_followed_by_its_heir_though_another_replica_notices_first() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, BULKY).await;
+        let [leader, heir, third] = [0, 1, 2].map(|machine| fleet.id(machine));
+        let cut_off = |machine| {
+            fleet.wires.cut(0, machine);
+            fleet.wires.cut(machine, 0);
+        };
+        cut_off(2);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        cut_off(1);
+        fleet.outside.sleep(Duration::from_millis(850)).await;
+        let found = fleet.on(2, |node| async move {
+            let (hints, patience) = ([leader, heir, third], Duration::from_secs(5));
+            node.cluster.call(BULKY, &hints, ServiceId::Membership, Bytes::new(), patience).await
+        });
+        assert_eq!(found.await.unwrap().unwrap().0, heir);
+        fleet.machines().for_each(|machine| fleet.wires.mend(0, machine));
+        fleet.machines().for_each(|machine| fleet.wires.mend(machine, 0));
     });
 }

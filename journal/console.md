@@ -15,6 +15,9 @@ leader. Only a tenant's own page asks the tenant, for its partitions and its gra
 | `/v1/databases`, for the browser to search in | 5 to 10 ms | 827 kB |
 | `/metrics`, of a node and of the directory's leader | 3 to 7 ms; 18 ms | 29 series; 74 |
 
+**Idle tenants stay asleep.** With 9,000 idle ones on three nodes, all three processes used 0.86 and 0.95 s of CPU in half a minute.
+With every live page polled and every node scraped they used 1.54 and 1.55 s, and the directory was still the only partition with a leader.
+
 **A commit** pays two readings of the clock and three atomic additions. Alone in a loop they take 78 to 85 ns, and 355 to
 572 ns when four threads do nothing but fight over the same buckets. A lone select then took 73 µs ([witnesses.md](witnesses.md)).
 

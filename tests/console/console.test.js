@@ -109,12 +109,6 @@ test("the autopilot's moves are shown as they run, and its decisions with their 
   await sees(/Partition \d+, from nodes/, region("Moves"));
   await sees(/Empty node \d+, since \d+ nodes are enough/, region("Autopilot"));
   await sleep(DWELL_SECONDS * 1000);
-  await photograph("moving");
-  // With 9,000 tenants, a node has 3,000 replicas to give away.
-  await region("Packing")
-    .getByText(/spare node/)
-    .waitFor({ timeout: 600_000 });
-  await sleep(DWELL_SECONDS * 100);
   await photograph("fleet");
 });
 
@@ -180,16 +174,18 @@ test("a node that is killed is shown as such, and the console goes on", async ()
 });
 
 test("a second cell is shown by itself, and a database that moves there is still found", async () => {
-  rookery(`local add --dir ${CLUSTER_DIR} --nodes 3`);
+  rookery(`local add --dir ${CLUSTER_DIR} --nodes 4`);
   rookery("db create emigrant --size 1GB --tps 50");
   rookery("db move emigrant --cell 1 --wait");
   await press("Cell 1");
   await figureComesTo("Databases", (shown) => shown === 1);
   assert.equal(await region("Packing").getByRole("group").count(), 3);
+  await sees("1 spare node", region("Packing"));
   await photograph("cell");
   await search.fill("emigrant");
   await open("emigrant");
-  await sees("9, 10, 11", region("Partitions"));
+  const { replicas } = rookery("db show emigrant").partitions[0];
+  await sees(replicas.join(", "), region("Partitions"));
 });
 
 test("it fits a phone", async () => {

@@ -39,6 +39,7 @@ pinned versions of ECharts, d3-force, Preact and htm, with only the parts in use
 **What the screenshots showed, and no assertion did.**
 - While the autopilot packed, three nodes of eight were red and blank. A node that is taking replicas in is not `up`, since the
   next may not yet go. The status now also says whether it `answers`, and the alert on catching up pages nobody.
+- The charts of a new cell were blank, with one dashed line adrift.
 - An empty sum of floats is minus zero, and was shown as "-0%".
 - A list that is sorted by rate moves under the pointer, so it now keeps its order while it is pointed at.
 - Prettier's layout of the templates doubled their length, and may move spaces that matter. It leaves them alone.

@@ -14,6 +14,7 @@ import {
   useMemo,
   useRef,
 } from "./libraries.js";
+import { Quiet } from "./parts.js";
 
 const HUES = 8;
 const LAYOUT_STEPS = 300;
@@ -58,6 +59,9 @@ function Chart({ option, label, shape }) {
  * The `goal` is a dashed level, and the axis reaches at least to it or to `top`.
  */
 export function Timeline({ label, periods, lines, format, goal, top = goal?.value ?? 0 }) {
+  if (periods.length < 2) {
+    return html`<div class="chart wide"><${Quiet}>Too early to tell.<//></div>`;
+  }
   const axis = { axisLine: { show: false }, axisTick: { show: false } };
   const labels = { color: style("faint"), fontSize: 11, hideOverlap: true };
   const series = Object.entries(lines).map(([name, read], index) => ({
@@ -93,6 +97,7 @@ export function Timeline({ label, periods, lines, format, goal, top = goal?.valu
     },
     yAxis: {
       ...axis,
+      min: 0,
       max,
       interval,
       axisLabel: { ...labels, formatter: format },

@@ -63,7 +63,8 @@ function Figures({ database: { tps, size_bytes }, traffic, used_bytes, partition
       <${Figure} label="Rate" value=${number(rate)} note="of ${number(tps)} tps"
         share=${rate / tps} />
       <${Figure} label="Latency" value=${duration(p99_seconds)}
-        note="p99, median ${duration(p50_seconds)}" share=${p99_seconds / P99_SECONDS_MAX} />
+        note=${traffic ? `p99, median ${duration(p50_seconds)}` : "while idle"}
+        share=${p99_seconds / P99_SECONDS_MAX} />
       <${Figure} label="Size" value=${size(used_bytes)} note="of ${size(size_bytes)}"
         share=${used_bytes / size_bytes} />
       <${Figure} label="Cross-partition" value=${percent(cross_partition_share)}

@@ -54,9 +54,9 @@ function Figures({ fleet, inUse, all }) {
       <${Figure} label="Nodes in use" value=${number(inUse)} note="of ${number(all)}" />
       <${Figure} label="Nodes saved" value=${number(saved)} note="against declared sizes" />
       <${Figure} label="Databases" value=${number(fleet.databases)}
-        note="${number(fleet.databases_active)} active" />
+        note="with ${number(fleet.databases_active)} active" />
       <${Figure} label="Rate" value=${number(traffic?.tps ?? 0)}
-        note="tps, p99 ${duration(traffic?.p99_seconds)}" />
+        note=${traffic ? `tps, p99 ${duration(traffic.p99_seconds)}` : "tps"} />
     </div>`;
 }
 

@@ -69,9 +69,9 @@ pub trait Transaction: Send {
     /// with [`Access::EXCLUSIVE`], or the key holds something unique, such as a primary key.
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()>;
 
-    /// Inserts all of `rows` at once, if their keys ascend, nobody holds them and no row lies among
-    /// them. Otherwise it writes nothing and returns false, and they must be inserted one by one.
-    async fn insert_ascending(&mut self, _index: IndexId, _rows: &PackedRows) -> Result<bool> {
+    /// Inserts all of `rows` at once, if their keys are distinct, absent and held by nobody else.
+    /// Otherwise it may write nothing and return false, and they must be inserted one by one.
+    async fn insert_together(&mut self, _index: IndexId, _rows: &PackedRows) -> Result<bool> {
         Ok(false)
     }
 

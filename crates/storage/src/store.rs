@@ -2,7 +2,7 @@
 //!
 //! The store has no log of its own. After a crash it holds some prefix of the batches written,
 //! each whole or not at all, and that prefix includes everything written before the last flush.
-//! Keys are never empty.
+//! Keys are never empty, and never start with sixteen bytes of ones.
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;

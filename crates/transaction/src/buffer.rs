@@ -104,11 +104,12 @@ impl Layer {
         }
     }
 
-    pub fn may_write(&self, index: IndexId, range: &KeyRange) -> bool {
-        let buffered = self.memory.get(&index).into_iter();
-        let mut staged = self.runs.iter().filter_map(|run| run.bounds.get(&index));
-        buffered.flat_map(|writes| writes.range::<[u8], _>(range.bounds())).next().is_some()
-            || staged.any(|bounds| bounds.overlaps(range))
+    /// Whether memory holds a write for one of `keys`, which all lie in `range`.
+    pub fn buffers_any(&self, index: IndexId, keys: &[&[u8]], range: &KeyRange) -> bool {
+        self.memory.get(&index).is_some_and(|writes| {
+            writes.range::<[u8], _>(range.bounds()).next().is_some()
+                && keys.iter().any(|&key| writes.contains_key(key))
+        })
     }
 
     pub fn grow(&mut self, index: IndexId, growth: IndexSize) {

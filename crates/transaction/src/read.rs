@@ -15,6 +15,7 @@ use crate::locks::{Claim, Key};
 pub(crate) const BATCH_ROWS_MAX: usize = 512;
 /// What a miss brings into the cache.
 const BLOCK_BYTES: usize = 4 << 10;
+const KEYS_PER_THREAD: usize = 512;
 
 pub(crate) struct Reader<'a> {
     pub leader: &'a Leader,
@@ -81,6 +82,30 @@ impl<'a> Reader<'a> {
             }
             None => self.get_stored(Space::Committed(index), key).await,
         }
+    }
+
+    /// Whether anything is stored under one of `keys` in one of `spaces`. Other threads do the looking.
+    pub async fn finds_any(&self, spaces: Vec<Space>, keys: &[&[u8]]) -> kv::Result<bool> {
+        if spaces.is_empty() {
+            return Ok(false);
+        }
+        let is_crowded = self.leader.allowance.get().is_some_and(|it| it.is_crowded());
+        let look = |keys: &[&[u8]]| {
+            let (view, spaces, reach) =
+                (self.view.clone(), spaces.clone(), self.reach_after_a_miss());
+            let keys: Vec<_> = keys.iter().map(|key| Key::from_slice(key)).collect();
+            self.leader.env.offload(move || {
+                let pairs = spaces.iter().flat_map(|&space| keys.iter().map(move |it| (space, it)));
+                pairs.map(|(space, key)| view.get(space, key, reach)).find_map(Result::transpose)
+            })
+        };
+        let parts = keys.chunks(if is_crowded { keys.len() } else { KEYS_PER_THREAD });
+        for found in parts.map(look).collect::<Vec<_>>() {
+            if found.await.transpose().map_err(disk_error)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A whole index, which must be one that is known to be small.

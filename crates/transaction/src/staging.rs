@@ -3,22 +3,23 @@
 //! G1. Staged entries are not waited for, so a statement makes its next rows while the last are
 //!     logged and applied. Its commit or its rollback comes after them in the same log.
 //! G2. A read of an index waits until the view has all that was staged for that index.
-//! G3. Once a statement has begun to stage, ascending rows go to the log without being buffered.
-//!     No layer has a write for any of their keys, so they overtake none.
+//! G3. Once a statement has begun to stage, rows that lie beyond all that it staged go to the log
+//!     without being buffered. No layer has a write for any of their keys, so they overtake none.
 //! G4. While the store is behind with its compactions, staging waits, so that commits need not.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, Sees, Transaction};
+use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, Transaction};
 use rookery_layout::Account;
 use rookery_memory::{Holding, STEP_BYTES};
-use rookery_partition::{Change, Command, Commit, RunId, Write};
+use rookery_partition::{Change, Command, Commit, RunId, Space, Write};
 use tokio::sync::oneshot;
 
 use crate::buffer::Pending;
 use crate::leader::Sequel;
 use crate::locks::Claim;
+use crate::read::Reader;
 use crate::{Leader, LocalTransaction};
 
 /// Writes beyond this are staged in the store, and no more than this is on its way there.
@@ -90,54 +91,63 @@ impl LocalTransaction {
         index: IndexId,
         rows: &PackedRows,
     ) -> kv::Result<bool> {
-        let fits = |(key, row): (&[u8], &[u8])| {
+        let fits = |&(key, row): &(&[u8], &[u8])| {
             key.len() <= kv::KEY_BYTES_MAX && row.len() <= kv::ROW_BYTES_MAX
         };
-        let Some(range) = rows.ascending_range().filter(|_| rows.iter().all(fits)) else {
+        let Some(sorted) = rows.sorted().filter(|rows| rows.iter().all(fits)) else {
             return Ok(false);
         };
-        if !self.claim_vacant(index, rows, &range).await? {
+        let keys: Vec<_> = sorted.iter().map(|&(key, _)| key).collect();
+        let Some((first, last)) = keys.first().zip(keys.last()) else { return Ok(true) };
+        let range = KeyRange { start: first.to_vec(), end: Some(KeyRange::successor(last)) };
+        let runs = self.buffer.layers.iter().flat_map(|layer| &layer.runs);
+        let near = runs.filter(|run| run.bounds.get(&index).is_some_and(|it| it.overlaps(&range)));
+        let near: Vec<_> = near.map(|run| run.id).collect();
+        if !self.claim_absent(index, &keys, &range, &near).await? {
             return Ok(false);
         }
         self.charge(rows.size().bytes)?;
         let layer = self.buffer.statement();
         layer.grow(index, rows.size());
-        if let Some(run) = layer.runs.last_mut() {
+        if let Some(run) = layer.runs.last_mut().filter(|_| near.is_empty()) {
             run.cover(index, range); // G3
             let put = |(key, row)| Write { index, key, change: Change::Put(row) };
-            self.staging.send(
-                &self.leader,
-                self.account,
-                run.id,
-                rows.iter().map(put).collect(),
-            )?;
+            let writes = sorted.into_iter().map(put).collect();
+            self.staging.send(&self.leader, self.account, run.id, writes)?;
         } else {
-            for (key, row) in rows.iter() {
+            for (key, row) in sorted {
                 layer.write(index, key.to_vec(), Pending::Put(row.to_vec()));
             }
         }
         self.keep_within_memory().await.map(|()| true)
     }
 
-    /// Whether the keys of `rows` could be locked at once, and nothing is written in their `range`.
-    async fn claim_vacant(
+    /// Whether `keys` could be locked at once, and have neither a row nor a write of this transaction.
+    /// They ascend through `range`, which no runs reach but those that are `near`.
+    async fn claim_absent(
         &mut self,
         index: IndexId,
-        rows: &PackedRows,
+        keys: &[&[u8]],
         range: &KeyRange,
+        near: &[RunId],
     ) -> kv::Result<bool> {
         self.intend_to_write().await?;
         self.repay_before(&Claim::range(index, range.clone(), Access::EXCLUSIVE)).await?;
-        if self.buffer.layers.iter().any(|layer| layer.may_write(index, range)) {
+        let owner = self.owner();
+        if self.buffer.layers.iter().any(|layer| layer.buffers_any(index, keys, range))
+            || !self.leader.lock_for(owner)?.locks.try_acquire_ascending(owner, index, keys, range)
+        {
             return Ok(false);
         }
-        let (owner, keys) = (self.owner(), rows.iter().map(|(key, _)| key));
-        if !self.leader.lock_for(owner)?.locks.try_acquire_ascending(owner, index, keys) {
-            return Ok(false);
+        if !near.is_empty() {
+            self.staging.await_index(index).await?;
         }
         let view = self.peek()?;
-        let reader = self.reader(&view, Sees::Everything);
-        Ok(reader.scan(index, range, Direction::Forward, 1).await?.rows.is_empty())
+        let reader = Reader { leader: &self.leader, view: &view, layers: &[] };
+        let has_rows = !reader.scan(index, range, Direction::Forward, 1).await?.rows.is_empty();
+        let staged = near.iter().map(|&run| Space::Staged(run, index));
+        let spaces = staged.chain(has_rows.then_some(Space::Committed(index))).collect();
+        Ok(!reader.finds_any(spaces, keys).await?)
     }
 
     /// Follows every write.

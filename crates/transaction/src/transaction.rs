@@ -750,7 +750,7 @@ impl Transaction for LocalTransaction {
         self.write(Claim::key(index, key, Access::EXCLUSIVE), key, Pending::Put(row), growth).await
     }
 
-    async fn insert_ascending(&mut self, index: IndexId, rows: &PackedRows) -> kv::Result<bool> {
+    async fn insert_together(&mut self, index: IndexId, rows: &PackedRows) -> kv::Result<bool> {
         self.insert_packed(index, rows).await
     }
 

@@ -181,8 +181,8 @@ impl Transaction for Traced {
         self.inner.kv().insert(index, key, row).await
     }
 
-    async fn insert_ascending(&mut self, index: IndexId, rows: &PackedRows) -> Result<bool> {
-        let inserted = self.inner.kv().insert_ascending(index, rows).await?;
+    async fn insert_together(&mut self, index: IndexId, rows: &PackedRows) -> Result<bool> {
+        let inserted = self.inner.kv().insert_together(index, rows).await?;
         for (key, row) in rows.iter().take_while(|_| inserted) {
             self.note(Act::Insert, index, key, row);
         }

@@ -70,7 +70,7 @@ pub async fn run(options: Options) -> Result<Report> {
     let compare = async |cluster: crate::local::Status| {
         let url = cluster.api().obtain_url("loads", 100 << 30, 5000)?;
         let mut sides = vec![(Side::Rookery, url, cluster.processes()?)];
-        let peer = (!options.alone).then(|| options.stage.start_peer()).transpose()?;
+        let peer = (!options.alone).then(|| options.stage.start_peer(false)).transpose()?;
         if let Some(peer) = &peer {
             sides.push((Side::Direct, peer.url("postgres", false), Processes::new(peer.pids())));
         }

@@ -92,7 +92,7 @@ struct Contest<'a> {
 impl<'a> Contest<'a> {
     fn start(options: &'a Options, cluster: Status) -> Result<Contest<'a>> {
         let has_peer = options.sides.iter().any(|&side| side != Side::Rookery);
-        let peer = has_peer.then(|| options.stage.start_peer()).transpose()?;
+        let peer = has_peer.then(|| options.stage.start_peer(true)).transpose()?;
         Ok(Contest { options, cluster, peer })
     }
 

@@ -57,7 +57,7 @@ pub struct Peer {
 
 impl Peer {
     /// Takes four ports from `port` on.
-    pub fn start(stage: &Stage, port: u16) -> Result<Peer> {
+    pub fn start(stage: &Stage, port: u16, pools: bool) -> Result<Peer> {
         let owner = geteuid().is_root().then(|| fs::metadata("/var/lib/postgresql")).transpose()?;
         let owner = owner.map(|home| (home.uid(), home.gid()));
         let (dir, cores) = (stage.dir.join("peer"), stage.server_cores.clone());
@@ -68,7 +68,9 @@ impl Peer {
         let programs = newest.context("install postgresql")?.join("bin");
         let mut peer = Peer { dir, programs, cores, owner, pooled_port: port, servers: Vec::new() };
         peer.start_replicas(stage.flush_micros)?;
-        peer.start_bouncers()?;
+        if pools {
+            peer.start_bouncers()?;
+        }
         Ok(peer)
     }
 

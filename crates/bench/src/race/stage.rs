@@ -57,8 +57,8 @@ impl Stage {
         outcome.and_then(|outcome| stopped.map(|()| outcome))
     }
 
-    pub fn start_peer(&self) -> Result<Peer> {
-        Peer::start(self, self.port + 90)
+    pub fn start_peer(&self, pools: bool) -> Result<Peer> {
+        Peer::start(self, self.port + 90, pools)
     }
 
     /// For a benchmark that is its own client.

@@ -80,6 +80,10 @@ fn a_large_copy_is_checked_read_back_and_undone_as_a_small_one_is() {
         assert_eq!((error.code().code(), error.where_()), (state, Some("COPY t, line 85001")));
         client.batch_execute("ROLLBACK TO start").unwrap();
     }
+    let shuffled = (1..85_001).map(|id| line(id * 7919 % 85_001)).collect::<String>();
+    let error = copy_in(client, statement, (shuffled + &line(7919)).as_bytes()).unwrap_err();
+    assert_eq!(error.as_db_error().unwrap().where_(), Some("COPY t, line 85001"));
+    client.batch_execute("ROLLBACK TO start").unwrap();
     let ended_early = format!("{load}\\.\n{load}");
     assert_eq!(copy_in(client, statement, ended_early.as_bytes()).unwrap(), 90_000);
     assert_eq!(attempt(other, "INSERT INTO t VALUES (179998)"), "55P03");

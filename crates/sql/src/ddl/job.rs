@@ -178,7 +178,7 @@ impl Fresh {
     /// Must precede a read of the index.
     async fn flush(&mut self, context: &mut Context<'_>) -> Result<()> {
         let is_worth_it = self.ascending.size().rows >= ASCENDING_ROWS_MIN;
-        if !(is_worth_it && context.kv.insert_ascending(self.index, &self.ascending).await.sql()?) {
+        if !(is_worth_it && context.kv.insert_together(self.index, &self.ascending).await.sql()?) {
             for (key, row) in self.ascending.iter() {
                 context.kv.insert(self.index, key, row.to_vec()).await.sql()?;
             }

@@ -1,8 +1,7 @@
 //! New rows of a whole tenant, inserted a couple of thousand at a time.
 //!
-//! A load mostly comes in the order of its key, and into keys that have no rows. Then one lock and
-//! one look serve all its rows. Otherwise they go in one by one, and so meet the same errors in the
-//! same order as if they had never waited here.
+//! If none of their keys is taken, they are locked, looked for and written together. Otherwise they
+//! go in one by one, and so meet the same errors in the same order as if they had never waited here.
 
 use rookery_kv::{ColumnSet, PackedRows};
 use rookery_value::{Error, Result, Value};
@@ -59,7 +58,7 @@ impl Bulk {
     ) -> std::result::Result<(), (Error, u64)> {
         let Some(&first_line) = self.lines.first() else { return Ok(()) };
         let table = &*writer.table;
-        let together = context.kv.insert_ascending(table.rows, &self.rows).await;
+        let together = context.kv.insert_together(table.rows, &self.rows).await;
         let together = together.sql().map_err(|error| (error, first_line))?;
         if !together || !writer.secondary.is_empty() || !writer.parents.is_empty() {
             let inputs = (writer.indexes().map(|index| index.inputs))

@@ -3,7 +3,8 @@
 //! S1. RocksDB's own log is off. There is one column family, a batch lies in one memtable, and
 //!     memtables are flushed in order, so a crash keeps a prefix of whole batches.
 //! S2. Before any batch comes the *stamp*: how many writes the log had finished by then. It is
-//!     kept under the empty key, which no caller may use and no scan shows.
+//!     kept under a key beyond all of the callers', which no scan shows. As the first key, it would
+//!     make every flushed file of a bulk load overlap all that was loaded before.
 //! S3. A read that was cut short for lack of a cached block is an error, never an absent key or
 //!     the end of a scan.
 
@@ -26,8 +27,7 @@ use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
 use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, Visit};
 
-const STAMP_KEY: &[u8] = b"";
-const AFTER_STAMP_KEY: &[u8] = b"\0";
+const STAMP_KEY: &[u8] = &[0xff; 16];
 
 const CACHE_PERCENT_OF_MEMORY: u64 = 40;
 /// An eighth of the cache holds single rows, and the rest blocks.
@@ -38,6 +38,8 @@ const MEMTABLE_BYTES_MAX: u64 = 64 << 20;
 const MEMTABLES_MAX: i32 = 4;
 /// Flushed files are compacted this many at a time. RocksDB slows all writers at five times as many.
 const FLUSHED_FILES: u64 = 4;
+/// Rows may compress to a tenth, and levels are measured after that.
+const FIRST_LEVEL_BYTES_MAX: u64 = 96 << 20;
 /// Every range deletion in the memtable slows the reads after it, so this many cause a flush.
 const RANGE_DELETIONS_MAX: usize = 512;
 
@@ -192,7 +194,7 @@ fn tuning(options: &StorageOptions) -> Result<Options> {
     // Flushed files span all keys, so compacting them rewrites the whole level beneath. That level
     // is kept as small as they are, and the one compaction that all wait for gets several threads.
     tuning.set_level_zero_file_num_compaction_trigger(FLUSHED_FILES as i32);
-    tuning.set_max_bytes_for_level_base(FLUSHED_FILES * memtable_bytes);
+    tuning.set_max_bytes_for_level_base(FIRST_LEVEL_BYTES_MAX.min(FLUSHED_FILES * memtable_bytes));
     tuning.set_max_subcompactions((options.cores / 2).clamp(1, 4) as u32);
     // A file that is written back as it grows does not hold up the log's syncs at its end.
     tuning.set_bytes_per_sync(1 << 20);
@@ -270,7 +272,7 @@ impl Store for DurableStore {
                 },
                 StoreWrite::Delete { key } => writes.delete(key),
                 StoreWrite::DeleteRange { start, end } => {
-                    let start = start.max(AFTER_STAMP_KEY);
+                    let end = end.min(STAMP_KEY);
                     if start < end {
                         writes.delete_range(start, end);
                         self.reclaim_soon(start, end);
@@ -357,14 +359,14 @@ impl Snapshot for DurableSnapshot {
         reach: Reach,
         visit: &mut Visit<'_>,
     ) -> Result<()> {
-        let start = keys.start.max(AFTER_STAMP_KEY);
-        if start >= keys.end {
+        let (start, end) = (keys.start, keys.end.min(STAMP_KEY));
+        if start >= end {
             return Ok(());
         }
         let shared = self.borrow_owner();
         let open = |fill_cache| {
             let mut options = self.borrow_dependent().options(reach);
-            options.set_iterate_range(start..keys.end);
+            options.set_iterate_range(start..end);
             options.fill_cache(fill_cache);
             shared.db.raw_iterator_opt(options)
         };

@@ -262,22 +262,19 @@ impl LockTable {
         Ok(())
     }
 
-    /// Takes each of these keys exclusively, and stops at one that would need waiting for.
-    pub fn try_acquire_ascending<'a>(
+    /// Takes each of `keys`, which ascend through `range`, and stops at one that needs waiting for.
+    pub fn try_acquire_ascending(
         &mut self,
         owner: Owner,
         index: IndexId,
-        mut keys: impl DoubleEndedIterator<Item = &'a [u8]>,
+        keys: &[&[u8]],
+        range: &KeyRange,
     ) -> bool {
         let claim = |key| Claim::key(index, key, Access::EXCLUSIVE);
-        let Some(last) = keys.next_back() else { return true };
-        let mut keys = keys.peekable();
-        let start = keys.peek().unwrap_or(&last).to_vec();
-        let all = KeyRange { start, end: Some(KeyRange::successor(last)) };
-        self.stretch(owner, &claim(last));
-        let all = Claim::range(index, all, Access::EXCLUSIVE);
+        keys.last().inspect(|last| _ = self.stretch(owner, &claim(last)));
+        let all = Claim::range(index, range.clone(), Access::EXCLUSIVE);
         self.indexes.get(&index).is_some_and(|locks| locks.holds(owner, &all))
-            || keys.chain([last]).all(|key| self.try_acquire(owner, claim(key)).is_ok())
+            || keys.iter().all(|key| self.try_acquire(owner, claim(key)).is_ok())
     }
 
     /// Queues a claim that [`LockTable::try_acquire`] handed back. A verdict follows, maybe at once.

@@ -69,6 +69,20 @@ cuts: build
 	cargo build --release --workspace --example million
 	@scripts/cuts $(CUTS)
 
+.PHONY: bench-load bench-overflow bench-tenants
+
+# Bulk loads of six shapes, beside PostgreSQL, for about a quarter of an hour. Shorter: BENCH="--runs 1"
+bench-load: build
+	target/release/rookery-bench load --dir /tmp/rookery-bench $(BENCH)
+
+# Data eight times the nodes' memory, under a skewed load for 20 minutes. It needs 20 GB of real disk.
+bench-overflow: build
+	target/release/rookery-bench overflow --dir /var/tmp/rookery-bench --seconds 1200 $(BENCH)
+
+# One load on one tenant, and then scattered over 1,000 and over 9,000.
+bench-tenants: build
+	target/release/rookery-bench scatter --dir /tmp/rookery-bench --clients 128 $(BENCH)
+
 # Bad input at every door. For other seeds: make fuzz FUZZ="--seed 500 --seeds 2000"
 fuzz: build
 	@scripts/fuzz $(FUZZ)

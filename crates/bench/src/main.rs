@@ -32,7 +32,7 @@ enum Command {
     Load(race::load::Options),
     /// A tenant with many times its nodes' memory: stalls, memory and disk under a skewed load.
     Overflow(race::overflow::Options),
-    /// One load, scattered over more and more tenants of a local cluster.
+    /// One load, scattered over more and more tenants.
     Scatter(scatter::Options),
     /// TPC-C, with interactive statements and no think time.
     #[command(subcommand)]

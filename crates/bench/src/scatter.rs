@@ -19,7 +19,8 @@ use tokio_postgres::{Client, Statement};
 
 use crate::database::{Database, Setback};
 use crate::driver::{self, Attempt, Figures, Load};
-use crate::local::LocalCluster;
+use crate::local::Status;
+use crate::race::stage::{Stage, await_quiet};
 use crate::report;
 
 const ACCOUNTS: u32 = 900_000;
@@ -28,12 +29,15 @@ const AT_ONCE: usize = 32;
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    cluster: LocalCluster,
+    stage: Stage,
     #[arg(long, value_delimiter = ',', default_value = "1,1000,9000")]
     tenants: Vec<u32>,
     /// Keep at least this many open, to tell what connections cost from what tenants do.
     #[arg(long, default_value_t = 0)]
     connections: u32,
+    /// Each number of tenants in turn, each time on a new cluster.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    runs: u32,
     #[command(flatten)]
     load: Load,
 }
@@ -41,36 +45,47 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<Report> {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-    let status = options.cluster.all_up().await?;
-    let (api, load, mut report) = (status.api(), options.load, Report::default());
-    for &count in &options.tenants {
-        ensure!((1..=ACCOUNTS).contains(&count), "there can be 1 to {ACCOUNTS} tenants");
-        let create = async |number| {
-            let (api, name) = (api.clone(), format!("one_of_{count}_{number}"));
-            let database = spawn_blocking(move || api.obtain(&name, 1 << 30, 50)).await??;
-            Tenant::fill(database, ACCOUNTS / count).await
-        };
-        let tenants = stream::iter(0..count).map(create);
-        let tenants: Vec<_> = tenants.buffered(AT_ONCE).try_collect().await?;
-
-        let lines =
-            tenants.iter().cycle().take(count.max(load.clients).max(options.connections) as usize);
-        let lines: Vec<_> =
-            stream::iter(lines).map(Line::open).buffered(AT_ONCE).try_collect().await?;
-        let new = |number| Teller {
-            lines: Vec::new(),
-            random: SmallRng::seed_from_u64(load.seed << 32 | u64::from(number)),
-        };
-        let mut tellers: Vec<_> = (0..load.clients).map(new).collect();
-        for (line, teller) in lines.into_iter().zip((0..tellers.len()).cycle()) {
-            tellers[teller].lines.push(line);
+    options.stage.move_to_client_cores()?;
+    let series = options.tenants.iter().map(|&count| (count, Vec::new())).collect();
+    let mut report = Report { series };
+    for _ in 0..options.runs {
+        for (count, runs) in &mut report.series {
+            let work = async |cluster| measure(&options, &cluster, *count).await;
+            let figures = options.stage.with_cluster(&[], work).await?;
+            eprintln!("{count:>5} tenants: {:.0} tps", figures.total.per_second);
+            runs.push(figures);
+            runs.sort_by(|one, other| one.total.per_second.total_cmp(&other.total.per_second));
         }
-        report.runs.push((count, driver::drive(tellers, load, &status.processes()?).await?));
-
-        let audits = stream::iter(&tenants).map(|tenant| tenant.audit()).buffered(AT_ONCE);
-        report.wrong.extend(audits.try_collect::<Vec<_>>().await?.into_iter().flatten());
     }
     Ok(report)
+}
+
+async fn measure(options: &Options, cluster: &Status, count: u32) -> Result<Figures> {
+    let (api, servers, load) = (cluster.api(), cluster.processes()?, options.load);
+    ensure!((1..=ACCOUNTS).contains(&count), "there can be 1 to {ACCOUNTS} tenants");
+    let create = async |number| {
+        let (api, name) = (api.clone(), format!("one_of_{count}_{number}"));
+        let database = spawn_blocking(move || api.obtain(&name, 1 << 30, 50)).await??;
+        Tenant::fill(database, ACCOUNTS / count).await
+    };
+    let tenants = stream::iter(0..count).map(create);
+    let tenants: Vec<_> = tenants.buffered(AT_ONCE).try_collect().await?;
+
+    let lines =
+        tenants.iter().cycle().take(count.max(load.clients).max(options.connections) as usize);
+    let lines: Vec<_> = stream::iter(lines).map(Line::open).buffered(AT_ONCE).try_collect().await?;
+    let new = |number| Teller {
+        lines: Vec::new(),
+        random: SmallRng::seed_from_u64(load.seed << 32 | u64::from(number)),
+    };
+    let mut tellers: Vec<_> = (0..load.clients).map(new).collect();
+    for (line, teller) in lines.into_iter().zip((0..tellers.len()).cycle()) {
+        tellers[teller].lines.push(line);
+    }
+    await_quiet(&servers)?;
+    let figures = driver::drive(tellers, load, &servers).await?;
+    let audits = stream::iter(&tenants).map(|tenant| tenant.audit()).buffered(AT_ONCE);
+    audits.try_collect::<()>().await.map(|()| figures)
 }
 
 struct Tenant {
@@ -92,13 +107,14 @@ impl Tenant {
         Ok(Arc::new(Tenant { database, accounts, deposited: AtomicI64::new(0) }))
     }
 
-    async fn audit(&self) -> Result<Option<String>> {
+    async fn audit(&self) -> Result<()> {
         let query =
             "SELECT sum(balance), (SELECT coalesce(sum(amount), 0) FROM history) FROM account";
         let row = self.database.connect().await?.query_one(query, &[]).await?;
         let (found, deposited): ([i64; 2], _) =
             ([row.get(0), row.get(1)], self.deposited.load(Relaxed));
-        Ok((found != [deposited; 2]).then(|| format!("{deposited} was deposited, not {found:?}")))
+        ensure!(found == [deposited; 2], "{deposited} was deposited, not {found:?}");
+        Ok(())
     }
 }
 
@@ -165,26 +181,31 @@ impl driver::Client for Teller {
     }
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 pub struct Report {
-    /// By the number of tenants.
-    runs: Vec<(u32, Figures)>,
-    wrong: Vec<String>,
+    /// By the number of tenants, and the slowest first.
+    series: Vec<(u32, Vec<Figures>)>,
 }
 
 impl report::Report for Report {
     fn wrong(&self) -> &[String] {
-        &self.wrong
+        &[]
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "tenants      tps  of the first  p99 ms  server CPU each")?;
-        for (tenants, Figures { total, server_cpu_micros_each: cpu, .. }) in &self.runs {
+        writeln!(f, "tenants  median tps   worst  of the first  p99 ms  server CPU each")?;
+        let mut first = None;
+        for (tenants, runs) in &self.series {
+            let Figures { total, server_cpu_micros_each: cpu, .. } = &runs[(runs.len() - 1) / 2];
             let (tps, p99, cpu) = (total.per_second, total.latency.p99_ms, cpu.unwrap_or_default());
-            let percent = 100.0 * tps / self.runs[0].1.total.per_second;
-            writeln!(f, "{tenants:>7}{tps:>9.0}{percent:>13.0}%{p99:>8.1}{cpu:>14.0} us")?;
+            let (worst, share) =
+                (runs[0].total.per_second, 100.0 * tps / *first.get_or_insert(tps));
+            writeln!(
+                f,
+                "{tenants:>7}{tps:>12.0}{worst:>8.0}{share:>13.0}%{p99:>8.1}{cpu:>14.0} us"
+            )?;
         }
         Ok(())
     }

@@ -104,6 +104,11 @@ impl Layer {
         }
     }
 
+    pub fn writes_to(&self, index: IndexId) -> bool {
+        self.memory.contains_key(&index)
+            || self.runs.iter().any(|it| it.bounds.contains_key(&index))
+    }
+
     /// Whether memory holds a write for one of `keys`, which all lie in `range`.
     pub fn buffers_any(&self, index: IndexId, keys: &[&[u8]], range: &KeyRange) -> bool {
         self.memory.get(&index).is_some_and(|writes| {

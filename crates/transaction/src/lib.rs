@@ -19,6 +19,7 @@
 //!
 //! A writer of a hot row need not wait for the last one's flush (`loan`), unless its tenant is split.
 
+mod ahead;
 mod anchorage;
 mod buffer;
 mod bulletin;

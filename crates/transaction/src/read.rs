@@ -130,7 +130,7 @@ impl<'a> Reader<'a> {
         let (rows, complete) =
             self.scan_stored(Space::Committed(index), range, direction, rows_max).await?;
         let overlays = self.overlays(index, range, direction, rows_max).await?;
-        let mut through = rows.last().filter(|_| !complete).map(|(key, _)| key.clone());
+        let Batch { rows, mut through } = Batch::new(rows, complete);
         if overlays.iter().all(|(writes, _)| writes.is_empty()) {
             return Ok(Batch { rows, through });
         }
@@ -247,7 +247,7 @@ impl<'a> Reader<'a> {
         if may_cache { Reach::Disk } else { Reach::DiskInPassing }
     }
 
-    fn touch(&self, space: Space, key: &[u8], row: &[u8]) {
+    pub fn touch(&self, space: Space, key: &[u8], row: &[u8]) {
         if let Space::Committed(index) = space {
             self.leader.meter().working_set.touch(index, key, row);
         }
@@ -283,6 +283,11 @@ fn same_cells(one: &[u8], other: &[u8], claim: &Claim) -> bool {
 }
 
 impl Batch {
+    /// The first rows of a range, which may be all of them.
+    pub fn new(rows: Vec<Pair>, complete: bool) -> Batch {
+        Batch { through: rows.last().filter(|_| !complete).map(|(key, _)| key.clone()), rows }
+    }
+
     /// Cuts off and returns the part of `range` that this batch covers.
     pub fn take_from(&self, range: &mut KeyRange, direction: Direction) -> KeyRange {
         match &self.through {
@@ -303,7 +308,7 @@ fn in_direction<T>(
     }
 }
 
-fn disk_error(error: storage::Error) -> kv::Error {
+pub(crate) fn disk_error(error: storage::Error) -> kv::Error {
     match error {
         // The store has raised the alarm, and the node is about to start over.
         storage::Error::Damaged(_) => kv::Error::LeaderLost,

@@ -16,6 +16,7 @@ use rookery_partition::{Command, State, Tally, View};
 use rookery_runtime::{NodeId, format};
 use tokio::sync::oneshot;
 
+use crate::ahead::Ahead;
 use crate::buffer::{Buffer, Pending};
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
@@ -62,6 +63,7 @@ pub struct LocalTransaction {
     /// The last lock that it took to write. A row is mostly written right after it was read so.
     last_claim: Option<Claim>,
     glimpse: Option<Glimpse>,
+    pub(crate) ahead: Option<Box<Ahead>>,
     lock_timeout: Option<Duration>,
     confirmed: bool,
     /// Any later round of confirmation serves this transaction too.
@@ -116,6 +118,7 @@ impl LocalTransaction {
             staging: Staging::default(),
             last_claim: None,
             glimpse: None,
+            ahead: None,
             lock_timeout: None,
             confirmed: false,
             calls: 0,
@@ -691,7 +694,7 @@ impl Transaction for LocalTransaction {
     }
 
     async fn scan(&mut self, scan: &mut Scan) -> kv::Result<Vec<Pair>> {
-        let Scan { index, direction, access, sees, limit, .. } = *scan;
+        let Scan { index, access, limit, .. } = *scan;
         self.staging.await_index(index).await?;
         while !scan.range.is_empty() {
             let rows = match limit {
@@ -701,10 +704,7 @@ impl Transaction for LocalTransaction {
                 None => {
                     let view =
                         self.acquire(Claim::range(index, scan.range.clone(), access)).await?;
-                    let reader = self.reader(&view, sees);
-                    let batch = reader.scan(index, &scan.range, direction, BATCH_ROWS_MAX).await?;
-                    batch.take_from(&mut scan.range, direction);
-                    batch.rows
+                    self.scan_locked(scan, view).await?
                 }
             };
             if rows.len() == BATCH_ROWS_MAX {

@@ -8,7 +8,7 @@ mod chart;
 pub mod load;
 pub mod overflow;
 mod peer;
-mod stage;
+pub(crate) mod stage;
 mod workload;
 
 use std::path::{Path, PathBuf};

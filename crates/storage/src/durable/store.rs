@@ -30,6 +30,10 @@ use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, Sto
 const STAMP_KEY: &[u8] = &[0xff; 16];
 
 const CACHE_PERCENT_OF_MEMORY: u64 = 40;
+/// A node needs about this much however small it is, so a small one has less for its cache.
+const UPKEEP_BYTES: u64 = 176 << 20;
+const CACHE_PERCENT_OF_SPARE: u64 = 60;
+const CACHE_BYTES_MIN: u64 = 16 << 20;
 /// An eighth of the cache holds single rows, and the rest blocks.
 const CACHE_BYTES_PER_ROW_BYTE: u64 = 8;
 const MEMTABLE_PERCENT_OF_MEMORY: u64 = 4;
@@ -148,7 +152,9 @@ impl DurableStore {
 }
 
 pub fn cache_bytes(options: &StorageOptions) -> u64 {
-    options.memory_bytes / 100 * CACHE_PERCENT_OF_MEMORY
+    let spare_bytes = options.memory_bytes.saturating_sub(UPKEEP_BYTES);
+    let usual_bytes = options.memory_bytes / 100 * CACHE_PERCENT_OF_MEMORY;
+    usual_bytes.min(spare_bytes / 100 * CACHE_PERCENT_OF_SPARE).max(CACHE_BYTES_MIN)
 }
 
 fn row_cache_bytes(options: &StorageOptions) -> u64 {

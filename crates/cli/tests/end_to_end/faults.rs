@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::harness::{Cluster, copy_dir, eventually, sql, text, try_sql};
+use crate::harness::{Cluster, connect, copy_dir, eventually, sql, text, try_sql};
 
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 
@@ -41,6 +41,33 @@ fn everything_is_still_there_after_a_stop_and_after_every_node_is_killed() {
     cluster.run("local up");
     assert_eq!([rows(&url), rows(&late)], ["1 2", "1"]);
     assert_eq!(cluster.json("db list").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_large_copy_outlives_a_follower_and_leaves_nothing_if_its_leader_dies() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    let leader = cluster.leader("shop");
+    let (follower, gateway) = ((leader + 1) % 3, cluster.url_at(&url, (leader + 2) % 3));
+    sql(&url, "ALTER TABLE t ADD pad char(500)");
+    // The sockets hold little, so the first half is mostly staged by the time that it has been sent.
+    let copy_and_kill = |first: i32, victim| {
+        let mut client = connect(&gateway).unwrap();
+        let mut writer = client.copy_in("COPY t FROM STDIN").unwrap();
+        for id in first..first + 80_000 {
+            (id == first + 60_000).then(|| cluster.kill(victim));
+            // A failure shows at the end.
+            writeln!(writer, "{id}\t{id:0>300}").ok();
+        }
+        writer.finish().map_err(|error| error.code().unwrap().code().to_owned())
+    };
+    assert_eq!(copy_and_kill(100_000, follower), Ok(80_000));
+    cluster.restart(follower);
+    cluster.await_up(follower);
+    assert_eq!(copy_and_kill(200_000, leader), Err("40001".to_owned()));
+    let left =
+        eventually("an answer", || try_sql(&gateway, "SELECT count(*), max(id) FROM t").ok());
+    assert_eq!(left, "80001|179999");
 }
 
 #[test]

@@ -143,7 +143,7 @@ impl LocalTransaction {
             self.staging.await_index(index).await?;
         }
         let view = self.peek()?;
-        let reader = Reader { leader: &self.leader, view: &view, layers: &[] };
+        let reader = Reader::committed(&self.leader, &view);
         let has_rows = !reader.scan(index, range, Direction::Forward, 1).await?.rows.is_empty();
         let staged = near.iter().map(|&run| Space::Staged(run, index));
         let spaces = staged.chain(has_rows.then_some(Space::Committed(index))).collect();

@@ -102,6 +102,9 @@ pub struct Roll {
     /// The mean size of the tenants that run orders. Their sizes are as uneven as their rates.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     warehouses: u32,
+    /// None of them has fewer warehouses than this. Thirteen are a gigabyte.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    warehouses_min: u32,
     /// What each transaction of a log-heavy tenant writes.
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..=4096))]
     document_kib: u32,
@@ -203,7 +206,8 @@ impl Roll {
         let tps = PLANS_TPS.into_iter().find(|&plan| f64::from(plan) >= honest_tps);
         let tps = tps.unwrap_or(honest_tps.ceil() as u32);
 
-        let warehouses = (weight * f64::from(self.warehouses)).round().max(1.0) as i32;
+        let warehouses = (weight * f64::from(self.warehouses)).round() as u32;
+        let warehouses = warehouses.max(self.warehouses_min) as i32;
         let warehouses = if class == Class::Orders { warehouses } else { 0 };
         let document_bytes = if class == Class::LogHeavy { self.document_kib << 10 } else { 0 };
         let is_bulky = matches!(class, Class::Scanning | Class::Sorting | Class::Loading);

@@ -27,6 +27,18 @@ The last changes were not measured apart. A linear model was 34% to 161% too hop
 99th percentile. And that a commit waits only for its own disk: it waits for a follower's too, so clients saw about
 one and a half times the node's own figure.
 
-**Known to be too cautious.** On disks of 100 MiB a second that had carried little but bulk loads and copies, the knee
-came out at 7 to 15 MB a second, lower than on disks half as fast under steady load. The likely cause is that
-amplification measured under a light load includes the store's fixed costs. The model is not kept over a restart.
+**It was far too cautious after a bulk load:** 8 MB a second on disks of 100 MiB that had carried little else. We guessed at the
+store's fixed costs under a light load. There were two other causes. A load writes in bursts, so its periods had long waits at a low mean,
+and were taken as points on the curve. And a copy writes the store with no log, which looked like an amplification of tens.
+Now periods with much bulk teach nothing unless they go on for three minutes, and amplification is learned from loads that are
+large enough to cause it. The same fleet's knees came out at 27 to 30. What is learned is kept in a file, and taken up after a restart
+if the new probe says that it is the same disk.
+
+**A fourth attempt** ran each disk three times, on nine idle machines, with steps of 30 s: 18 of 27 within 15%. With the noise
+gone, the errors had a pattern. For documents of 6 KiB the model was 9% to 37% too low, on every disk, and for those of 64 KiB
+mostly a little high. So bytes are not the only input after all: the same bytes in fewer entries arrive more unevenly. An entry now counts for
+up to a quarter more by its size, and the disk's part of the limit is 33 ms, where clients were seen to reach 50. The ceiling went from
+85% of the knee to 80%, so that nodes are filled no further than before. Part of the pattern was the benchmark's: the small documents
+together fitted in one memtable, and were overwritten before they were flushed.
+
+Those three mixes have thereby been fitted to, and three others replace them in [the figures](../docs/benchmarks.md).

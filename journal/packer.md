@@ -24,10 +24,24 @@ it then does, lets the heaviest partitions each take the seats that strain the f
 
 Few nodes and few copysets pull against each other, and only there: nodes win.
 
-**The last row misses 10%.** Three sweeps in place of one gave 58 in 1.2 s; 1,500 partitions in place of 600 with a
-lower fee gave 58 with 459 copysets; both, with flatter strain, gave 56 in 3.8 to 5.6 s with over 500 copysets and
-a fifth more copying. The cheap one stayed. The bound keeps nothing free for a failure, and on those three-core
-nodes one inherited leader is a tenth of a node, so most of the gap is probably the bound's.
+**The last row missed 10%.** Three sweeps in place of one gave 58 in 1.2 s; 1,500 partitions in place of 600 with a
+lower fee gave 58 with 459 copysets; both, with flatter strain, gave 56 in 3.8 to 5.6 s. We blamed the bound, which kept
+nothing free for a failure. **That was a wrong guess:** heirs can share their room among many leaders, so a failure
+provably costs only about one node, and the bound that counts it is 50.
+
+**Cramming closed the gap.** The nodes had room, in gaps smaller than one large leader, and levelling makes gaps *more* even.
+Now the large replicas may overfill nodes on paper, and those nodes then pass small tenants on to the gaps. The attempt is kept
+only if every node ends within its fill. That gives 54 nodes against 50 in 0.9 s, with 356 copysets, and leaves the other rows' counts alone.
+
+**Settling is not the search's job.** A live fleet went 9, 7, 4 and, 150 s later, began on 3. Each round was a new draw of noisy
+peaks against one threshold, so a fleet near it would move sooner or later, and the directory's node searched every two
+seconds for ever. Now a search that finds nothing puts the fleet at rest, until it needs a tenth less (`autopilot/calm.rs`).
+A node that is half emptied is finished up to 92%, since its own copies make the others look fuller. A wider gap between filling
+and relief was the rival, and would have cost nodes all the time. The same fleet then went 9, 5, 3 within 64 s, and stayed.
+The disk model was mended in the same build, and the two were not measured apart.
+
+A load that comes round more slowly than the 90 s of windows and faster than the hours still fools a profile. Each time that an
+emptied node is soon wanted back, the lull that must pass before the next try grows sixfold.
 
 **Levelling made order matter.** A node may now gain and lose in one plan, and only the first few moves are made.
 So the plan is replayed from the start, and a move is listed only once its nodes have room for it.

@@ -333,3 +333,8 @@ gives the intended heir time to notice. `a_lost_leader_is_followed_by_its_heir_t
 **A partition that was merged away under a clock that ran ahead was never erased.** Found by reading, while teaching the
 simulator's audit to look for such remains. It was kept until two minutes after a time that had yet to come.
 `partitions_that_were_merged_away_are_erased_though_the_clocks_were_a_year_ahead`.
+**Every new partition of a split went to the same three nodes.** Found on fifteen separate machines, where those three were then
+at twice their ceilings and others idle. Partitions were placed by the count of replicas, and among 3,000 tenants the three
+that held fewest stayed so. The work of the move then counted as the tenant's for 90 s, so that no node seemed to have room, and the
+tenant was split again. See `autopilot/division.rs`, `a_partition_that_will_be_busy_goes_where_there_is_least_strain_whatever_the_counts`
+and `after_a_split_each_partition_has_its_share_of_the_past_and_nothing_of_the_move`.

@@ -25,6 +25,8 @@ pub struct Node {
     /// Another disk now goes by this one's name.
     pub superseded: bool,
     pub load: usize,
+    /// Thousandths of its ceilings, if a partition that matters is being placed, and otherwise zero.
+    pub strain: usize,
     /// It is measured to have no room.
     pub is_full: bool,
     /// The autopilot keeps it empty.
@@ -87,6 +89,7 @@ impl Fleet {
                     health: health(id),
                     superseded,
                     load: load(id),
+                    strain: 0,
                     is_full: false,
                     is_spare: false,
                 },
@@ -143,12 +146,14 @@ impl Fleet {
     /// partition is one more way for three failures to lose data.
     fn copyset_like(&self, ideal: &[NodeId], copysets: &[[NodeId; 3]]) -> Option<Vec<NodeId>> {
         let load = |set: &[NodeId]| self.known(set).map(|node| node.load as u128).sum::<u128>();
+        let strain = |set: &[NodeId]| self.known(set).map(|node| node.strain).sum::<usize>();
         let is_sound = |set: &[NodeId]| {
             let is_apart = |node: &Node| self.crowding(node, &without(set, node.id())) == 0;
             let sound = self.known(set).filter(|it| it.is_open() && it.is_alive() && !it.is_full);
             sound.filter(|node| is_apart(node)).count() == REPLICAS
         };
-        let best = copysets.iter().filter(|set| is_sound(*set)).min_by_key(|set| load(*set))?;
+        let sets = copysets.iter().filter(|set| is_sound(*set) && strain(*set) <= strain(ideal));
+        let best = sets.min_by_key(|set| load(*set))?;
         (load(best) * 10 <= load(ideal) * 11).then(|| best.to_vec())
     }
 
@@ -248,7 +253,13 @@ impl Fleet {
         self.nodes()
             .filter(|node| node.is_open() && !machines.contains(node.name()) && qualifies(node))
             .min_by_key(|node| {
-                (self.crowding(node, voters), !node.is_alive(), node.is_full, node.load)
+                (
+                    self.crowding(node, voters),
+                    !node.is_alive(),
+                    node.is_full,
+                    node.strain,
+                    node.load,
+                )
             })
             .map(Node::id)
     }
@@ -334,6 +345,14 @@ mod tests {
         assert_eq!(placed(&["a x 0", "b x 1", "c y 9", "d z 9", "e z 8"]), [1, 3, 5]);
         assert_eq!(placed(&["a x 0", "b x 1", "c y 9", "d y 9"]), [1, 2, 3]);
         assert_eq!(placed(&["a - 0 draining", "b - 1", "c - 1"]), [2, 3]);
+    }
+
+    #[test]
+    fn a_partition_that_will_be_busy_goes_where_there_is_least_strain_whatever_the_counts() {
+        let mut fleet = fleet(&["a - 10", "b - 10", "c - 10", "d - 900", "e - 900"]);
+        fleet.nodes_mut().zip([800, 700, 50, 100, 100]).for_each(|(it, strain)| it.strain = strain);
+        let in_use = [[1, 2, 3].map(NodeId)];
+        assert_eq!(sorted(fleet.place(PartitionId(1), &in_use).unwrap()), [3, 4, 5]);
     }
 
     #[test]

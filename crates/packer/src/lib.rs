@@ -28,7 +28,7 @@ use board::Board;
 pub use bounds::Bounds;
 pub use demand::{Amounts, Capacity, Demand, Resource};
 pub use disk::{DiskLearner, DiskModel, Lessons, Written};
-pub use profile::{Load, Profile, RECENT_SLOTS, SLOTS, Second};
+pub use profile::{Estate, Load, Profile, RECENT_SLOTS, SLOTS, Second};
 pub use search::FILL;
 
 pub struct Fleet {

@@ -4,6 +4,7 @@
 //! and the hours of the day, which show what will. Only periods with some load are kept, under their
 //! numbers since 1970. So nothing need run for a profile to age, and an idle one is a few words.
 
+use std::collections::BTreeMap;
 use std::ops::{AddAssign, Mul};
 
 use schemars::JsonSchema;
@@ -53,7 +54,34 @@ pub struct Profile {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Periods(Vec<(u32, Load)>);
 
+/// What several partitions have used together, to be dealt out again when their rows are.
+#[derive(Clone, Debug, Default)]
+pub struct Estate {
+    present: Load,
+    working_set_bytes: u64,
+    hours: BTreeMap<u32, Load>,
+}
+
+impl Estate {
+    pub fn add(&mut self, profile: &Profile, present: Load) {
+        self.present += present;
+        self.working_set_bytes += profile.working_set_bytes;
+        for &(hour, load) in &profile.hours.0 {
+            *self.hours.entry(hour).or_default() += load;
+        }
+    }
+}
+
 impl Profile {
+    /// Replaces its history with `share` of an estate, as if it had always had the rows that it has.
+    pub fn inherit(&mut self, estate: &Estate, share: f32, now: Second) {
+        self.working_set_bytes = (estate.working_set_bytes as f32 * share) as u64;
+        self.hours = Periods(estate.hours.iter().map(|(&hour, &it)| (hour, it * share)).collect());
+        self.windows = Periods::default();
+        let seconds = (RECENT_SLOTS + 1) as f64 * WINDOW_SECONDS;
+        self.windows.add(WINDOW_SECONDS, RECENT_SLOTS as u32, now, seconds, estate.present * share);
+    }
+
     /// Notes that the partition carried `load` during the `seconds` before `now`.
     pub fn record(&mut self, now: Second, seconds: f64, load: Load) {
         self.windows.add(WINDOW_SECONDS, RECENT_SLOTS as u32, now, seconds, load);
@@ -204,6 +232,19 @@ mod tests {
         run(&mut profile, NOON, 3600, 50.0);
         let peak_after = |hours: f64| profile.peak(Second(NOON + hours * 3600.0)).commits.round();
         assert_eq!([6.0, 23.5, 24.5, 25.5].map(peak_after), [50.0, 50.0, 50.0, 0.0]);
+    }
+
+    #[test]
+    fn after_a_split_each_partition_has_its_share_of_the_past_and_nothing_of_the_move() {
+        let (mut profile, mut estate) = (Profile::default(), Estate::default());
+        run(&mut profile, NOON, 3600, 60.0);
+        run(&mut profile, NOON + 3600.0, 60, 30.0);
+        estate.add(&profile, profile.mean(Second(NOON + 3660.0), 10.0));
+        run(&mut profile, NOON + 3660.0, 40, 9000.0);
+        let now = Second(NOON + 3700.0);
+        profile.inherit(&estate, 1.0 / 3.0, now);
+        let loads = [profile.mean(now, 90.0), profile.peak(now)];
+        assert_eq!(loads.map(|it| it.commits.round()), [10.0, 20.0]);
     }
 
     #[test]

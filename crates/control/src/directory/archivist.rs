@@ -148,8 +148,9 @@ impl Office {
         }
         let (members, mut reservations) = (rows.members(SHARED).await?, Vec::new());
         while record.partitions.len() < partitions {
+            let fleet = self.fleet(members.clone());
             let (born, reservation) =
-                self.conceive_beside(&mut rows, &members, &record.partitions).await?;
+                self.conceive_beside(&mut rows, &fleet, &record.partitions).await?;
             record.partitions.push(born);
             reservations.push(reservation);
         }

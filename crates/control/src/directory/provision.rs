@@ -18,7 +18,8 @@ use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::api::ResizeDatabase;
 use crate::credentials::Verifier;
-use crate::record::{Change, Chore, Member, PartitionRecord, Subject, TenantRecord};
+use crate::placement::Fleet;
+use crate::record::{Change, Chore, PartitionRecord, Subject, TenantRecord};
 use crate::{Error, Result};
 
 const CREATE_PATIENCE: Duration = Duration::from_secs(4);
@@ -48,8 +49,10 @@ impl Office {
             return Err(Error::Full(refusal.to_string()));
         }
         self.claim(&mut rows, name).await?;
-        let members = rows.members(SHARED).await?;
-        let (home, reservation) = self.conceive(&mut rows, members, Some(quota)).await?;
+        let mut fleet = self.fleet(rows.members(SHARED).await?);
+        self.weigh(&mut fleet, &Demand::expected(quota.size_bytes, quota.tps));
+        fleet.shun_spares();
+        let (home, reservation) = self.conceive(&mut rows, &fleet).await?;
         self.found(&home).await?;
         let record = TenantRecord {
             name: name.into(),
@@ -71,20 +74,13 @@ impl Office {
         Ok(record)
     }
 
-    /// Chooses an id and nodes for a new partition. A new tenant's goes by what it `declared`, among
-    /// the nodes in use. One that is split off goes where there is least.
+    /// Chooses an id and nodes for a new partition.
     pub(super) async fn conceive(
         &self,
         rows: &mut Rows,
-        members: Vec<Member>,
-        declared: Option<Quota>,
+        fleet: &Fleet,
     ) -> Result<(PartitionRecord, Reservation)> {
         let id = rows.add_partition().await?;
-        let mut fleet = self.fleet(members);
-        if let Some(Quota { size_bytes, tps }) = declared {
-            self.weigh(&mut fleet, &Demand::expected(size_bytes, tps));
-            fleet.shun_spares();
-        }
         let replicas = fleet.place(id, &self.packing().copysets)?;
         let reservation = Reservation::new(self.clone(), replicas.clone());
         Ok((

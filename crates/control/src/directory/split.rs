@@ -18,7 +18,8 @@ use rookery_transaction::Insistence;
 use super::Office;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED, Single};
-use crate::record::{Author, Change, Member, PartitionRecord, Provenance, TenantRecord};
+use crate::placement::Fleet;
+use crate::record::{Author, Change, PartitionRecord, Provenance, TenantRecord};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
@@ -57,9 +58,13 @@ impl Office {
         }
         let members = rows.members(SHARED).await?;
         let (first_born, mut reservations) = (record.partitions.len(), Vec::new());
+        let mut division = self.divide(&record, count);
         while scheme.partitions.len() < count {
+            let mut fleet = self.fleet(members.clone());
+            self.weigh_for(&division, &mut fleet);
             let (born, reservation) =
-                self.conceive_beside(&mut rows, &members, &record.partitions).await?;
+                self.conceive_beside(&mut rows, &fleet, &record.partitions).await?;
+            division.newborn.push(born.clone());
             scheme.partitions.push(born.id);
             record.partitions.push(born);
             reservations.push(reservation);
@@ -74,6 +79,7 @@ impl Office {
         rows.set_target(id, &scheme).await?;
         rows.set_provenance(id, provenance).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
+        self.begin_division(&record, division);
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         self.nudge_steward();
         Ok(record)
@@ -83,7 +89,7 @@ impl Office {
     pub(super) async fn conceive_beside(
         &self,
         rows: &mut Rows,
-        members: &[Member],
+        fleet: &Fleet,
         siblings: &[PartitionRecord],
     ) -> Result<(PartitionRecord, Reservation)> {
         let leader = |it: &PartitionRecord| {
@@ -91,9 +97,10 @@ impl Office {
         };
         let serving = siblings.iter().filter(|it| it.retired_at.is_none());
         let (leaders, linked) = (Vec::from_iter(serving.map(leader)), self.agent().linked());
-        let mut birth = self.conceive(rows, members.to_vec(), None).await?;
+        let mut birth = self.conceive(rows, fleet).await?;
         let leads = |node| leaders.iter().filter(|&&it| it == node).count();
-        birth.0.replicas.sort_by_key(|&node| (!linked.contains(&node), leads(node)));
+        let strain = |node| fleet.nodes().find(|it| it.id() == node).map(|it| it.strain);
+        birth.0.replicas.sort_by_key(|&node| (!linked.contains(&node), leads(node), strain(node)));
         Ok(birth)
     }
 
@@ -155,6 +162,7 @@ impl Office {
         {
             partition.retired_at.get_or_insert(now);
         }
+        self.end_division(&record, &scheme.partitions);
         (record.splitting, record.moves_done) = (false, record.moves_done + 1);
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }

@@ -10,11 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rookery_layout::PartitionId;
-use rookery_packer::{Capacity, Load, Profile, Second};
+use rookery_layout::{PartitionId, TenantId};
+use rookery_packer::{Capacity, Estate, Load, Profile, Second};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::Usage;
 
+use super::Division;
 use crate::api::{DatabaseProfile, PartitionProfile};
 use crate::directory::Office;
 use crate::directory::rows::Rows;
@@ -33,6 +34,9 @@ const BYTE_SECONDS: f64 = 3e-9;
 const REPLICAS: f64 = 3.0;
 /// Past the upper bound the fleet is nearly idle, and what it spends is not its tenants' doing.
 const OVERHEAD: std::ops::RangeInclusive<f64> = 0.25..=6.0;
+/// The leaders on a node cost at most this multiple of what that node spent, gateways elsewhere
+/// included. On a node that is overloaded the meters also count the time that threads were put aside.
+const SPENT_ELSEWHERE_MAX: f64 = 1.5;
 /// What each round keeps of the earlier ones' sums.
 const MEMORY: f64 = 0.8;
 
@@ -45,6 +49,8 @@ pub struct Census {
     capacities: BTreeMap<NodeId, Capacity>,
     /// When any tenant last did anything.
     stirred_at: Second,
+    /// Of the tenants whose rows are being moved.
+    pub(super) divisions: BTreeMap<TenantId, Division>,
     is_loaded: bool,
     unsaved: BTreeSet<PartitionId>,
     saved_at: Moment,
@@ -85,6 +91,11 @@ impl Census {
         self.partitions.insert(partition, Counted { profile, ..Counted::default() });
     }
 
+    pub(super) fn bequeath(&mut self, partition: PartitionId, estate: &Estate, share: f32) {
+        self.partitions.entry(partition).or_default().profile.inherit(estate, share, self.now);
+        self.unsaved.insert(partition);
+    }
+
     /// The node that was last seen to lead it.
     pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
         self.partitions.get(&partition)?.leader
@@ -121,7 +132,10 @@ impl Census {
         }
         let overhead = self.spent_seconds / self.timed_seconds.max(f64::EPSILON);
         let overhead = overhead.clamp(*OVERHEAD.start(), *OVERHEAD.end());
-        for (node, Readings { elapsed, capacity, partitions, .. }) in nodes {
+        for (node, Readings { elapsed, cpu_time, capacity, partitions, .. }) in nodes {
+            let busy: Duration = partitions.iter().map(|it| it.usage.busy).sum();
+            let most = cpu_time.div_duration_f64(busy) * SPENT_ELSEWHERE_MAX;
+            let overhead = overhead.min(most).max(*OVERHEAD.start());
             match capacity {
                 Some(capacity) => self.capacities.insert(node, capacity),
                 None => self.capacities.remove(&node),
@@ -135,6 +149,9 @@ impl Census {
             }
         }
         self.now = now;
+        let divisions = std::mem::take(&mut self.divisions);
+        divisions.values().for_each(|division| division.provide_for_newborn(self));
+        self.divisions = divisions;
     }
 }
 
@@ -223,8 +240,12 @@ impl Office {
             tenants.iter().flat_map(|record| &record.partitions).map(|it| it.id).collect();
         let changed: Vec<_> = {
             let members = self.agent().roster();
-            let Census { partitions, capacities, unsaved, now, .. } =
+            let Census { partitions, capacities, unsaved, now, divisions, .. } =
                 &mut *self.directory.census.lock();
+            divisions.retain(|id, division| {
+                !division.is_older_than(*now, SAVE_PAUSE)
+                    || tenants.iter().any(|record| record.id == *id && record.splitting)
+            });
             capacities.retain(|&node, _| members.iter().any(|member| member.id == node));
             let before = |id: &PartitionId| known.last().is_some_and(|newest| id < newest);
             partitions.retain(|id, counted| {

@@ -7,6 +7,7 @@
 
 mod calm;
 mod census;
+mod division;
 mod logbook;
 mod packing;
 mod reasons;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use super::Office;
 use crate::Result;
 pub use census::Census;
+pub use division::Division;
 pub use packing::Packing;
 
 const ROUND_PAUSE: Duration = Duration::from_secs(2);

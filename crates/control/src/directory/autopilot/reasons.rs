@@ -79,6 +79,9 @@ impl Office {
                 let why = "no other node has room for what could leave it; add nodes".into();
                 aims.insert(format!("leave node {} short of {resource}", name()), why);
             }
+            if outlook.replicas > 0 && outlook.planned_replicas == 0 {
+                aims.extend([self.aim(picture, Reason::Empty(node.id))]);
+            }
             if outlook.replicas == 0 && outlook.planned_replicas > 0 {
                 let why = "the nodes in use have no room".into();
                 aims.insert(format!("bring node {} into use", name()), why);

@@ -6,13 +6,16 @@
 //!
 //! A load may come and go more slowly than a profile's windows, and faster than its hours. Then a
 //! node that was emptied is soon wanted back, and each such *regret* makes the fleet wait for a
-//! longer lull.
+//! longer lull, and for a longer calm.
 
 use std::time::Duration;
 
 use rookery_runtime::Moment;
 
 const CALM_AFTER: Duration = Duration::from_secs(60);
+/// In a large fleet some node always needs a little relief, so that only delays the next try.
+const RELIEF_PAUSE: Duration = Duration::from_secs(10);
+const GRAVE_PRESSURE: f32 = 1.2;
 /// A rest ends when the fleet needs this share of what it did, and in any case after this long.
 const LULL_SHARE: f32 = 0.9;
 const REST_MAX: Duration = Duration::from_secs(3600);
@@ -25,6 +28,7 @@ const REGRET_LASTS: Duration = Duration::from_secs(6 * 3600);
 /// What the fleet asks of its nodes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Need {
+    /// Those in use that are not being emptied.
     pub nodes: usize,
     /// The sum over the nodes.
     pub fullness: f32,
@@ -50,9 +54,17 @@ struct Rest {
 }
 
 impl Calm {
-    /// A node has come or gone or needs relief, or a tenant's partitions are new.
+    /// A node has come or gone, or a tenant's partitions are new.
     pub fn disturb(&mut self, now: Moment) {
-        (self.from, self.rest) = (now + CALM_AFTER, None);
+        (self.from, self.rest) = (now + CALM_AFTER.max(self.lull(now)), None);
+    }
+
+    /// A node that is at `pressure` times its ceiling is being relieved.
+    pub fn relieve(&mut self, now: Moment, pressure: f32) {
+        self.from = self.from.max(now + RELIEF_PAUSE);
+        if pressure >= GRAVE_PRESSURE {
+            self.disturb(now);
+        }
     }
 
     pub fn rest(&mut self, now: Moment, need: Need) {
@@ -64,11 +76,13 @@ impl Calm {
         if need.nodes < nodes {
             self.emptied_at = Some(now);
         } else if need.nodes > nodes
+            && now < self.from
             && self.emptied_at.take().is_some_and(|at| now - at < REGRET_WITHIN)
         {
             self.regrets = (self.regrets(now) + 1, now);
+            self.disturb(now);
         }
-        let lull = LULL_MIN.saturating_mul(LULL_GROWTH.saturating_pow(self.regrets(now)));
+        let lull = self.lull(now);
         self.rest.take_if(|rest| {
             if need.fullness > LULL_SHARE * rest.need.fullness {
                 rest.needed_at = now;
@@ -86,7 +100,11 @@ impl Calm {
 
     /// How long until the next try, if nothing changes.
     pub fn wait(&self, now: Moment) -> Duration {
-        self.rest.as_ref().map_or(self.from, |rest| rest.since + REST_MAX) - now
+        self.rest.as_ref().map_or(self.from, |rest| self.from.max(rest.since + REST_MAX)) - now
+    }
+
+    fn lull(&self, now: Moment) -> Duration {
+        LULL_MIN.saturating_mul(LULL_GROWTH.saturating_pow(self.regrets(now))).min(REST_MAX)
     }
 
     fn regrets(&self, now: Moment) -> u32 {
@@ -108,7 +126,7 @@ mod tests {
             let (need, wanted) = (Need { nodes, fullness, unmovable: 0 }, fullness / 0.85);
             calm.observe(now, need);
             if fullness > nodes as f32 {
-                calm.disturb(now);
+                calm.relieve(now, fullness / nodes as f32);
             } else if !calm.is_time_to_tighten(now) {
                 continue;
             } else if wanted > (nodes - 1) as f32 {

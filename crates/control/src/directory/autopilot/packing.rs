@@ -175,11 +175,14 @@ impl Office {
             Some((node.id, (node.capacity.clone()?, outlook.clone())))
         });
         (packing.outlooks, packing.copysets) = (outlooks.collect(), plan.copysets.clone());
-        if plan.moves.iter().any(|it| matches!(it.reason, Reason::Relieve { .. })) {
-            packing.calm.disturb(now);
+        for planned in &plan.moves {
+            if let Reason::Relieve { share, .. } = planned.reason {
+                packing.calm.relieve(now, share);
+            }
         }
+        let nodes = fleet.nodes.iter().zip(&plan.nodes);
         let need = Need {
-            nodes: plan.nodes.iter().filter(|it| it.replicas > 0).count(),
+            nodes: nodes.filter(|(node, outlook)| outlook.replicas > 0 && !node.is_spare).count(),
             fullness: plan.nodes.iter().map(|it| it.fullness.greatest().1).sum(),
             unmovable: fleet.partitions.iter().filter(|it| !it.is_movable()).count(),
         };

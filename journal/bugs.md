@@ -338,3 +338,10 @@ at twice their ceilings and others idle. Partitions were placed by the count of 
 that held fewest stayed so. The work of the move then counted as the tenant's for 90 s, so that no node seemed to have room, and the
 tenant was split again. See `autopilot/division.rs`, `a_partition_that_will_be_busy_goes_where_there_is_least_strain_whatever_the_counts`
 and `after_a_split_each_partition_has_its_share_of_the_past_and_nothing_of_the_move`.
+**A tenant that had changed cells could not be split again.** Found by the simulator, at seed 49 of `cells`. Its home ignores
+an order whose number is not above the last, and each directory drew those numbers from its own terms. The tenant's record
+now counts them. `scripts/sweep cells`.
+
+**A cell that was founded during `rookery init` lost touch with the root for good.** Found by the simulator, at seed 0. The first
+cell had reported its contacts before any node had registered, and an empty list cannot be asked for a better one. None is
+reported now. `tenants_change_cells_under_faults`.

@@ -31,6 +31,8 @@ pub struct TenantRecord {
     pub partitions: Vec<PartitionRecord>,
     /// Its rows are on their way to a new scheme, which is too large to go down the feed.
     pub splitting: bool,
+    /// Numbers its schemes. It is counted here, so that it grows in whichever cell the tenant is.
+    pub schemes_ordered: u64,
     pub moves_done: u64,
     /// When an operator last moved or split it.
     pub ordered_at: UnixMicros,

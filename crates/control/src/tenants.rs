@@ -1,7 +1,8 @@
 //! Finding a tenant by name, for gateways. It works while any directory is down (R12).
 //!
 //! This cell's tenants are in the mirror. Another cell's is searched for at each login, and the
-//! sighting is kept. While its sessions are busy they have it renewed, and never wait for that.
+//! sighting is kept. While its sessions are busy they have it renewed, and do not wait for that. One
+//! that has been idle waits a moment, or it could use a password that was retired long ago.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,6 +23,7 @@ const SIGHTINGS_MAX: usize = 16_384;
 const DROPPED_MAX: usize = 4096;
 /// A change to another cell's tenant reaches its busy sessions about this soon.
 const SIGHTING_LIFETIME: Duration = Duration::from_secs(1);
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
 /// How often a session looks whether there is a newer sighting.
 const GLANCE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -94,6 +96,18 @@ impl Tenants {
     pub fn is_current(&self, edition: Edition) -> bool {
         edition.generation == self.agent.mirror.generation()
             && edition.until.is_none_or(|until| self.agent.cluster.env().now() < until)
+    }
+
+    /// For a session whose `edition` is no longer current, before it follows its tenant.
+    pub async fn await_news(&self, known: &Tenant, edition: Option<Edition>) {
+        let env = self.agent.cluster.env();
+        let is_old = |at: Moment| env.now() - at >= SIGHTING_LIFETIME * 2;
+        let was_busy = edition.and_then(|it| it.until).is_some_and(|until| !is_old(until));
+        let is_here = self.agent.is_alone() || self.agent.mirror.tenant(&known.name).is_some();
+        if !was_busy && !is_here && self.sighting(&known.name).is_none_or(|(at, _)| is_old(at)) {
+            let search = self.search(&known.name, Some(known.account.tenant), Duration::ZERO);
+            _ = env.timeout(RENEWAL_PATIENCE, Box::pin(search)).await;
+        }
     }
 
     /// What has become of a session's tenant. `None` if it has been dropped.

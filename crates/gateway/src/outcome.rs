@@ -98,8 +98,12 @@ impl Remote {
     }
 
     /// As it was last heard of, even if it has been dropped since.
-    pub fn tenant(&mut self) -> &Tenant {
-        _ = self.follow_tenant();
+    pub async fn tenant(&mut self) -> &Tenant {
+        let tenants = &self.gateway.tenants;
+        if !self.edition.is_some_and(|edition| tenants.is_current(edition)) {
+            tenants.await_news(&self.tenant, self.edition).await;
+            _ = self.follow_tenant();
+        }
         &self.tenant
     }
 

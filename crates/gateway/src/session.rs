@@ -89,7 +89,7 @@ impl Session {
         let mut skipping = false;
         loop {
             let Frame { tag, body } = self.next_frame().await?;
-            self.check_password()?;
+            self.check_password().await?;
             let result = match tag {
                 b'X' => return Ok(()),
                 b'S' => self.end_implicit().await,
@@ -130,8 +130,8 @@ impl Session {
     }
 
     /// Whoever stole a password must not outstay it.
-    fn check_password(&mut self) -> Result<()> {
-        if !self.remote.tenant().verifiers.contains(&self.verifier) {
+    async fn check_password(&mut self) -> Result<()> {
+        if !self.remote.tenant().await.verifiers.contains(&self.verifier) {
             let message = "terminating connection because its password has been retired";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message));
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::thread;
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -75,8 +76,15 @@ fn a_split_database_changes_cells_under_load_and_every_node_serves_it() {
     refusal(&mut through(&cluster, 4, "db create shop --size 1GB --tps 1"), "already exists");
     success(&mut through(&cluster, 4, "db resize shop --tps 300"));
     assert!(success(&mut through(&cluster, 5, "db list")).contains("300"));
+    let mut thief = connect(&cluster.url_at(&url, 4)).unwrap();
+    let url = success(&mut through(&cluster, 4, "db password shop"));
+    success(&mut through(&cluster, 4, "db password shop --retire"));
+    thread::sleep(Duration::from_secs(3));
+    assert!(thief.batch_execute("SELECT 1").is_err(), "an idle session outlived its password");
+
+    let mut session = connect(&cluster.url_at(&url, 3)).unwrap();
     success(&mut through(&cluster, 3, "db drop shop"));
-    assert!(sessions[1].batch_execute("SELECT 1 FROM t").is_err());
+    assert!(session.batch_execute("SELECT 1 FROM t").is_err());
     refusal(&mut through(&cluster, 3, "db show shop"), "no database");
 }
 

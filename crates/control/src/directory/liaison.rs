@@ -37,6 +37,10 @@ impl Office {
         if !self.agent().mirror.has_caught_up() || listed != Some(self.own_record()) {
             self.agent().mirror.catch_up(PATIENCE).await?;
         }
+        // Nobody could ever ask a cell without contacts for better ones.
+        if self.own_record().contacts.is_empty() {
+            return Ok(());
+        }
         let copied =
             Rows::snapshot(&self.leader)?.single(Single::Copied).await?.unwrap_or_default();
         let report =

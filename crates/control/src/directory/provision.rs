@@ -63,6 +63,7 @@ impl Office {
             former_verifiers: Vec::new(),
             partitions: vec![home],
             splitting: false,
+            schemes_ordered: 0,
             moves_done: 0,
             ordered_at: Default::default(),
             passage: None,

@@ -292,9 +292,13 @@ impl Rows {
         self.get(TARGETS, &tenant.0.to_be_bytes(), SHARED).await
     }
 
-    pub async fn set_target(&mut self, tenant: TenantId, scheme: &Scheme) -> Result<()> {
+    pub async fn set_target(
+        &mut self,
+        tenant: TenantId,
+        order: u64,
+        scheme: &Scheme,
+    ) -> Result<()> {
         self.take_target(tenant).await?;
-        let order = self.draw()?;
         self.put(TARGETS, &tenant.0.to_be_bytes(), &(order, scheme)).await
     }
 

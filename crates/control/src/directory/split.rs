@@ -76,7 +76,8 @@ impl Office {
         if provenance.author == Author::Operator {
             record.ordered_at = self.cluster().env().wall_clock();
         }
-        rows.set_target(id, &scheme).await?;
+        record.schemes_ordered += 1;
+        rows.set_target(id, record.schemes_ordered, &scheme).await?;
         rows.set_provenance(id, provenance).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         self.begin_division(&record, division);

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rookery_guard::{Keyring, Secret};
 use rookery_runtime::ServiceId::{Agent, Backend};
 use rookery_runtime::{
-    CallError, Caller, Env, Link, Moment, Network, NodeId, NodeInfo, Service, UnixMicros,
+    CallError, Caller, CellId, Env, Link, Moment, Network, NodeId, NodeInfo, Service, UnixMicros,
 };
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
@@ -298,4 +298,27 @@ fn silent_strangers_do_not_keep_a_node_out() {
     // It was let in while they were still there, rather than once they had timed out.
     silent[1099].set_nonblocking(true).unwrap();
     assert_eq!(silent[1099].peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}
+
+#[test]
+fn a_node_of_another_cell_is_dialled_when_called_and_is_near_only_while_kept() {
+    let (one, other) = (Node::start(1, &[]), Node::start(2, &[]));
+    let mate = Node::start(3, &[]);
+    one.network.settle(CellId(1), &[]);
+    other.network.settle(CellId(2), &[]);
+    let contact = other.network.info.read().clone();
+    mate.network.settle(CellId(2), std::slice::from_ref(&contact));
+    other.await_links(&[2, 3]);
+    assert_eq!(one.call(2, "hello"), Err(CallError::NotSent));
+
+    one.network.introduce(&contact);
+    let call = one.network.call(NodeId(2), Backend, "hello".into());
+    assert_eq!(one.runtime.block_on(call), Ok("hello".into()));
+    one.await_links(&[1]);
+
+    one.network.keep(&[contact]);
+    other.await_links(&[1, 2, 3]);
+    one.await_links(&[1, 2]);
+    one.network.keep(&[]);
+    other.await_links(&[2, 3]);
 }

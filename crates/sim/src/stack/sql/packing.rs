@@ -6,6 +6,7 @@ use std::time::Duration;
 use rookery_control::Scope;
 use rookery_control::api::{MovePartition, NodeName};
 use rookery_layout::Scheme;
+use rookery_runtime::CellId;
 use rookery_transaction::Insistence;
 
 use super::{SqlSession, SqlStack, name};
@@ -145,8 +146,49 @@ impl Flight {
         assert_ne!(self.fleet.leader_of(home).unwrap().0, machine, "and then it is relieved");
     }
 
-    async fn fly(self) {
+    async fn cells(&self) -> Vec<u16> {
+        let mut cells = Vec::new();
+        for tenant in 0..TENANTS {
+            let cell = self
+                .stack
+                .control(&self.fleet, |it| async move { it.cell_of_tenant(&name(tenant)).await });
+            cells.push(cell.await.unwrap().unwrap().unwrap().0);
+        }
+        cells
+    }
+
+    async fn take_off(&self) {
         self.found().await;
+    }
+
+    async fn overflow(self) {
+        self.take_off().await;
+        self.work(30).await;
+        let at_first = self.cells().await;
+        assert!(
+            at_first.contains(&0) && at_first.contains(&1),
+            "new tenants are spread: {at_first:?}"
+        );
+
+        let [first, second] = [0, 1].map(|cell| self.fleet.machines_in(CellId(cell))[0]);
+        self.switch(Some(false)).await;
+        self.stack.squeeze(second, true);
+        self.work(30).await;
+        assert_eq!(self.cells().await, at_first, "nothing moves while it is off");
+
+        self.switch(Some(true)).await;
+        self.work(40).await;
+        assert_eq!(self.cells().await, [0; TENANTS]);
+
+        self.stack.squeeze(second, false);
+        self.stack.squeeze(first, true);
+        self.work(90).await;
+        let swapped = Vec::from_iter(at_first.iter().map(|cell| 1 - cell));
+        assert_eq!(self.cells().await, swapped, "those that have just come are not sent back");
+    }
+
+    async fn fly(self) {
+        self.take_off().await;
         self.switch(Some(false)).await;
         self.work(100).await;
         assert_eq!(self.in_use().await.len(), MACHINES, "nothing moves while it is off");
@@ -202,4 +244,13 @@ fn the_autopilot_takes_no_advisory_lock_from_a_session() {
 #[test]
 fn relief_waits_for_a_bulk_load_to_commit() {
     play(0, Flight::fly_past_a_load);
+}
+
+#[test]
+fn a_full_cell_sends_its_busy_tenants_to_one_with_room_and_they_stay_there() {
+    let (world, stack) = (World::new(0), SqlStack::new(TENANTS, MACHINES / 2));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    world.block_on(&outside, Flight { fleet: fleet.clone(), stack }.overflow());
+    run::end(&fleet);
 }

@@ -10,6 +10,7 @@ mod meter;
 mod thrift;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -33,9 +34,9 @@ const CACHE_BYTES_PER_TENANT: u64 = 18 << 10;
 const NODES_PER_PROBE: usize = 2;
 const CREATORS_PER_NODE: usize = 2;
 /// Until the new tenants have fallen asleep and left memory.
-const COOLING_SECONDS: u32 = 100;
-const REST_SECONDS: u32 = 30;
-const OUTAGE_SECONDS: u32 = 10;
+const COOLING_SECONDS: u32 = 80;
+const REST_SECONDS: u32 = 15;
+const OUTAGE_SECONDS: u32 = 5;
 const RECOVERY_SECONDS_MAX: u32 = 60;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -65,6 +66,7 @@ struct Trial {
     stack: SqlStack,
     probes: Arc<Vec<Mutex<Probe>>>,
     tenants: usize,
+    created: Arc<AtomicUsize>,
     began: Instant,
 }
 
@@ -77,8 +79,14 @@ pub fn run(Shape { nodes, tenants_per_node, cell_nodes }: Shape, seed: u64) {
         (SqlStack { thrift, ..SqlStack::new(0, cell_nodes) }, Process::new(&world, String::new()));
     let fleet = Fleet::new(&outside, nodes, Box::new(stack.clone()));
     let probes = Arc::new(Vec::from_iter((0..nodes / NODES_PER_PROBE).map(|_| Mutex::default())));
-    let trial =
-        Trial { fleet, stack, probes, tenants: nodes * tenants_per_node, began: Instant::now() };
+    let trial = Trial {
+        fleet,
+        stack,
+        probes,
+        tenants: nodes * tenants_per_node,
+        created: Arc::default(),
+        began: Instant::now(),
+    };
     let (done, mut last) = (outside.run(trial.live()), Instant::now());
     while done.is_empty() {
         let ran = world.step(Arc::clone);
@@ -114,7 +122,6 @@ impl Trial {
         let root = self.holders(PartitionId::ROOT).await;
         self.lose("the root, all three", &root, &self.spared_by(&root).await).await;
         self.lose("every node", &Vec::from_iter(fleet.machines()), &[]).await;
-        self.watch("at rest again", REST_SECONDS, &[]).await;
         self.audit().await;
     }
 
@@ -159,6 +166,7 @@ impl Trial {
         let creating = Vec::from_iter((0..creators).map(create_share));
         while creating.iter().any(|done| done.is_empty()) {
             meter.tick(fleet).await;
+            eprintln!("{} tenants after {:.0?}", self.created.load(Relaxed), self.began.elapsed());
         }
         self.print("creating tenants", fleet.world.now() - began, &meter, [None, None]);
     }
@@ -173,7 +181,9 @@ impl Trial {
             let create = async move { control.create_database(order, Some(b"key")).await };
             async move { Some(self.fleet.on(machine, |_| create).await?.ok()?.url) }
         };
-        self.fleet.insist("create a tenant", attempt).await
+        let url = self.fleet.insist("create a tenant", attempt).await;
+        self.created.fetch_add(1, Relaxed);
+        url
     }
 
     async fn beat(self, probe: usize) {

@@ -61,7 +61,8 @@ impl Password {
 }
 
 /// What a server needs to check a password by SCRAM-SHA-256. It displays as PostgreSQL stores it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// No password fits the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Verifier {
     salt: [u8; SALT_BYTES],
     stored_key: [u8; 32],

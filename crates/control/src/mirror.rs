@@ -31,6 +31,7 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(2);
 const FOLLOW_PAUSE: Duration = Duration::from_millis(50);
 /// How long a change to a tenant may stay unflushed. Flushing the store is not cheap.
 const FLUSH_DELAY: Duration = Duration::from_secs(5);
+const SURVEY_PAUSE_PER_TENANT: Duration = Duration::from_micros(100);
 
 pub struct Mirror {
     cluster: Arc<Cluster>,
@@ -50,6 +51,8 @@ pub struct State {
     pub tenants: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     /// Those that are arriving, and those that are leaving and no longer among `tenants`.
     pub passages: BTreeMap<Arc<str>, Arc<TenantRecord>>,
+    /// Those of `tenants` on which the steward has begun something.
+    pub restless: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     /// Empty while there is only one.
     pub cells: BTreeMap<CellId, CellRecord>,
     pub members: BTreeMap<NodeId, Member>,
@@ -70,6 +73,7 @@ struct Owner {
 
 impl State {
     fn remove_tenant(&mut self, name: &str) -> Option<Arc<TenantRecord>> {
+        self.restless.remove(name);
         let former = self.passages.remove(name).or(self.tenants.remove(name))?;
         former.partitions.iter().for_each(|partition| _ = self.own.remove(&partition.id));
         Some(former)
@@ -96,6 +100,9 @@ impl State {
                     self.passages.insert(record.name.clone(), record.clone());
                 }
                 if record.leaving_for().is_none() {
+                    self.restless.extend(
+                        record.is_restless().then(|| (record.name.clone(), record.clone())),
+                    );
                     self.tenants.insert(record.name.clone(), record);
                 }
                 former
@@ -166,6 +173,11 @@ impl Mirror {
     pub fn record(&self, name: &str) -> Option<Arc<TenantRecord>> {
         let state = self.read();
         state.tenants.get(name).or(state.passages.get(name)).cloned()
+    }
+
+    /// The least time between two passes over every tenant. It shows only in a very large cell.
+    pub fn survey_pause(&self) -> Duration {
+        SURVEY_PAUSE_PER_TENANT * self.read().tenants.len() as u32
     }
 
     pub fn departures(&self) -> Vec<Arc<TenantRecord>> {

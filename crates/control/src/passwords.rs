@@ -2,13 +2,25 @@
 //!
 //! A new password is added beside the old. Once the clients have it, the old is retired.
 
+use rookery_layout::Quota;
+
 use crate::api::{CreatedDatabase, Database};
 use crate::credentials::Password;
-use crate::databases::{CHANGE_PATIENCE, summary};
+use crate::databases::{CHANGE_PATIENCE, check_name, summary};
 use crate::directory::{self, Request};
 use crate::{Control, Result, Scope, agent};
 
 impl Control {
+    /// Nobody can log in to it until a password is added. That spares the hashing, which is a third
+    /// of what a creation costs.
+    pub async fn create_without_password(&self, name: &str, quota: Quota) -> Result<Database> {
+        check_name("database", name)?;
+        let verifier = Default::default();
+        let request =
+            Request::Create { name: name.to_owned(), customer: None, quota, verifier, chore: None };
+        Ok(summary(&self.create_somewhere(name, &request).await?.1))
+    }
+
     /// When it returns, the new password works on every node that answers.
     pub async fn add_password(&self, scope: &Scope, name: &str) -> Result<CreatedDatabase> {
         let (env, record) = (self.cluster.env(), self.current_in(scope, name).await?);

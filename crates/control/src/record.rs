@@ -107,6 +107,13 @@ impl TenantRecord {
         usize::from(self.splitting) + usize::from(self.passage.is_some()) + moving
     }
 
+    /// Whether it needs the steward even if all its nodes are well.
+    pub fn is_restless(&self) -> bool {
+        self.is_moving()
+            || self.has_chore_to_do()
+            || self.partitions.iter().any(|partition| partition.retired_at.is_some())
+    }
+
     pub fn leaving_for(&self) -> Option<CellId> {
         match self.passage.as_deref()? {
             Passage::Leaving { to, .. } => Some(to.cell),

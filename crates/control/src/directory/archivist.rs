@@ -130,7 +130,8 @@ impl Office {
         let Some((mut rows, mut record)) = self.still(seen).await? else { return Ok(()) };
         (record.chore, record.splitting) = (None, layout.leaving.is_some()); // V2
         if record.splitting {
-            rows.set_target(record.id, &layout.scheme).await?;
+            record.schemes_ordered += 1;
+            rows.set_target(record.id, record.schemes_ordered, &layout.scheme).await?;
         }
         tracing::info!(tenant = %record.id, "a tenant has been restored");
         rows.publish(&self.directory.feed, Change::Tenant(record)).await

@@ -18,7 +18,7 @@ use super::Office;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::placement::Fleet;
-use crate::record::{Change, Move, PartitionRecord};
+use crate::record::{Change, Move, PartitionRecord, TenantRecord};
 use crate::{Error, Result};
 
 /// How long a node is silent before its replicas are rebuilt elsewhere. A restart takes less.
@@ -151,7 +151,7 @@ impl Office {
     async fn make_rounds(&self) {
         let mirror = &self.agent().mirror;
         // The circumstances in which there was last nothing to do. While they last, a round is free.
-        let mut settled = None;
+        let (mut settled, mut survey_at) = (None, Moment::default());
         loop {
             let nudge = self.steward().nudges.notified();
             if self.cluster().env().timeout(ROUND_PAUSE, nudge).await.is_ok() {
@@ -161,20 +161,26 @@ impl Office {
             let generation = mirror.generation();
             let circumstances = (generation, self.leader.voters(), self.mirrored_fleet());
             if settled.as_ref() != Some(&circumstances) {
-                let found_work = self.round(&circumstances.2).await;
-                settled = (!found_work).then_some(circumstances);
+                let now = self.cluster().env().now();
+                let is_survey = now >= survey_at;
+                if is_survey {
+                    survey_at = now + mirror.survey_pause();
+                }
+                let restless = || mirror.read().restless.values().cloned().collect();
+                let tenants = if is_survey { mirror.tenants() } else { restless() };
+                let found_work = self.round(&circumstances.2, tenants).await;
+                settled = (is_survey && !found_work).then_some(circumstances);
             }
         }
     }
 
-    async fn round(&self, fleet: &Fleet) -> bool {
+    async fn round(&self, fleet: &Fleet, tenants: Vec<Arc<TenantRecord>>) -> bool {
         let voters = self.leader.voters();
         let mended = fleet.mend(&voters);
         let mut found_work = mended != voters || !self.leader.state().members.learners.is_empty();
         if found_work {
             self.launch_directory_move(mended).await;
         }
-        let tenants = self.agent().mirror.tenants();
         let mut moves: Vec<_> = tenants
             .iter()
             .flat_map(|record| record.partitions.iter().map(move |it| (record, it)))

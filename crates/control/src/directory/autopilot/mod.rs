@@ -18,6 +18,8 @@ mod sizing;
 
 use std::time::Duration;
 
+use rookery_runtime::Moment;
+
 use super::Office;
 use crate::Result;
 pub use census::Census;
@@ -33,16 +35,22 @@ impl Office {
     }
 
     async fn keep_packing(&self) {
+        let mut plan_at = Moment::default();
         loop {
             self.cluster().env().sleep(ROUND_PAUSE).await;
-            if let Err(error) = self.autopilot_round().await {
+            if let Err(error) = self.autopilot_round(&mut plan_at).await {
                 tracing::debug!("the autopilot lost a round: {error}");
             }
         }
     }
 
-    async fn autopilot_round(&self) -> Result<()> {
+    async fn autopilot_round(&self, plan_at: &mut Moment) -> Result<()> {
         self.take_census().await?;
+        let now = self.cluster().env().now();
+        if now < *plan_at {
+            return Ok(());
+        }
+        *plan_at = now + self.agent().mirror.survey_pause();
         self.pack(self.is_autopilot_on().await?).await
     }
 }

@@ -35,7 +35,7 @@ impl Office {
     pub(super) async fn keep_resizing(&self) {
         let mut watches = Watches::new();
         loop {
-            self.cluster().env().sleep(ROUND_PAUSE).await;
+            self.cluster().env().sleep(ROUND_PAUSE.max(self.agent().mirror.survey_pause())).await;
             if let Err(error) = self.resize_one(&mut watches).await {
                 tracing::info!("the autopilot could not change a layout: {error}");
             }

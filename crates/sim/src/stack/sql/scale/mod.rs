@@ -1,6 +1,6 @@
 //! A large fleet of whole nodes: what they send and do at rest, and when much of it fails at once.
 //!
-//! The nodes join by themselves, and every tenant is created by the ordinary call. A few tenants,
+//! The nodes join by themselves, and every tenant is created through the root and its directory. A few tenants,
 //! the *probes*, commit once a second. At each fault they move to another node, drawn from the whole
 //! fleet, so they also show that a tenant can be found. In the end each must hold what it was told.
 //!
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rookery_control::api::CreateDatabase;
 use rookery_control::{CELL_NODES_DEFAULT, Control, directory_of};
 use rookery_history::Failure;
-use rookery_layout::PartitionId;
+use rookery_layout::{PartitionId, Quota};
 
 pub use thrift::Thrift;
 
@@ -31,6 +31,7 @@ use meter::Meter;
 pub const ZONES: usize = 3;
 /// A node is then about two thirds full of replicas.
 const CACHE_BYTES_PER_TENANT: u64 = 18 << 10;
+const QUOTA: Quota = Quota { size_bytes: 1 << 16, tps: 1 };
 const NODES_PER_PROBE: usize = 2;
 const CREATORS_PER_NODE: usize = 2;
 /// Until the new tenants have fallen asleep and left memory.
@@ -156,7 +157,7 @@ impl Trial {
             let (sender, done) = tokio::sync::oneshot::channel();
             fleet.outside.spawn(async move {
                 for tenant in (trial.probes.len() + first..trial.tenants).step_by(creators) {
-                    trial.create(tenant).await;
+                    trial.create_idle(tenant).await;
                 }
                 _ = sender.send(());
             });
@@ -174,16 +175,29 @@ impl Trial {
     /// Returns the URL.
     async fn create(&self, tenant: usize) -> String {
         let attempt = || {
-            let order =
-                CreateDatabase { name: name(tenant), size_bytes: 1 << 16, tps: 1, customer: None };
+            let order = CreateDatabase {
+                name: name(tenant),
+                size_bytes: QUOTA.size_bytes,
+                tps: QUOTA.tps,
+                customer: None,
+            };
             let machine = self.fleet.any_machine();
             let control = self.control(machine);
             let create = async move { control.create_database(order, Some(b"key")).await };
             async move { Some(self.fleet.on(machine, |_| create).await?.ok()?.url) }
         };
-        let url = self.fleet.insist("create a tenant", attempt).await;
+        self.fleet.insist("create a probe", attempt).await
+    }
+
+    async fn create_idle(&self, tenant: usize) {
+        let attempt = || {
+            let machine = self.fleet.any_machine();
+            let control = self.control(machine);
+            let create = async move { control.create_without_password(&name(tenant), QUOTA).await };
+            async move { self.fleet.on(machine, |_| create).await?.ok() }
+        };
+        self.fleet.insist("create a tenant", attempt).await;
         self.created.fetch_add(1, Relaxed);
-        url
     }
 
     async fn beat(self, probe: usize) {

@@ -28,8 +28,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
 
-/// A few times what it costs to wake a thread.
-const ROUND_MAX: Duration = Duration::from_micros(100);
+/// Several times what it costs to wake a thread.
+const ROUND_MAX: Duration = Duration::from_micros(300);
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// The SQL engine's limits on nesting are set for this.
 const STACK_BYTES: usize = 8 << 20;

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites s3 sim scale crash-points mutants regressions chaos compare cuts fuzz siege bench demo prerequisites
+.PHONY: build test console clients suites s3 upgrade formats sim scale crash-points mutants regressions chaos compare cuts fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -26,6 +26,14 @@ suites: build
 # The tests of backups once more, with a real S3 server in place of a directory.
 s3: build
 	@scripts/backups-to-s3
+
+# A rolling upgrade, under load, to a build that has a newer format.
+upgrade: build
+	@scripts/upgrade
+
+# Pins the newest format as it is now. Never run it for one that has been released: see docs/formats.md.
+formats: build
+	PIN_FORMAT=1 cargo test --release --workspace --test end_to_end -- formats::
 
 # A long sweep of the simulator. For other seeds, the first and how many: make sim SIM="5000 100000"
 SIM = 0 2000

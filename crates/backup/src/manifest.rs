@@ -11,7 +11,7 @@ use bytes::Bytes;
 use ring::digest::{SHA256, digest};
 use rookery_layout::{Layout, PartitionId, Quota};
 use rookery_runtime::UnixMicros;
-use rookery_runtime::format::{self, FormatError};
+use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Chunk;
@@ -26,6 +26,9 @@ pub(crate) type Checksum = [u8; 32];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The one that was in force, and that the rows may therefore be in.
+    #[serde(skip)]
+    pub format: Format,
     pub database: String,
     pub quota: Quota,
     pub taken_at: UnixMicros,
@@ -54,7 +57,7 @@ impl Manifest {
     }
 
     pub(crate) fn seal(&self) -> Bytes {
-        let mut bytes = [MAGIC, &format::encode(self)].concat();
+        let mut bytes = [MAGIC, &format::encode_in(self.format, self)].concat();
         bytes.extend(checksum(&bytes));
         bytes.into()
     }
@@ -88,7 +91,8 @@ impl Manifest {
         let (body, sum) = (bytes.split_last_chunk())
             .filter(|(body, sum)| body.starts_with(MAGIC) && checksum(body) == **sum)
             .ok_or_else(|| damaged(folder, "its manifest has the wrong checksum"))?;
-        match format::decode::<Manifest>(&body[MAGIC.len()..]) {
+        let body = &body[MAGIC.len()..];
+        match Format::of(body).and_then(|format| Ok(Manifest { format, ..format::decode(body)? })) {
             Ok(manifest) if manifest.is_sound() => Ok((manifest, *sum)),
             Ok(_) | Err(FormatError::Malformed) => {
                 Err(damaged(folder, "its manifest makes no sense"))
@@ -117,6 +121,7 @@ mod tests {
 
     fn sealed() -> Vec<u8> {
         let manifest = Manifest {
+            format: Format::FIRST,
             database: "shop".into(),
             quota: Quota { size_bytes: 1, tps: 1 },
             taken_at: UnixMicros(1),

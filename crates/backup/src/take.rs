@@ -118,6 +118,7 @@ impl Backups {
             }
         };
         let manifest = Manifest {
+            format: self.cluster.format(),
             database: order.series.database.clone(),
             quota: order.quota,
             taken_at,

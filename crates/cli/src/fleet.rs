@@ -3,8 +3,8 @@
 use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
-    Autopilot, DatabaseProfile, Decision, FleetPlan, FleetStatus, Forgotten, NodeName, NodePlan,
-    NodeStatus, PartitionProfile, PlannedMove, SwitchAutopilot,
+    Autopilot, DatabaseProfile, Decision, FleetFormat, FleetPlan, FleetStatus, Forgotten,
+    NodeFormat, NodeName, NodePlan, NodeStatus, PartitionProfile, PlannedMove, SwitchAutopilot,
 };
 use serde_json::json;
 use ureq::http::Method;
@@ -37,6 +37,10 @@ pub enum Command {
     Autopilot { switch: Option<Switch> },
     /// Show or change where and how often databases are backed up
     Backups(crate::backup::Schedule),
+    /// Show the format in which data is stored and sent, and the newest that each node reads
+    Format,
+    /// Once every node runs a new build, let them use its format. No older build works afterwards
+    Upgrade,
     /// Show what the autopilot would move next, and why, without moving anything
     Plan,
     /// Show what a database has been measured to use
@@ -76,6 +80,10 @@ impl Command {
                 Ok(describe_autopilot(&Autopilot { decisions: Vec::new(), ..now }))
             }
             Command::Audit(options) => options.run(client),
+            Command::Format => Ok(describe_format(&client.get(&["fleet", "format"])?)),
+            Command::Upgrade => {
+                Ok(describe_format(&client.call(Method::POST, &["fleet", "upgrade"], &())?))
+            }
             Command::Backups(order) => order.run(client),
             Command::Plan => Ok(describe_plan(&client.get(&["fleet", "plan"])?)),
             Command::Profile { name } => {
@@ -93,6 +101,12 @@ impl Command {
             }
         }
     }
+}
+
+fn describe_format(fleet: &FleetFormat) -> Output {
+    let row = |it: &NodeFormat| [it.node.to_string(), or_dash(it.reads), or_dash(it.requires)];
+    let nodes = table(["NODE", "READS", "REQUIRES"], fleet.nodes.iter().map(row));
+    Output::new(fleet, format!("format {} is in force\n\n{nodes}", fleet.in_force))
 }
 
 fn drain_output(node: &str, draining: bool, news: &str) -> Output {

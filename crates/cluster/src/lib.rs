@@ -14,12 +14,14 @@ mod reshape;
 mod router;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rookery_layout::PartitionId;
 use rookery_partition::{Event, Purpose};
+use rookery_runtime::format::Format;
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Store};
 use rookery_transaction::{LatencyCounter, Leader};
@@ -56,6 +58,7 @@ pub struct Cluster {
     pace: Arc<Pace>,
     latencies: Arc<LatencyCounter>,
     disk: driver::Disk,
+    format: AtomicU8,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
@@ -87,6 +90,7 @@ impl Cluster {
             pace: Arc::default(),
             latencies: Arc::default(),
             disk: disk.clone(),
+            format: Format::FIRST.0.into(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
@@ -106,6 +110,15 @@ impl Cluster {
     /// Of every transaction that has committed at this node since it started.
     pub fn latencies(&self) -> &Arc<LatencyCounter> {
         &self.latencies
+    }
+
+    /// The newest format that this node knows to be in force, and so may store and send.
+    pub fn format(&self) -> Format {
+        Format(self.format.load(Ordering::Relaxed))
+    }
+
+    pub fn take_up_format(&self, format: Format) {
+        self.format.fetch_max(format.0, Ordering::Relaxed);
     }
 
     pub fn pace(&self) -> &Arc<Pace> {

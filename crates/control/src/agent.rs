@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, Status};
+use rookery_runtime::format::Format;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub enum Request {
     Readings,
     /// `Vec<AuditEntry>`
     Audited(AuditQuery),
+    /// `Formats`, once this node requires that one.
+    Require(Format),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,6 +107,7 @@ impl Service for Agent {
             Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
             Ok(Request::Sweep) => reply(self.sweep().await),
             Ok(Request::Found) => reply(self.found().await),
+            Ok(Request::Require(format)) => reply(self.require(format).await),
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
             Ok(Request::Readings) => reply(Ok(self.readings().await)),

@@ -141,6 +141,23 @@ pub struct FleetBackups {
     pub failing: Vec<Database>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct FleetFormat {
+    /// The version of all that is stored and sent.
+    pub in_force: u8,
+    pub nodes: Vec<NodeFormat>,
+}
+
+/// Both are unknown of a node that does not answer.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct NodeFormat {
+    pub node: NodeName,
+    /// The newest format that its build reads.
+    pub reads: Option<u8>,
+    /// No build that cannot read this one will start on its disk.
+    pub requires: Option<u8>,
+}
+
 /// What the directory knows of a database.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Database {

@@ -82,6 +82,12 @@ impl Control {
         let series = self.series_meant(scope, &from, &name).await?;
         let is_wanted = |backup: &str| series.as_ref().is_none_or(|series| series.has(backup));
         let (source, manifest) = self.backups.find(&self.locate(&from).await?, is_wanted).await?;
+        if manifest.format > self.format_in_force().await? {
+            let format = manifest.format;
+            return Err(Error::Refused(format!(
+                "the backup is in {format}; see `rookery fleet upgrade`"
+            )));
+        }
         if size_bytes.is_some_and(|size_bytes| size_bytes < manifest.used_bytes) {
             let used = ByteSize(manifest.used_bytes).display().si();
             return Err(Error::Invalid(format!("the backup holds {used}; give a larger size")));

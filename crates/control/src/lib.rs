@@ -35,6 +35,7 @@ mod placement;
 mod record;
 mod shelf;
 mod tenants;
+mod upgrade;
 mod upkeep;
 mod watching;
 

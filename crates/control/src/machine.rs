@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::Capacity;
 use rookery_runtime::Moment;
+use rookery_runtime::format::{Format, Formats};
 use rookery_transaction::{Latencies, Tally, Usage};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,11 @@ pub trait Machine: Send + Sync + 'static {
 
     /// As it is known by now, if it is. It may block briefly.
     fn capacity(&self) -> Option<Capacity>;
+
+    fn formats(&self) -> Formats;
+
+    /// Durably shuts out every build that cannot read `format`, which this one can. It may block.
+    fn require_format(&self, format: Format) -> std::io::Result<()>;
 
     /// Only for a process that runs many nodes, as the simulator does.
     fn commons(&self) -> Option<&Commons> {

@@ -7,6 +7,7 @@ use rookery_backup::{Address, Source};
 use rookery_cutter::Explanation;
 use rookery_guard::{TokenHash, TokenId};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
+use rookery_runtime::format::Format;
 use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
 use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
@@ -247,6 +248,8 @@ pub struct CellRecord {
 /// What an operator has decided for the whole fleet, and every node must know.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
+    /// The one that is in force.
+    pub format: Format,
     pub backups: Option<BackupPolicy>,
 }
 
@@ -263,6 +266,8 @@ pub struct BackupPolicy {
 /// A change to the [`Charter`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Amendment {
+    /// Every node must require it already. An older one changes nothing.
+    Format(Format),
     /// What is left out stays as it is. A period of zero is none.
     Backups { root: Option<Address>, period: Option<Duration>, keep: Option<u32> },
 }

@@ -34,6 +34,7 @@ pub async fn run(agent: Arc<Agent>) {
         if let Err(error) = agent.remember_returners().await {
             tracing::warn!("could not record that a forgotten node is back: {error}");
         }
+        agent.follow_format().await;
         let (generation, now) = (agent.mirror.generation(), env.now());
         let is_recent = |(then, at)| then == generation && now - at < AUDIT_PAUSE_MAX;
         if agent.mirror.has_caught_up() && !last_clean.is_some_and(is_recent) {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! lock              held while a node runs here
+//! format            the oldest format that a build must read to run here, as a number
 //! identity          who this is, and of which cluster
 //! log/, store/      what it has promised, and its rows
 //! peers             addresses at which it has met other nodes
@@ -22,15 +23,18 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use rookery_guard::Fingerprint;
 use rookery_runtime::NodeId;
-use rookery_runtime::format::{self, FormatError};
+use rookery_runtime::format::{self, Format, FormatError, Formats};
 use rookery_storage::{Error, Storage, StorageOptions};
 use serde::{Deserialize, Serialize};
 
+const FORMAT: &str = "format";
 const IDENTITY: &str = "identity";
 const DAMAGED: &str = "damaged";
 const SECRETS: &str = "secrets";
@@ -47,6 +51,8 @@ struct Identity {
 
 pub struct DataDir {
     path: PathBuf,
+    /// Shared with the links, which state them too.
+    pub formats: Arc<Mutex<Formats>>,
     _lock: File,
 }
 
@@ -66,7 +72,14 @@ impl DataDir {
             .and_then(|()| File::create(path.join("lock")))
             .with_context(|| format!("cannot use the data directory {}", path.display()))?;
         match lock.try_lock() {
-            Ok(()) => Ok(DataDir { path: path.canonicalize()?, _lock: lock }),
+            Ok(()) => {
+                let directory =
+                    DataDir { path: path.canonicalize()?, formats: Arc::default(), _lock: lock };
+                directory
+                    .check_format()
+                    .with_context(|| format!("cannot use the data directory {}", path.display()))?;
+                Ok(directory)
+            }
             Err(TryLockError::WouldBlock) => {
                 bail!("the data directory {} is in use by another node", path.display())
             }
@@ -76,6 +89,23 @@ impl DataDir {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// One that has lost the file still has a format in each record, and learns the fleet's anew.
+    fn check_format(&self) -> Result<()> {
+        let stated = String::from_utf8(self.read(FORMAT)?.unwrap_or_default()).unwrap_or_default();
+        let format = stated.trim().parse().map_or(Format::FIRST, Format);
+        if format > Format::NEWEST {
+            bail!(FormatError::Newer(format));
+        }
+        self.formats.lock().required = format.max(Format::FIRST);
+        Ok(())
+    }
+
+    pub fn require_format(&self, format: Format) -> io::Result<()> {
+        let required = &mut self.formats.lock().required;
+        let format = format.max(*required);
+        self.write(FORMAT, format!("{}\n", format.0).as_bytes()).map(|()| *required = format)
     }
 
     /// Opens what the directory holds, or starts afresh. `options` is given the identity's salt.
@@ -104,6 +134,7 @@ impl DataDir {
             self.path.parent().map_or(Ok(()), sync_directory)?;
             let mut bytes = format::encode(&identity);
             bytes.extend(digest(&SHA256, &bytes).as_ref());
+            self.require_format(Format::FIRST)?;
             self.write(IDENTITY, &bytes)?; // I1
             Ok(Opened { node, newborn: true, storage })
         };
@@ -242,6 +273,10 @@ mod tests {
         change_identity(path, 0);
         assert!(refusal(1).ends_with("upgrade this node"));
         change_identity(path, 0);
+        assert_eq!(fs::read_to_string(path.join(FORMAT)).unwrap(), "1\n");
+        fs::write(path.join(FORMAT), "200\n").unwrap();
+        assert!(refusal(1).contains("format 200 is newer"));
+        fs::write(path.join(FORMAT), "1\n").unwrap();
 
         assert_eq!(start(path, 1).unwrap(), (node, false));
         assert!(!path.join("set-aside-1").exists());

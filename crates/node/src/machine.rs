@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rookery_control::Machine;
 use rookery_control::api::{AuditEntry, AuditQuery};
 use rookery_packer::{Capacity, DiskLearner, Lessons, Written};
-use rookery_runtime::format;
+use rookery_runtime::format::{self, Format, Formats};
 use rookery_storage::{DiskActivity, DiskGauge, DiskProbe};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -100,6 +100,14 @@ impl Machine for RealMachine {
 
     fn audited(&self, query: &AuditQuery) -> Vec<AuditEntry> {
         self.audit.latest(query)
+    }
+
+    fn formats(&self) -> Formats {
+        *self.data_dir.formats.lock()
+    }
+
+    fn require_format(&self, format: Format) -> std::io::Result<()> {
+        self.data_dir.require_format(format)
     }
 
     fn cpu_time(&self) -> Duration {

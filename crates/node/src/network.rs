@@ -23,8 +23,9 @@ use std::sync::{Arc, Weak};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, poll_fn};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rookery_guard::Keyring;
+use rookery_runtime::format::Formats;
 use rookery_runtime::{
     CallError, Caller, CellId, Link, Network, NodeId, NodeInfo, Service, ServiceId, SharedEnv,
 };
@@ -39,6 +40,7 @@ pub struct TcpNetwork {
     env: SharedEnv,
     id: NodeId,
     info: RwLock<NodeInfo>,
+    formats: Arc<Mutex<Formats>>,
     keyring: Keyring,
     book: AddressBook,
     far: Far,
@@ -55,6 +57,7 @@ impl TcpNetwork {
     pub fn new(
         env: SharedEnv,
         info: NodeInfo,
+        formats: Arc<Mutex<Formats>>,
         keyring: Keyring,
         seeds: Vec<String>,
     ) -> Arc<TcpNetwork> {
@@ -64,6 +67,7 @@ impl TcpNetwork {
             info: RwLock::new(info),
             far: Far::default(),
             this: this.clone(),
+            formats,
             keyring,
             book: AddressBook::new(seeds),
             peers: RwLock::default(),

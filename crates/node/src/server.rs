@@ -89,7 +89,8 @@ impl Server {
         let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
         let info = NodeInfo { id, name, zone: config.zone.clone(), address, cell: None };
         let seeds = config.join.iter().map(complete).collect();
-        let network = TcpNetwork::new(env.clone(), info, keyring.clone(), seeds);
+        let network =
+            TcpNetwork::new(env.clone(), info, directory.formats.clone(), keyring.clone(), seeds);
         let disk_bytes = config.disk.size_bytes;
         let machine = RealMachine::start(cores, cache_bytes, directory.clone(), disk_bytes, gauge);
         let settings = settings(&config, sql.port(), keyring, network.clone(), machine);

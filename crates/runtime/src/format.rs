@@ -1,31 +1,92 @@
-//! How records and messages become bytes: a version byte, then `postcard`.
+//! How records and messages become bytes: the number of a [`Format`], then `postcard`.
 //!
-//! Postcard writes no field names, so a type that is stored or sent may gain enum variants at the
-//! end and nothing else without a new version. A newer version is refused, never misread.
+//! Postcard writes no field names, so a type that is stored or sent cannot change within a format.
+//! `docs/formats.md` says how to add one. The rules that let old and new builds run side by side:
+//!
+//! F1. A build reads every format from the first to its newest. A later one is refused, never misread.
+//! F2. Bytes name the oldest format that has their shape. So what has not changed is read by all.
+//! F3. Nothing is written in a format until that is *in force*, which it is only once every node
+//!     has durably come to *require* it. An older build can then neither start there nor link to them.
+
+use std::fmt;
 
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
-/// The version that this build writes, and the newest that it reads.
-pub const VERSION: u8 = 1;
+/// A version of all that is stored and sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Format(pub u8);
+
+impl Format {
+    pub const FIRST: Format = Format(1);
+    /// The newest that this build reads.
+    pub const NEWEST: Format = Format(1);
+
+    /// The one that encoded bytes are in, for a type that has had several shapes.
+    #[inline]
+    pub fn of(bytes: &[u8]) -> Result<Format, FormatError> {
+        match bytes.first().copied().map(Format) {
+            Some(format) if format > Format::NEWEST => Err(FormatError::Newer(format)),
+            Some(format) if format >= Format::FIRST => Ok(format),
+            _ => Err(FormatError::Malformed),
+        }
+    }
+}
+
+impl Default for Format {
+    fn default() -> Format {
+        Format::FIRST
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "format {}", self.0)
+    }
+}
+
+/// Where one node stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formats {
+    /// Its disk may hold this one, and its peers must read it.
+    pub required: Format,
+    /// The newest that its build reads.
+    pub newest: Format,
+}
+
+impl Default for Formats {
+    fn default() -> Formats {
+        Formats { required: Format::FIRST, newest: Format::NEWEST }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
-    #[error("format {0} is newer than this build reads ({VERSION}); upgrade this node")]
-    Newer(u8),
+    #[error("{0} is newer than this build reads ({newest}); upgrade this node", newest = Format::NEWEST.0)]
+    Newer(Format),
     #[error("the bytes are damaged or of another kind")]
     Malformed,
 }
 
+/// For a type that has the shape that it had in the first format.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    encode_in(Format::FIRST, value)
+}
+
+/// `format` must be in force (F3).
+pub fn encode_in<T: Serialize + ?Sized>(format: Format, value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(128);
-    append(&mut bytes, value);
+    append_in(format, &mut bytes, value);
     bytes
 }
 
 /// Encodes a value at the end of `bytes`.
 pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
-    bytes.push(VERSION);
+    append_in(Format::FIRST, bytes, value);
+}
+
+fn append_in<T: Serialize + ?Sized>(format: Format, bytes: &mut Vec<u8>, value: &T) {
+    bytes.push(format.0);
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("our own types serialize");
 }
 
@@ -56,11 +117,8 @@ impl Flavor for Appender<'_> {
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
-    match bytes.split_first() {
-        Some((&VERSION, body)) => postcard::from_bytes(body).map_err(|_| FormatError::Malformed),
-        Some((&version, _)) if version > VERSION => Err(FormatError::Newer(version)),
-        _ => Err(FormatError::Malformed),
-    }
+    Format::of(bytes)?;
+    postcard::from_bytes(&bytes[1..]).map_err(|_| FormatError::Malformed)
 }
 
 #[cfg(test)]
@@ -69,9 +127,9 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused() {
-        let mut bytes = encode(&7_u32);
-        assert_eq!(decode::<u32>(&bytes), Ok(7));
-        bytes[0] += 1;
-        assert_eq!(decode::<u32>(&bytes), Err(FormatError::Newer(VERSION + 1)));
+        assert_eq!(encode(&(300_u32, "a", Some(-1_i64))), [1, 0xac, 2, 1, b'a', 1, 1]);
+        assert_eq!(decode::<u32>(&encode_in(Format::NEWEST, &7_u32)), Ok(7));
+        let next = Format(Format::NEWEST.0 + 1);
+        assert_eq!(decode::<u32>(&encode_in(next, &7_u32)), Err(FormatError::Newer(next)));
     }
 }

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use rookery_layout::TenantId;
+use rookery_runtime::format::Format;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub enum Errand {
     Disks,
     /// `Vec<String>`: the nodes that will never again wait for those.
     Forget(Vec<NodeId>),
+    /// `Vec<(String, Result<Formats>)>`: where each node stands, once it requires that format.
+    Require(Format),
     /// `Parcel`: the response to this call of the API.
     Call(Parcel),
 }
@@ -82,6 +85,7 @@ impl Service for Runner {
             Ok(Errand::Spread) => reply(control.spread_here().await),
             Ok(Errand::Audit(query)) => reply(Ok(control.audited_here(query).await)),
             Ok(Errand::Status) => reply(Ok(control.status_here().await)),
+            Ok(Errand::Require(format)) => reply(agent.require_here(format).await),
             Ok(Errand::Disks) => reply(Ok(control.disks_here().await)),
             Ok(Errand::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
             Ok(Errand::Call(parcel)) => reply(Box::pin(parcel.deliver(control.clone())).await),

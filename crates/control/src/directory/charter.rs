@@ -18,6 +18,7 @@ impl Office {
             _ => Charter::default(),
         };
         match amendment {
+            Amendment::Format(format) => charter.format = charter.format.max(format),
             Amendment::Backups { root, period, keep } => {
                 let Some(root) = root.or_else(|| Some(charter.backups.as_ref()?.root.clone()))
                 else {

@@ -70,6 +70,8 @@ fn fleet() -> Routes {
         .api_route("/v1/init", post_with(init, does("Turn freshly started nodes into a cluster")))
         .api_route("/v1/node", get_with(node_status, does("Show the node that answers")))
         .api_route("/v1/fleet", get_with(fleet_status, does("Show every node")))
+        .api_route("/v1/fleet/format", get_with(fleet_format, does("Show the format in force, and what each node reads")))
+        .api_route("/v1/fleet/upgrade", post_with(upgrade, does("Put the newest format in force, if every node reads it")))
         .api_route("/v1/fleet/plan", get_with(fleet_plan, does("Show what the autopilot would do next")))
         .api_route("/v1/fleet/autopilot", get_with(autopilot, does("Show the autopilot's latest decisions")))
         .api_route("/v1/fleet/autopilot", put_with(switch_autopilot, does("Switch the autopilot on or off")))
@@ -232,6 +234,14 @@ async fn node_status(State(control): Shared) -> Json<NodeStatus> {
 
 async fn fleet_status(State(control): Shared) -> Json<FleetStatus> {
     Json(control.fleet_status().await)
+}
+
+async fn fleet_format(State(control): Shared) -> Answer<FleetFormat> {
+    control.fleet_format().await.map(Json)
+}
+
+async fn upgrade(State(control): Shared) -> Answer<FleetFormat> {
+    control.upgrade().await.map(Json)
 }
 
 async fn fleet_plan(State(control): Shared) -> Answer<FleetPlan> {

@@ -2,8 +2,8 @@
 //!
 //! 1. TLS, in which each end proves that it knows the cluster's secret. Nothing of ours is decoded
 //!    before that.
-//! 2. Each sends its [`NodeInfo`], which starts with the version of the format. An empty one asks for a
-//!    detour.
+//! 2. Each sends its [`Formats`] and its [`NodeInfo`], always in the first format, and hangs up unless
+//!    both can read what the other requires. An empty hello asks for a detour.
 //! 3. Both nodes may have dialled, so the one with the lower id decides. If it has no link to the
 //!    other, it takes this connection as the link, and sends one byte to say so. If not, it hangs up.
 
@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_guard::{Lobby, Secret, Visit};
+use rookery_runtime::format::{FormatError, Formats};
 use rookery_runtime::{Network, NodeId, NodeInfo, format};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -89,7 +90,7 @@ impl TcpNetwork {
     }
 
     async fn exchange_hellos(&self, stream: &mut Stream) -> io::Result<Vec<u8>> {
-        let hello = format::encode(&*self.info.read());
+        let hello = format::encode(&(*self.formats.lock(), &*self.info.read()));
         send(stream, &hello).await?;
         receive(stream).await
     }
@@ -100,7 +101,9 @@ impl TcpNetwork {
         hello: &[u8],
         detour_to: Option<String>,
     ) -> io::Result<NodeId> {
-        let info: NodeInfo = format::decode(hello).map_err(io::Error::other)?;
+        let (theirs, info): (Formats, NodeInfo) =
+            format::decode(hello).map_err(io::Error::other)?;
+        check_formats(*self.formats.lock(), theirs)?;
         let node = info.id;
         let peer = Arc::new(Peer::new(info));
         if self.me() < node {
@@ -157,6 +160,16 @@ impl TcpNetwork {
             () = peer.link.broken() => {}
             () = self.keyring.withdrawn(&secret) => peer.link.sever(),
         }
+    }
+}
+
+fn check_formats(ours: Formats, theirs: Formats) -> io::Result<()> {
+    if theirs.required > ours.newest {
+        Err(io::Error::other(FormatError::Newer(theirs.required)))
+    } else if ours.required > theirs.newest {
+        Err(io::Error::other(format!("its build cannot read {}; upgrade it", ours.required)))
+    } else {
+        Ok(())
     }
 }
 

@@ -11,6 +11,7 @@ use futures::future::{BoxFuture, join_all, select};
 use parking_lot::Mutex;
 use rookery_guard::{Keyring, Secret};
 use rookery_runtime::ServiceId::{Agent, Backend};
+use rookery_runtime::format::{Format, Formats};
 use rookery_runtime::{
     CallError, Caller, CellId, Env, Link, Moment, Network, NodeId, NodeInfo, Service, UnixMicros,
 };
@@ -112,6 +113,7 @@ impl Node {
                 address: port.address().to_string(),
                 cell: None,
             },
+            Arc::default(),
             Keyring::new(vec![Secret::stretch(secret.as_bytes())]),
             seeds.iter().map(|seed| seed.address()).collect(),
         );
@@ -265,6 +267,21 @@ fn a_node_with_another_secret_is_refused_in_both_directions() {
     });
     assert!(heard.is_err());
     one.await_links(&[1, 2]);
+}
+
+#[test]
+fn builds_link_across_formats_until_one_requires_what_the_other_cannot_read() {
+    let (old, new) = (Node::start(1, &[]), Node::start(2, &[]));
+    let dial = |from: &Node, to: &Node| from.runtime.block_on(from.network.dial(&to.address()));
+    let next = Format(Format::NEWEST.0 + 1);
+    *new.network.formats.lock() = Formats { required: next, newest: next };
+    assert!(dial(&old, &new).unwrap_err().to_string().ends_with("upgrade this node"));
+    assert!(dial(&new, &old).unwrap_err().to_string().ends_with("upgrade it"));
+    assert_eq!((old.network.linked().len(), new.network.linked().len()), (1, 1));
+
+    new.network.formats.lock().required = Format::NEWEST;
+    dial(&old, &new).unwrap();
+    new.await_links(&[1, 2]);
 }
 
 #[test]

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rookery_control::{Commons, Machine};
 use rookery_packer::{Capacity, DiskModel};
+use rookery_runtime::format::{Format, Formats};
 
 use super::scale::Thrift;
 
@@ -13,6 +15,7 @@ use super::scale::Thrift;
 pub struct SimulatedMachine {
     /// Its disk is said to be so slow that any tenant that writes must be moved off it.
     pub is_squeezed: AtomicBool,
+    pub formats: Mutex<Formats>,
     pub thrift: Option<Arc<Thrift>>,
     /// Or only so slow that twenty small commits a second are too many.
     pub is_small: AtomicBool,
@@ -25,6 +28,15 @@ impl Machine for SimulatedMachine {
 
     fn commons(&self) -> Option<&Commons> {
         Some(&self.thrift.as_ref()?.commons)
+    }
+
+    fn formats(&self) -> Formats {
+        *self.formats.lock()
+    }
+
+    fn require_format(&self, format: Format) -> std::io::Result<()> {
+        self.formats.lock().required = format;
+        Ok(())
     }
 
     fn cpu_time(&self) -> Duration {

@@ -13,6 +13,8 @@ mod session;
 #[cfg(test)]
 mod sizing;
 mod steps;
+#[cfg(test)]
+mod upgrade;
 mod vault;
 
 use std::collections::BTreeMap;

@@ -9,7 +9,7 @@ use rookery_kv::{
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
     TransactionStatus, Wait,
 };
-use rookery_layout::{Destination, KeyHash, Owners, PartitionId};
+use rookery_layout::{Destination, KeyHash, Owners, PartitionId, Placement};
 use rookery_runtime::NodeId;
 use rookery_transaction::{Owner, Receipt};
 use serde::de::DeserializeOwned;
@@ -632,6 +632,13 @@ impl Spread for SplitTransaction {
         !layout.is_copied(index)
             && layout.owners_of_range(index, range)[..] != [*anchor]
             && !self.router.is_likely_here(index, range)
+    }
+
+    fn expects_here(&self, index: IndexId) -> bool {
+        let Router { layout, mooring, .. } = &self.router;
+        let placement = layout.scheme.placement(index);
+        let has_family = placement.floats() || matches!(placement, Placement::ByKey { .. });
+        has_family && *mooring == Mooring::Fast && layout.leaving.is_none()
     }
 
     fn partitions_for(&self, index: IndexId, stretch: &kv::Stretch) -> Vec<u64> {

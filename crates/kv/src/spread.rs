@@ -45,6 +45,9 @@ pub trait Spread: Send {
     /// copied. The other methods are not for such an index.
     fn is_remote(&self, index: IndexId, range: &KeyRange) -> bool;
 
+    /// Whether a new row of the index, and the rows that it refers to, are probably at the anchor.
+    fn expects_here(&self, index: IndexId) -> bool;
+
     /// The partitions that a read might ask, by the numbers that operators see. A copy counts for none.
     fn partitions_for(&self, index: IndexId, stretch: &Stretch) -> Vec<u64>;
 

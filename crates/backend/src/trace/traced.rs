@@ -100,6 +100,10 @@ impl Spread for Traced {
         self.inner.spread_ref().is_some_and(|spread| spread.is_remote(index, range))
     }
 
+    fn expects_here(&self, index: IndexId) -> bool {
+        self.inner.spread_ref().is_some_and(|spread| spread.expects_here(index))
+    }
+
     fn partitions_for(&self, index: IndexId, stretch: &Stretch) -> Vec<u64> {
         self.inner.spread_ref().map_or(Vec::new(), |spread| spread.partitions_for(index, stretch))
     }

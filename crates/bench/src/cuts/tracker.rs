@@ -92,12 +92,15 @@ impl App for Tracker {
 
     const ADDED: &str = "SELECT (SELECT count(*) FROM comments) + (SELECT count(*) FROM tasks)";
     const FLAWS: &[&str] = &[
-        "SELECT count(*) FROM tasks t
-        WHERE comments_count <> (SELECT count(*) FROM comments WHERE task_id = t.id)",
-        "SELECT count(*) FROM users u
-        WHERE comments_count <> (SELECT count(*) FROM comments WHERE author_id = u.id)",
-        "SELECT count(*) FROM projects p
-        WHERE tasks_count <> (SELECT count(*) FROM tasks WHERE project_id = p.id)",
+        "SELECT count(*) FROM tasks
+        LEFT JOIN (SELECT task_id, count(*) FROM comments GROUP BY 1) c ON task_id = id
+        WHERE comments_count <> coalesce(count, 0)",
+        "SELECT count(*) FROM users
+        LEFT JOIN (SELECT author_id, count(*) FROM comments GROUP BY 1) c ON author_id = id
+        WHERE comments_count <> coalesce(count, 0)",
+        "SELECT count(*) FROM projects
+        LEFT JOIN (SELECT project_id, count(*) FROM tasks GROUP BY 1) t ON project_id = id
+        WHERE tasks_count <> coalesce(count, 0)",
         "SELECT count(*) - count(DISTINCT id) FROM comments",
         "SELECT count(*) - count(DISTINCT id) FROM tasks",
     ];

@@ -90,8 +90,12 @@ impl Insert {
         let (mut buffers, mut touched) = (Buffers::default(), Touched::default());
         let mut source = Source { cursor: self.query.as_ref().map(Plan::open), taken: 0 };
         context.state.written.push(self.writer.table.oid);
+        let is_lone = self.query.is_none() && self.rows.len() == 1;
         // RETURNING could tell that later rows were computed first, by asking for `currval`.
-        if context.kv.spread().is_some()
+        if context
+            .kv
+            .spread()
+            .is_some_and(|it| !(is_lone && it.expects_here(self.writer.table.rows)))
             && self.on_conflict.is_none()
             && !self.returning.iter().any(|output| output.expr.is_volatile())
         {

@@ -78,7 +78,9 @@ impl Measures {
         let is_shared = matches!(self.tightest.0, Resource::Processor | Resource::Cache);
         let most = if is_shared || self.nodes > REPLICAS { self.nodes } else { 0 };
         let wanted = (self.strain / STRAIN_AFTER_SPLIT).ceil() as usize;
-        let wanted = wanted.min(most).min(Scheme::PARTITIONS_MAX);
+        let most = most.min(Scheme::PARTITIONS_MAX);
+        // A second split, for only the last few nodes, would move most rows again.
+        let wanted = if wanted * 3 >= most * 2 { most } else { wanted };
         (self.tightest.1 >= STRAIN_MAX && wanted > self.partitions).then_some(wanted)
     }
 
@@ -172,6 +174,7 @@ mod tests {
         assert_eq!(first(tenant(1, 0.8, 0.0)), None);
         assert_eq!(first(tenant(1, 1.25, 0.0)), Some((15, Advice::Split(4))));
         assert_eq!(first(tenant(4, 1.25, 0.0)), Some((15, Advice::Split(12))));
+        assert_eq!(first(tenant(1, 3.0, 0.0)), Some((15, Advice::Split(12))));
         assert_eq!(first(tenant(12, 1.25, 0.0)), None);
         let large = Measures { tightest: (Resource::Storage, 1.0), ..tenant(1, 1.0, 0.0) };
         assert_eq!(first(large), Some((15, Advice::Split(3))));

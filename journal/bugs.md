@@ -345,3 +345,6 @@ now counts them. `scripts/sweep cells`.
 **A cell that was founded during `rookery init` lost touch with the root for good.** Found by the simulator, at seed 0. The first
 cell had reported its contacts before any node had registered, and an empty list cannot be asked for a better one. None is
 reported now. `tenants_change_cells_under_faults`.
+
+**The autopilot split a tenant for its flood.** Found in a run of the fleet. Load beyond the declared rate counted once it had
+lasted. It now counts only where there are no neighbours. `load_beyond_the_declared_rate_is_split_for_only_where_there_are_no_neighbours`.

@@ -44,7 +44,9 @@ is traced in full and can be cut after a few hundred transactions, and a busy no
 # When the autopilot asks
 
 It splits a tenant when one partition takes 90% of a node's ceiling for some resource. A full node hides the true
-demand, so it aims at 35% for each new partition, which makes four of one. It merges when the worst time of the
+demand, so it aims at 35% for each new partition, which makes four of one. A split that would take two thirds of the nodes takes
+them all: going from 9 partitions to 12 once moved most rows again, for a minute in which half of the transactions crossed.
+It merges when the worst time of the
 past day would fit in half as many at 50%.
 
 A threshold on the share that crosses cannot say when to cut again: 10% is perfect for TPC-C and bad for circles.
@@ -54,3 +56,8 @@ the share rises by 2.5 points. Whether to move is the cutter's verdict.
 An operator's `db split` fixes the number of partitions for an hour. A layout by hash or from a file is left
 alone for that hour too, and a learnt one is still cut again after a drift. An operator's split also replaces one
 of the autopilot's that is under way, so that nobody's command is refused for something they did not ask for.
+
+**The declared rate** is a floor, so load beyond it is real, but only lent. At first it counted once it had lasted 90 s, and
+the autopilot then spread a flood over its neighbours' nodes. Never counting it would leave a lone tenant on one node of twelve
+for having declared too little. So beyond 1.5 times its rate, load counts only while no other tenant of the cell is at work.
+Both stories are in the simulator (`sim/src/stack/sql/sizing.rs`).

@@ -36,4 +36,5 @@ answer goes out only if all give the same. There are as many as commits in one f
 What is left is two round trips of the client's between its update and its commit, and those are mostly
 the waking of threads. `first-figures.md` has later figures, beside PostgreSQL's.
 
-**Left out.** Split tenants do not lend or borrow. A prepare must never lend, and the rest has not been done.
+**In a split tenant** a transaction borrows only at its anchor. The anchor always logs a part of the commit, and that
+part comes after the lender's in the same log, so nothing else had to change. A prepare still never lends.

@@ -43,11 +43,40 @@ child indexes once more and normally moves nothing.
 
 ## Starting in the right place
 A first lookup that misses at its anchor probes the others, and the statement starts again where the row is.
-The gateway notes that in one byte, without the key, since a wrong note is no worse than none.
+The gateway notes that in one byte, without the key, since a wrong note is no worse than none. That left 23% to 38%
+of the ORM's transactions probing: there were 80,000 tasks and three gateways, so most lookups were a gateway's first.
 
-**Measured** with `rookery-bench cuts orm` at 4 and 8 partitions: 1.8% and 2.2% cross, where the best possible
-is 1.7% and 2.0%. See [docs/benchmarks.md](../docs/benchmarks.md).
+1. *Blocks of ids* would name the partition, but only of rows born after the cut, and never of an address or a uuid.
+   In that run they would have saved about a quarter of the probes.
+2. *A look into the gateway's own replicas.* It is exact on three nodes and useless on thirty, and it would make
+   every follower's cache hold the working set.
+3. *Each partition publishes its keys.* It needs a task, a cursor and a rule for when to read them again.
+4. **A detour brings the next 512 keys of its partition along,** as a cache miss brings a whole line. Nothing is kept at
+   the partition and nothing runs in the background, new rows are learnt as old ones are, and the price is paid only
+   by a miss, which it about doubles. An index of over two million rows is left out, since its notes would not last.
 
-**Left as it is.** Each gateway learns for itself, so in the first half minute after a cut about half of the
-transactions probe. An id that the client chose, and a unique column such as an address, are still checked
-everywhere on insert. A transaction whose first statement reads only a copied table stays where it began.
+The fourth, and the others were not built. Probes fell to 4% to 6% of transactions, from the first seconds after a cut.
+
+## A transaction that begins with a copy
+An order reads a price first, and that says nothing of whose order it is. It stayed where it began, so three in four
+did all their work from afar and committed at two partitions.
+
+1. *Carry its locks and a digest of each read* to the new anchor. Every kind of read would need a form that can travel,
+   and the trace would lose them, so the next cut would see no reason to copy the table.
+2. *Fail the second statement and start again,* as a first one does. A price that had changed meanwhile would then abort
+   a transaction that has only read, which is promised never to happen.
+3. **The gateway begins a second transaction, which answers the earlier statements again** (`backend/src/prelude.rs`).
+   If the bytes are the same, the first is rolled back. If not, the first goes on, and the client has lost only time.
+
+At first the gateway did so only when its notes named another partition. A wrong note then left the transaction where it
+was, where it locked a fresh key and so counted as crossing: 3.6% in the first seconds of a schema whose best is none. It now
+begins again whenever the row floats, because only a beginning can be sent on.
+
+**Two recipes were missing,** both found with `cuts market`, which the cutter had not been written for. An insert under
+an undeclared parent took a detour every time, since its new id is no argument. And so did an id that was sent as text and cast.
+
+The figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+
+**Left as it is.** Ids are drawn at the home, which costs most inserts a round trip: that is the price of their order.
+An id that the client chose, or a new value of a unique column, is checked at other partitions, and no layout can
+spare that. The cutter may hash such an index, so that one partition is asked and not all.

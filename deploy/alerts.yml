@@ -53,6 +53,14 @@ groups:
           summary: "Node {{ $labels.node }} stays past its ceiling for {{ $labels.resource }}."
           action: See that the autopilot is on, and read its reasons with `rookery fleet autopilot`.
 
+      - alert: RookeryBackupsFailing
+        expr: max by (job) (rookery_fleet_backups_failing) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The backups or restores of {{ $value }} databases have failed."
+          action: "`rookery fleet backups` says which, and why."
+
       - alert: RookeryDatabasesNearlyFull
         expr: max by (job) (rookery_fleet_databases_nearly_full) > 0
         for: 1h

@@ -69,7 +69,7 @@ impl Backups {
         };
         // A bucket may well forbid removing, and the backup is no worse for that.
         if let Err(error) = self.prune(&order.series, order.keep).await {
-            tracing::warn!(tenant = %order.series.tenant, "older backups stay for now: {error}");
+            tracing::warn!(tenant = %order.series.tenant, %error, "older backups stay for now");
         }
         Ok(outcome)
     }

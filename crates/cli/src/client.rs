@@ -40,7 +40,7 @@ pub struct Endpoint {
     /// The cluster's API, such as http://127.0.0.1:6544
     #[arg(long, global = true, env = "ROOKERY_API", value_name = "URL")]
     api: Option<String>,
-    /// The operator's token
+    /// An operator's token, or a customer's
     #[arg(long, global = true, env = "ROOKERY_TOKEN", hide_env_values = true)]
     token: Option<String>,
 }

@@ -2,12 +2,10 @@
 //!
 //! Every command returns an [`Output`], printed as text or as JSON, or fails with one line.
 
-mod audit;
 mod backup;
 mod client;
 mod db;
 mod examples;
-mod explanation;
 mod fleet;
 mod local;
 mod log;
@@ -16,7 +14,6 @@ mod output;
 mod secret;
 mod tls;
 mod token;
-mod usage;
 
 use std::io::{self, Write};
 use std::process::ExitCode;

@@ -14,9 +14,9 @@ import {
   Card,
   Choices,
   Copyable,
+  Doings,
   Failure,
   Figure,
-  Moving,
   Quiet,
   Swatch,
   Table,
@@ -43,7 +43,7 @@ export function DatabasePage({ name, isOperator }) {
     </div>`;
   return html`
     <div class="heading">
-      <h1>${name} <small>${database.customer}</small> <${Moving} database=${database} /></h1>
+      <h1>${name} <small>${database.customer}</small> <${Doings} database=${database} /></h1>
       <${Copyable} label="URL, without the password" text=${activity.url} />
       <button onClick=${() => setDialog(() => PasswordDialog)}>New password</button>
       <button onClick=${() => setDialog(() => ResizeDialog)}>Resize</button>

@@ -3,7 +3,7 @@
 import { useLive } from "./api.js";
 import { count, duration, number, size } from "./format.js";
 import { html, useRef } from "./libraries.js";
-import { DatabaseLink, Failure, Gauge, Moving, Quiet, Table } from "./parts.js";
+import { DatabaseLink, Doings, Failure, Gauge, Quiet, Table } from "./parts.js";
 
 const HEADINGS = [
   "Name",
@@ -56,7 +56,7 @@ function row({ database, traffic, used_bytes, partitions }) {
     </div>`;
   return html`
     <tr key=${database.name}>
-      <td><${DatabaseLink} name=${database.name} /> <${Moving} database=${database} /></td>
+      <td><${DatabaseLink} name=${database.name} /> <${Doings} database=${database} /></td>
       <td>${database.customer}</td>
       <td>${against(traffic?.tps ?? 0, database.tps, number)}</td>
       <td>${duration(traffic?.p99_seconds)}</td>

@@ -9,12 +9,19 @@ export const pageOf = (name) => `#/databases/${encodeURIComponent(name)}`;
 export const width = (share) => ({ width: `${Math.min(share > 0 ? share : 0, 1) * 100}%` });
 
 export const DatabaseLink = ({ name }) => html`<a href=${pageOf(name)}>${name}</a>`;
-export const Moving = ({ database }) =>
-  database.moves_running > 0 && html`<${Badge} tone="good">moving<//>`;
 export const Quiet = ({ children }) => html`<p class="quiet">${children}</p>`;
 export const Badge = ({ tone = "", children }) =>
   html`<span class="badge ${tone}">${children}</span>`;
 export const Swatch = ({ colour }) => html`<i class="swatch" style=${{ background: colour }} />`;
+
+/** What is being done to a database, if anything. */
+export function Doings({ database: { moves_running, backing_up, restoring, failure } }) {
+  const chore = restoring ? "restore" : "backup";
+  if (failure) return html`<span title=${failure}><${Badge} tone="bad">${chore} failed<//></span>`;
+  const doing =
+    (restoring && "restoring") || (backing_up && "backing up") || (moves_running > 0 && "moving");
+  return doing && html`<${Badge} tone="good">${doing}<//>`;
+}
 
 export const Failure = ({ error }) =>
   error && html`<p class="failure" role="alert">${sentence(error.message)}</p>`;

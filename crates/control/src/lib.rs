@@ -5,7 +5,7 @@
 //! directory's feed of changes into a `mirror`, which is all that a gateway needs, so tenants go
 //! on while the directory is down (R12). An `agent` on every node does what only that node can.
 //!
-//! [`Control`] offers the calls of customers and operators on any node, and [`http`] is a thin
+//! [`Control`] offers the `calls` of customers and operators on any node, and [`http`] is a thin
 //! layer over it. Everything else uses only `Env`, `Network` and `Cluster` (R7).
 //!
 //! The directory's leader also runs the autopilot, which moves tenants by what each node's
@@ -13,31 +13,22 @@
 //!
 //! All of that is one cell. A large fleet has several, and `cells` is how they reach each other.
 
-mod access;
 mod agent;
 pub mod api;
-mod audit;
-mod backups;
+mod calls;
 mod cells;
 mod credentials;
-mod databases;
 mod directory;
 mod error;
 mod founding;
 pub mod http;
-mod layouts;
 mod machine;
-mod metrics;
 mod mirror;
-mod nodes;
-mod passwords;
 mod placement;
 mod record;
 mod shelf;
 mod tenants;
-mod upgrade;
 mod upkeep;
-mod watching;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -50,11 +41,10 @@ use rookery_guard::Keyring;
 use rookery_runtime::{Moment, ServiceId};
 use rookery_storage::Store;
 
-pub use access::{Bearer, Scope};
+pub use calls::{Bearer, Gauge, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
 pub use error::{Error, Result};
 pub use machine::{Commons, Machine};
-pub use metrics::Gauge;
 pub use tenants::{Edition, Tenant, Tenants};
 
 use crate::agent::Agent;

@@ -295,7 +295,7 @@ impl Mirror {
             if let Ok(Some((all, cursor))) = copy
                 && let Err(error) = self.take(all, cursor, Base::Discarded).await
             {
-                tracing::warn!("could not copy node {}'s mirror: {error}", peer.name);
+                tracing::warn!(name = peer.name, %error, "could not copy a node's mirror");
             }
         }
     }
@@ -334,7 +334,7 @@ impl Mirror {
             self.unflushed.notified().await;
             self.cluster.env().sleep(FLUSH_DELAY).await;
             if let Err(error) = self.shelf.flush().await {
-                tracing::warn!("could not flush the mirror of the directory: {error}");
+                tracing::warn!(%error, "could not flush the mirror of the directory");
             }
         }
     }

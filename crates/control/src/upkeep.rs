@@ -32,7 +32,7 @@ pub async fn run(agent: Arc<Agent>) {
     loop {
         env.sleep(ROUND_PAUSE).await;
         if let Err(error) = agent.remember_returners().await {
-            tracing::warn!("could not record that a forgotten node is back: {error}");
+            tracing::warn!(%error, "could not record that a forgotten node is back");
         }
         agent.follow_format().await;
         let (generation, now) = (agent.mirror.generation(), env.now());

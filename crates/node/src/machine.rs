@@ -72,7 +72,7 @@ impl RealMachine {
                     learner.probe(bytes_per_second, busy_flush.as_secs_f64());
                     earlier.take_if(|lessons| learner.recall(lessons));
                 }
-                Err(error) => tracing::warn!("cannot probe the disk: {error}"),
+                Err(error) => tracing::warn!(%error, "cannot probe the disk"),
             }
         }
     }
@@ -86,7 +86,7 @@ impl RealMachine {
             if lessons != saved {
                 match self.data_dir.write(LESSONS_FILE, &format::encode(&lessons)) {
                     Ok(()) => saved = lessons,
-                    Err(error) => tracing::warn!("cannot save what is known of the disk: {error}"),
+                    Err(error) => tracing::warn!(%error, "cannot save what is known of the disk"),
                 }
             }
         }

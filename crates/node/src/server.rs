@@ -84,7 +84,7 @@ impl Server {
         let address = complete(&config.advertise);
         let name = config.name.clone().unwrap_or_else(|| address.clone());
         let (sql, api) = (own.sql.address(), own.api.address());
-        tracing::info!("node {name} ({id}): nodes at {listening}, SQL at {sql}, API at {api}");
+        tracing::info!(node = %id, name, peers = %listening, %sql, %api, "starting");
 
         let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
         let info = NodeInfo { id, name, zone: config.zone.clone(), address, cell: None };
@@ -157,7 +157,7 @@ impl Server {
         tokio::select! {
             biased;
             error = failure => {
-                tracing::error!("stopping at once: {error}");
+                tracing::error!(%error, "stopping at once");
                 start_over_if_damaged(&directory, &error);
                 process::exit_at_once(1)
             }
@@ -231,7 +231,7 @@ fn start_over_if_damaged(directory: &DataDir, error: &Error) {
     let Error::Damaged(damage) = error else { return };
     match directory.condemn(damage) {
         Ok(()) => process::start_over(),
-        Err(error) => tracing::error!("cannot mark the data directory as damaged: {error}"),
+        Err(error) => tracing::error!(%error, "cannot mark the data directory as damaged"),
     }
 }
 
@@ -247,7 +247,7 @@ async fn remember_peers(network: Arc<TcpNetwork>, directory: Arc<DataDir>) {
         let (addresses, directory) = (network.changed_addresses().await, directory.clone());
         let writing = spawn_blocking(move || directory.remember_peers(&addresses));
         if let Ok(Err(error)) = writing.await {
-            tracing::warn!("cannot remember the addresses of peers: {error}");
+            tracing::warn!(%error, "cannot remember the addresses of peers");
         }
     }
 }

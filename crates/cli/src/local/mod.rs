@@ -29,6 +29,7 @@ const DYING_PATIENCE: Duration = Duration::from_secs(3);
 pub enum Command {
     /// Make a cluster, or restart a stopped one, and leave it running
     Up {
+        /// Where the cluster keeps its data and its logs
         #[arg(long)]
         dir: PathBuf,
         #[command(flatten)]
@@ -36,11 +37,13 @@ pub enum Command {
     },
     /// Show the cluster's addresses, its token and its nodes
     Status {
+        /// Where the cluster keeps its data and its logs
         #[arg(long)]
         dir: PathBuf,
     },
     /// Start one node again, on whatever its directory now holds
     Start {
+        /// Where the cluster keeps its data and its logs
         #[arg(long)]
         dir: PathBuf,
         #[arg(long, value_name = "INDEX")]
@@ -48,6 +51,7 @@ pub enum Command {
     },
     /// Add nodes to a running cluster
     Add {
+        /// Where the cluster keeps its data and its logs
         #[arg(long)]
         dir: PathBuf,
         #[arg(long, value_name = "COUNT", default_value = "1")]
@@ -55,6 +59,7 @@ pub enum Command {
     },
     /// Stop every node, and keep the data
     Down {
+        /// Where the cluster keeps its data and its logs
         #[arg(long)]
         dir: PathBuf,
     },

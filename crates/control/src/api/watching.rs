@@ -15,6 +15,8 @@ pub struct Overview {
     pub databases_slow: usize,
     /// Those that have used nine tenths of their sizes.
     pub databases_nearly_full: usize,
+    /// Those whose restore or latest backup has failed.
+    pub databases_failing: usize,
     pub declared_bytes: u64,
     pub declared_tps: u64,
     pub used_bytes: u64,

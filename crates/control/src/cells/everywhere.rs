@@ -7,7 +7,7 @@ use rookery_runtime::CellId;
 use serde::de::DeserializeOwned;
 
 use super::Errand;
-use crate::databases::CHANGE_PATIENCE;
+use crate::calls::CHANGE_PATIENCE;
 use crate::directory::{self, Request, RootRequest};
 use crate::record::TenantRecord;
 use crate::upkeep::PATIENCE;

@@ -22,10 +22,7 @@ impl Office {
         id: TenantId,
         verifier: Verifier,
     ) -> Result<()> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
-            return rows.conclude(Err(Error::no_database(name))).await;
-        };
+        let (rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         if record.verifier == verifier || record.former_verifiers.contains(&verifier) {
             return rows.conclude(Ok(())).await;
         }
@@ -45,10 +42,7 @@ impl Office {
         id: TenantId,
         verifiers: &[Verifier],
     ) -> Result<()> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
-            return rows.conclude(Err(Error::no_database(name))).await;
-        };
+        let (rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         record.former_verifiers.retain(|former| !verifiers.contains(former));
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }

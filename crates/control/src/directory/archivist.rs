@@ -60,14 +60,10 @@ impl Office {
         id: TenantId,
         is_fresh: bool,
     ) -> Result<TenantRecord> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        let mut record = match rows.tenant(name).await?.filter(|record| record.id == id) {
-            None => return rows.conclude(Err(Error::no_database(name))).await,
-            Some(record) if record.is_restoring() => {
-                return rows.conclude(Err(Error::restoring(name))).await;
-            }
-            Some(record) => record,
-        };
+        let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
+        if record.is_restoring() {
+            return rows.conclude(Err(Error::restoring(name))).await;
+        }
         let is_fresh = is_fresh
             || matches!(record.chore.as_deref(), Some(Chore::Backup { is_fresh: true, .. }));
         record.chore = Some(Box::new(Chore::Backup { order: rows.draw()?, is_fresh }));

@@ -25,7 +25,7 @@ impl Office {
             if !self.agent().is_alone()
                 && let Err(error) = self.report_to_root().await
             {
-                tracing::debug!("could not report to the root: {error}");
+                tracing::debug!(%error, "could not report to the root");
             }
             self.cluster().env().sleep(REPORT_PAUSE).await;
         }

@@ -46,11 +46,14 @@ use crate::api::ResizeDatabase;
 use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
 use crate::placement::Fleet;
-use crate::record::{Amendment, Author, Chore, Member, Provenance, TokenRecord, Version};
+use crate::record::{
+    Amendment, Author, Chore, Member, Provenance, TenantRecord, TokenRecord, Version,
+};
 use crate::{Error, Result};
 use archivist::Calendar;
 use autopilot::{Census, Packing};
 use feed::Feed;
+use rows::Rows;
 use steward::Steward;
 use watching::Watching;
 
@@ -302,6 +305,19 @@ impl Office {
 
     fn cell(&self) -> CellId {
         birthplace(self.leader.partition())
+    }
+
+    /// Begins a change to the tenant of this name, if there is one and it `is_meant`.
+    async fn lock_tenant(
+        &self,
+        name: &str,
+        is_meant: impl FnOnce(&TenantRecord) -> bool,
+    ) -> Result<(Rows, TenantRecord)> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        match rows.tenant(name).await?.filter(is_meant) {
+            Some(record) => Ok((rows, record)),
+            None => rows.conclude(Err(Error::no_database(name))).await,
+        }
     }
 
     fn mirrored_fleet(&self) -> Fleet {

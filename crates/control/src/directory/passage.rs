@@ -91,10 +91,7 @@ impl Office {
         to: Destination,
         by: Author,
     ) -> Result<TenantRecord> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        let Some(seen) = rows.tenant(name).await?.filter(|record| record.id == id) else {
-            return rows.conclude(Err(Error::no_database(name))).await;
-        };
+        let (mut rows, seen) = self.lock_tenant(name, |it| it.id == id).await?;
         if to.cell == self.cell() {
             return rows.conclude(Ok(seen)).await;
         } else if !self.may_leave(&mut rows, &seen, by).await? {
@@ -105,10 +102,7 @@ impl Office {
         let welcome = Request::Welcome { luggage, by };
         self.agent().ask_directory::<()>(to.cell, &welcome, PATIENCE).await?;
 
-        let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
-            return rows.conclude(Err(Error::no_database(name))).await;
-        };
+        let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         if !self.may_leave(&mut rows, &record, by).await? {
             return rows.conclude(Err(Error::busy(name))).await;
         }

@@ -102,10 +102,7 @@ impl Office {
         id: TenantId,
         resize: ResizeDatabase,
     ) -> Result<TenantRecord> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
-            return rows.conclude(Err(Error::no_database(name))).await;
-        };
+        let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         let quota = Quota {
             size_bytes: resize.size_bytes.unwrap_or(record.quota.size_bytes),
             tps: resize.tps.unwrap_or(record.quota.tps),
@@ -155,10 +152,7 @@ impl Office {
         to: &str,
     ) -> Result<TenantRecord> {
         let room = self.room_for_tenant(name).await;
-        let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await? else {
-            return rows.conclude(Err(Error::no_database(name))).await;
-        };
+        let (mut rows, mut record) = self.lock_tenant(name, |_| true).await?;
         let (fleet, is_busy) =
             (self.fleet(rows.members(SHARED).await?), record.splitting || record.passage.is_some());
         let Some(partition) =

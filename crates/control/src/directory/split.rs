@@ -38,10 +38,7 @@ impl Office {
         provenance: &Provenance,
     ) -> Result<TenantRecord> {
         let room = self.room_for_tenant(name).await;
-        let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(name).await?.filter(|record| record.id == id) else {
-            return rows.conclude(Err(Error::no_database(name))).await;
-        };
+        let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         if record.is_restoring() {
             return rows.conclude(Err(Error::restoring(name))).await;
         }

@@ -106,7 +106,7 @@ impl Office {
             let office = self.clone();
             self.spawn_for_term(async move {
                 if let Err(error) = office.recall_spare_nodes().await {
-                    tracing::debug!("could not read which nodes are spare: {error}");
+                    tracing::debug!(%error, "could not read which nodes are spare");
                 }
                 tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.keep_calendar());
             });
@@ -142,7 +142,7 @@ impl Office {
             silent.retain(|node| !linked.contains(node));
             let is_trim_due = self.steward().watch.lock().look(env.now(), silent);
             if is_trim_due && let Err(error) = self.trim_feed().await {
-                tracing::debug!("could not trim the feed: {error}");
+                tracing::debug!(%error, "could not trim the feed");
             }
             env.sleep(ROUND_PAUSE).await;
         }
@@ -211,7 +211,7 @@ impl Office {
         for node in fleet.nodes().filter(|node| node.is_gone() && node.load == 0) {
             found_work = true;
             if let Err(error) = self.strike_off(node.id()).await {
-                tracing::debug!(node = %node.id(), "could not strike a node off: {error}");
+                tracing::debug!(node = %node.id(), %error, "could not strike a node off");
             }
         }
         found_work
@@ -230,7 +230,7 @@ impl Office {
         self.spawn_for_term(async move {
             match work.await {
                 Ok(()) => running.office.nudge_steward(),
-                Err(error) => tracing::info!(?task, "this will be tried again: {error}"),
+                Err(error) => tracing::info!(?task, %error, "this will be tried again"),
             }
             drop(slot);
         });

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use tower::ServiceExt;
 
 use super::{LAYOUT_BYTES_MAX, Shared};
+use crate::calls::CHANGE_PATIENCE;
 use crate::cells::Errand;
-use crate::databases::CHANGE_PATIENCE;
 use crate::{Control, Error, Result};
 
 const RESPONSE_BYTES_MAX: usize = 128 << 20;

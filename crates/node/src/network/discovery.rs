@@ -97,7 +97,7 @@ impl TcpNetwork {
                 }
                 Err(error) => {
                     if last_error.replace(error.kind()) != Some(error.kind()) {
-                        tracing::info!("cannot reach {address}, and will keep trying: {error}");
+                        tracing::info!(%address, %error, "cannot reach a node, and will keep trying");
                     }
                 }
             }

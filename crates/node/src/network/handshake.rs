@@ -40,7 +40,7 @@ impl TcpNetwork {
             self.env.spawn(async move {
                 let handshake = timeout(HANDSHAKE_TIMEOUT, network.admit(connection, &visit));
                 if let Some(Ok(Err(error))) = visit.host(handshake).await {
-                    tracing::debug!("refused a connection to the node port: {error}");
+                    tracing::debug!(%error, "refused a connection to the node port");
                 }
             });
         }
@@ -130,11 +130,10 @@ impl TcpNetwork {
         let Secured { mut stream, secret } = secured;
         self.env.spawn(self.clone().sever_when_withdrawn(peer.clone(), secret));
         let NodeInfo { id, name, .. } = &peer.info();
-        let way = if detour_to.is_some() { ", by a detour" } else { "" };
         peer.review(&self);
         let is_news = peer.is_near();
         if is_news {
-            tracing::info!("linked to node {name} ({id}){way}");
+            tracing::info!(node = %id, name, by_detour = detour_to.is_some(), "linked to a node");
         }
 
         let verdict = if self.me() < *id { stream.write_u8(1).await } else { Ok(()) };
@@ -150,7 +149,7 @@ impl TcpNetwork {
         peer.close();
         if is_news {
             self.links_lost.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-            tracing::info!("lost the link to node {name} ({id}): {error}");
+            tracing::info!(node = %id, name, %error, "lost the link to a node");
         }
     }
 

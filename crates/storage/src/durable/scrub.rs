@@ -41,7 +41,7 @@ impl Scrubber {
                 ControlFlow::Break(())
             });
             if let Err(error) = read {
-                tracing::warn!("could not verify the store: {error}");
+                tracing::warn!(%error, "could not verify the store");
             }
             let pause = if next.is_empty() { PASS_PAUSE } else { SLICE_PAUSE };
             if let Ok(damage) = self.reports.lock().recv_timeout(pause) {

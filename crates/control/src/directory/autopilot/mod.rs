@@ -39,7 +39,7 @@ impl Office {
         loop {
             self.cluster().env().sleep(ROUND_PAUSE).await;
             if let Err(error) = self.autopilot_round(&mut plan_at).await {
-                tracing::debug!("the autopilot lost a round: {error}");
+                tracing::debug!(%error, "the autopilot lost a round");
             }
         }
     }

@@ -250,7 +250,7 @@ impl Office {
             }
         }
         for error in join_all(orders).await.into_iter().filter_map(Result::err) {
-            tracing::debug!("a move will be planned again: {error}");
+            tracing::debug!(%error, "a move will be planned again");
         }
         self.nudge_steward();
         if let [last] = &plan.moves[..]

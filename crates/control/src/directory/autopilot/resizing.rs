@@ -12,9 +12,9 @@ use rookery_packer::{Amounts, Demand, Load, Profile, Resource, Second};
 use super::sizing::{Advice, Measures, Watch};
 use super::{Census, ROUND_PAUSE};
 use crate::Result;
+use crate::calls::consult_cutter;
 use crate::directory::Office;
 use crate::directory::rows::Rows;
-use crate::layouts::consult_cutter;
 use crate::record::{Author, Provenance, TenantRecord};
 
 /// A tenant's present load is its mean over this long.
@@ -37,7 +37,7 @@ impl Office {
         loop {
             self.cluster().env().sleep(ROUND_PAUSE.max(self.agent().mirror.survey_pause())).await;
             if let Err(error) = self.resize_one(&mut watches).await {
-                tracing::info!("the autopilot could not change a layout: {error}");
+                tracing::info!(%error, "the autopilot could not change a layout");
             }
         }
     }

@@ -37,7 +37,7 @@ impl Office {
             if env.now() - *short_since.get_or_insert(env.now()) >= SHORTAGE_MIN
                 && let Err(error) = self.shed(node, resource).await
             {
-                tracing::debug!("no tenant could be sent to another cell: {error}");
+                tracing::debug!(%error, "no tenant could be sent to another cell");
             }
         }
     }

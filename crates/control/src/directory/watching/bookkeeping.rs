@@ -10,7 +10,7 @@ use crate::api::UsageReport;
 use crate::directory::Office;
 use crate::directory::rows::Rows;
 use crate::record::TenantRecord;
-use crate::{Error, Result, Scope};
+use crate::{Result, Scope};
 
 const BOOKING_PAUSE: Duration = Duration::from_secs(30);
 const BOOKINGS_PER_PURGE: u32 = 120;
@@ -61,12 +61,7 @@ impl Office {
         name: &str,
         month: Option<String>,
     ) -> Result<UsageReport> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        let Some(record) =
-            rows.tenant(name).await?.filter(|it| scope.covers(it.customer.as_deref()))
-        else {
-            return rows.conclude(Err(Error::no_database(name))).await;
-        };
+        let (mut rows, record) = self.lock_tenant(name, |it| scope.reaches(it)).await?;
         let ledger = self.take_booked(&mut rows, &record).await?;
         rows.put_ledger(&ledger).await?;
         rows.commit().await?;

@@ -9,7 +9,7 @@ use rookery_runtime::NodeId;
 use crate::api::{
     Activity, Filling, Found, Glance, NodePacking, Overview, Portion, RunningMove, Traffic,
 };
-use crate::databases::summary;
+use crate::calls::summary;
 use crate::directory::Office;
 use crate::record::TenantRecord;
 use crate::{Error, Result, Scope};
@@ -57,6 +57,7 @@ impl Office {
             databases_active: count(|it| it.traffic.is_some()),
             databases_slow: count(is_slow),
             databases_nearly_full: count(is_nearly_full),
+            databases_failing: count(|it| it.database.failure.is_some()),
             declared_bytes,
             declared_tps,
             used_bytes: glances.iter().map(|it| it.used_bytes).sum(),
@@ -81,9 +82,8 @@ impl Office {
 
     pub(super) fn activity(&self, scope: &Scope, name: &str) -> Result<Activity> {
         let record = self.agent().mirror.tenant(name);
-        let record = record
-            .filter(|it| scope.covers(it.customer.as_deref()))
-            .ok_or_else(|| Error::no_database(name))?;
+        let record =
+            record.filter(|it| scope.reaches(it)).ok_or_else(|| Error::no_database(name))?;
         let now = self.glance(&record);
         let history = self.watching().history.lock();
         let [minutes, day] = [&history.minutes, &history.day].map(|it| it.of_tenant(record.id));

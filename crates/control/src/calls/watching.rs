@@ -6,18 +6,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 
+use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::api::{Activity, Found, Overview, UsageReport};
-use crate::databases::CHANGE_PATIENCE;
 use crate::directory::{self, Question, Request};
 use crate::{Control, Error, Result, Scope};
-
-/// Whoever watches asks again soon, and would rather hear that something is wrong.
-const GLANCE_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Control {
     /// Of this node's cell.
     pub async fn overview(&self) -> Result<Overview> {
-        self.inquire(Question::Overview, GLANCE_PATIENCE).await
+        self.inquire(Question::Overview, REPORT_PATIENCE).await
     }
 
     /// In every cell that answers, so that trouble in one hides no database of another.
@@ -25,7 +22,7 @@ impl Control {
         let request = Request::Watch(Question::Search(scope, part_of_name.clone()));
         let (mut databases, mut count, mut cells_not_heard) = (Vec::new(), 0, Vec::new());
         let ask = async |cell| {
-            (cell, self.agent.ask_directory::<Found>(cell, &request, GLANCE_PATIENCE).await)
+            (cell, self.agent.ask_directory::<Found>(cell, &request, REPORT_PATIENCE).await)
         };
         for (cell, answer) in join_all(self.agent.cells().into_iter().map(ask)).await {
             match answer {
@@ -42,7 +39,7 @@ impl Control {
 
     pub async fn activity(&self, scope: Scope, name: &str) -> Result<Activity> {
         let question = Question::Activity(scope, name.to_owned());
-        let activity: Activity = self.inquire(question, GLANCE_PATIENCE).await?;
+        let activity: Activity = self.inquire(question, REPORT_PATIENCE).await?;
         Ok(Activity { url: self.url(&activity.now.user, name), ..activity })
     }
 
@@ -69,7 +66,7 @@ impl Control {
 
     /// Fails only if starting the process again might help. It depends on no other node.
     pub async fn check_health(&self) -> Result<()> {
-        let status = self.cluster.env().timeout(GLANCE_PATIENCE, self.cluster.status()).await;
+        let status = self.cluster.env().timeout(REPORT_PATIENCE, self.cluster.status()).await;
         status.map(drop).map_err(|_| Error::Unavailable("this node's replicas are stuck".into()))
     }
 

@@ -5,8 +5,9 @@ use rookery_cluster::Cluster;
 use rookery_cutter::{self as cutter, Explanation, Goal};
 use rookery_layout::{PartitionId, Scheme};
 
+use super::CHANGE_PATIENCE;
+use super::databases::summary;
 use crate::api::{Cut, Explained, SplitDatabase, StartedSplit};
-use crate::databases::{CHANGE_PATIENCE, summary};
 use crate::directory::{self, Request};
 use crate::record::{Author, Provenance, TenantRecord};
 use crate::{Control, Error, Result};
@@ -87,7 +88,7 @@ impl Control {
     }
 }
 
-pub(crate) async fn consult_cutter(
+pub async fn consult_cutter(
     cluster: &Cluster,
     record: &TenantRecord,
     goal: Goal,

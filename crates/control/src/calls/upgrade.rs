@@ -9,10 +9,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use rookery_runtime::format::{Format, FormatError, Formats};
 
+use super::CHANGE_PATIENCE;
 use crate::agent::{self, Agent};
 use crate::api::{FleetFormat, NodeFormat};
 use crate::cells::Errand;
-use crate::databases::CHANGE_PATIENCE;
 use crate::directory::Request;
 use crate::record::{Amendment, Charter};
 use crate::{Control, Error, Result};
@@ -102,7 +102,7 @@ impl Agent {
         let format = self.mirror.read().charter.format;
         match self.require(format).await {
             Ok(_) => self.cluster.take_up_format(format),
-            Err(error) => tracing::error!("this node cannot follow the fleet: {error}"),
+            Err(error) => tracing::error!(%error, "this node cannot follow the fleet"),
         }
     }
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 use rookery_guard::{TokenHash, TokenId, hex};
 use serde::{Deserialize, Serialize};
 
+use super::databases::check_name;
 use crate::api::{IssueToken, IssuedToken, Token};
-use crate::databases::check_name;
 use crate::directory::Request;
-use crate::record::TokenRecord;
+use crate::record::{TenantRecord, TokenRecord};
 use crate::{Control, Error, Result};
 
 const LABEL_BYTES_MAX: usize = 100;
@@ -38,6 +38,10 @@ impl Scope {
 
     pub fn covers(&self, owner: Option<&str>) -> bool {
         *self == Scope::Operator || self.customer() == owner
+    }
+
+    pub(crate) fn reaches(&self, tenant: &TenantRecord) -> bool {
+        self.covers(tenant.customer.as_deref())
     }
 
     /// Who owns what this caller makes, given whom it `named`.

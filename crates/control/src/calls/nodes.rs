@@ -6,12 +6,12 @@ use std::time::Duration;
 use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
+use super::CHANGE_PATIENCE;
 use crate::agent::{Report, Request};
 use crate::api::{
     Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeName, NodeStatus,
 };
 use crate::cells::Errand;
-use crate::databases::CHANGE_PATIENCE;
 use crate::{Control, Error, Result, directory};
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);

@@ -1,21 +1,24 @@
 //! `rookery db`: the commands of customers, and splitting and moving by hand.
 
-use std::path::{Path, PathBuf};
+mod explanation;
+mod moves;
+mod usage;
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
-    ChangeCell, CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition,
-    NodeName, ResizeDatabase, SplitDatabase, StartedSplit,
+    CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition, ResizeDatabase,
+    SplitDatabase,
 };
 use serde_json::json;
 use ureq::http::Method;
 
 use crate::backup;
 use crate::client::{self, Client};
-use crate::output::{Output, list, or_dash, progress_bar, size, table};
-use crate::{explanation, usage};
+use crate::output::{Output, list, or_dash, size, table};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -79,6 +82,7 @@ pub enum Command {
         /// How many it is to have; 1 merges
         #[arg(long, allow_hyphen_values = true)]
         partitions: usize,
+        /// How to choose the partition of each row
         #[arg(long, default_value = "hash")]
         by: By,
         /// A JSON file that says how to place each table, in place of --by
@@ -96,6 +100,7 @@ pub enum Command {
         /// The partition's id, from `rookery db show`
         #[arg(long, requires = "to", required_unless_present = "cell")]
         partition: Option<u64>,
+        /// The node that is to lead it, as `rookery fleet status` names it
         #[arg(long, value_name = "NODE", requires = "partition")]
         to: Option<String>,
         /// Move the whole database to this cell, and let it choose the nodes
@@ -150,19 +155,19 @@ impl Command {
             Command::Restore(order) => order.run(client),
             Command::Split { name, partitions, by, layout, wait } => {
                 let by = match (layout, by) {
-                    (Some(file), _) => read_layout(&file)?,
+                    (Some(file), _) => moves::read_layout(&file)?,
                     (None, By::Hash) => Cut::Hash,
                     (None, By::Workload) => Cut::Workload,
                 };
-                split(client, &name, &SplitDatabase { partitions, by }, wait)
+                moves::split(client, &name, &SplitDatabase { partitions, by }, wait)
             }
             Command::Move { name, cell: Some(cell), wait, .. } => {
-                change_cell(client, &name, cell, wait)
+                moves::change_cell(client, &name, cell, wait)
             }
             Command::Move { name, partition, to, wait, .. } => {
                 let (partition, to) = partition.zip(to).context("give --partition and --to")?;
                 let order = MovePartition { partition, to: to.as_str().into() };
-                move_partition(client, &name, &order, wait)
+                moves::move_partition(client, &name, &order, wait)
             }
         }
     }
@@ -226,85 +231,6 @@ pub fn drop_database(client: &Client, name: &str) -> Result<Output> {
         Err(error) => return Err(error.into()),
     }
     Ok(Output::new(&json!({ "name": name }), format!("dropped {name}")))
-}
-
-fn read_layout(file: &Path) -> Result<Cut> {
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
-    read().map(Cut::Layout).with_context(|| format!("cannot use the layout in {}", file.display()))
-}
-
-fn split(client: &Client, name: &str, order: &SplitDatabase, wait: bool) -> Result<Output> {
-    let started: StartedSplit = client.call(Method::POST, &["databases", name, "splits"], order)?;
-    let note = started.note.as_ref().map_or(String::new(), |note| format!("\n{note}"));
-    let count = if order.partitions == 1 {
-        "1 partition".into()
-    } else {
-        format!("{} partitions", order.partitions)
-    };
-    let progress = format!("moving the rows of {name} to {count}");
-    if !wait {
-        return Ok(Output::new(&started, progress + &note));
-    }
-    let (bar, started) = (progress_bar(progress), started.database);
-    let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
-        bar.set_length(now.split_rows.max(1));
-        bar.set_position(now.split_rows_done);
-        (now.database.moves_done > started.moves_done && now.database.moves_running == 0)
-            .then_some(now)
-    })?;
-    Ok(Output::new(&finished, format!("{name} now has {count}{note}")))
-}
-
-fn change_cell(client: &Client, name: &str, cell: u16, wait: bool) -> Result<Output> {
-    let started: Database =
-        client.call(Method::POST, &["databases", name, "passages"], &ChangeCell { cell })?;
-    let progress = format!("moving {name} to cell {cell}");
-    if !wait {
-        return Ok(Output::new(&started, progress));
-    }
-    let _bar = progress_bar(progress);
-    let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
-        (now.database.moves_running == 0 && now.database.moves_done >= started.moves_done)
-            .then_some(now)
-    })?;
-    ensure!(finished.cell == cell, "{name} has already moved on, to cell {}", finished.cell);
-    Ok(Output::new(&finished, format!("moved {name} to cell {cell}")))
-}
-
-fn move_partition(
-    client: &Client,
-    name: &str,
-    order: &MovePartition,
-    wait: bool,
-) -> Result<Output> {
-    let MovePartition { partition, to } = order;
-    let started: Database = client.call(Method::POST, &["databases", name, "moves"], order)?;
-    let progress = format!("moving partition {partition} of {name} to node {to}");
-    if !wait {
-        return Ok(Output::new(&started, progress));
-    }
-    let (bar, mut copied_before) = (progress_bar(progress), u64::MAX);
-    let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
-        for it in now.partitions.iter().filter(|it| it.id == *partition) {
-            copied_before = copied_before.min(it.copied_bytes);
-            bar.set_length(it.bytes.max(1));
-            bar.set_position(bar.position().max(it.copied_bytes - copied_before));
-        }
-        // Another of its partitions may be moving too, and finish first.
-        let arrived = now.partitions.iter().any(|it| it.id == *partition && it.leader == *to);
-        (now.database.moves_done > started.moves_done
-            && (arrived || now.database.moves_running == 0))
-            .then_some(now)
-    })?;
-    let is_there = |node: &NodeName| node == to;
-    ensure!(
-        finished
-            .partitions
-            .iter()
-            .any(|it| it.id == *partition && it.replicas.iter().any(is_there)),
-        "node {to} was lost during the move, so partition {partition} is elsewhere"
-    );
-    Ok(Output::new(&finished, format!("moved partition {partition} of {name} to node {to}")))
 }
 
 #[cfg(test)]

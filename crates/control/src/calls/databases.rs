@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use rookery_coordinator::{PartitionReport, Report};
 use rookery_layout::{PartitionId, Quota};
 use rookery_runtime::{CellId, NodeId};
 
+use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::api::{
-    ChangeCell, CreateDatabase, CreatedDatabase, Database, DatabaseDetail, MovePartition, NodeName,
-    PartitionDetail, ResizeDatabase,
+    CreateDatabase, CreatedDatabase, Database, DatabaseDetail, NodeName, PartitionDetail,
+    ResizeDatabase,
 };
 use crate::cells::Errand;
 use crate::credentials::Password;
-use crate::directory::{self, Destination, Request};
+use crate::directory::{self, Request};
 use crate::record::{Chore, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
@@ -24,11 +24,6 @@ use crate::{Control, Error, Result, Scope, agent};
 const NAME_BYTES_MAX: usize = 63;
 const SIZE_BYTES_MAX: u64 = 100_000_000_000_000;
 const TPS_MAX: u32 = 1_000_000;
-
-/// How long a change waits for the directory: several elections.
-pub(crate) const CHANGE_PATIENCE: Duration = Duration::from_secs(15);
-/// How long a report waits for what it can do without: one election.
-const REPORT_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Control {
     /// Repeating a call with the same `request_key` returns the database that it made.
@@ -103,7 +98,7 @@ impl Control {
     pub(crate) async fn list_here(&self, scope: &Scope) -> Result<Vec<Database>> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
         let (departures, tenants) = (self.mirror.departures(), self.mirror.tenants());
-        let is_covered = |record: &&Arc<TenantRecord>| scope.covers(record.customer.as_deref());
+        let is_covered = |record: &&Arc<TenantRecord>| scope.reaches(record);
         Ok(tenants
             .iter()
             .chain(&departures)
@@ -162,7 +157,7 @@ impl Control {
         names.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    fn leaderless(&self, record: &TenantRecord, id: PartitionId) -> Error {
+    pub(super) fn leaderless(&self, record: &TenantRecord, id: PartitionId) -> Error {
         let recorded = record.partitions.iter().filter(|it| it.id == id);
         let names = recorded.flat_map(|it| self.names_of(&it.replicas)).map(|it| it.to_string());
         Error::Unavailable(format!(
@@ -201,48 +196,8 @@ impl Control {
         Ok(summary(&record))
     }
 
-    /// Returns once the move is recorded. From then on it survives any crash.
-    pub async fn move_partition(&self, name: &str, order: MovePartition) -> Result<Database> {
-        let record = self.current(name).await?;
-        let partition = PartitionId(order.partition);
-        if record.serving().all(|it| it.id != partition) {
-            return Err(Error::NotFound(format!(
-                "database {name:?} has no partition {}; `rookery db show` lists them",
-                partition.0
-            )));
-        }
-        if let Some(cell) = self.cell_of_stranger(&order.to.to_string()).await? {
-            let lead = Some((partition, order.to.to_string()));
-            return self.send_away(&record, Destination { cell, lead }).await;
-        }
-        let mut reports = self.report(&record).await.into_iter().flat_map(|it| it.partitions);
-        let seen = reports.find(|it| it.0 == partition).and_then(|it| it.1);
-        let (leader, _) = seen.ok_or_else(|| self.leaderless(&record, partition))?;
-        let request =
-            Request::Move { name: name.to_owned(), partition, leader, to: order.to.to_string() };
-        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
-    }
-
-    /// Returns once this cell has given the database up. From then on the move survives any crash.
-    pub async fn change_cell(&self, name: &str, order: ChangeCell) -> Result<Database> {
-        let (record, cell) = (self.current(name).await?, CellId(order.cell));
-        if !self.agent.cells().contains(&cell) {
-            self.catch_up_with_root().await?;
-        }
-        if !self.agent.cells().contains(&cell) {
-            return Err(Error::no_cell(cell));
-        }
-        self.send_away(&record, Destination { cell, lead: None }).await
-    }
-
-    async fn send_away(&self, record: &TenantRecord, to: Destination) -> Result<Database> {
-        let request = Request::Leave { name: record.name.to_string(), id: record.id, to };
-        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
-    }
-
     fn absence_of(&self, scope: &Scope, name: &str) -> Error {
-        let leaving =
-            self.mirror.record(name).filter(|record| scope.covers(record.customer.as_deref()));
+        let leaving = self.mirror.record(name).filter(|record| scope.reaches(record));
         leaving.map_or(Error::no_database(name), |_| Error::changing_cells(name))
     }
 
@@ -257,7 +212,7 @@ impl Control {
     }
 
     fn mirrored(&self, scope: &Scope, name: &str) -> Option<Arc<TenantRecord>> {
-        self.mirror.tenant(name).filter(|record| scope.covers(record.customer.as_deref()))
+        self.mirror.tenant(name).filter(|record| scope.reaches(record))
     }
 
     pub(crate) async fn report(&self, record: &TenantRecord) -> Option<Report> {
@@ -284,7 +239,7 @@ impl Control {
     }
 }
 
-pub(crate) fn summary(record: &TenantRecord) -> Database {
+pub fn summary(record: &TenantRecord) -> Database {
     Database {
         name: record.name.to_string(),
         customer: record.customer.as_deref().map(str::to_owned),

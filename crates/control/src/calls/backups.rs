@@ -5,11 +5,12 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use rookery_backup::{Address, Entry, Series};
 
+use super::CHANGE_PATIENCE;
+use super::databases::{check_name, summary};
 use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
     RestoreDatabase,
 };
-use crate::databases::{CHANGE_PATIENCE, check_name, summary};
 use crate::directory::{self, Request};
 use crate::record::{Amendment, BackupPolicy, Charter, Chore};
 use crate::{Control, Error, Result, Scope};
@@ -108,7 +109,7 @@ impl Control {
         }
         let policy = self.backup_policy().await?.ok_or_else(Error::no_vault)?;
         let seen = self.tenants.search(database, None, CHANGE_PATIENCE).await?;
-        let series = match seen.filter(|seen| scope.covers(seen.record.customer.as_deref())) {
+        let series = match seen.filter(|seen| scope.reaches(&seen.record)) {
             Some(seen) => policy.series(&seen.record),
             None if *scope == Scope::Operator => return Ok(None),
             None => return Err(Error::no_database(database)),

@@ -4,9 +4,10 @@
 
 use rookery_layout::Quota;
 
+use super::CHANGE_PATIENCE;
+use super::databases::{check_name, summary};
 use crate::api::{CreatedDatabase, Database};
 use crate::credentials::Password;
-use crate::databases::{CHANGE_PATIENCE, check_name, summary};
 use crate::directory::{self, Request};
 use crate::{Control, Result, Scope, agent};
 

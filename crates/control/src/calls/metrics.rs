@@ -93,6 +93,7 @@ fn measure_tenants(fleet: &Overview, page: &mut Page) {
     page.count("fleet_databases_active", "Those that committed in the last few seconds", fleet.databases_active);
     page.count("fleet_databases_slow", "Those within their rates whose p99 was over 50 ms", fleet.databases_slow);
     page.count("fleet_databases_nearly_full", "Those at nine tenths of their sizes", fleet.databases_nearly_full);
+    page.count("fleet_backups_failing", "Databases whose restore or latest backup failed", fleet.databases_failing);
     page.count("fleet_moves_running", "Moves of replicas, leaders or rows", fleet.moves_running);
     page.gauge("fleet_declared_bytes", "The sum of the databases' sizes", fleet.declared_bytes as f64);
     page.gauge("fleet_declared_tps", "The sum of the databases' rates", fleet.declared_tps as f64);

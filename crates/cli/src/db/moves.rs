@@ -1,0 +1,91 @@
+//! Splitting and moving by hand, and waiting for that to finish.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rookery_control::api::{
+    ChangeCell, Cut, Database, DatabaseDetail, MovePartition, NodeName, SplitDatabase, StartedSplit,
+};
+use ureq::http::Method;
+
+use crate::client::Client;
+use crate::output::{Output, progress_bar};
+
+pub fn read_layout(file: &Path) -> Result<Cut> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
+    read().map(Cut::Layout).with_context(|| format!("cannot use the layout in {}", file.display()))
+}
+
+pub fn split(client: &Client, name: &str, order: &SplitDatabase, wait: bool) -> Result<Output> {
+    let started: StartedSplit = client.call(Method::POST, &["databases", name, "splits"], order)?;
+    let note = started.note.as_ref().map_or(String::new(), |note| format!("\n{note}"));
+    let count = if order.partitions == 1 {
+        "1 partition".into()
+    } else {
+        format!("{} partitions", order.partitions)
+    };
+    let progress = format!("moving the rows of {name} to {count}");
+    if !wait {
+        return Ok(Output::new(&started, progress + &note));
+    }
+    let (bar, started) = (progress_bar(progress), started.database);
+    let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
+        bar.set_length(now.split_rows.max(1));
+        bar.set_position(now.split_rows_done);
+        (now.database.moves_done > started.moves_done && now.database.moves_running == 0)
+            .then_some(now)
+    })?;
+    Ok(Output::new(&finished, format!("{name} now has {count}{note}")))
+}
+
+pub fn change_cell(client: &Client, name: &str, cell: u16, wait: bool) -> Result<Output> {
+    let started: Database =
+        client.call(Method::POST, &["databases", name, "passages"], &ChangeCell { cell })?;
+    let progress = format!("moving {name} to cell {cell}");
+    if !wait {
+        return Ok(Output::new(&started, progress));
+    }
+    let _bar = progress_bar(progress);
+    let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
+        (now.database.moves_running == 0 && now.database.moves_done >= started.moves_done)
+            .then_some(now)
+    })?;
+    ensure!(finished.cell == cell, "{name} has already moved on, to cell {}", finished.cell);
+    Ok(Output::new(&finished, format!("moved {name} to cell {cell}")))
+}
+
+pub fn move_partition(
+    client: &Client,
+    name: &str,
+    order: &MovePartition,
+    wait: bool,
+) -> Result<Output> {
+    let MovePartition { partition, to } = order;
+    let started: Database = client.call(Method::POST, &["databases", name, "moves"], order)?;
+    let progress = format!("moving partition {partition} of {name} to node {to}");
+    if !wait {
+        return Ok(Output::new(&started, progress));
+    }
+    let (bar, mut copied_before) = (progress_bar(progress), u64::MAX);
+    let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
+        for it in now.partitions.iter().filter(|it| it.id == *partition) {
+            copied_before = copied_before.min(it.copied_bytes);
+            bar.set_length(it.bytes.max(1));
+            bar.set_position(bar.position().max(it.copied_bytes - copied_before));
+        }
+        // Another of its partitions may be moving too, and finish first.
+        let arrived = now.partitions.iter().any(|it| it.id == *partition && it.leader == *to);
+        (now.database.moves_done > started.moves_done
+            && (arrived || now.database.moves_running == 0))
+            .then_some(now)
+    })?;
+    let is_there = |node: &NodeName| node == to;
+    ensure!(
+        finished
+            .partitions
+            .iter()
+            .any(|it| it.id == *partition && it.replicas.iter().any(is_there)),
+        "node {to} was lost during the move, so partition {partition} is elsewhere"
+    );
+    Ok(Output::new(&finished, format!("moved partition {partition} of {name} to node {to}")))
+}

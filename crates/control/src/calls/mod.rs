@@ -1,0 +1,29 @@
+//! What [`Control`](crate::Control) offers to customers and operators, on any node.
+//!
+//! A call checks its arguments, and then asks whoever knows: the mirror, the directory's leader, the
+//! nodes' agents or the tenant's own partitions. It keeps nothing, so after a crash it is simply made
+//! again somewhere else. Nothing here knows of HTTP.
+
+mod access;
+mod audit;
+mod backups;
+mod databases;
+mod layouts;
+mod metrics;
+mod moves;
+mod nodes;
+mod passwords;
+mod upgrade;
+mod watching;
+
+use std::time::Duration;
+
+pub use access::{Bearer, Scope};
+pub use databases::summary;
+pub use layouts::consult_cutter;
+pub use metrics::Gauge;
+
+/// How long a change waits for the directory: several elections.
+pub const CHANGE_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a report waits for what it can do without: one election.
+const REPORT_PATIENCE: Duration = Duration::from_secs(3);

@@ -305,7 +305,8 @@ COPYs. Found on twelve separate machines. The load filled a node for half a minu
 Transactions of more than 500 rows now strain only the disk's space, and a load that is over strains nothing.
 `a_bulk_load_is_no_reason_to_split_while_it_runs_or_after`.
 **A stranger could spend a tenant's share, by logging in with a wrong password.** Found by reading. The login was charged before
-it was checked. It is now charged after, and failures go to the address. `failed_logins_are_slowed_down_and_lock_nobody_out`.
+it was checked. It is now charged after, and failures go to the address. `failed_logins_are_slowed_down_and_lock_nobody_out` shows the
+second half; no test has strangers log in while a ration holds.
 
 **A thousand silent sockets kept nodes from linking.** Found by reading. The node port let in 1,024 handshakes at a time, and then
 waited. It now evicts the oldest, as the SQL port does. `silent_strangers_do_not_keep_a_node_out`.

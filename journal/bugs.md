@@ -349,3 +349,8 @@ reported now. `tenants_change_cells_under_faults`.
 
 **The autopilot split a tenant for its flood.** Found in a run of the fleet. Load beyond the declared rate counted once it had
 lasted. It now counts only where there are no neighbours. `load_beyond_the_declared_rate_is_split_for_only_where_there_are_no_neighbours`.
+
+**A node waited for ever for two disks that had both been replaced.** Found by chaos's `kill-all`, ten seconds after two
+other nodes had been rebuilt in turn. The cause is inferred, and a story shows the same: it had missed its own removal from
+a partition, and asked only those whom it took for the members. It now asks its other peers too (P7 in
+`partition/src/recall.rs`). Story `removed_unawares_and_outlives_the_rest`.

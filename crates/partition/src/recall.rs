@@ -14,6 +14,8 @@
 //!     that nobody holds would be owed for ever. The replica asks again.
 //! P6. While it waits for one member it keeps asking the others, since that one may have been
 //!     replaced by now.
+//! P7. It asks the rest of its peers too, a few at a time. It may have missed its own removal, and
+//!     all whom it knew may since have been replaced.
 //!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
@@ -85,12 +87,14 @@ pub(crate) struct Recall {
     /// Peers that have yet to list the partitions that they share with us. That finds replicas
     /// which an old disk never held, and those that fell behind while we were cut off.
     pub inventories: BTreeSet<NodeId>,
+    /// The last peer to be asked about all that is open (P7).
+    pub last_canvassed: NodeId,
 }
 
 impl Recall {
     pub fn new(me: NodeId) -> Recall {
         let (forgotten, inventories) = Default::default();
-        Recall { me, open: BTreeMap::new(), forgotten, inventories }
+        Recall { me, open: BTreeMap::new(), forgotten, inventories, last_canvassed: me }
     }
 
     pub fn begin(&mut self, partition: PartitionId, members: Members) {
@@ -126,6 +130,9 @@ impl Recall {
 
     pub fn hear(&mut self, partition: PartitionId, from: NodeId, promise: Promise) {
         let Some(recollection) = self.open.get_mut(&partition) else { return };
+        if promise.members.since == 0 && !recollection.members.contains(from) {
+            return;
+        }
         if promise.members.since > recollection.members.since {
             recollection.members = promise.members;
         }
@@ -151,6 +158,10 @@ impl Recall {
             recollection.awaited(self.me, &self.forgotten).next().is_none()
         };
         self.open.extract_if(.., finished).collect()
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = PartitionId> {
+        self.open.keys().copied()
     }
 
     /// Who has reported on which of the partitions that still wait for somebody.

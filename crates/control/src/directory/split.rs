@@ -171,18 +171,23 @@ impl Office {
         rows.conclude(provenance).await
     }
 
-    /// One that was retired by a clock far ahead of this one must not stay until that time comes.
-    pub(super) fn has_outstayed(&self, partition: &PartitionRecord) -> bool {
+    pub(super) fn needs_reaping(&self, partition: &PartitionRecord) -> bool {
         let now = self.cluster().env().wall_clock();
-        partition.retired_at.is_some_and(|at| at < now - RETIREMENT || now < at - RETIREMENT)
+        partition.retired_at.is_some_and(|at| at < now - RETIREMENT || at > now)
     }
 
     /// Disowns retired partitions, which their nodes then destroy.
     pub(super) async fn reap(self, name: Arc<str>) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(&name).await? else { return Ok(()) };
-        let reaped: Vec<_> =
-            record.partitions.extract_if(.., |it| self.has_outstayed(it)).collect();
+        // One that was retired by a clock that ran ahead must not stay until that time comes.
+        let now = self.cluster().env().wall_clock();
+        for retired_at in record.partitions.iter_mut().flat_map(|it| &mut it.retired_at) {
+            *retired_at = now.min(*retired_at);
+        }
+        let has_outstayed =
+            |it: &mut PartitionRecord| it.retired_at.is_some_and(|at| at < now - RETIREMENT);
+        let reaped: Vec<_> = record.partitions.extract_if(.., has_outstayed).collect();
         for partition in reaped {
             rows.remove_partition(partition.id).await?;
         }

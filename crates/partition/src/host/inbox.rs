@@ -13,6 +13,8 @@ use crate::message::{Message, ReplicaMessage};
 use crate::recall::Promise;
 use crate::record::Standing;
 
+const CANVASSED_AT_ONCE_MAX: usize = 4;
+
 impl Host {
     pub(super) fn receive(&mut self, from: NodeId, envelope: Envelope) {
         let (was_heard, was_alive) = (self.out.peers.is_heard(from), self.out.peers.is_alive(from));
@@ -91,6 +93,14 @@ impl Host {
         if is_due(&mut self.due.recall_again, self.out.now, RECALL_AGAIN_INTERVAL) {
             for (node, partition) in self.recall.reporters() {
                 questions.entry(node).or_default().push(partition); // P6
+            }
+            let (before, after): (Vec<_>, Vec<_>) =
+                self.out.peers.alive().partition(|&node| node <= self.recall.last_canvassed);
+            for node in after.into_iter().chain(before).take(CANVASSED_AT_ONCE_MAX) {
+                self.recall.last_canvassed = node;
+                if self.recall.open().next().is_some() {
+                    questions.insert(node, self.recall.open().collect()); // P7
+                }
             }
         }
         for (node, partitions) in questions {

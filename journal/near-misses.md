@@ -23,6 +23,10 @@ Tenants grow, to some 250 MB, and a snapshot should take seconds. The nodes' log
 - An operator moved the leader every few seconds, and each new leader began the snapshot again. A move now waits.
   Resuming it at the new leader cannot work, since no two replicas have a view at the same index.
 
+With all that, twelve runs of 330 s and 511 faults had no tenant go more than 8 s without a commit. But nodes still took up
+to 55 s to be `up`, now after faults as slight as a cut link. The three waits that we looked into each overlapped a move
+of a large tenant, and a node counted a learner that it was filling as a replica that was behind. It no longer does.
+
 ## A failover of thousands of tenants
 A pause took 1.1 s to notice, and then 0.15 to 0.25 ms for each tenant. The profile of that second part is flat, but one
 survivor was doing nearly all of it: gateways that had noticed the loss went from replica to replica until one had too.

@@ -94,3 +94,24 @@ second. It now waits only until the node's threads have stopped, as the reviewer
 ## The simulator at 4a740fa
 `scripts/sweep` on new seeds: 4,000 of `sql` from 200000, 23,450 of `split` from 300000 and 9,050 of `kv` from 400000.
 None failed. The last two sweeps were stopped for want of time, so this is 36,500 seeds and not the 100,000 that are wanted.
+
+## After the near misses were mended
+[near-misses.md](near-misses.md) has their causes. These runs were made by the person who mended them.
+
+| where | faults | transactions | outcome |
+| --- | --- | --- | --- |
+| four nodes on a shared machine | 29 | over 150,000 | **failed:** a node waits for two disks that were both replaced |
+| five separate machines | 28, of which 8 were losses of power | 242,271 | passed |
+| 12 clusters, each on a machine of its own | 511 | 6,110,550 | passed. The autopilot made 109 decisions to move and cut 133 times. It never split or merged |
+| the simulator | | 12,600 seeds | passed |
+
+All ran one build, from before the fixes for that failure and for a node that a learner kept from being `up`.
+
+**Three failures that had each been seen once.**
+- `removed_while_away` failed before the fix of c05420b, which it led to. It has since passed under 3,000 schedules.
+  Under that many, `all_crash` and `debt_to_a_lost_log` each read differently at least once, as to which node still waits.
+- `a_restarted_node_waits_for_a_dead_one_until_that_is_forgotten` passed 309 times, ten at once on four busy cores. No
+  record of its one failure was kept, so that is not explained.
+- Seed 2033 of `compare` was slow, and not stuck: it passes in 64 s on a busy machine. A foreign key without an index costs
+  a scan for each parent that is deleted, as in PostgreSQL. For 1,649 parents and 3,000 children that took 2.8 s on a whole
+  tenant, and 8.1 s on a split one.

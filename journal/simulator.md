@@ -21,6 +21,8 @@ the job, so the gateway was never the victim.
 Clients cannot see a stranded row, a copy that differs, or a lock on a key that they never use. So the
 audit also reads every index at every partition's leader (`sim/src/remains.rs`).
 
+Before its tenants are dropped, a `sql` run waits until the partitions that were merged away have left no replica and no key.
+
 A run has a limit on simulated time and on polls. Without one, a request that never returned stopped a
 sweep without saying which seed it was.
 

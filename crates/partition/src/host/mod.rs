@@ -137,7 +137,7 @@ pub enum Effect {
 
 #[derive(Clone, Debug)]
 pub struct Status {
-    /// Whether every replica here knows what it promised and holds what it owed (R6).
+    /// Whether every replica here knows what it promised and every voter holds what it owed (R6).
     pub caught_up: bool,
     pub replicas: usize,
     pub leaders: usize,
@@ -273,8 +273,11 @@ impl Host {
     pub fn status(&self) -> Status {
         let serving = |slot: &&Slot| matches!(slot, Slot::Loaded(replica) if replica.is_serving());
         let alive: BTreeSet<NodeId> = self.out.peers.alive().chain([self.out.me]).collect();
+        // No majority counts on a learner, and it is filled at the pace of a move.
+        let is_owing =
+            |slot: &Slot| slot.debt().is_some_and(|it| !it.members.learners.contains(&self.out.me));
         Status {
-            caught_up: self.recall.is_done() && self.slots.values().all(|it| it.debt().is_none()),
+            caught_up: self.recall.is_done() && !self.slots.values().any(is_owing),
             replicas: self.hosted().count(),
             leaders: self.slots.values().filter(serving).count(),
             holds_directory: self.hosted().any(PartitionId::is_directory),

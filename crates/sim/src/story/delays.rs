@@ -13,7 +13,7 @@ use rookery_transaction::{Insistence, Leader};
 
 use super::inside::{create, once};
 use super::split;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Node};
 use crate::scenario::Workload;
 use crate::stack::Cut;
 use crate::world::Process;
@@ -187,5 +187,26 @@ fn a_lost_leader_is_followed_by_its_heir_though_another_replica_notices_first() 
         assert_eq!(found.await.unwrap().unwrap().0, heir);
         fleet.machines().for_each(|machine| fleet.wires.mend(0, machine));
         fleet.machines().for_each(|machine| fleet.wires.mend(machine, 0));
+    });
+}
+
+#[test]
+fn a_node_is_up_while_a_replica_is_being_moved_to_it() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, BULKY).await;
+        fill(&fleet.leader_of(BULKY).unwrap().1).await;
+        fleet.crash(3);
+        fleet.start(3);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        slow_down(&fleet, 3, SLOW_JOB_MAX);
+        let (voters, patience) = ([0, 1, 3].map(|it| fleet.id(it)), Duration::from_secs(2));
+        let status = fleet.on(3, |Node { cluster, .. }| async move {
+            let moved =
+                cluster.reshape(BULKY, &[], &voters, None, Insistence::Firm, patience).await;
+            assert!(moved.is_err() && cluster.hosted().await.contains(&BULKY));
+            cluster.status().await
+        });
+        assert!(status.await.unwrap().caught_up);
+        slow_down(&fleet, 3, Process::JOB_TIME_USUAL);
     });
 }

@@ -353,7 +353,7 @@ lasted. It now counts only where there are no neighbours. `load_beyond_the_decla
 **A node waited for ever for two disks that had both been replaced.** Found by chaos's `kill-all`, ten seconds after two
 other nodes had been rebuilt in turn. The cause is inferred, and a story shows the same: it had missed its own removal from
 a partition, and asked only those whom it took for the members. It now asks its other peers too (P7 in
-`partition/src/recall.rs`). Story `removed_unawares_and_outlives_the_rest`.
+`partition/src/recall.rs`). `a_node_that_missed_its_removal_outlives_all_the_members_that_it_knew`.
 
 **A node was not `up` while a replica was being moved to it,** for as long as 55 s. Found by chaos's longest waits, after
 faults that had cost the node nothing. A learner owes its leader's log like any replica, but no majority counts on it.

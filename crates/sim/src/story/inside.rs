@@ -288,3 +288,24 @@ fn a_layout_is_not_called_invalid_because_its_tenant_has_no_leader() {
         run::start(&fleet).await;
     });
 }
+
+/// Nobody that machine 2 knows of will ever answer it, so it has to ask strangers (P7).
+#[test]
+fn a_node_that_missed_its_removal_outlives_all_the_members_that_it_knew() {
+    on_stage(async |fleet| {
+        fleet.crash(2);
+        for lost in [None, Some(0), Some(1)] {
+            if let Some(machine) = lost {
+                fleet.wipe(machine);
+                fleet.start(machine);
+            }
+            for partition in fleet.stack.partitions(0) {
+                reshape(&fleet, partition, &[3, 0, 1]).await;
+            }
+        }
+        fleet.start(2);
+        let status = || fleet.on(2, |node| async move { node.cluster.status().await });
+        let is_free = async || status().await.filter(|it| it.caught_up && it.replicas == 0);
+        fleet.insist("learn of its removal", is_free).await;
+    });
+}

@@ -449,7 +449,6 @@ stories! {
     heir_lags
     debt_to_a_lost_log
     removed_while_away
-    removed_unawares_and_outlives_the_rest
     removal_outlives_a_power_cut
     fourth_voter_is_removed_before_a_power_cut
     doomed_reader

@@ -26,6 +26,19 @@ A table of backups in the directory would be quicker to list, and would be wrong
 would then never be copied again. So the schedule asks the vault, which costs a few requests a tenant and period. Only what an operator has
 asked for is in the directory, as one field of the tenant's record.
 
+## What it costs
+One run, on a shared machine and with our own crates built at the lowest optimisation: three nodes of 1 GB with their data and the vault on tmpfs, 574 MB
+in three partitions, and 500 transfers a second across them. Nothing failed, and the restored balances added up. Compressed, the backup took 83 MB.
+
+| | took | transfers' p50, p99, slowest | the nodes' resident memory, at most |
+| --- | --- | --- | --- |
+| before | | 4.3, 23, 38 ms | 119, 125, 124 MiB |
+| backup | 21.6 s | 3.6, 17, 33 ms | 206, 185, 185 MiB |
+| restore, to the same nodes | 18.3 s | 4.5, 23, 44 ms | 211, 296, 282 MiB |
+
+The memory includes the store's cache and write buffers. Only the first node held the backup's chunks.
+In the simulator, a crash after each of the 1,771 steps of a backup and its restore, and 500 seeds of load and chance, with 274 backups in mid-move, found nothing.
+
 ## What was nearly wrong
 - **Unique ids begin with a Raft term,** and are the keys of tables without a primary key and the names of sequences. A new partition's
   terms begin again, so a restored tenant's inserts would have overwritten its rows. Found by reading, before any code. It now skips the old terms.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use rookery_layout::{Layout, LayoutVersion, PartitionId};
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
@@ -55,7 +55,9 @@ impl Backups {
         let tasks = Vec::from_iter((0..parts.len()).map(|part| Task::Load(source.clone(), part)));
         let loads =
             partitions.iter().zip(&tasks).map(|(placed, task)| self.assign::<()>(placed, task));
-        try_join_all(Vec::from_iter(loads)).await?;
+        // All are waited for, or every new try would queue another behind each that is still loading.
+        let failures = join_all(Vec::from_iter(loads)).await.into_iter().filter_map(Result::err);
+        failures.max_by_key(|error| matches!(error, Error::Refused(_))).map_or(Ok(()), Err)?;
 
         let heir = |old: &mut PartitionId| {
             *old = partitions[parts.iter().position(|it| it.0 == *old).expect("it is sound")].0;

@@ -181,6 +181,26 @@ fn a_customer_reaches_only_the_backups_of_databases_that_it_has() {
 }
 
 #[test]
+fn each_cell_backs_its_own_up_and_any_node_restores_them() {
+    let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB");
+    let (_place, url) = (Place::of(&cluster), cluster.create("shop"));
+    sql(&url, "CREATE TABLE t AS SELECT 0 AS n");
+    for (round, node) in (1..).zip([5, 0]) {
+        let home = cluster.show("shop")["partitions"][0]["id"].take();
+        cluster.run(&format!("db move shop --partition {home} --to {node} --wait"));
+        sql(&url, "UPDATE t SET n = n + 1");
+        cluster.run("db backup shop");
+        let far = text(&cluster.node(5 - node)["api"]);
+        let copy = cluster.run(&format!("db restore copy{round} --from shop --api {far}"));
+        assert_eq!(
+            (sql(&copy, "TABLE t"), addresses(&cluster, "shop").len()),
+            (round.to_string(), round)
+        );
+    }
+    assert_eq!(cluster.json("fleet upgrade")["nodes"].as_array().unwrap().len(), 6);
+}
+
+#[test]
 fn a_schedule_copies_what_has_changed_and_keeps_the_latest() {
     let (cluster, place) = (Cluster::start(), Place::new());
     let [busy, idle] = ["busy", "idle"].map(|name| cluster.create(name));

@@ -58,8 +58,9 @@ impl Control {
 
     /// Those of the database that has this name now, the latest first.
     pub async fn backups_of(&self, scope: &Scope, name: &str) -> Result<Vec<Backup>> {
-        let policy = self.backup_policy().await?.ok_or_else(Error::no_vault)?;
-        let series = policy.series(&*self.current_in(scope, name).await?);
+        let record = self.current_in(scope, name).await?;
+        let Some(policy) = self.backup_policy().await? else { return Ok(Vec::new()) };
+        let series = policy.series(&record);
         let entries = self.backups.list(&series.folder(), |name| series.has(name)).await?;
         Ok(entries.into_iter().map(describe).collect())
     }

@@ -51,6 +51,7 @@ fn metrics_do_not_grow_with_tenants_and_are_those_that_the_alerts_and_the_guide_
 fn every_described_call_is_served_and_needs_the_token_if_it_says_so() {
     let cluster = Cluster::start();
     cluster.create("shop");
+    cluster.run(&format!("fleet backups --to {}/backups", cluster.dir.path().display()));
     let description: Value =
         serde_json::from_str(&cluster.get(0, "/openapi.json", None).1).unwrap();
     let paths = description["paths"].as_object().unwrap();

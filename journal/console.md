@@ -44,5 +44,8 @@ pinned versions of ECharts, d3-force, Preact and htm, with only the parts in use
 - A list that is sorted by rate moves under the pointer, so it now keeps its order while it is pointed at.
 - Prettier's layout of the templates doubled their length, and may move spaces that matter. It leaves them alone.
 
+**What a real Prometheus showed, and promtool did not.** Every quantile was NaN. The last bucket's bound was the greatest float, and
+the encoder writes `+Inf` only for infinity. A test now looks for that bucket.
+
 **The API's description** comes from `aide`, which reads handlers' types. `utoipa` is better known, but has each response
 stated again in an attribute, where it can drift.

@@ -177,10 +177,11 @@ test("a second cell is shown by itself, and a database that moves there is still
   rookery(`local add --dir ${CLUSTER_DIR} --nodes 4`);
   rookery("db create emigrant --size 1GB --tps 50");
   rookery("db move emigrant --cell 1 --wait");
+  rookery("fleet drain 12");
   await press("Cell 1");
   await figureComesTo("Databases", (shown) => shown === 1);
-  assert.equal(await region("Packing").getByRole("group").count(), 3);
   await sees("1 spare node", region("Packing"));
+  assert.equal(await region("Packing").getByRole("group").count(), 3);
   await photograph("cell");
   await search.fill("emigrant");
   await open("emigrant");

@@ -39,6 +39,7 @@ fn metrics_do_not_grow_with_tenants_and_are_those_that_the_alerts_and_the_guide_
     (0..5).for_each(|tenant| _ = sql(&cluster.create(&format!("t{tenant}")), "CREATE TABLE t ()"));
     assert_eq!(series(&cluster), before);
 
+    assert!(before.contains(r#"rookery_transaction_seconds_bucket{le="+Inf"}"#));
     let all = Vec::from_iter(before).join("\n");
     let (served, alerted) = (metrics_named_in(&all), metrics_named_in(ALERTS));
     assert!(alerted.len() > 10);

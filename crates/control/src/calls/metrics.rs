@@ -156,7 +156,7 @@ struct Histogram(Latencies);
 
 impl EncodeMetric for Histogram {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
-        let bounds = LATENCY_BOUNDS.into_iter().chain([f64::MAX]);
+        let bounds = LATENCY_BOUNDS.into_iter().chain([f64::INFINITY]);
         let (mut buckets, mut sum) = (Vec::from_iter(bounds.map(|bound| (bound, 0))), 0.0);
         for (seconds, count) in self.0.buckets() {
             buckets[LATENCY_BOUNDS.partition_point(|&bound| bound < seconds)].1 += count;

@@ -259,11 +259,13 @@ impl Office {
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 
-    /// A repair names no leader, and an operator's order holds its tenant. The rest is the autopilot's.
+    /// An operator's order holds its tenant, and a move within the cell that names no leader is a
+    /// repair. The rest is the autopilot's.
     async fn insistence_of(&self, name: &str, wanted: &Move) -> Result<Insistence> {
         let now = self.cluster().env().wall_clock();
         let record = Rows::locking(&self.leader).await?.tenant(name).await?;
-        let is_awaited = wanted.lead.is_none() || record.is_none_or(|it| it.is_held(now));
+        let is_awaited = record
+            .is_none_or(|it| it.is_held(now) || wanted.lead.is_none() && it.passage.is_none());
         Ok(if is_awaited { Insistence::Firm } else { Insistence::Sparing })
     }
 

@@ -85,7 +85,8 @@ impl Office {
             let there = record.serving().filter(|partition| partition.replicas.contains(&node));
             let weight: f32 =
                 there.map(|it| demand(&census, &record, it.id).peak(true).of(resource)).sum();
-            (weight > 0.0 && !record.is_held(now) && !record.is_moving())
+            let is_spared = record.serving().any(|it| census.is_spared(it.id));
+            (weight > 0.0 && !is_spared && !record.is_held(now) && !record.is_moving())
                 .then_some((weight, record))
         };
         let mut weighed: Vec<_> = tenants.into_iter().filter_map(weigh).collect();

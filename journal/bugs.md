@@ -332,7 +332,8 @@ kept room on. Found by `rookery-bench outage`, whose victim led 3,003 tenants an
 gives the intended heir time to notice. `a_lost_leader_is_followed_by_its_heir_though_another_replica_notices_first`.
 
 **A partition that was merged away under a clock that ran ahead was never erased.** Found by reading, while teaching the
-simulator's audit to look for such remains. It was kept until two minutes after a time that had yet to come.
+simulator's audit to look for such remains. It was kept until two minutes after a time that had yet to come. The first fix
+minded only clocks over two minutes ahead, and that audit found the rest. Such a time is now moved back to the present.
 `partitions_that_were_merged_away_are_erased_though_the_clocks_were_a_year_ahead`.
 **Every new partition of a split went to the same three nodes.** Found on fifteen separate machines, where those three were then
 at twice their ceilings and others idle. Partitions were placed by the count of replicas, and among 3,000 tenants the three

@@ -359,3 +359,6 @@ a partition, and asked only those whom it took for the members. It now asks its 
 **A node was not `up` while a replica was being moved to it,** for as long as 55 s. Found by chaos's longest waits, after
 faults that had cost the node nothing. A learner owes its leader's log like any replica, but no majority counts on it.
 `a_node_is_up_while_a_replica_is_being_moved_to_it`.
+**The autopilot cut one tenant again every 15 s, even for a worse prediction,** and so never merged it. Found by chaos. The cutter
+compared a new layout only with its own estimate of the present one. A re-cut must now promise better than is measured, and
+no longer restarts the wait for a merge. `it_is_cut_again_only_for_better_than_is_measured_and_that_puts_no_merge_off`.

@@ -54,8 +54,11 @@ impl Office {
             if record.splitting && !measures.is_held {
                 self.packing().calm.disturb(now);
             }
-            let watch = former.remove(&record.id).filter(|_| !record.splitting);
-            let watch = watches.entry(record.id).or_insert(watch.unwrap_or(Watch::new(now)));
+            let watch = former.remove(&record.id).unwrap_or(Watch::new(now));
+            let watch = watches.entry(record.id).or_insert(watch);
+            if record.splitting {
+                watch.start_over(now);
+            }
             let advice = watch.advise(now, &measures).filter(|_| !record.is_moving());
             advised.extend(advice.map(|advice| (record, measures, advice)));
         }
@@ -63,9 +66,10 @@ impl Office {
         let Some((record, measures, advice)) = neediest else { return Ok(()) };
         let objection = self.follow(&record, &measures, advice).await;
         let (now, watch) = (self.cluster().env().now(), watches.entry(record.id));
-        let is_news = watch.or_insert(Watch::new(now)).refuse(now, advice);
+        let watch = watch.or_insert(Watch::new(now));
+        let is_news = watch.refuse(now, advice);
         match objection? {
-            None => watches.extend([(record.id, Watch::new(now))]),
+            None => watch.start_over(now),
             Some(why) if is_news => {
                 self.log_decision(format!("leave {} alone", record.name), why).await?
             }
@@ -147,7 +151,10 @@ impl Office {
             let Explanation { predicted, pays, summary, .. } = &explanation;
             let is_worth = match advice {
                 Advice::Split(_) => *pays || resource == Resource::Storage,
-                Advice::Recut | Advice::Merge(_) => is_new && predicted.is_some(),
+                Advice::Recut => {
+                    is_new && predicted.is_some_and(|it| measures.are_bettered_by(&it))
+                }
+                Advice::Merge(_) => is_new && predicted.is_some(),
             };
             if !is_worth {
                 return Ok(Some(format!("no layout is worth it, though {need}. {summary}")));

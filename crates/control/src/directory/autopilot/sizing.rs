@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use rookery_cutter::Figures;
 use rookery_layout::Scheme;
 use rookery_packer::Resource;
 use rookery_runtime::Moment;
@@ -60,7 +61,8 @@ pub enum Advice {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Watch {
-    changed_at: Moment,
+    /// The number of partitions, and since when. A re-cut does not put a merge off.
+    size: Option<(usize, Moment)>,
     asked_at: Moment,
     pause: Duration,
     /// The least share that has crossed since the cutter was last asked.
@@ -72,6 +74,16 @@ impl Measures {
     /// Whether there is anything to keep a [`Watch`] for.
     pub fn is_remarkable(&self) -> bool {
         self.partitions > 1 || self.tightest.1 >= STRAIN_MAX
+    }
+
+    /// Whether a new layout promises better than is measured. The cutter compares it only with its
+    /// own estimate of the present one, which a thin or odd trace can make too poor time after time.
+    pub fn are_bettered_by(&self, predicted: &Figures) -> bool {
+        let crossing = predicted.cross_partition_share as f32;
+        let evens_out = self.unevenness >= UNEVENNESS_MIN
+            && (predicted.busiest_load as f32) < self.unevenness
+            && crossing < self.crossing + DRIFT_MIN;
+        crossing < self.crossing || evens_out
     }
 
     fn wider(&self) -> Option<usize> {
@@ -97,18 +109,24 @@ impl Measures {
 }
 
 impl Watch {
-    /// For a tenant that has just come to notice, or whose rows have just moved.
+    /// For a tenant that has just come to notice.
     pub fn new(now: Moment) -> Watch {
-        Watch { changed_at: now, asked_at: now, pause: PAUSE_MIN, crossing: 1.0, refused: None }
+        Watch { size: None, asked_at: now, pause: PAUSE_MIN, crossing: 1.0, refused: None }
+    }
+
+    /// For when rows are moving, or the workload has changed.
+    pub fn start_over(&mut self, now: Moment) {
+        *self = Watch { size: self.size, ..Watch::new(now) };
     }
 
     pub fn advise(&mut self, now: Moment, measures: &Measures) -> Option<Advice> {
         if measures.crossing > self.crossing + DRIFT_MIN {
-            *self = Watch { changed_at: self.changed_at, ..Watch::new(now) };
+            self.start_over(now);
         } else if self.pause > PAUSE_MIN {
             self.crossing = self.crossing.min(measures.crossing);
         }
-        let is_settled = now - self.changed_at >= MERGE_AFTER;
+        self.size.take_if(|size| size.0 != measures.partitions);
+        let is_settled = now - self.size.get_or_insert((measures.partitions, now)).1 >= MERGE_AFTER;
         let merge = measures.narrower().filter(|_| is_settled).map(Advice::Merge);
         let resize = measures.wider().map(Advice::Split).or(merge).filter(|_| !measures.is_held);
         let recut = measures.could_be_better_cut().then_some(Advice::Recut);
@@ -186,6 +204,28 @@ mod tests {
         assert_eq!(first(tenant(4, 0.3, 0.0)), None);
         assert_eq!(first(tenant(4, 0.0, 0.0)), Some((120, Advice::Merge(1))));
         assert_eq!(first(Measures { peak_strain: 3.0, ..tenant(4, 0.0, 0.0) }), None);
+    }
+
+    #[test]
+    fn it_is_cut_again_only_for_better_than_is_measured_and_that_puts_no_merge_off() {
+        let promise = |cross_partition_share, busiest_load| Figures {
+            cross_partition_share,
+            busiest_load,
+            ..Figures::default()
+        };
+        let (even, at) = (tenant(4, 0.01, 0.47), |second| Moment(Duration::from_secs(second)));
+        assert!(even.are_bettered_by(&promise(0.3, 1.1)));
+        assert!(!even.are_bettered_by(&promise(0.62, 1.0)));
+        assert!(Measures { unevenness: 2.0, ..even }.are_bettered_by(&promise(0.48, 1.1)));
+        let mut watch = Watch::new(at(0));
+        let merged_at = (0..600).find(|&second| match watch.advise(at(second), &even) {
+            Some(Advice::Recut) => {
+                watch.start_over(at(second));
+                false
+            }
+            advice => advice.is_some(),
+        });
+        assert_eq!(merged_at, Some(120));
     }
 
     #[test]

@@ -24,3 +24,5 @@ copied, and the tenant's other commits wait for that.
 
 **Measured**, one run each on a machine with a load of 25 to 45, so only roughly: `pgbench -i -s 100`
 took 104 s with copying and 68 s with adoption. The peak memory of a node was 233 MB in the second.
+
+How such a transaction was then made quick is in [bulk-loads.md](bulk-loads.md).

@@ -33,9 +33,6 @@ pub(crate) use traced::Traced;
 /// T1, in recorded reads and writes. A transaction costs as much as a few more.
 const CALLS_PER_SECOND: f64 = 80_000.0;
 const CALLS_PER_TRANSACTION: usize = 3;
-/// And as much as this, if its tenant's trace has lain for so long that it has left the CPU's caches.
-const CALLS_PER_COLD_TRACE: usize = 40;
-const COLD_AFTER: Duration = Duration::from_millis(100);
 const BUDGET_PERIOD: Duration = Duration::from_millis(200);
 const ONE_IN_MAX: f64 = 1024.0;
 
@@ -217,10 +214,7 @@ impl Sample {
         let traces = &self.traces;
         let (now, at_ms) = (traces.env.now(), traces.env.wall_clock().0 / 1000);
         let mut state = traces.state.lock();
-        let tail = state.tenants.get(&self.tenant);
-        let is_cold = tail.is_none_or(|tail| now - tail.last_used >= COLD_AFTER);
-        let calls = self.recording.calls() + if is_cold { CALLS_PER_COLD_TRACE } else { 0 };
-        traces.charge(&mut state, calls, now);
+        traces.charge(&mut state, self.recording.calls(), now);
         let tail = state.tenants.entry(self.tenant).or_default();
         let bytes_before = tail.bytes;
         tail.last_used = now;

@@ -25,7 +25,7 @@ One tenant behind 9,000 connections already costs 270 µs against 245.
    within what runs differ by. It is kept because the host's part of the profile halved, and the host is one task.
 2. *Huge pages,* since most of the cost is cold memory (`MALLOC_CONF=thp:always`). 64%, and nothing for one tenant either. Not kept.
 3. *Fewer traces.* Each node has a budget for sampling, so three leaders sample three times as much, each time into a cold buffer.
-   TRACE
+   Charging such a sample six times as much (e2deef0) gave 12,714, 13,180 and 13,537 tps, against 12,849, 13,055 and 13,271. It was removed.
 
 **What would be needed.** A commit that shares nothing with its neighbours pays for its own entry, state and cold plan. Small tenants could share a
 Raft group and, where their schemas are alike, their plans. That gives up moving a tenant by moving its replicas, so it was not tried.

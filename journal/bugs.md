@@ -362,3 +362,7 @@ faults that had cost the node nothing. A learner owes its leader's log like any 
 **The autopilot cut one tenant again every 15 s, even for a worse prediction,** and so never merged it. Found by chaos. The cutter
 compared a new layout only with its own estimate of the present one. A re-cut must now promise better than is measured, and
 no longer restarts the wait for a merge. `it_is_cut_again_only_for_better_than_is_measured_and_that_puts_no_merge_off`.
+
+**A founder of the fleet came back in another cell after losing its disk.** Found by the simulator, at seed 674 of `cells`. It had
+asked for a cell a moment before `rookery init` chose it, and the root kept its answer, which the node ignored. Registering in the
+first cell now corrects the root's row. `scripts/sweep cells`.

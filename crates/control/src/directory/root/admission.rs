@@ -190,7 +190,8 @@ impl Office {
         drawn.map(CellId).ok_or_else(|| Error::Refused("cell ids have run out".into()))
     }
 
-    /// For a machine of the first cell, which may not have asked. Call it before locking the roster.
+    /// For a machine of the first cell. A founder may not have asked, or may have been dealt another
+    /// cell just as it pledged itself to this one. Call it before locking the roster.
     pub(in crate::directory) async fn note_place(
         &self,
         rows: &mut Rows,
@@ -198,8 +199,8 @@ impl Office {
     ) -> Result<()> {
         let place: Option<Place> = rows.get(PLACES, node.name.as_bytes(), EXCLUSIVE).await?;
         match place {
-            Some(_) => Ok(()),
-            None => Place::of(node, CellId::FIRST).record(rows).await,
+            Some(place) if place.cell == CellId::FIRST => Ok(()),
+            _ => Place::of(node, CellId::FIRST).record(rows).await,
         }
     }
 

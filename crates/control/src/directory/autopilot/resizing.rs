@@ -152,7 +152,9 @@ impl Office {
             let is_worth = match advice {
                 Advice::Split(_) => *pays || resource == Resource::Storage,
                 Advice::Recut => {
-                    is_new && predicted.is_some_and(|it| measures.are_bettered_by(&it))
+                    // With as many partitions as before, the last rival is the present layout.
+                    let both = predicted.zip(explanation.rivals.last()).filter(|_| is_new);
+                    both.is_some_and(|(new, old)| measures.are_bettered_by(&new, &old.figures))
                 }
                 Advice::Merge(_) => is_new && predicted.is_some(),
             };

@@ -14,6 +14,9 @@ use rookery_runtime::Moment;
 /// Strains, as shares of what makes one node full. A partition that is above the first is split.
 /// What a full node would have carried is not known, so a split leaves more room than a merge.
 const STRAIN_MAX: f32 = 0.9;
+/// The leaders of a split tenant share their nodes with its followers and gateways, so those are
+/// full before any one partition has that much. It is split further when they have this on average.
+const MEAN_STRAIN_MAX: f32 = 0.55;
 const STRAIN_AFTER_SPLIT: f32 = 0.35;
 const STRAIN_AFTER_MERGE: f32 = 0.5;
 /// On no more nodes than this, each holds every replica, and only the leaders' work can be shared.
@@ -76,14 +79,15 @@ impl Measures {
         self.partitions > 1 || self.tightest.1 >= STRAIN_MAX
     }
 
-    /// Whether a new layout promises better than is measured. The cutter compares it only with its
-    /// own estimate of the present one, which a thin or odd trace can make too poor time after time.
-    pub fn are_bettered_by(&self, predicted: &Figures) -> bool {
+    /// Whether a new layout promises clearly better than the present one, both as that is measured
+    /// and as the cutter estimates it. A move inflates the first, and a thin trace the second.
+    pub fn are_bettered_by(&self, predicted: &Figures, present: &Figures) -> bool {
         let crossing = predicted.cross_partition_share as f32;
         let evens_out = self.unevenness >= UNEVENNESS_MIN
             && (predicted.busiest_load as f32) < self.unevenness
             && crossing < self.crossing + DRIFT_MIN;
-        crossing < self.crossing || evens_out
+        crossing + CROSSING_MIN < self.crossing.min(present.cross_partition_share as f32)
+            || evens_out
     }
 
     fn wider(&self) -> Option<usize> {
@@ -93,7 +97,11 @@ impl Measures {
         let most = most.min(Scheme::PARTITIONS_MAX);
         // A second split, for only the last few nodes, would move most rows again.
         let wanted = if wanted * 3 >= most * 2 { most } else { wanted };
-        (self.tightest.1 >= STRAIN_MAX && wanted > self.partitions).then_some(wanted)
+        let are_nodes_full = self.partitions > 1
+            && self.tightest.0 == Resource::Processor
+            && self.strain >= MEAN_STRAIN_MAX * self.partitions as f32;
+        let is_due = self.tightest.1 >= STRAIN_MAX || are_nodes_full;
+        (is_due && wanted > self.partitions).then_some(wanted)
     }
 
     fn narrower(&self) -> Option<usize> {
@@ -193,6 +201,8 @@ mod tests {
         assert_eq!(first(tenant(1, 1.25, 0.0)), Some((15, Advice::Split(4))));
         assert_eq!(first(tenant(4, 1.25, 0.0)), Some((15, Advice::Split(12))));
         assert_eq!(first(tenant(1, 3.0, 0.0)), Some((15, Advice::Split(12))));
+        assert_eq!(first(tenant(5, 0.5, 0.0)), None);
+        assert_eq!(first(tenant(5, 0.6, 0.0)), Some((15, Advice::Split(12))));
         assert_eq!(first(tenant(12, 1.25, 0.0)), None);
         let large = Measures { tightest: (Resource::Storage, 1.0), ..tenant(1, 1.0, 0.0) };
         assert_eq!(first(large), Some((15, Advice::Split(3))));
@@ -214,9 +224,11 @@ mod tests {
             ..Figures::default()
         };
         let (even, at) = (tenant(4, 0.01, 0.47), |second| Moment(Duration::from_secs(second)));
-        assert!(even.are_bettered_by(&promise(0.3, 1.1)));
-        assert!(!even.are_bettered_by(&promise(0.62, 1.0)));
-        assert!(Measures { unevenness: 2.0, ..even }.are_bettered_by(&promise(0.48, 1.1)));
+        let poor = promise(0.7, 1.0);
+        assert!(even.are_bettered_by(&promise(0.3, 1.1), &poor));
+        assert!(!even.are_bettered_by(&promise(0.62, 1.0), &poor));
+        assert!(!even.are_bettered_by(&promise(0.3, 1.0), &promise(0.3, 1.2)));
+        assert!(Measures { unevenness: 2.0, ..even }.are_bettered_by(&promise(0.48, 1.1), &poor));
         let mut watch = Watch::new(at(0));
         let merged_at = (0..600).find(|&second| match watch.advise(at(second), &even) {
             Some(Advice::Recut) => {

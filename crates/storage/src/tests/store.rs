@@ -192,6 +192,35 @@ fn the_row_cache_gives_every_snapshot_its_own_version() {
     assert_eq!(real, model);
 }
 
+/// A scan does not use the cache, so it says what the snapshot really holds.
+#[test]
+fn the_row_cache_agrees_with_scans_while_another_thread_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = &*Storage::create(directory.path(), options()).unwrap().store;
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut random = StdRng::seed_from_u64(6);
+            for _ in 0..20_000 {
+                let (key, value) = (&[random.random_range(1..4)], &[random.random()]);
+                let change = match random.random_range(0..200) {
+                    0 => DeleteRange { start: key, end: &[4] },
+                    1..20 => Delete { key },
+                    20..80 => Put { key, value },
+                    _ => Merge { key, patch: value },
+                };
+                write(store, &[change]);
+            }
+        });
+        while !writer.is_finished() {
+            let snapshot = store.snapshot();
+            let get = |key| Some((vec![key], snapshot.get(&[key], Reach::Disk).unwrap()?));
+            let got: Rows = (1..4).filter_map(get).collect();
+            let everything = (Order::Ascending, Reach::Disk, usize::MAX);
+            assert_eq!(got, scan(&*snapshot, b""..b"\xff", everything).0);
+        }
+    });
+}
+
 #[test]
 fn a_long_scan_shows_every_row_and_caches_only_its_first() {
     for order in [Order::Ascending, Order::Descending] {

@@ -366,3 +366,8 @@ no longer restarts the wait for a merge. `it_is_cut_again_only_for_better_than_i
 **A founder of the fleet came back in another cell after losing its disk.** Found by the simulator, at seed 674 of `cells`. It had
 asked for a cell a moment before `rookery init` chose it, and the root kept its answer, which the node ignored. Registering in the
 first cell now corrects the root's row. `scripts/sweep cells`.
+
+**A dropped tenant's rows stayed on one node for good.** Found by the independent check, at seed 900000 of `cells`. On an old copy
+of a disk the store was behind the start of the log, so the replica was blanked, but its rows were left for a snapshot to
+replace. It had since moved to another cell, and no snapshot came. The survey now erases the rows of whatever it blanks.
+`rows_that_are_older_than_the_log_reaches_are_erased`.

@@ -28,13 +28,17 @@ impl Survey {
             let bytes = log.record(group).unwrap_or_default();
             let mut record: Record = decode(&bytes, "the record", partition)?;
             let state = State::read(partition, &*snapshot)?;
-            if record.standing != Standing::Member || record.is_blank() {
-                // Half a snapshot is rows without a state.
-                erase_if_used(&Prefix::partition(partition), store, &mut leftovers)?;
-            } else if let Some(repaired) = reconcile(&mut record, state) {
+            let is_empty = |it: &Record| it.standing != Standing::Member || it.is_blank();
+            if !is_empty(&record)
+                && let Some(repaired) = reconcile(&mut record, state)
+            {
                 tracing::warn!(%partition, "the log and the store disagree; catching up from peers");
                 repairs.extend(repaired.rewrite(partition));
                 record = repaired;
+            }
+            if is_empty(&record) {
+                // Half a snapshot, or rows that the log no longer continues from.
+                erase_if_used(&Prefix::partition(partition), store, &mut leftovers)?;
             }
             records.push((partition, record));
         }
@@ -129,6 +133,20 @@ mod tests {
         tombstone.standing = Standing::Dropped;
         log.write(tombstone.rewrite(partition).into()).unwrap();
         Survey::take(&log, &store).unwrap();
+        assert_eq!(store.snapshot().get(key.bytes(), Reach::Disk).unwrap(), None);
+    }
+
+    /// The replica may have moved away since, and then no snapshot would ever replace them.
+    #[test]
+    fn rows_that_are_older_than_the_log_reaches_are_erased() {
+        let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
+        let (partition, mut rows) = (PartitionId(7), StoreBatch::default());
+        let key = Prefix::partition(partition).then(b"\0row");
+        rows.push(StoreWrite::Put { key: key.bytes(), value: b"" });
+        store.write(rows).unwrap();
+        let truncated = Record::at(crate::Position { term: 2, index: 9 }, Default::default());
+        log.write(truncated.rewrite(partition).into()).unwrap();
+        assert!(Survey::take(&log, &store).unwrap().records[0].1.is_blank());
         assert_eq!(store.snapshot().get(key.bytes(), Reach::Disk).unwrap(), None);
     }
 }

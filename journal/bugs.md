@@ -371,3 +371,7 @@ first cell now corrects the root's row. `scripts/sweep cells`.
 of a disk the store was behind the start of the log, so the replica was blanked, but its rows were left for a snapshot to
 replace. It had since moved to another cell, and no snapshot came. The survey now erases the rows of whatever it blanks.
 `rows_that_are_older_than_the_log_reaches_are_erased`.
+**A gigabyte was cut again "since 8.7% of its transactions cross, and 8.7% should",** and then once more. Found on twelve separate
+machines, where each move put the tenant over the limit. Both came while the tenant's data was being audited, and little else ran. The
+share that crosses also still held the first move's own transactions. A new layout must now clearly beat what is measured, and
+that starts afresh after a move. `it_is_cut_again_only_for_better_than_is_measured_and_that_puts_no_merge_off`.

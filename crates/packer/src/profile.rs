@@ -77,7 +77,7 @@ impl Profile {
     pub fn inherit(&mut self, estate: &Estate, share: f32, now: Second) {
         self.working_set_bytes = (estate.working_set_bytes as f32 * share) as u64;
         self.hours = Periods(estate.hours.iter().map(|(&hour, &it)| (hour, it * share)).collect());
-        self.windows = Periods::default();
+        (self.windows, self.crossing) = (Periods::default(), 0.0);
         let seconds = (RECENT_SLOTS + 1) as f64 * WINDOW_SECONDS;
         self.windows.add(WINDOW_SECONDS, RECENT_SLOTS as u32, now, seconds, estate.present * share);
     }

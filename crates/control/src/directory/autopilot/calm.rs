@@ -56,7 +56,7 @@ struct Rest {
 impl Calm {
     /// A node has come or gone, or a tenant's partitions are new.
     pub fn disturb(&mut self, now: Moment) {
-        (self.from, self.rest) = (now + CALM_AFTER.max(self.lull(now)), None);
+        (self.from, self.rest) = (now + CALM_AFTER.max(self.lull(now) / LULL_GROWTH), None);
     }
 
     /// A node that is at `pressure` times its ceiling is being relieved.

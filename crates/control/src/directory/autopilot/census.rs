@@ -37,6 +37,8 @@ const OVERHEAD: std::ops::RangeInclusive<f64> = 0.25..=6.0;
 /// The leaders on a node cost at most this multiple of what that node spent, gateways elsewhere
 /// included. On a node that is overloaded the meters also count the time that threads were put aside.
 const SPENT_ELSEWHERE_MAX: f64 = 1.5;
+/// A reading of fewer says less of the share that crosses partitions.
+const TRANSACTIONS_AS_SAMPLE: f32 = 30.0;
 /// What each round keeps of the earlier ones' sums.
 const MEMORY: f64 = 0.8;
 
@@ -178,7 +180,8 @@ impl Counted {
         profile.working_set_bytes = working_set_bytes.unwrap_or(profile.working_set_bytes);
         if transactions > 0 {
             let crossing = (crossed as f32 / transactions as f32).min(1.0);
-            profile.crossing += (crossing - profile.crossing) * (1.0 - MEMORY as f32);
+            let weight = (transactions as f32 / TRANSACTIONS_AS_SAMPLE).min(1.0);
+            profile.crossing += (crossing - profile.crossing) * (1.0 - MEMORY as f32) * weight;
         }
         let rate = |amount: f64| (amount / seconds) as f32;
         let load = Load {

@@ -44,6 +44,6 @@ build take over seven minutes on that machine, and every test program would pay 
 between cores from one statement to the next, which threads that own their connections might avoid.
 
 **Since then.** A commit locks its ticket's lane itself, a write after a read for update asks the lock table nothing, and ending
-a transaction takes the mutex once: about 14 times for simple-update, where it was 20. Those were counted, and not timed apart.
+a transaction takes the mutex once: about 15 times for simple-update, where it was 20. Those were counted, and not timed apart.
 Thin link-time optimisation is now on. In three runs each, in turn, simple-update's median CPU was 296 µs without it,
 351 with one unit of code generation, 271 with it, and 284 with the whole-program kind, which takes minutes longer to link. For threads, see `few-threads.md`.

@@ -375,3 +375,13 @@ replace. It had since moved to another cell, and no snapshot came. The survey no
 machines, where each move put the tenant over the limit. Both came while the tenant's data was being audited, and little else ran. The
 share that crosses also still held the first move's own transactions. A new layout must now clearly beat what is measured, and
 that starts afresh after a move. `it_is_cut_again_only_for_better_than_is_measured_and_that_puts_no_merge_off`.
+## Four gaps between cells
+**Found** by reading the protocol afresh. None was seen in a run.
+
+- `fleet forget` was kept for good in other cells, which never see the node return. If a tenant later came from there, a replica
+  on an old disk would not have waited for that node, and a commit could be lost. It is now kept only while the node shares a partition.
+- A directory would have disowned another cell's directory, had a founder settled in the wrong cell. It no longer disowns any.
+- A password that was retired during a passage still opened the old cell's frozen record. Retiring now waits for the passage.
+- A passage to a cell that lacked a zone never ended. It is refused: `a_database_is_not_sent_to_a_cell_that_lacks_one_of_its_zones`.
+
+The first three have no test of their own.

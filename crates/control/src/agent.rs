@@ -265,12 +265,20 @@ impl Agent {
     }
 
     /// A node that is back after all must be waited for again, or its promises could be missed.
+    /// The return of another cell's would go unseen, so it stays forgotten only while that matters.
     pub async fn remember_returners(&self) -> Result<()> {
-        let linked = self.linked();
-        if self.forgotten.lock().is_disjoint(&linked) {
+        let mut forgotten = self.forgotten.lock().clone();
+        let mut remembered = &forgotten & &self.linked();
+        if !forgotten.is_empty() && !self.is_alone() {
+            let associates = self.cluster.associates().await;
+            let known = [self.roster(), self.visitors()].concat();
+            forgotten.retain(|id| !associates.contains(id) && known.iter().all(|it| it.id != *id));
+            remembered.append(&mut forgotten);
+        }
+        if remembered.is_empty() {
             return Ok(());
         }
-        self.change_forgotten(|forgotten| forgotten.retain(|node| !linked.contains(node))).await
+        self.change_forgotten(|forgotten| forgotten.retain(|id| !remembered.contains(id))).await
     }
 
     async fn change_forgotten(&self, change: impl FnOnce(&mut BTreeSet<NodeId>)) -> Result<()> {

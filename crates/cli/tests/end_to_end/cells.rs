@@ -122,3 +122,22 @@ fn with_the_root_down_a_node_finds_a_database_that_it_has_never_seen() {
     });
     assert!(sleeper.join().unwrap().contains("ERROR 57014"));
 }
+
+#[test]
+fn a_database_is_not_sent_to_a_cell_that_lacks_one_of_its_zones() {
+    let cluster = Cluster::start_with("--nodes 6 --zones 3 --cell-nodes 6");
+    shop(&cluster, "shop");
+    cluster.run("local add --nodes 6");
+    let fleet = cluster.json("fleet status");
+    let nodes = fleet["nodes"].as_array().unwrap();
+    let lost = nodes.iter().filter(|node| node["cell"] == 1 && node["zone"] == nodes[0]["zone"]);
+    let lost = Vec::from_iter(lost.map(|node| node["id"].as_u64().unwrap() as usize));
+    assert_eq!(lost.len(), 2);
+    lost.iter().for_each(|&node| cluster.kill(node));
+    eventually("the zone to be missed", || {
+        let fleet = cluster.json("fleet status");
+        let down = fleet["nodes"].as_array()?.iter().filter(|node| node["up"] == false);
+        (down.count() == lost.len()).then_some(())
+    });
+    cluster.refuses("db move shop --cell 1", "in as many zones");
+}

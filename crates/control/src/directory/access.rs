@@ -43,6 +43,10 @@ impl Office {
         verifiers: &[Verifier],
     ) -> Result<()> {
         let (rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
+        // The cell that it is leaving would go on accepting them.
+        if record.passage.is_some() {
+            return rows.conclude(Err(Error::busy(name))).await;
+        }
         record.former_verifiers.retain(|former| !verifiers.contains(former));
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }

@@ -321,8 +321,11 @@ impl Office {
     }
 
     fn mirrored_fleet(&self) -> Fleet {
-        let members = self.agent().mirror.read().members.values().cloned().collect();
-        self.fleet(members)
+        self.fleet(self.mirrored_members())
+    }
+
+    fn mirrored_members(&self) -> Vec<Member> {
+        self.agent().mirror.read().members.values().cloned().collect()
     }
 
     /// The picture that placement works from. Only `members` need be exact.

@@ -19,7 +19,7 @@ use std::time::Duration;
 use rookery_kv::IndexId;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::{Amounts, Demand, Profile, Resource};
-use rookery_runtime::{CellId, NodeInfo, UnixMicros};
+use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
 use serde::{Deserialize, Serialize};
 
 use super::root::Conveyance;
@@ -194,10 +194,13 @@ impl Office {
                 self.cell()
             )))
         };
-        if self.mirrored_fleet().nodes().filter(|it| it.is_open() && it.is_alive()).count()
-            < REPLICAS
+        // Else a replica would have nowhere to go, and a passage cannot be called off.
+        let fleet = self.fleet_with(self.mirrored_members(), &luggage.nodes);
+        let is_visitor = |id: &NodeId| luggage.nodes.iter().any(|node| node.id == *id);
+        if fleet.nodes().filter(|it| it.is_open() && it.is_alive()).count() < REPLICAS
+            || luggage.record.serving().any(|it| fleet.mend(&it.replicas).iter().any(is_visitor))
         {
-            return refuse("nodes that are up".to_owned());
+            return refuse("nodes that are up, in as many zones".to_owned());
         }
         let (now, tps) = (self.directory.census.lock().now(), luggage.record.quota.tps);
         let demands = luggage.profiles.iter().filter_map(|(_, it)| Demand::measured(it, now, tps));

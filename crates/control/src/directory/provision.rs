@@ -188,7 +188,8 @@ impl Office {
         let mut rows = Rows::locking(&self.leader).await?;
         let mut orphans = Vec::new();
         for partition in partitions {
-            if partition != self.leader.partition() && !rows.has_partition(partition).await? {
+            // Another cell's directory is not this one's to disown.
+            if !partition.is_directory() && !rows.has_partition(partition).await? {
                 orphans.push(partition);
             }
         }

@@ -179,7 +179,10 @@ impl Office {
     /// Disowns retired partitions, which their nodes then destroy.
     pub(super) async fn reap(self, name: Arc<str>) -> Result<()> {
         let mut rows = Rows::locking(&self.leader).await?;
-        let Some(mut record) = rows.tenant(&name).await? else { return Ok(()) };
+        // Its old cell would never hear of it, and would keep the replicas that are still there (C4).
+        let Some(mut record) = rows.tenant(&name).await?.filter(|it| it.passage.is_none()) else {
+            return Ok(());
+        };
         // One that was retired by a clock that ran ahead must not stay until that time comes.
         let now = self.cluster().env().wall_clock();
         for retired_at in record.partitions.iter_mut().flat_map(|it| &mut it.retired_at) {

@@ -193,7 +193,9 @@ impl Office {
         }
         for record in tenants {
             found_work |= record.splitting || record.serving().count() < record.partitions.len();
-            if record.partitions.iter().any(|partition| self.needs_reaping(partition)) {
+            if record.passage.is_none()
+                && record.partitions.iter().any(|partition| self.needs_reaping(partition))
+            {
                 self.launch(Task::Reap(record.id), self.clone().reap(record.name.clone())).await;
             }
             if record.has_chore_to_do() {

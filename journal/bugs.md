@@ -389,3 +389,7 @@ The first three have no test of their own.
 **A retired partition stayed for good in the cell that its tenant had left.** Found by the simulator, at seeds 325 and 531 of `cells`.
 The new cell reaped it before its replicas had moved, and the old one never disowns what has left. Nothing is reaped during a passage now.
 `scripts/sweep cells`.
+
+## A cancelled change of anchor
+**Found** by reading, and never seen. If a transaction was sent elsewhere twice while changing its anchor, and was cancelled just then,
+`ROLLBACK TO` would have carried on without the locks of its first reads. It now counts as lost. This has no test.

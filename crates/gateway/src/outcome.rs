@@ -231,7 +231,8 @@ impl Remote {
             (step.transaction, step.witness, step.prelude) = (Some(transaction), None, Vec::new());
             return Ok(None);
         }
-        if reply.fate == Fate::RolledBack {
+        // Its first reads have lost their locks, so no savepoint may take it further.
+        if matches!(reply.fate, Fate::RolledBack | Fate::Elsewhere(_)) {
             self.state = State::Lost;
         }
         let (cluster, request) =

@@ -28,8 +28,8 @@ leader's task. On 8 idle cores it gained nothing that we could measure: three re
 cores of a shared machine, 2 million keyed rows took 2.28, 2.35 and 2.30 s against 2.88, 2.33 and 2.87, so it is kept. Among neighbours it is off, as is reading a scan ahead.
 
 **Compaction was the larger half.** A flushed file held the stamp, under the empty key, and the replica's state, after its rows.
-So it overlapped everything loaded before, and each compaction rewrote the whole level beneath. With nodes of 384 MiB that level grew
-to gigabytes, 3 GiB of rows took 6.0 to 6.8 GiB of disk, and RocksDB slowed every tenant's writes. With pgbench's rows, which shrink to a sixth,
+So it overlapped everything loaded before, and each compaction rewrote the whole level beneath. With nodes of 384 MiB,
+3 GiB of rows took up to 6.6 GiB of disk, and RocksDB slowed every tenant's writes. With pgbench's rows, which compress well,
 compaction took 60% of all the processor time. Three things changed:
 
 - The stamp is the last key, so a lone load's files overlap only the end of the level.
@@ -50,5 +50,8 @@ for the length of a list, and all 256 KiB were read as numbers, on each replica,
   the copy. Staging in place, behind a hidden range, would lose another's rows if a wounded transaction's range were erased late.
 - *Batches in a split tenant.* Its rows are still posted and locked one by one.
 
-**What it costs.** We are quicker than PostgreSQL by using more cores: all three replicas build their own files, where its
-standbys only copy pages. A load takes one and a half to four times its processor time.
+**What it costs.** Where we are quicker than PostgreSQL, it is by using more cores: all three replicas build their own files, where its
+standbys only copy pages. A load takes 1.4 to 4.6 times its processor time.
+
+**`pgbench -i` is still slower,** by half. It adds the primary key after the COPY, and that rewrites every row here, where PostgreSQL sorts
+the keys alone. Batches, less compaction and reading the scan ahead (`transaction/src/ahead.rs`, not measured apart) took it from 22.9 s to 10.3, against 6.9.

@@ -22,7 +22,7 @@ One tenant behind 9,000 connections already costs 270 µs against 245.
    passes through Raft for a commit that came alone. Now a busy replica *dozes*: it is not ticked, and followers learn of a commit with the next
    entry, or after two seconds (`Replica::may_doze`). With it went a message to the host each second from every leader, and a look at every tenant's share
    twenty times a second. Plans are kept longer for a tenant that keeps coming back, and the host's maps are hashed. The share went from 67% to 70%, which is
-   within what runs differ by. It is kept because the host's part of the profile halved, and the host is one task.
+   within what runs differ by. It is kept for the messages that it spares the host, which is one task; no gain in throughput has been shown.
 2. *Huge pages,* since most of the cost is cold memory (`MALLOC_CONF=thp:always`). 64%, and nothing for one tenant either. Not kept.
 3. *Fewer traces.* Each node has a budget for sampling, so three leaders sample three times as much, each time into a cold buffer.
    Charging such a sample six times as much (e2deef0) gave 12,714, 13,180 and 13,537 tps, against 12,849, 13,055 and 13,271. It was removed.

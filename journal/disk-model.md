@@ -42,3 +42,7 @@ up to a quarter more by its size, and the disk's part of the limit is 33 ms, whe
 together fitted in one memtable, and were overwritten before they were flushed.
 
 Those three mixes have thereby been fitted to, and three others replace them in [the figures](../docs/benchmarks.md).
+
+**The judge was wrong too.** It drew one line through 1 / p99 over all steps, and on a curve that is flat and then a cliff it
+put the break beyond a step that was already ten times over the limit. It now interpolates between the two steps around the break. That was
+changed after a run of the new mixes, which by the old judge had 20 of 27 within 15%. The figures are of fresh runs: 24 of 27.

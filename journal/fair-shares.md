@@ -54,7 +54,9 @@ Worst p99 in ms, 10 s each, on a shared machine at a load of 80 to 110, where th
 - **Turns deadlocked** on calls to the same node; see [bugs.md](bugs.md).
 - **A wrong guess:** that a flood would be the worst neighbour. Its 256 connections bound the queue that it makes, and small
   tenants stayed at 25 ms or less with no protection. Nor did a storm of logins hurt. Long statements did.
+- **Another:** that compaction was what a bulk update's neighbours waited for. With the store's threads at a lower priority the order
+  tenant had 33 to 38 ms in eight runs, and without 30 to 46 in four. That is too little to risk a stalled store for.
 
 **The price.** Beside neighbours, an offender's long work is much slower: its 16 scans, or 8 bulk updates, all ended within
-20 s before, and none does now. A flood gets half of what it took, which is five times its rate. A strain with some other cause, such as a noisy
+20 s before, and none did after. Later speed work brought that to 16 and 4 in 30 s. A flood gets half of what it took, which is five times its rate. A strain with some other cause, such as a noisy
 machine, rations gluttons to no purpose.

@@ -41,7 +41,9 @@ and relief was the rival, and would have cost nodes all the time. The same fleet
 The disk model was mended in the same build, and the two were not measured apart.
 
 A load that comes round more slowly than the 90 s of windows and faster than the hours still fools a profile. Each time that an
-emptied node is soon wanted back, the lull that must pass before the next try grows sixfold.
+emptied node is soon wanted back, the lull that must pass before the next try grows sixfold. **That can cost nodes.** On separate machines
+three reliefs in a quarter of an hour left twelve nodes in use for what would have been 36 minutes, four of them nearly empty. It is now six minutes at
+that point. Relief still gives replicas to a node that is half emptied as readily as to any other, and that counts as a regret.
 
 **Levelling made order matter.** A node may now gain and lose in one plan, and only the first few moves are made.
 So the plan is replayed from the start, and a move is listed only once its nodes have room for it.

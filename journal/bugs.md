@@ -393,3 +393,9 @@ The new cell reaped it before its replicas had moved, and the old one never diso
 ## A cancelled change of anchor
 **Found** by reading, and never seen. If a transaction was sent elsewhere twice while changing its anchor, and was cancelled just then,
 `ROLLBACK TO` would have carried on without the locks of its first reads. It now counts as lost. This has no test.
+
+## IF NOT EXISTS read the catalog without a lock
+**Found** by the simulator (`cells`, seed 63500474): `CREATE TABLE IF NOT EXISTS t; TRUNCATE t` met a `DROP TABLE`, and found that `t` both did and
+did not exist. PostgreSQL allows that, and we promise not to. **Cause:** locks were worked out from what a statement changed, and it had changed
+nothing. **Now** a statement that is let off locks the entry that it found, or the name that it missed:
+`what_a_statement_was_let_off_for_stays_true_until_its_transaction_ends`. A statement that *fails* on a name still locks nothing.

@@ -113,6 +113,32 @@ fn reading_the_catalog_is_serializable_with_changing_it() {
     }
 }
 
+#[test]
+fn what_a_statement_was_let_off_for_stays_true_until_its_transaction_ends() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE old (id int); CREATE INDEX by_id ON old (id); CREATE SCHEMA attic");
+    sql(&url, "CREATE TYPE mood AS ENUM ('calm')");
+    let stories = [
+        ("CREATE TABLE IF NOT EXISTS old (id int)", "DROP TABLE old"),
+        ("CREATE INDEX IF NOT EXISTS by_id ON old (id)", "DROP INDEX by_id"),
+        ("CREATE SCHEMA IF NOT EXISTS attic", "DROP SCHEMA attic"),
+        ("ALTER TABLE old ADD IF NOT EXISTS id int", "ALTER TABLE old DROP id"),
+        ("ALTER TYPE mood ADD VALUE IF NOT EXISTS 'calm'", "DROP TYPE mood"),
+        ("ALTER TABLE IF EXISTS new ADD more int", "ALTER TABLE old RENAME TO new"),
+        ("DROP TABLE IF EXISTS new", "CREATE TABLE new (id int)"),
+        ("DROP SCHEMA IF EXISTS cellar", "CREATE SCHEMA cellar"),
+    ];
+    let [mut idler, mut changer] = [(); 2].map(|()| connect(&url).unwrap());
+    changer.batch_execute("SET lock_timeout = '20ms'").unwrap();
+    for (nothing, change) in stories {
+        idler.batch_execute(&format!("BEGIN; {nothing}")).unwrap();
+        let refusal = changer.batch_execute(change).expect_err(nothing);
+        assert_eq!(refusal.code().map(|state| state.code()), Some("55P03"), "{nothing}");
+        idler.batch_execute("COMMIT").unwrap();
+    }
+}
+
 /// The reader misses the change, so it comes first; the change misses its row, so it comes last.
 #[test]
 fn a_reader_that_gave_way_to_a_change_of_the_schema_cannot_then_write() {

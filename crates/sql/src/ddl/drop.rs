@@ -23,6 +23,11 @@ impl Editor<'_, '_> {
                 Err(error) => {
                     let is_missing = error.message.ends_with("does not exist");
                     self.skip_if(statement.missing_ok && is_missing, error)?;
+                    let missed = tree::range_var(&match &name.node {
+                        Some(NodeEnum::TypeName(name)) => tree::names(&name.names),
+                        _ => tree::dotted(name),
+                    })?;
+                    self.note_missed(&missed.schemaname, &missed.relname);
                 }
             }
         }

@@ -36,6 +36,8 @@ pub struct Editor<'a, 'c> {
     pub catalog: Catalog,
     /// The entries that it reads, besides those that the changed ones rest on.
     pub sources: Vec<Oid>,
+    /// The names, each with its schema, that it has been let off for not finding.
+    missed: Vec<(Oid, String)>,
     /// To be done, in order, once the changes are saved.
     pub jobs: Vec<Job>,
     pub command: &'static str,
@@ -50,10 +52,19 @@ impl<'a, 'c> Editor<'a, 'c> {
         context.kv.intend_to_write().await.sql()?;
         context.refresh().await?;
         let base = context.catalog().clone();
-        let (catalog, (sources, jobs, is_cosmetic, has_written)) =
+        let (catalog, (sources, missed, jobs, is_cosmetic, has_written)) =
             (Catalog::clone(&base), Default::default());
-        let mut editor =
-            Editor { context, base, catalog, sources, jobs, command, is_cosmetic, has_written };
+        let mut editor = Editor {
+            context,
+            base,
+            catalog,
+            sources,
+            missed,
+            jobs,
+            command,
+            is_cosmetic,
+            has_written,
+        };
         editor.reserve_ids(BLOCK_IDS / 2).await.map(|()| editor)
     }
 
@@ -65,7 +76,7 @@ impl<'a, 'c> Editor<'a, 'c> {
         }
         self.context.refresh().await?;
         self.rebase();
-        (self.sources, self.jobs) = Default::default();
+        (self.sources, self.missed, self.jobs) = Default::default();
         let doublings = if error.message == OUT_OF_IDS { attempt.min(16) + 1 } else { 0 };
         self.reserve_ids(BLOCK_IDS << doublings).await
     }
@@ -95,9 +106,15 @@ impl<'a, 'c> Editor<'a, 'c> {
         let entries = || changed.iter().filter_map(|&oid| edited.entry(oid));
         let had = |entry: &Entry| base.entry(entry.oid()).map(Entry::names).unwrap_or_default();
         let old_names: BTreeSet<_> = entries().flat_map(had).collect();
-        let names: BTreeSet<_> = entries().flat_map(Entry::names).collect();
+        let mut names: BTreeSet<_> = entries().flat_map(Entry::names).collect();
         for (schema, name) in names.difference(&old_names) {
-            lock(self.context, &[&schema.key(), name.as_bytes()].concat()).await?;
+            lock(self.context, &name_key(*schema, name)).await?;
+        }
+        let missed = std::mem::take(&mut self.missed);
+        for (schema, name) in &missed {
+            let key = name_key(*schema, name);
+            self.context.kv.lock(IndexId::CATALOG, &key, Access::EXISTS, Wait::Yes).await.sql()?;
+            names.insert((*schema, name));
         }
         for oid in &held {
             lock(self.context, &oid.key()).await?;
@@ -136,7 +153,8 @@ impl<'a, 'c> Editor<'a, 'c> {
         let changed: BTreeSet<Oid> =
             everything.filter(|&oid| before.entry(oid) != self.catalog.entry(oid)).collect();
         if changed.is_empty() && self.jobs.is_empty() {
-            return Ok(());
+            // That there was nothing to do is something that it has read.
+            return self.secure(&changed).await.map(|()| self.rebase());
         }
         self.admit(&before, &changed)?;
         self.sources.extend(self.jobs.iter().map(|job| job.table));
@@ -204,13 +222,36 @@ impl<'a, 'c> Editor<'a, 'c> {
     /// [`Editor::find`], for a statement that can say IF EXISTS.
     pub fn find_if(&mut self, name: &ast::RangeVar, missing_ok: bool) -> Result<Option<Oid>> {
         match self.find(name).map(Relation::oid) {
-            Ok(oid) => Ok(Some(oid)),
+            Ok(oid) => {
+                self.note_found(oid);
+                Ok(Some(oid))
+            }
             Err(mut error) if missing_ok => {
+                self.note_missed(&name.schemaname, &name.relname);
                 error.message = format!("relation \"{}\" does not exist", name.relname);
                 self.skip(error).map(|()| None)
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Sees to it that a relation stays as it is, even if the statement comes to leave it alone.
+    pub fn note_found(&mut self, oid: Oid) {
+        let entry =
+            if let Relation::Index(table, _) = self.relation(oid) { table.oid } else { oid };
+        self.sources.push(entry);
+    }
+
+    /// Sees to it that nothing takes a name that was not found, wherever it was looked for.
+    pub fn note_missed(&mut self, schema: &str, name: &str) {
+        let path = self.context.search_path().iter().map(String::as_str);
+        let searched = if schema.is_empty() { path.collect() } else { vec![schema] };
+        let place = |schema: &str| match self.catalog.schema_named(schema) {
+            Some(oid) => (oid, name.to_owned()),
+            None => (Oid::HEAD, schema.to_owned()),
+        };
+        // The last is for a name that is itself a schema's.
+        self.missed.extend(searched.into_iter().map(place).chain([(Oid::HEAD, name.to_owned())]));
     }
 
     pub fn relation(&self, oid: Oid) -> Relation<'_> {
@@ -305,6 +346,10 @@ async fn write(context: &mut Context<'_>, catalog: &mut Catalog, oid: Oid) -> Re
 /// An entry's key, or a name's, which is longer and has no row.
 pub async fn lock(context: &mut Context<'_>, key: &[u8]) -> Result<()> {
     context.kv.lock(IndexId::CATALOG, key, Access::EXCLUSIVE, Wait::Yes).await.sql().map(drop)
+}
+
+fn name_key(schema: Oid, name: &str) -> Vec<u8> {
+    [&schema.key(), name.as_bytes()].concat()
 }
 
 fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {

@@ -35,6 +35,7 @@ impl Editor<'_, '_> {
     pub async fn alter_enum(&mut self, alter: &ast::AlterEnumStmt) -> Result<()> {
         let mut own = self.names().require_enumeration(&tree::names(&alter.type_name))?.clone();
         if let Err(error) = admit_label(&own, &alter.new_val) {
+            self.sources.push(own.oid);
             return self.skip_if(
                 alter.skip_if_new_val_exists && error.state == SqlState::DUPLICATE_OBJECT,
                 error,

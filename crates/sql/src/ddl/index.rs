@@ -54,8 +54,8 @@ impl Editor<'_, '_> {
             require_immutable(&expr, "functions in index predicate must be marked IMMUTABLE")?;
             index.predicate = Some(formula);
         }
-        if let Err(error) = self.admit_relation_name(table.schema, &create.idxname) {
-            return self.skip_if(create.if_not_exists, error);
+        if !self.is_free(table.schema, &create.idxname, create.if_not_exists)? {
+            return Ok(());
         }
         self.add_index(table.oid, index)
     }

@@ -24,6 +24,7 @@ impl Editor<'_, '_> {
         };
         if let Err(error) = self.admit_schema_name(&name) {
             let is_taken = error.state == SqlState::DUPLICATE_SCHEMA;
+            self.sources.extend(self.catalog.schema_named(&name));
             return self.skip_if(create.if_not_exists && is_taken, error);
         }
         let schema = Schema { oid: self.catalog.new_oid()?, name, comment: None };
@@ -105,10 +106,16 @@ impl Editor<'_, '_> {
     /// The schema for a new relation, or `None` if IF NOT EXISTS has let the statement off.
     pub fn place(&mut self, name: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
         let schema = self.home_of(name)?;
-        match self.admit_relation_name(schema, &name.relname) {
-            Ok(()) => Ok(Some(schema)),
-            Err(error) => self.skip_if(if_not_exists, error).map(|()| None),
+        Ok(self.is_free(schema, &name.relname, if_not_exists)?.then_some(schema))
+    }
+
+    /// Whether a relation's name can be taken. If not, that is an error without IF NOT EXISTS.
+    pub fn is_free(&mut self, schema: Oid, name: &str, if_not_exists: bool) -> Result<bool> {
+        let Err(error) = self.admit_relation_name(schema, name) else { return Ok(true) };
+        if let Some(holder) = self.catalog.relation_in(schema, name).map(|it| it.oid()) {
+            self.note_found(holder);
         }
+        self.skip_if(if_not_exists, error).map(|()| false)
     }
 
     /// Such as `orders_id_seq`, free among the schema's relations and the table's constraints.

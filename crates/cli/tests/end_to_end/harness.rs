@@ -32,7 +32,11 @@ impl Cluster {
 
     /// With more options for `rookery local up`, such as `--nodes 4 --disk fsync=2ms`.
     pub fn start_with(options: &str) -> Cluster {
-        let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
+        Cluster::start_in(TempDir::new().unwrap(), Ports::claim(), options)
+    }
+
+    /// In a directory that may hold a cluster already.
+    pub fn start_in(dir: TempDir, ports: Ports, options: &str) -> Cluster {
         let mut cluster = Cluster { dir, ports, api: String::new(), token: String::new() };
         let port = cluster.ports.first;
         let status = cluster.json(&format!("local up --port {port} --node-cores 2 {options}"));

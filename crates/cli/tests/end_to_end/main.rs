@@ -10,6 +10,7 @@ mod commands;
 mod cuts;
 mod dumps;
 mod faults;
+mod formats;
 mod founding;
 mod harness;
 mod machines;

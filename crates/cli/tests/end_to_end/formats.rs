@@ -1,0 +1,153 @@
+//! Nothing that is stored or sent changes by accident: see `docs/formats.md`.
+//!
+//! With `PIN_FORMAT` set, as `make formats` does, these first write what they then compare with.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rookery_runtime::format::Format;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, Ports, sql, success, text};
+
+/// Their types are in no node's disk or links.
+const OUTSIDERS: [&str; 6] = ["bench", "cli", "console", "gremlin", "history", "sim"];
+const ADVICE: &str =
+    "a format has changed: add a new one, or if it is unreleased, run `make formats`";
+const DATABASES: [&str; 2] = ["whole", "split"];
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+fn pinned(format: Format, name: &str) -> PathBuf {
+    root().join(format!("tests/formats/{}/{name}", format.0))
+}
+
+fn script(name: &str) -> String {
+    fs::read_to_string(root().join("tests/formats").join(name)).unwrap()
+}
+
+fn is_pinning() -> bool {
+    fs::create_dir_all(pinned(Format::NEWEST, "")).unwrap();
+    std::env::var_os("PIN_FORMAT").is_some()
+}
+
+fn sources(directory: &Path) -> Vec<String> {
+    let paths = fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let read = |path: PathBuf| match path.is_dir() {
+        true => sources(&path),
+        false => vec![fs::read_to_string(path).unwrap_or_default()],
+    };
+    paths.flat_map(read).collect()
+}
+
+/// Each declaration that decides what bytes mean, on one line. It relies on `cargo fmt`.
+fn declarations(source: &str) -> Vec<String> {
+    let source = source.split("\nmod tests {").next().unwrap();
+    let code = source.lines().map(|line| line.split("//").next().unwrap().trim());
+    let code = Vec::from_iter(
+        code.flat_map(str::split_whitespace).filter(|it| *it != "pub" && !it.starts_with("pub(")),
+    );
+    let code = code.join(" ");
+    let up_to_its_end = |rest: &str| {
+        let mut depth = 0;
+        let is_end = |c: char| {
+            depth += i32::from("{[(".contains(c)) - i32::from("}])".contains(c));
+            depth == 0 && "};".contains(c)
+        };
+        rest[..=rest.find(is_end).unwrap()].replace(", }", " }")
+    };
+    let derived = code.split("#[derive(").skip(1).filter_map(|rest| rest.split_once(")] "));
+    let types =
+        derived.filter(|(traits, _)| traits.contains("Serialize")).map(|it| up_to_its_end(it.1));
+    let constants = code.split("const ").filter(|rest| rest.split(' ').nth(1) == Some("IndexId"));
+    types.chain(constants.map(up_to_its_end)).collect()
+}
+
+#[test]
+fn no_type_that_is_stored_or_sent_has_changed_its_shape() {
+    let mut shapes = BTreeSet::new();
+    for entry in fs::read_dir(root().join("crates")).unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap();
+        let sources = sources(&entry.path().join("src")).into_iter();
+        let sources = sources.filter(|_| !OUTSIDERS.contains(&name.as_str()));
+        shapes.extend(sources.flat_map(|it| declarations(&it)).map(|it| format!("{name}: {it}\n")));
+    }
+    let file = pinned(Format::NEWEST, "shapes.txt");
+    if is_pinning() {
+        fs::write(&file, String::from_iter(shapes.clone())).unwrap();
+    }
+    let before = fs::read_to_string(file).expect(ADVICE);
+    let before = BTreeSet::from_iter(before.split_inclusive('\n').map(String::from));
+    let changed = String::from_iter(shapes.symmetric_difference(&before).cloned());
+    assert!(changed.is_empty() && shapes.len() > 200, "{ADVICE}\n{changed}");
+}
+
+/// Part of it is in the nodes' stores, and the rest only in their logs.
+fn pin_sample() {
+    let cluster = Cluster::start();
+    cluster.run("fleet upgrade");
+    cluster.run("fleet autopilot off");
+    cluster
+        .run(&format!("fleet backups --to {}/backups --every never", cluster.dir.path().display()));
+    let urls = [cluster.create(DATABASES[0]), cluster.create_split(DATABASES[1])];
+    urls.iter().for_each(|url| _ = sql(url, &script("sample.sql")));
+    cluster.run("local down");
+    cluster.run("local up");
+    urls.iter().for_each(|url| _ = sql(url, "UPDATE side.heap SET note = kind WHERE kind > 4"));
+    cluster.run("db backup split");
+    let answers = sql(&cluster.run("db restore copy --from split"), &script("questions.sql"));
+    fs::write(pinned(Format::NEWEST, "answers.txt"), answers + "\n").unwrap();
+    let logins = urls.map(|url| url.split_once('@').unwrap().0.to_owned());
+    fs::write(cluster.dir.path().join("logins"), logins.join("\n")).unwrap();
+    (0..3).for_each(|node| cluster.kill(node));
+    // These name the machine and the ports that it was made on.
+    let left_out = ["*.log", "*.pid", "LOG*", "OPTIONS*", "peers", "audit*"]
+        .map(|it| format!("--exclude={it}"));
+    let mut tar = Command::new("tar");
+    tar.args(["--owner=0", "--group=0", "-czf"]).arg(pinned(Format::NEWEST, "cluster.tar.gz"));
+    success(tar.args(left_out).arg("-C").arg(cluster.dir.path()).arg("."));
+}
+
+#[test]
+fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
+    if is_pinning() {
+        pin_sample();
+    }
+    for format in (Format::FIRST.0..=Format::NEWEST.0).map(Format) {
+        let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
+        success(
+            Command::new("tar")
+                .arg("-xzf")
+                .arg(pinned(format, "cluster.tar.gz"))
+                .arg("-C")
+                .arg(dir.path()),
+        );
+        let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+        let (mut shape, logins): (Value, _) =
+            (serde_json::from_str(&read("cluster.json")).unwrap(), read("logins"));
+        shape["port"] = ports.first.into();
+        fs::write(dir.path().join("cluster.json"), shape.to_string()).unwrap();
+
+        let cluster = Cluster::start_in(dir, ports, "");
+        let address = text(&cluster.json("local status")["address"]);
+        let copy = cluster.run(&format!(
+            "db restore again --from {}/backups/split",
+            cluster.dir.path().display()
+        ));
+        let urls =
+            logins.lines().zip(DATABASES).map(|(login, name)| format!("{login}@{address}/{name}"));
+        let answers = fs::read_to_string(pinned(format, "answers.txt")).unwrap();
+        for url in urls.chain([copy]) {
+            assert_eq!(sql(&url, &script("questions.sql")), answers.trim_end(), "{ADVICE}");
+        }
+        assert!(
+            (0..3).all(|node| !cluster.data_dir(node).join("set-aside-1").exists()),
+            "{ADVICE}"
+        );
+    }
+}

@@ -44,5 +44,7 @@ In the simulator, a crash after each of the 1,771 steps of a backup and its rest
   terms begin again, so a restored tenant's inserts would have overwritten its rows. Found by reading, before any code. It now skips the old terms.
 - **The first sweep of crashes never caught a split under way.** It passed, and its own count of backups in mid-move was zero: the simulated
   vault was slower than the split. The vault is now mostly quick, and the test fails on a count of zero.
+- **The test of idleness could not fail** by trusting the stores alone, as `make regressions` showed: in its one crash, some store kept the
+  change. It now has eight.
 - **Removing a folder as if it were a file** is harmless on Amazon's S3 and an error on the server that `make s3` uses. It also showed that a
   failure to remove old backups was reported as a failure of the new one.

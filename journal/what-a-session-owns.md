@@ -38,4 +38,5 @@ A planned handover lost a lock just as a crash does, so a migration could be cut
 Carrying the lock needs the second design above: the heir would have to hold it for a gateway that it has no link to,
 and so by a timeout. Instead the holder *pleads*. The packer counts the partition as fixed, and an order that was already
 under way stops short of its handover or fence, since a copy can take minutes and the lock may be newer than the plan.
+The same holds when a full cell sends a tenant to another.
 Operators' orders and repairs do not wait. Nor does the autopilot after an hour, or any tenant could pin itself to a node.

@@ -325,12 +325,17 @@ fn a_tenant_that_sleeps_is_neither_copied_again_nor_woken_to_find_that_out() {
         }
         assert!(files() == before);
 
-        // After the crash this may be in the replicas' logs alone.
-        bank.session(0).run_script("UPDATE account SET note = '' WHERE id = 1").await.unwrap();
-        bank.crash(bank.fleet.machines().collect());
-        bank.fleet
-            .insist("back the change up", || async { (files() != before).then_some(()) })
-            .await;
+        // After some of these crashes, the change is in the replicas' logs and in none of their stores.
+        for id in 1..=8 {
+            let before = files();
+            bank.session(0)
+                .run_script(&format!("DELETE FROM account WHERE id = {id}"))
+                .await
+                .unwrap();
+            bank.crash(bank.fleet.machines().collect());
+            bank.fleet.outside.sleep(Duration::from_secs(50)).await;
+            assert!(files() != before, "change {id} was taken for none");
+        }
     };
     play(0, story, |_, _| {});
 }

@@ -255,13 +255,16 @@ impl Resident {
         let creating = tokio::task::spawn_blocking(move || api.obtain(&name, size_bytes, tps));
         let database = creating.await??;
         let database = if gateways.is_empty() { database } else { database.behind(&gateways)? };
-        let client = database.connect_within(CONNECT_PATIENCE).await?;
+        // A server that holds a load back looks silent, so a load keeps to one and waits for it.
+        let gateway = (tenant.seed as usize).checked_rem(gateways.len()).map(|it| &gateways[it]);
+        let loading = gateway.map_or(Ok(database.clone()), |it| database.at(it))?;
+        let client = loading.connect_within(CONNECT_PATIENCE).await?;
         match client.batch_execute("SELECT 1 FROM filled").await {
             Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
                 match tenant.class {
                     Class::Orders => {
                         tpcc::load(
-                            &database,
+                            &loading,
                             tenant.warehouses,
                             tpcc::Scale::FULL,
                             LOADING_CONNECTIONS,

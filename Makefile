@@ -44,7 +44,7 @@ sim: build
 	scripts/sweep cells $(SIM)
 
 # Fleets of 100 to 1,000 simulated nodes, with a thousand tenants for each. The largest takes
-# over an hour and about 25 GB. For fewer tenants: make scale SCALE="--tenants-per-node 50"
+# over an hour and about 30 GB. For fewer tenants: make scale SCALE="--tenants-per-node 50"
 scale: build
 	for nodes in 100 300 1000; do target/release/rookery-sim --nodes $$nodes $(SCALE) || exit; done
 

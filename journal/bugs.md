@@ -384,7 +384,7 @@ that starts afresh after a move. `it_is_cut_again_only_for_better_than_is_measur
 - A password that was retired during a passage still opened the old cell's frozen record. Retiring now waits for the passage.
 - A passage to a cell that lacked a zone never ended. It is refused: `a_database_is_not_sent_to_a_cell_that_lacks_one_of_its_zones`.
 
-The first three have no test of their own.
+The third is `a_password_is_retired_only_once_a_passage_has_ended`. The first two have no test of their own.
 
 **A retired partition stayed for good in the cell that its tenant had left.** Found by the simulator, at seeds 325 and 531 of `cells`.
 The new cell reaped it before its replicas had moved, and the old one never disowns what has left. Nothing is reaped during a passage now.

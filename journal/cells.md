@@ -45,13 +45,15 @@ for two more, in other zones, and after ten seconds alone joins a cell that is f
 fleet that fits in one cell stays one whatever its zones, and a cell that one zone has filled still takes its share of the
 others. A node never changes cells: emptying it and giving it a new disk under a new name does the same.
 
-## What is left
-- Tokens are copied to every cell, and the whole list is sent whenever one changes. That suits thousands, not millions.
-- Replicas still compare notes with their peers every half minute (`groups-that-sleep.md`). That is an inventory, but
-  of a node's own replicas, and no controller sees it.
-
 ## What a cell of 100,000 tenants showed
 The simulator's controller spent two thirds of its time in the steward's round, which looked at every tenant again after
 every move that ended. A round now looks only at the tenants on which something has begun. A pass over all of them, by the steward
 or by the autopilot, waits a tenth of a millisecond for each tenant after the last: under a second at 9,000, and ten at 100,000.
 Each node also went through all its cell's tenants after any change, to find its own, which its mirror now lists.
+
+## What is left
+- Pulses cost about a thousandth of a core for each peer, so a tenth of a core in a full cell. That is level from 100 to 1,000 nodes, and
+  it is why 300 processes on one machine ran only in cells of 30. Pulsing only the nodes that share a replica would cut it.
+- Tokens are copied to every cell, and the whole list is sent whenever one changes. That suits thousands, not millions.
+- Replicas still compare notes with their peers every half minute (`groups-that-sleep.md`). That is an inventory, but
+  of a node's own replicas, and no controller sees it.

@@ -30,3 +30,12 @@ asks the other cells where that is (`cells/visitors.rs`).
 **The autopilot** sends a tenant away only when a node stays past its ceiling, the packer has nowhere to put what it
 holds, and another cell says that it has room for that tenant's measured profile. A tenant that has come in the last hour stays,
 so one that is too much for any cell does not tour them. New tenants go to the cell with the fewest for each node.
+
+## What the checks showed
+- The first 147 seeds of `cells` found two bugs, and the next 800 two more. An independent sweep found a fifth. All are in
+  `bugs.md`, and none gave a wrong answer.
+- **A wrong guess.** I took R4 and R5 to be all that depended on the directory's identity. But a split's order bore a number from the
+  directory's own terms, so a tenant that came to a younger cell could not be split. Chaos met the same bug within a minute.
+- Each of the seven planted bugs was found: five within seven seeds, the missing search for far members at seed 22, and the
+  disowned partitions at seed 137.
+- Chaos on twelve nodes in two cells, for 317 s: 24 kinds of fault, 103 passages, 116 splits and merges, 270,000 commits, and no broken promise.

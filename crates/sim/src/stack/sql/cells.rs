@@ -151,3 +151,50 @@ impl SqlStack {
         replicas.all(|node| machines.contains(&node.to_string())).then_some(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::run;
+    use crate::world::{Process, World};
+
+    /// The old cell's record is frozen, and would go on accepting the password.
+    async fn retire_during_a_passage(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let add = |it: Arc<Control>, name: String| async move {
+            it.add_password(&Scope::Operator, &name).await
+        };
+        stack.about(&fleet, name(0), add).await.unwrap().unwrap();
+        let home = stack.control(&fleet, |it| async move { it.cell_of_tenant(&name(0)).await });
+        let order = ChangeCell { cell: 1 - home.await.unwrap().unwrap().unwrap().0 };
+        let send =
+            |it: Arc<Control>, name: String| async move { it.change_cell(&name, order).await };
+        stack.about(&fleet, name(0), send).await.unwrap().unwrap();
+
+        // The new cell is a node short, so the passage cannot end.
+        let absent = fleet.machines_in(CellId(order.cell))[0];
+        fleet.crash(absent);
+        let retire = || async {
+            let retire = |it: Arc<Control>, name: String| async move {
+                it.retire_passwords(&Scope::Operator, &name).await
+            };
+            let answer = stack.about(&fleet, name(0), retire).await;
+            answer.filter(|answer| !matches!(answer, Err(Error::Moved(_) | Error::Unavailable(_))))
+        };
+        let answer = fleet.insist("hear from the new cell", retire).await;
+        assert!(matches!(answer, Err(Error::Refused(_))), "{answer:?}");
+
+        fleet.start(absent);
+        fleet.insist("retire the password", || async { retire().await?.ok() }).await;
+    }
+
+    #[test]
+    fn a_password_is_retired_only_once_a_passage_has_ended() {
+        let (world, stack) = (World::new(0), SqlStack::new(1, 3));
+        let outside = Process::new(&world, String::new());
+        let fleet = Fleet::new(&outside, 6, Box::new(stack.clone()));
+        world.block_on(&outside, retire_during_a_passage(fleet.clone(), stack));
+        run::end(&fleet);
+    }
+}

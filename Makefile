@@ -72,7 +72,7 @@ compare: build
 bench: build
 	target/release/rookery-bench race --dir /tmp/rookery-bench --chart docs/speed.svg $(BENCH)
 
-# How well tenants are cut, for half an hour on 16 cores. For some of it: make cuts CUTS="shares rivals"
+# How well tenants are cut, for 45 minutes on 16 cores. For some of it: make cuts CUTS="shares rivals"
 cuts: build
 	cargo build --release --workspace --example million
 	@scripts/cuts $(CUTS)

@@ -61,3 +61,8 @@ of the autopilot's that is under way, so that nobody's command is refused for so
 the autopilot then spread a flood over its neighbours' nodes. Never counting it would leave a lone tenant on one node of twelve
 for having declared too little. So beyond 1.5 times its rate, load counts only while no other tenant of the cell is at work.
 Both stories are in the simulator (`sim/src/stack/sql/sizing.rs`).
+
+**A split tenant's nodes fill before any of its partitions does,** since each leader shares its node with followers and a gateway. On
+twelve separate machines the autopilot stopped at five partitions, with their nodes at 97%. It now also splits when partitions average
+55% of a node. **Not solved:** in a closed loop the quicker node is sent more, which looks like a poor layout, and that is probably why a
+saturated tenant on unequal machines was cut again twice in two minutes. And a node that gets under half of its core from the machine never seems full.

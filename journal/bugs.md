@@ -302,7 +302,8 @@ alone while it stages a transaction, and a handover that it had already ordered 
 
 **A tenant was split in the midst of its first load,** which aborted its COPY, and by a layout cut from nothing but
 COPYs. Found on twelve separate machines. The load filled a node for half a minute, and counted as lasting.
-Transactions of more than 500 rows now strain only the disk's space, and a load that is over strains nothing.
+Transactions of more than 500 rows now strain only the disk's space, and a load that is over strains nothing. That is not
+all of it: a later load was still split near its end, probably while its keys were being checked.
 `a_bulk_load_is_no_reason_to_split_while_it_runs_or_after`.
 **A stranger could spend a tenant's share, by logging in with a wrong password.** Found by reading. The login was charged before
 it was checked. It is now charged after, and failures go to the address. `failed_logins_are_slowed_down_and_lock_nobody_out` shows the

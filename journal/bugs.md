@@ -388,7 +388,8 @@ that starts afresh after a move. `it_is_cut_again_only_for_better_than_is_measur
 The third is `a_password_is_retired_only_once_a_passage_has_ended`. The first two have no test of their own.
 
 **A retired partition stayed for good in the cell that its tenant had left.** Found by the simulator, at seeds 325 and 531 of `cells`.
-The new cell reaped it before its replicas had moved, and the old one never disowns what has left. Nothing is reaped during a passage now.
+The new cell reaped it before its replicas had moved, and the old one never disowns what has left. Nobody repaired it either, so in chaos, after a lost
+zone, a node that restarted waited for ever to be called up. Nothing is reaped during a passage now.
 `scripts/sweep cells`.
 
 ## A cancelled change of anchor

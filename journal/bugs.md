@@ -401,3 +401,12 @@ zone, a node that restarted waited for ever to be called up. Nothing is reaped d
 did not exist. PostgreSQL allows that, and we promise not to. **Cause:** locks were worked out from what a statement changed, and it had changed
 nothing. **Now** a statement that is let off locks the entry that it found, or the name that it missed:
 `what_a_statement_was_let_off_for_stays_true_until_its_transaction_ends`. A statement that *fails* on a name still locks nothing.
+
+## Still open, in fleets of several cells
+About one `cells` seed in 700 fails in one of two ways. Neither gives a wrong answer or loses a commit.
+
+- **An empty replica stays for good** (seeds 113300243 and 113600018). Its node was cut off while a retired partition left the cell, and the
+  old cell never disowns what has left (C4). A cure needs the new cell to remember what it has dropped.
+- **`fleet forget` cannot reach the root's cell** (113600159). All nodes lost power three seconds after the founding, and the one contact that the other
+  cell had there lost its disk. The command said that everyone had been told. It now names the cell that it could not reach, but the seed still
+  fails, for a reason not yet found. Keeping the founders' names with the berth did not help.

@@ -131,13 +131,18 @@ impl Control {
             )
             .await;
         let name = |info: &NodeInfo| NodeName::from(info.name.as_str());
+        // Of another cell, this node may know no node but the one that is gone.
+        let unreached = answers.iter().filter(|(_, told)| told.is_err());
+        let unreached = Vec::from_iter(unreached.map(|(cell, _)| format!("all of cell {cell}")));
         let told = answers.into_iter().flat_map(|(_, told)| told.unwrap_or_default());
         let told: BTreeSet<NodeName> = told.map(|name| name.as_str().into()).collect();
         let others: BTreeSet<NodeName> =
             roster.iter().filter(|it| !is_meant(it)).map(name).collect();
         Ok(Forgotten {
             node: node.into(),
-            not_told: others.difference(&told).cloned().collect(),
+            not_told: (others.difference(&told).cloned())
+                .chain(unreached.iter().map(|it| it.as_str().into()))
+                .collect(),
             told: told.into_iter().collect(),
             risk: RISK.into(),
         })

@@ -410,3 +410,7 @@ About one `cells` seed in 700 fails in one of two ways. Neither gives a wrong an
 - **`fleet forget` cannot reach the root's cell** (113600159). All nodes lost power three seconds after the founding, and the one contact that the other
   cell had there lost its disk. The command said that everyone had been told. It now names the cell that it could not reach, but the seed still
   fails, for a reason not yet found. Keeping the founders' names with the berth did not help.
+
+## Profiles counted no rows for ordinary commits
+**Found** in `fleet profile`, which showed 0 rows a second beside a busy log. Rows were counted where an entry was encoded for the leader, and commits had come
+to encode their own. Followers' cost was too low by that much. `a_plan_empties_nodes_on_paper_only_and_spares_what_an_operator_placed` now waits to see them.

@@ -99,6 +99,7 @@ impl LocalTransaction {
         let ranges =
             staged.chain(all.discards.iter().map(|&index| (index, KeyRange::ALL))).collect();
         let commit = all.to_commit(tally);
+        leader.meter().count_rows(commit.writes.len());
         let changes_schema = commit.changes_schema;
         let intent = Intent { id, ranges, commit: format::encode(&commit).into() };
         let record = Arc::new(Record { writers, intent: Some(intent) });

@@ -263,7 +263,9 @@ impl LocalTransaction {
         }
         let writes = self.buffer.flatten();
         let plain = writes.runs.is_empty() && writes.discards.is_empty() && !writes.changes_schema;
-        let entry = Bytes::from(format::encode(&Command::Commit(writes.to_commit(tally))));
+        let commit = writes.to_commit(tally);
+        self.leader.meter().count_rows(commit.writes.len());
+        let entry = Bytes::from(format::encode(&Command::Commit(commit)));
         self.leader.meter().bill(self.account, entry.len());
         let applied = {
             let mut shared = self.leader.lock()?;

@@ -23,7 +23,8 @@ fn a_plan_empties_nodes_on_paper_only_and_spares_what_an_operator_placed() {
     eventually("the profile to show the writes", || {
         sql(&url, "INSERT INTO t SELECT max(id) + 1 FROM t");
         let profile = cluster.json("fleet profile busy")["partitions"].get_mut(0)?.take();
-        (profile["now"]["log_bytes"].as_f64()? > 0.0 && profile["stored_bytes"] != 0).then_some(())
+        let shows = |rate| profile["now"][rate].as_f64() > Some(0.0);
+        (shows("log_bytes") && shows("rows_written") && profile["stored_bytes"] != 0).then_some(())
     });
 
     let (loads, first) = (cluster.loads(), plan(&cluster));

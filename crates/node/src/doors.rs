@@ -14,6 +14,7 @@ use ppp::v2;
 use rookery_guard::{Circle, Origin};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::api::Api;
@@ -50,22 +51,28 @@ impl Reception {
         mut sql: L,
         mut api: L,
     ) -> Infallible {
+        // Bounded by the number of sockets that the process may have.
+        let (arrivals, queue) = mpsc::unbounded_channel();
+        self.node.cluster.env().spawn(self.clone().usher(queue));
         loop {
             tokio::select! {
-                            (stream, _) = sql.accept() => self.pass_to_workers(stream),
+                            (stream, _) = sql.accept() => drop(stream.into_std().map(|it| arrivals.send(it))),
                             (stream, _) = api.accept() => drop(tokio::spawn(self.clone().serve_api(stream))),
             }
         }
     }
 
-    /// The socket leaves this thread's care too, or each statement would wake it.
-    fn pass_to_workers(self: &Arc<Self>, stream: TcpStream) {
-        let (reception, stream) = (self.clone(), stream.into_std());
-        self.node.cluster.env().spawn(async move {
-            if let Ok(stream) = stream.and_then(TcpStream::from_std) {
-                _ = AssertUnwindSafe(reception.serve_sql(stream)).catch_unwind().await;
+    /// Takes sockets into the workers' care. Each connection gets its first turn here, in order of
+    /// arrival, or the lobby would take a newcomer for its oldest stranger.
+    async fn usher(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<std::net::TcpStream>) {
+        while let Some(stream) = queue.recv().await {
+            let Ok(stream) = TcpStream::from_std(stream) else { continue };
+            let mut connection =
+                AssertUnwindSafe(self.clone().serve_sql(stream)).catch_unwind().map(drop).boxed();
+            if futures::poll!(&mut connection).is_pending() {
+                self.node.cluster.env().spawn_boxed(connection);
             }
-        });
+        }
     }
 
     async fn serve_sql(self: Arc<Self>, mut stream: TcpStream) {

@@ -95,11 +95,13 @@ impl State {
                 };
                 let own =
                     record.partitions.iter().filter(|it| it.holders().any(|it| it == owner.node));
-                self.own.extend(own.map(|it| (it.id, it.relies_on(owner.node))));
+                // The record of one that is leaving is frozen, and still names replicas that have gone.
+                let stays = record.leaving_for().is_none();
+                self.own.extend(own.map(|it| (it.id, stays && it.relies_on(owner.node))));
                 if record.passage.is_some() {
                     self.passages.insert(record.name.clone(), record.clone());
                 }
-                if record.leaving_for().is_none() {
+                if stays {
                     self.restless.extend(
                         record.is_restless().then(|| (record.name.clone(), record.clone())),
                     );

@@ -158,6 +158,18 @@ mod tests {
     use crate::run;
     use crate::world::{Process, World};
 
+    /// Leaves the new cell a node short, so that the passage cannot end, and says which.
+    async fn strand(fleet: &Fleet, stack: &SqlStack) -> usize {
+        let home = stack.control(fleet, |it| async move { it.cell_of_tenant(&name(0)).await });
+        let order = ChangeCell { cell: 1 - home.await.unwrap().unwrap().unwrap().0 };
+        let send =
+            |it: Arc<Control>, name: String| async move { it.change_cell(&name, order).await };
+        stack.about(fleet, name(0), send).await.unwrap().unwrap();
+        let absent = fleet.machines_in(CellId(order.cell))[0];
+        fleet.crash(absent);
+        absent
+    }
+
     /// The old cell's record is frozen, and would go on accepting the password.
     async fn retire_during_a_passage(fleet: Arc<Fleet>, stack: SqlStack) {
         run::start(&fleet).await;
@@ -166,15 +178,7 @@ mod tests {
             it.add_password(&Scope::Operator, &name).await
         };
         stack.about(&fleet, name(0), add).await.unwrap().unwrap();
-        let home = stack.control(&fleet, |it| async move { it.cell_of_tenant(&name(0)).await });
-        let order = ChangeCell { cell: 1 - home.await.unwrap().unwrap().unwrap().0 };
-        let send =
-            |it: Arc<Control>, name: String| async move { it.change_cell(&name, order).await };
-        stack.about(&fleet, name(0), send).await.unwrap().unwrap();
-
-        // The new cell is a node short, so the passage cannot end.
-        let absent = fleet.machines_in(CellId(order.cell))[0];
-        fleet.crash(absent);
+        let absent = strand(&fleet, &stack).await;
         let retire = || async {
             let retire = |it: Arc<Control>, name: String| async move {
                 it.retire_passwords(&Scope::Operator, &name).await
@@ -189,12 +193,34 @@ mod tests {
         fleet.insist("retire the password", || async { retire().await?.ok() }).await;
     }
 
-    #[test]
-    fn a_password_is_retired_only_once_a_passage_has_ended() {
+    /// The old cell's record is frozen, and names replicas that have left already.
+    async fn look_during_a_passage(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let absent = strand(&fleet, &stack).await;
+        fleet.outside.sleep(std::time::Duration::from_secs(20)).await;
+        let ask = || stack.control(&fleet, |it| async move { it.fleet_status().await });
+        let status = fleet.insist("ask for the status", ask).await;
+        let awaited = status.nodes.iter().filter_map(|node| node.waiting_for.as_ref());
+        assert_eq!(Vec::from_iter(awaited), ["its process, which does not answer"]);
+        fleet.start(absent);
+    }
+
+    fn play<F: Future<Output = ()> + Send + 'static>(story: fn(Arc<Fleet>, SqlStack) -> F) {
         let (world, stack) = (World::new(0), SqlStack::new(1, 3));
         let outside = Process::new(&world, String::new());
         let fleet = Fleet::new(&outside, 6, Box::new(stack.clone()));
-        world.block_on(&outside, retire_during_a_passage(fleet.clone(), stack));
+        world.block_on(&outside, story(fleet.clone(), stack));
         run::end(&fleet);
+    }
+
+    #[test]
+    fn a_password_is_retired_only_once_a_passage_has_ended() {
+        play(retire_during_a_passage);
+    }
+
+    #[test]
+    fn a_node_is_up_while_a_tenant_leaves_its_cell() {
+        play(look_during_a_passage);
     }
 }

@@ -202,8 +202,14 @@ impl Replica {
     pub(super) fn finish_switch(&mut self) {
         if let Some(incoming) = self.incoming.take_if(|it| it.index() == self.flushing) {
             tracing::debug!(partition = %self.partition, index = self.flushing, "a snapshot is installed");
-            self.raft.step(incoming.offer).expect("the offer is from the leader");
+            // A recall may have raised the term meanwhile. What is committed holds in any term.
+            let mut offer = incoming.offer;
+            let is_outdated = std::mem::replace(&mut offer.term, self.term()) < self.term();
+            self.raft.step(offer).expect("the offer is from a leader");
             assert!(self.raft.snap().is_some(), "nothing changes while a replica is switching");
+            if is_outdated {
+                self.forget_leader();
+            }
         }
     }
 

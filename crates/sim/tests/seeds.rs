@@ -35,6 +35,14 @@ fn tenants_change_cells_under_faults() {
     sweep(Workload::Cells, 0..6);
 }
 
+/// One seed in 50,000 has that, so a change of schedule will probably lose it from these.
+#[test]
+fn a_snapshot_is_installed_though_a_recall_raises_the_term_meanwhile() {
+    sweep(Workload::Kv, 216_303_144..216_303_145);
+    sweep(Workload::Split, 216_303_380..216_303_381);
+    sweep(Workload::Split, 216_402_629..216_402_630);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for workload in [Workload::Kv, Workload::Split, Workload::Sql] {

@@ -204,7 +204,8 @@ impl Replica {
             tracing::debug!(partition = %self.partition, index = self.flushing, "a snapshot is installed");
             // A recall may have raised the term meanwhile. What is committed holds in any term.
             let mut offer = incoming.offer;
-            let is_outdated = std::mem::replace(&mut offer.term, self.term()) < self.term();
+            let is_outdated = offer.term < self.term();
+            offer.term = offer.term.max(self.term());
             self.raft.step(offer).expect("the offer is from a leader");
             assert!(self.raft.snap().is_some(), "nothing changes while a replica is switching");
             if is_outdated {

@@ -419,3 +419,26 @@ to encode their own. Followers' cost was too low by that much. `a_plan_empties_n
 **Found** by `a_tenant_s_sorts_and_connections_end_at_its_share_and_leave_room_for_others`, once, on a busy machine. Each connection entered the lobby on
 its own task, and an idle worker can run a late task ahead of hundreds that wait at a busy one. The real client then counted as the oldest stranger
 (inferred, not traced). One task now ushers them in, in order.
+## Nodes were not `up` while any tenant was leaving their cell
+**Found** by chaos on two cells, in three runs of three: with one passage after another, some node was not `up` for 90 s. **Cause:** the old
+cell's record is frozen, so a node took the replicas that had already left it for ones that it lacked. **Now** a tenant that is leaving
+counts on none of them, as any move does with the replica that it takes away. `a_node_is_up_while_a_tenant_leaves_its_cell`.
+
+## A node panicked while it installed a snapshot
+**Found** by the simulator, in three seeds of 200,000. **Cause:** a replica is deaf to Raft while it switches to a snapshot, but a recall
+that ended just then raised its term, and Raft then ignored the offer. **Now** the offer is made in the present term, which is right for
+anything committed. `a_snapshot_is_installed_though_a_recall_raises_the_term_meanwhile` replays the seeds. It needs a story, which
+would outlast a change of schedule.
+
+## Still open, from the last check
+No run gave a wrong answer or lost a commit, but the first of these could.
+
+- **In mid-passage, the loss of a zone stops a tenant.** Chaos on two cells failed so in two runs of three (seeds 879637120 and 3412912853), each
+  in `kill-zone` during a passage. The cause is inferred from the code: `next_change` pairs a joining replica with any that is to leave, so while
+  a move replaces several, one zone can hold two of three. If that zone were lost for good just then, commits could go with it. The same holds for
+  any move of several replicas within a cell. The cure is to order one replacement at a time, each within its zone.
+- **A backup that was given up can get a manifest.** Of 142 that were taken every 20 s under chaos, two lacked their first files, and a
+  restore refused them as damaged. The cause is inferred: a leader that was paused in mid-backup went on after its successor had finished a later
+  one and pruned its folder. So a later, sound backup exists. Any reader of the list still sees a damaged one.
+- **Retired partitions were not erased within three minutes** (`sql`, seed 216402598). Also inferred: they were retired by a clock that was ahead,
+  and the directory's next leader, a minute later, began the two minutes afresh.

@@ -115,3 +115,53 @@ All ran one build, from before the fixes for that failure and for a node that a 
 - Seed 2033 of `compare` was slow, and not stuck: it passes in 64 s on a busy machine. A foreign key without an index costs
   a scan for each parent that is deleted, as in PostgreSQL. For 1,649 parents and 3,000 children that took 2.8 s on a whole
   tenant, and 8.1 s on a split one.
+
+## The checks at 321501b and d39a64a
+Made with new seeds and the shipped build settings, by someone who had written neither the product nor the tests, but who then wrote three of
+the fixes. No run was repeated on the same build. **None gave a wrong answer or lost a commit, except one seed before these:** 63500474, in which
+`IF NOT EXISTS` had locked nothing. d39a64a has the fix for that, and otherwise the same server. [bugs.md](bugs.md) has every failure.
+
+| | 321501b | d39a64a |
+| --- | --- | --- |
+| seeds of `kv`, `split` and `sql`: 36,000, 36,000 and 28,000 | passed | **4 failed:** a node panics (3), erasure is late (1) |
+| 2,000 seeds of `cells` | **3 failed:** an empty replica stays (2), the root waits (1) | **1 failed:** an empty replica stays |
+| five separate machines: faults | 42: 17 real losses of power (10 of all nodes), 14 cuts, 5 pauses, 6 of loss | 42: 11 (5), 15, 9 and 7 |
+| their transactions | 340,091, passed | 323,984, passed |
+| 17 clusters of 3 to 6 nodes, each on a machine of its own: faults | 1,398 | 1,318 |
+| their transactions | 11,428,308, passed | 10,317,454, passed |
+| their longest stall, and longest wait for recovery | 23 s, 35 s | 14 s, 43 s |
+| three clusters of two cells | **all failed:** nodes are not `up` during passages | stopped after four minutes, to try the fix |
+
+Each of eight machines ran its seeds from 100,000,000 (then 200,000,000) plus 100,000 times its number, which was 133 to 136 or 163 to 166. The
+autopilot moved, cut again and merged in these runs, and never split. Three of the 17 clusters took backups every 20 s. Of one's 142, at 321501b,
+140 were restored on another cluster with seven laws intact, and **two were refused as damaged.**
+
+Before these, 19 seeds of `cells` had found rows that outlived their tenant, and 2,400 more had failed 18 times, 17 of them for a retired partition that stayed.
+
+**After the fixes for the panic and for `up`,** there was time only for a small check. So the 100,000 seeds have not been run on the last commit.
+
+| | outcome |
+| --- | --- |
+| the three seeds of the panic, and 15,000 new ones of `kv`, `split` and `sql` | passed |
+| 400 seeds of `cells` | **1 failed** (313500170): a node cannot be forgotten. It fails before the fixes too |
+| one cluster of six nodes: 31 faults, 463,299 transactions | passed |
+| three clusters of two cells, with the fix for `up` alone: 144 faults, 2,274,763 transactions | **2 failed:** a zone is killed in mid-passage, and a tenant stops |
+
+Later still, the panic's fix was changed never to lower a term, and connections were ushered into the lobby in order.
+
+**The planted bugs.** All 27 were caught at d39a64a, 25 by seeds and two by stories, with the steps of `make mutants` spread over eight machines.
+With no bug switched on, nothing failed. The sweep for `witness_of_a_later_term` was killed, probably for want of memory, before its story ran.
+
+**Changed fault tests, against 0e127a4.**
+- As strict: `a_restarted_node_waits_...` and `databases_serve_...`, which follow `db show`'s new answers; the harness's `show`, which retries only
+  on "has no leader" and only for a bounded time; the network tests' `Mortal`, which ends a node's tasks and pauses its one worker as before; the
+  simulator's network, which in one cell behaves as it did.
+- Stricter: chaos, which fails on a null counter and has a sixth tenant (the tests in `make test` name their own count); the simulator's audit,
+  which awaits erasure; the test of a sleeping tenant's backup, with eight crashes and 50 s where it had one and 60.
+- **Weaker:** `crash_points_by_chance_...` failed its own assertion that some backup fell in mid-move, and its vault was then made quicker. That is a change of
+  timing after a failure, though not one of the product's. Its first form is not in the history, so only the present one was read. Counting
+  finished moves is sound, since they are the restored copy's. But a quick vault leaves less time for a crash during a backup.
+- A quarter of the simulator's splits are now learnt and not declared, so the fixed seeds of `make test` have other schedules.
+
+**Read afresh, with nothing found:** the row cache, the scheduler, and the change that takes the leader's mutex less often. The simulator runs neither
+of the first two. The cache had no test with a second thread, and now has `the_row_cache_agrees_with_scans_while_another_thread_writes`.

@@ -419,6 +419,7 @@ to encode their own. Followers' cost was too low by that much. `a_plan_empties_n
 **Found** by `a_tenant_s_sorts_and_connections_end_at_its_share_and_leave_room_for_others`, once, on a busy machine. Each connection entered the lobby on
 its own task, and an idle worker can run a late task ahead of hundreds that wait at a busy one. The real client then counted as the oldest stranger
 (inferred, not traced). One task now ushers them in, in order.
+
 ## Nodes were not `up` while any tenant was leaving their cell
 **Found** by chaos on two cells, in three runs of three: with one passage after another, some node was not `up` for 90 s. **Cause:** the old
 cell's record is frozen, so a node took the replicas that had already left it for ones that it lacked. **Now** a tenant that is leaving

@@ -46,4 +46,4 @@ between cores from one statement to the next, which threads that own their conne
 **Since then.** A commit locks its ticket's lane itself, a write after a read for update asks the lock table nothing, and ending
 a transaction takes the mutex once: about 15 times for simple-update, where it was 20. Those were counted, and not timed apart.
 Thin link-time optimisation is now on. In three runs each, in turn, simple-update's median CPU was 296 µs without it,
-351 with one unit of code generation, 271 with it, and 284 with the whole-program kind, which takes minutes longer to link. For threads, see `few-threads.md`.
+351 with one unit of code generation, 271 with it, and 284 with the whole-program kind, which takes minutes longer to link. Thin has its price too: on 32 cores the tests take 4.6 minutes to build, against 2.7. For threads, see `few-threads.md`.

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites s3 upgrade formats sim scale crash-points mutants regressions chaos compare cuts fuzz siege bench demo prerequisites
+.PHONY: build test console clients suites s3 upgrade formats sim scale crash-points mutants regressions chaos compare regress cuts fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -67,6 +67,11 @@ chaos: build
 # Random SQL, against PostgreSQL's answers. For other seeds: make compare COMPARE="--seed 500 --seeds 2000"
 compare: build
 	@scripts/compare $(COMPARE)
+
+# PostgreSQL's own regression scripts, from a source tree of version 15, on both. For some of them:
+# make regress POSTGRES_SOURCE=~/postgresql-15.18 REGRESS="join window"
+regress: build
+	@scripts/regress --source "$(POSTGRES_SOURCE)" $(REGRESS)
 
 # Rookery beside PostgreSQL, for about an hour on 16 cores. Shorter: make bench BENCH="--seconds 10"
 bench: build

@@ -52,6 +52,13 @@ impl Database {
         Ok(Database { config })
     }
 
+    /// Another database of the same server, for another user with the same password.
+    pub fn sibling(&self, user: &str, name: &str) -> Database {
+        let mut config = self.config.clone();
+        config.user(user).dbname(name);
+        Database { config }
+    }
+
     pub async fn connect(&self) -> Result<Client> {
         Ok(self.open().await.with_context(|| format!("connect to {}", self.address()))?.0)
     }

@@ -24,6 +24,7 @@ pub mod moves;
 pub mod pgbench;
 pub mod process;
 pub mod race;
+pub mod regress;
 pub mod report;
 pub mod scatter;
 pub mod schema;

@@ -7,8 +7,8 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    cells, chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, scatter,
-    tenants, tpcc,
+    cells, chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, regress,
+    scatter, tenants, tpcc,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -58,6 +58,8 @@ enum Command {
     Chaos(chaos::Options),
     /// Random SQL on whole, split and moving tenants, compared with PostgreSQL.
     Compare(Box<compare::Options>),
+    /// PostgreSQL's own regression scripts, on whole and split tenants and on PostgreSQL.
+    Regress(Box<regress::Options>),
     /// Bad input at every door of a local cluster, which must harm nothing.
     Fuzz(fuzz::Options),
 }
@@ -90,6 +92,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Moves(options) => format.publish(&moves::run(options).await?),
         Command::Commits(options) => format.publish(&commits::run(options).await?),
         Command::Compare(options) => format.publish(&compare::run(*options).await?),
+        Command::Regress(options) => format.publish(&regress::run(*options).await?),
         Command::Outage(options) => format.publish(&outage::run(options).await?),
         Command::Cuts(options) => format.publish(&cuts::run(options).await?),
         Command::Fuzz(options) => format.publish(&fuzz::run(options).await?),

@@ -75,10 +75,15 @@ impl Wire {
     }
 
     pub fn connect(database: &Database) -> io::Result<Wire> {
+        Wire::connect_with(database, &[])
+    }
+
+    /// The settings become the session's defaults, to which `RESET` returns.
+    pub fn connect_with(database: &Database, settings: &[(&str, &str)]) -> io::Result<Wire> {
         let (mut wire, config) = (Wire::dial(&database.address())?, database.config());
         let names = [("user", config.get_user()), ("database", config.get_dbname())];
         let names = names.into_iter().filter_map(|(key, name)| Some((key, name?)));
-        frontend::startup_message(names, &mut wire.outgoing)?;
+        frontend::startup_message(names.chain(settings.iter().copied()), &mut wire.outgoing)?;
         let password = config.get_password().unwrap_or_default();
         let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
         loop {
@@ -107,6 +112,17 @@ impl Wire {
 
     /// Of several statements, the last one's outcome counts. `COPY FROM` is given no rows.
     pub fn ask(&mut self, sql: &str, protocol: Protocol) -> io::Result<Answer> {
+        self.ask_with_input(sql, protocol, &[])
+    }
+
+    /// Each `COPY FROM` is given the next of the inputs.
+    pub fn ask_with_input(
+        &mut self,
+        sql: &str,
+        protocol: Protocol,
+        inputs: &[String],
+    ) -> io::Result<Answer> {
+        let mut inputs = inputs.iter();
         let is_extended = protocol == Protocol::Extended && !sql.contains([';', '$']);
         self.send(sql, is_extended)?;
         let (mut columns, mut rows) = (None, Vec::new());
@@ -119,6 +135,9 @@ impl Wire {
                 }
                 Message::DataRow(body) => rows.push(cells(&body)?),
                 Message::CopyInResponse(_) => {
+                    if let Some(input) = inputs.next() {
+                        frontend::CopyData::new(input.as_bytes())?.write(&mut self.outgoing);
+                    }
                     frontend::copy_done(&mut self.outgoing);
                     is_extended.then(|| frontend::sync(&mut self.outgoing));
                 }

@@ -101,9 +101,10 @@ fuzz: build
 	@scripts/fuzz $(FUZZ)
 	target/release/rookery-sim --workload garbled
 
-# Strangers flood a node while a tenant works, for a minute.
+# A hostile customer and strangers attack three small nodes, for about half an hour. For some of it:
+# make siege SIEGE="planning memory.wide_row". For an hour of random statements: SIEGE="--generate 3600"
 siege: build
-	@scripts/siege
+	target/release/rookery-bench siege --dir /tmp/rookery-siege $(SIEGE)
 
 demo: build
 	@scripts/demo

@@ -4,7 +4,7 @@
 one already, by accident: a login was charged to the tenant's share *before* its password was checked.
 
 **Chosen.** Nothing right is ever refused. Addresses that fail share one slow lane, which bounds their handshakes and guesses together,
-however many they are. `scripts/siege`, a node of two cores on a shared machine:
+however many they are. `scripts/siege` (now `make siege SIEGE=strangers`), a node of two cores on a shared machine:
 
 | flood | | got through a second | node's cores | a tenant's query |
 | --- | --- | --- | --- | --- |

@@ -120,7 +120,8 @@ impl LocalCluster {
         self.operate(status, &format!("db split {name} {how} --wait")).await
     }
 
-    async fn local(&self, arguments: &[&str]) -> Result<Vec<u8>> {
+    /// What `rookery local` prints, given these arguments and this cluster's directory.
+    pub async fn local(&self, arguments: &[&str]) -> Result<Vec<u8>> {
         let mut command = Command::new(self.rookery.path()?);
         command.envs(self.rookery.preloaded.iter().map(|library| ("LD_PRELOAD", library)));
         let printed =
@@ -163,6 +164,8 @@ pub struct Node {
     pub data_dir: PathBuf,
     /// Its own address, which serves every tenant.
     pub sql: String,
+    /// The URL of its own HTTP API.
+    pub api: String,
     /// Where the other nodes reach it.
     pub peers: SocketAddr,
     pub zone: Option<String>,

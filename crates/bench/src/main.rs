@@ -8,7 +8,7 @@ use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
     cells, chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, regress,
-    scatter, tenants, tpcc,
+    scatter, siege, tenants, tpcc,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -62,6 +62,8 @@ enum Command {
     Regress(Box<regress::Options>),
     /// Bad input at every door of a local cluster, which must harm nothing.
     Fuzz(fuzz::Options),
+    /// A hostile customer attacks three small nodes, which must go on serving its neighbour.
+    Siege(siege::Options),
 }
 
 #[tokio::main]
@@ -96,6 +98,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Outage(options) => format.publish(&outage::run(options).await?),
         Command::Cuts(options) => format.publish(&cuts::run(options).await?),
         Command::Fuzz(options) => format.publish(&fuzz::run(options).await?),
+        Command::Siege(options) => format.publish(&siege::run(options).await?),
         Command::Failover(options) => format.publish(&failover::run(options).await?),
     }
 }

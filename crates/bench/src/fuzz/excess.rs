@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use super::Attack;
 use super::sql::try_out;
 use crate::database::Database;
+use crate::repetition::expand;
 use crate::wire::{Protocol, Wire};
 
 /// A statement that outlives its time limit by this much could not be cancelled.
@@ -34,16 +35,4 @@ impl Attack<'_> {
         wire.rows("rollback; set statement_timeout = 0; drop table t cascade")?;
         Ok(1)
     }
-}
-
-fn expand(form: &str) -> String {
-    let Some((before, rest)) = form.split_once('«') else { return form.to_owned() };
-    let (inner, after) = rest.split_once('»').expect("a repetition ends");
-    let (count, text) = inner.split_once('×').expect("a repetition has a count");
-    let copies =
-        (1..=count.parse().expect("it is a number")).map(|n: usize| match text.contains('#') {
-            true => text.replace('#', &n.to_string()).replace('§', &(n - 1).to_string()),
-            false => text.to_owned(),
-        });
-    [before.to_owned(), copies.collect(), expand(after)].concat()
 }

@@ -1,0 +1,137 @@
+//! The three nodes under siege, each on two cores of its own, and their tenants.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use super::neighbour;
+use crate::database::Database;
+use crate::local::{LocalCluster, Program, Status};
+
+pub const NODE_MEMORY_BYTES: u64 = 1 << 30;
+const NODE_CORES: usize = 2;
+
+#[derive(clap::Args)]
+pub struct Site {
+    /// A new directory for the nodes' data, up to 20 GB. It is deleted afterwards.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The first of 20.
+    #[arg(long, default_value_t = 6800)]
+    port: u16,
+    /// The first of the six cores that the nodes get. With too few, they share what there is.
+    #[arg(long, default_value_t = 0)]
+    first_core: usize,
+    /// Copy the leader's log to this directory after each trial that does harm.
+    #[arg(long)]
+    keep_logs: Option<PathBuf>,
+    #[command(flatten)]
+    rookery: Program,
+}
+
+/// Node 0 leads every tenant. Dropping this kills the nodes, and deletes their data.
+pub struct Cluster {
+    local: LocalCluster,
+    pub status: Status,
+    pub customer_token: String,
+    keep_logs: Option<PathBuf>,
+    tenants_made: AtomicUsize,
+}
+
+pub struct Tenant {
+    pub name: String,
+    pub database: Database,
+}
+
+impl Cluster {
+    pub async fn start(site: &Site) -> Result<Cluster> {
+        let Site { dir, port, first_core, keep_logs, rookery } = site;
+        fs::create_dir(dir).with_context(|| format!("create {}", dir.display()))?;
+        let local = LocalCluster { dir: dir.clone(), rookery: rookery.clone() };
+        let up =
+            format!("up --port {port} --node-cores {NODE_CORES} --node-memory {NODE_MEMORY_BYTES}");
+        local.local(&Vec::from_iter(up.split(' '))).await?;
+        let mut cluster = Cluster {
+            status: local.status().await?,
+            local,
+            customer_token: String::new(),
+            keep_logs: keep_logs.clone(),
+            tenants_made: AtomicUsize::new(0),
+        };
+        cluster.pin(*first_core)?;
+        // It would lead the tenants away from each other, which is no defence to count on.
+        cluster.operate("fleet autopilot off").await?;
+        let issued = cluster.operate("token create --customer offender").await?;
+        cluster.customer_token = issued["token"].as_str().context("no token")?.to_owned();
+        Ok(cluster)
+    }
+
+    fn pin(&self, first_core: usize) -> Result<()> {
+        let cores = std::thread::available_parallelism()?.get();
+        if first_core + NODE_CORES * self.status.nodes.len() > cores {
+            return Ok(());
+        }
+        for node in &self.status.nodes {
+            let first = first_core + NODE_CORES * node.index;
+            let (cores, pid) = (format!("{first}-{}", first + NODE_CORES - 1), node.pid()?);
+            let words = ["--all-tasks", "--cpu-list", "--pid", &cores, &pid.to_string()];
+            // It fails if a thread ends meanwhile.
+            let pin = || Command::new("taskset").args(words).output();
+            ensure!((0..5).any(|_| pin().is_ok_and(|it| it.status.success())), "taskset fails");
+        }
+        Ok(())
+    }
+
+    pub async fn operate(&self, words: &str) -> Result<Value> {
+        self.local.operate(&self.status, words).await
+    }
+
+    pub async fn create_neighbour(&self) -> Result<Tenant> {
+        self.create("neighbour", &format!("--size 1GB --tps {}", neighbour::TPS), None).await
+    }
+
+    pub async fn create_churner(&self) -> Result<Tenant> {
+        self.create("churner", "--size 1GB --tps 2000", None).await
+    }
+
+    pub async fn create_offender(&self, partitions: Option<usize>) -> Result<Tenant> {
+        self.create("offender", "--size 2GB --tps 10 --customer offender", partitions).await
+    }
+
+    async fn create(&self, role: &str, plan: &str, partitions: Option<usize>) -> Result<Tenant> {
+        let name = format!("{role}{}", self.tenants_made.fetch_add(1, Relaxed));
+        let created = self.operate(&format!("db create {name} {plan}")).await?;
+        if let Some(count) = partitions {
+            self.operate(&format!("db split {name} --partitions {count} --by hash --wait")).await?;
+        }
+        let home = &self.operate(&format!("db show {name}")).await?["partitions"][0];
+        if home["leader"] != 0 {
+            let partition = &home["id"];
+            self.operate(&format!("db move {name} --partition {partition} --to 0 --wait")).await?;
+        }
+        Ok(Tenant { name, database: created["url"].as_str().context("no URL")?.parse()? })
+    }
+
+    pub fn keep_log(&self, trial: &str) -> Result<()> {
+        let Some(dir) = &self.keep_logs else { return Ok(()) };
+        fs::create_dir_all(dir)?;
+        Ok(fs::copy(&self.status.nodes[0].log, dir.join(format!("{trial}.log"))).map(drop)?)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for node in self.status.nodes.iter().filter(|node| node.has_threads()) {
+            _ = node.signal(Signal::KILL);
+        }
+        while self.status.nodes.iter().any(|node| node.has_threads()) {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        _ = fs::remove_dir_all(&self.local.dir);
+    }
+}

@@ -26,6 +26,21 @@ A table of backups in the directory would be quicker to list, and would be wrong
 would then never be copied again. So the schedule asks the vault, which costs a few requests a tenant and period. Only what an operator has
 asked for is in the directory, as one field of the tenant's record.
 
+## Backups that were given up
+An interrupted backup's folder is removed once a later one is finished. Its writer may only have been paused, and then adds a manifest to
+a folder that lacks its first chunks. Whatever is done about that must hold if either side stops for a day between any two requests, and
+if a bucket takes a request late or twice. Weighed on paper; only the last was built.
+- *The writer checks* that it still leads, or that its chunks are there. It can be paused between the check and the manifest.
+- *The remover waits* until the folder is old. That trusts a clock (R1).
+- *A rename, or a conditional write of the manifest.* A bucket has no rename, and not every vendor has conditions. The remover's
+  placeholder would also have to stay for ever.
+- *A file that the writer puts first and the remover takes first,* without which the folder is no backup. A repeated request brings it back,
+  and older backups lack it.
+- *Hiding any damaged backup that has a sound successor.* That hides real damage too.
+- **Chosen:** *a tombstone beside the folder,* written before anything is removed. Its name is a range of ids, so writing it twice does nothing, and one
+  replaces all those below the oldest backup that is kept. It is consulted only once a backup has proved damaged, so in a bucket that forbids
+  removing, old backups stay listed. It costs two requests for each backup, and changes no format.
+
 ## What it costs
 One run, on a shared machine and with our own crates built at the lowest optimisation: three nodes of 1 GB with their data and the vault on tmpfs, 574 MB
 in three partitions, and 500 transfers a second across them. Nothing failed, and the restored balances added up. Compressed, the backup took 83 MB.
@@ -43,7 +58,8 @@ In the simulator, a crash after each of the 1,771 steps of a backup and its rest
 - **Unique ids begin with a Raft term,** and are the keys of tables without a primary key and the names of sequences. A new partition's
   terms begin again, so a restored tenant's inserts would have overwritten its rows. Found by reading, before any code. It now skips the old terms.
 - **The first sweep of crashes never caught a split under way.** It passed, and its own count of backups in mid-move was zero: the simulated
-  vault was slower than the split. The vault is now mostly quick, and the test fails on a count of zero.
+  vault was slower than the split. A quick vault cured that, and left little time for a crash inside a backup. It is now slow again, and holds
+  the backup up until the move has begun; a crash is aimed between a chunk and the manifest. Every seed asserts both.
 - **The test of idleness could not fail** by trusting the stores alone, as `make regressions` showed: in its one crash, some store kept the
   change. It now has eight.
 - **Removing a folder as if it were a file** is harmless on Amazon's S3 and an error on the server that `make s3` uses. It also showed that a

@@ -431,6 +431,12 @@ that ended just then raised its term, and Raft then ignored the offer. **Now** t
 anything committed. `a_snapshot_is_installed_though_a_recall_raises_the_term_meanwhile` replays the seeds. It needs a story, which
 would outlast a change of schedule.
 
+## A backup that was given up got a manifest
+**Found** beside chaos: of 142 backups, two were listed and lacked their first files. **Cause,** since reproduced in the simulator: a leader that was
+paused in mid-backup went on after its successor had finished a later one and removed its folder. **Now** a tombstone is written before a folder is
+removed, and what is left under one is no backup (K5; [backups.md](backups.md#backups-that-were-given-up)).
+`a_leader_that_is_paused_in_mid_backup_adds_no_damaged_one_to_the_list`. Chaos now takes backups, and restores them.
+
 ## Still open, from the last check
 No run gave a wrong answer or lost a commit, but the first of these could.
 
@@ -438,8 +444,5 @@ No run gave a wrong answer or lost a commit, but the first of these could.
   in `kill-zone` during a passage. The cause is inferred from the code: `next_change` pairs a joining replica with any that is to leave, so while
   a move replaces several, one zone can hold two of three. If that zone were lost for good just then, commits could go with it. The same holds for
   any move of several replicas within a cell. The cure is to order one replacement at a time, each within its zone.
-- **A backup that was given up can get a manifest.** Of 142 that were taken every 20 s under chaos, two lacked their first files, and a
-  restore refused them as damaged. The cause is inferred: a leader that was paused in mid-backup went on after its successor had finished a later
-  one and pruned its folder. So a later, sound backup exists. Any reader of the list still sees a damaged one.
 - **Retired partitions were not erased within three minutes** (`sql`, seed 216402598). Also inferred: they were retired by a clock that was ahead,
   and the directory's next leader, a minute later, began the two minutes afresh.

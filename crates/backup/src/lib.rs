@@ -10,6 +10,8 @@
 //!     believed before its own has.
 //! K3. A backup is removed only for later ones of the same tenant that are all there.
 //! K4. Every call can be repeated, and the vault is the only record of which backups exist.
+//! K5. A `tombstone` is durable before another's backup is removed, and stays until a wider one is. What
+//!     is left of a backup under a tombstone is no backup, whatever its writer adds to it later.
 //!
 //! This crate knows nothing of the directory, nor of when a backup is due. Left out: a backup holds
 //! all rows, however few have changed, and one that is interrupted starts over.
@@ -20,6 +22,7 @@ mod restore;
 mod series;
 mod service;
 mod take;
+mod tombstone;
 mod vault;
 
 use std::sync::Arc;

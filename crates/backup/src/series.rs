@@ -3,6 +3,7 @@
 //! ```text
 //! ROOT/rookery-backups.txt                           shows that the place is the one that was meant
 //! ROOT/shop/20270104T020000Z-5f3a9c1e-t12-8000000a3/  time, cluster, tenant, and a unique id of its home
+//! ROOT/shop/5f3a9c1e-t12-0-7000000f1.removed          a tombstone: cluster, tenant, first and last id
 //! ```
 //!
 //! Names are used again, and clusters may share a root, so one folder can hold several series. Within
@@ -10,6 +11,7 @@
 
 use std::cmp::Reverse;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::manifest::{self, Manifest};
 use crate::service::Question;
+use crate::tombstone::Tombstone;
 use crate::{Address, Backups, Error, Result};
 
 const MARKER: &str = "rookery-backups.txt";
@@ -38,10 +41,10 @@ pub struct Entry {
 }
 
 /// What a backup's name says.
-struct Name<'a> {
+pub(crate) struct Name<'a> {
     time: &'a str,
-    lineage: &'a str,
-    id: u64,
+    pub lineage: &'a str,
+    pub id: u64,
 }
 
 impl Name<'_> {
@@ -82,6 +85,10 @@ fn latest_first(mut names: Vec<String>) -> Vec<String> {
         Reverse((last_time, lineage.to_owned(), id))
     });
     names
+}
+
+fn is_covered(backup: &Name, tombstones: &[Tombstone]) -> bool {
+    tombstones.iter().any(|it| it.covers(&Tombstone::of(backup)))
 }
 
 impl Backups {
@@ -130,16 +137,23 @@ impl Backups {
         Ok(names)
     }
 
-    /// `None` if it was never finished.
+    /// `None` if it was never finished, or is being removed.
     async fn entry(&self, folder: &Address, name: String) -> Result<Option<Entry>> {
         let address = folder.join(&name);
         let manifest = match Manifest::open(&*self.vault, &address).await {
             Ok(None) => return Ok(None),
             Ok(Some((manifest, _))) => Ok(manifest),
+            // Asked only now, since it may have been removed while it was being read.
+            Err(Error::Refused(_)) if self.has_tombstone(folder, &name).await? => return Ok(None),
             Err(refusal @ Error::Refused(_)) => Err(refusal),
             Err(error) => return Err(error),
         };
         Ok(Some(Entry { name, address, manifest }))
+    }
+
+    async fn has_tombstone(&self, folder: &Address, name: &str) -> Result<bool> {
+        let tombstones = Tombstone::all_in(&self.vault.list(folder).await?);
+        Ok(Name::parse(name).is_some_and(|name| is_covered(&name, &tombstones)))
     }
 
     /// The backups in a database's folder whose names are `wanted`, the latest first.
@@ -171,12 +185,32 @@ impl Backups {
     pub(crate) async fn prune(&self, series: &Series, keep: u32) -> Result<()> {
         assert!(keep > 0);
         let (folder, mut kept) = (series.folder(), 0);
-        for name in self.names_of(series).await? {
-            let address = folder.join(&name);
-            match if kept < keep { self.entry(&folder, name).await? } else { None } {
-                Some(entry) => kept += u32::from(entry.manifest.is_ok()),
-                None if kept == 0 => {}
-                None => self.discard(&address).await?,
+        let listing = self.vault.list(&folder).await?;
+        let mut tombstones = Tombstone::all_in(&listing);
+        for name in latest_first(listing.folders).into_iter().filter(|name| series.has(name)) {
+            let parsed = Name::parse(&name).expect("it is of the series");
+            // One under a tombstone may look sound, but someone else is about to remove it.
+            if !is_covered(&parsed, &tombstones) {
+                let tombstone = if kept == keep {
+                    Tombstone::of_all_through(&parsed)
+                } else if let Some(entry) = self.entry(&folder, name.clone()).await? {
+                    kept += u32::from(entry.manifest.is_ok());
+                    continue;
+                } else if kept == 0 {
+                    continue;
+                } else {
+                    Tombstone::of(&parsed)
+                };
+                self.vault.put(&folder.join(&tombstone.to_string()), Bytes::new()).await?; // K5
+                tombstones.push(tombstone);
+            }
+            if kept > 0 {
+                self.discard(&folder.join(&name)).await?;
+            }
+        }
+        for tombstone in &tombstones {
+            if tombstones.iter().any(|wider| wider != tombstone && wider.covers(tombstone)) {
+                self.vault.remove(&folder.join(&tombstone.to_string())).await?;
             }
         }
         Ok(())

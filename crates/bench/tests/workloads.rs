@@ -117,9 +117,10 @@ fn faults_under_load_break_no_promise() {
     let faults = "--faults kill,kill-two,kill-all,pause,pause-in-turn,terminate,empty-disk,\
                   old-disk,smeared-disk,old-disk-meets-laggard";
     let report = passes(&format!(
-        "chaos --seed 1 --seconds 20 --tenants 4 --clients 4 {faults} {dir} {RECORDS}"
+        "chaos --seed 1 --strikes 10 --seconds 3600 --tenants 4 --clients 4 {faults} {dir} {RECORDS}"
     ));
-    assert!(!report["faults"].as_object().unwrap().is_empty());
+    assert_eq!(report["faults"].as_object().unwrap().len(), 10, "each strikes once");
+    assert!(report["changes"]["restore"].as_u64() >= Some(4), "{}", report["changes"]);
 }
 
 #[test]

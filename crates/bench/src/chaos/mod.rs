@@ -3,15 +3,16 @@
 //! Clients of several tenants enter through every address and run two kinds of transaction. Those
 //! on `lists` go on record, and the `audit` searches the record for what no correct database could
 //! have said. Those under `laws` are judged at once, as is every error (`errors`). Meanwhile one
-//! client changes the `schema`, and on a local cluster an `operator` moves, splits and merges
-//! while the `nemesis` strikes and the `autopilot` is watched. Given bare URLs, those are left to
-//! someone else.
+//! client changes the `schema`, and on a local cluster an `operator` moves, splits and merges, and
+//! `backups` are taken, while the `nemesis` strikes and the `autopilot` is watched. Given bare URLs,
+//! those are left to someone else.
 //!
 //! A seed fixes the faults and each client's dice, but not how real processes interleave, so a
 //! failing run keeps its record instead of promising a replay.
 
 mod audit;
 mod autopilot;
+mod backups;
 mod errors;
 mod flocks;
 mod laws;
@@ -39,6 +40,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use self::backups::Backups;
 use self::logbook::{Logbook, Pages};
 pub use self::nemesis::Rig;
 use self::nemesis::{Fault, Nemesis, Plan};
@@ -227,12 +229,17 @@ async fn attack(
     let treated = operators.iter().zip(KINDS.iter().cycle());
     let meddling =
         treated.map(|(operator, &(treatment, _))| operator.meddle(treatment, dice.random()));
+    backups::set_place(cluster, status).await?;
+    let backups = Vec::from_iter(tenants.iter().map(|it| Backups::new(cluster, status, it)));
+    let backing_up = backups.iter().map(|it| it.take_repeatedly(rand::random()));
     tokio::select! {
+        _ = join_all(backing_up) => {}
         struck = nemesis.run(plan) => struck?,
         _ = join_all(meddling) => {}
         () = autopilot::follow(cluster, status, logbook) => {}
     }
-    try_join_all(operators.iter().map(Operator::await_moves)).await.map(drop)
+    try_join_all(operators.iter().map(Operator::await_moves)).await?;
+    try_join_all(backups.iter().map(Backups::restore_all)).await.map(drop)
 }
 
 async fn judge(tenant: &Arc<Tenant>, options: &Options) -> TenantReport {

@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use rookery_control::Control;
 use rookery_control::Scope::Operator;
 use rookery_control::api::{
-    BackupSchedule, Cut, Database, OrderBackup, RestoreDatabase, SplitDatabase,
+    Backup, BackupSchedule, Cut, Database, OrderBackup, RestoreDatabase, SplitDatabase,
 };
+use rookery_transaction::Leader;
 
+use super::vault::Speed;
 use super::{SqlSession, SqlStack, Tenant, name};
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, PROGRESS_MAX};
 use crate::run;
 use crate::world::{Process, World};
 
@@ -25,6 +27,9 @@ const ACCOUNTS: usize = 600;
 const TELLERS: usize = 3;
 const DOWNTIME: Duration = Duration::from_secs(2);
 const PROBE_PAUSE: Duration = Duration::from_millis(10);
+const KEEP: usize = 2;
+const SLOW_MS: &[u64] = &[20, 40, 80, 160];
+const SLOW: Speed = Speed { reads_ms: SLOW_MS, writes_ms: SLOW_MS };
 
 struct Bank {
     fleet: Arc<Fleet>,
@@ -32,6 +37,8 @@ struct Bank {
     transfers: AtomicUsize,
     /// From when it is open until its copies are audited.
     is_at_risk: AtomicBool,
+    /// Of those that are left to chance.
+    crashes_left: AtomicUsize,
 }
 
 impl Bank {
@@ -40,9 +47,65 @@ impl Bank {
     where
         F: Future<Output = rookery_control::Result<T>> + Send + 'static,
     {
-        self.fleet
-            .insist(goal, || async { self.stack.control(&self.fleet, &call).await?.ok() })
+        let attempt = || async {
+            let machine = self.fleet.any_machine();
+            self.fleet.node(machine).filter(|node| !node.process.is_paused())?;
+            let control = self.stack.listing.nodes.lock()[&machine].control.clone();
+            self.fleet.on(machine, |_| call(control)).await?.ok()
+        };
+        self.fleet.insist(goal, attempt).await
+    }
+
+    /// Looks often enough that no request to a slow vault, and no stage of a move, passes unseen.
+    async fn until(&self, goal: &str, is_reached: impl Fn() -> bool) {
+        let deadline = self.fleet.world.now() + PROGRESS_MAX;
+        while !is_reached() {
+            assert!(self.fleet.world.now() < deadline, "no progress: could not {goal}");
+            self.fleet.outside.sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    fn set_speed(&self, speed: Speed) {
+        *self.stack.listing.files.speed.lock() = speed;
+    }
+
+    fn files(&self) -> Vec<String> {
+        self.stack.listing.files.by_address.lock().keys().cloned().collect()
+    }
+
+    /// Returns the folder of the next backup, once that has so many chunks and no manifest.
+    async fn await_chunks(&self, count: usize) -> String {
+        let (before, last) = (self.files(), format!("/{:06}.rows", count - 1));
+        let folder = || {
+            let mut new = self.files().into_iter().filter(|it| !before.contains(it));
+            new.find_map(|it| Some(it.strip_suffix(&last)?.to_owned()))
+        };
+        self.until("begin a backup", || folder().is_some()).await;
+        let folder = folder().unwrap();
+        assert!(!self.files().contains(&format!("{folder}/manifest")));
+        folder
+    }
+
+    fn home_leader(&self) -> Option<(usize, Arc<Leader>)> {
+        self.fleet.leader_of(self.fleet.stack.partitions(0)[0])
+    }
+
+    async fn listed(&self) -> Vec<Backup> {
+        self.call("list backups", |it| async move { it.backups_of(&Operator, &name(0)).await })
             .await
+    }
+
+    async fn order_backup(&self, force: bool) {
+        let order = OrderBackup { force };
+        let back_up =
+            |it: Arc<Control>| async move { it.back_up(&Operator, &name(0), order).await };
+        self.call("order a backup", back_up).await;
+    }
+
+    /// Returns why it failed, if it did.
+    async fn await_backup(&self) -> Option<String> {
+        let ended = || async { Some(self.show(0).await).filter(|it| !it.backing_up) };
+        self.fleet.insist("back up", ended).await.failure
     }
 
     fn session(&self, tenant: usize) -> SqlSession {
@@ -57,7 +120,7 @@ impl Bank {
 
     async fn schedule(&self, every_seconds: u64) {
         let (to, every_seconds) = (Some("/vault".to_owned()), Some(every_seconds));
-        let order = BackupSchedule { to, every_seconds, keep: Some(2) };
+        let order = BackupSchedule { to, every_seconds, keep: Some(KEEP as u32) };
         let schedule = |it: Arc<Control>| {
             let order = order.clone();
             async move { it.schedule_backups(order).await }
@@ -106,13 +169,9 @@ impl Bank {
     /// Returns how many transfers the backup must have.
     async fn back_up(&self) -> usize {
         loop {
-            let (transfers, order) = (self.transfers.load(Relaxed), OrderBackup::default());
-            self.call("order a backup", |it| async move {
-                it.back_up(&Operator, &name(0), order).await
-            })
-            .await;
-            let ended = || async { Some(self.show(0).await).filter(|it| !it.backing_up) };
-            match self.fleet.insist("back up", ended).await.failure {
+            let transfers = self.transfers.load(Relaxed);
+            self.order_backup(false).await;
+            match self.await_backup().await {
                 None => return transfers,
                 Some(failure) => assert!(failure.contains("out of order"), "{failure}"),
             }
@@ -120,16 +179,18 @@ impl Bank {
     }
 
     /// Returns the first machine to let clients in.
-    async fn restore(&self, tenant: usize) -> usize {
+    async fn restore(&self, tenant: usize, from: &str) -> usize {
+        let from = &from.to_owned();
         let order = move || RestoreDatabase {
             name: name(tenant),
-            from: name(0),
+            from: from.clone(),
             size_bytes: None,
             tps: None,
             customer: None,
         };
-        let restore = |it: Arc<Control>| async move {
-            it.restore_database(&Operator, order(), Some(b"key")).await
+        let restore = |it: Arc<Control>| {
+            let order = order();
+            async move { it.restore_database(&Operator, order, Some(b"key")).await }
         };
         let credentials = self.call("order a restore", restore).await.url.parse().unwrap();
         self.stack.listing.tenants.lock().push(Tenant {
@@ -167,9 +228,28 @@ impl Bank {
         assert!(figures[3] >= transfers, "it has {} of {transfers} transfers", figures[3]);
     }
 
-    async fn copy(&self, tenant: usize) -> bool {
-        let transfers = self.back_up().await;
-        let machine = self.restore(tenant).await;
+    /// The vault holds the backup up until rows are moving, and then answers its reads at once. So
+    /// unless something else fails just then, the snapshot falls inside the move.
+    async fn back_up_in_mid_move(&self, partitions: usize) -> usize {
+        self.set_speed(Speed { reads_ms: &[], ..SLOW });
+        let steer = async {
+            let is_ordered = || async { self.show(0).await.backing_up.then_some(()) };
+            self.fleet.insist("order a backup", is_ordered).await;
+            let is_moving = || self.home_leader().is_some_and(|it| it.1.layout().leaving.is_some());
+            let release = async {
+                self.until("begin a move", is_moving).await;
+                self.set_speed(Speed { reads_ms: &[0], ..SLOW });
+                self.await_chunks(1).await;
+                self.set_speed(SLOW);
+            };
+            join(self.split(partitions), release).await
+        };
+        join(self.back_up(), steer).await.0
+    }
+
+    /// Restores the latest backup and audits it. Returns whether it was taken in mid-move.
+    async fn copy(&self, tenant: usize, transfers: usize) -> bool {
+        let machine = self.restore(tenant, &name(0)).await;
         let Database { moves_running, moves_done, .. } = self.show(tenant).await;
         let was_moving = moves_running + moves_done > 0;
         self.audit(tenant, machine, transfers).await;
@@ -180,31 +260,21 @@ impl Bank {
         was_moving
     }
 
-    /// Nothing is left but finished backups, once one has been taken in peace.
+    /// Nothing is left but finished backups and tombstones, once one has been taken in peace.
     async fn close(&self) {
         self.is_at_risk.store(false, Relaxed);
         self.stack.listing.files.failure_odds.store(0, Relaxed);
         self.fleet.outside.sleep(2 * DOWNTIME).await;
         self.settle(0).await;
-        let order = OrderBackup { force: true };
-        self.call(
-            "order a backup",
-            |it| async move { it.back_up(&Operator, &name(0), order).await },
-        )
-        .await;
-        self.fleet
-            .insist("back up", || async { (!self.show(0).await.backing_up).then_some(()) })
-            .await;
-        let kept = self
-            .call("list backups", |it| async move { it.backups_of(&Operator, &name(0)).await })
-            .await;
-        assert!(kept.len() == 2 && kept.iter().all(|it| it.flaw.is_none()), "{kept:?}");
+        self.order_backup(true).await;
+        assert_eq!(self.await_backup().await, None);
+        let kept = self.listed().await;
+        assert!(kept.len() == KEEP && kept.iter().all(|it| it.flaw.is_none()), "{kept:?}");
         let is_kept = |file: &String| kept.iter().any(|it| file.starts_with(&it.address));
-        let files = self.stack.listing.files.by_address.lock();
-        assert_eq!(
-            Vec::from_iter(files.keys().filter(|it| !is_kept(it))),
-            ["/vault/rookery-backups.txt"]
-        );
+        let rest = self.files().into_iter().filter(|it| !is_kept(it));
+        let (tombstones, rest): (Vec<_>, Vec<_>) = rest.partition(|it| it.ends_with(".removed"));
+        assert_eq!(rest, ["/vault/rookery-backups.txt"]);
+        assert!(tombstones.iter().filter(|it| it.contains("-0-")).count() <= 1, "{tombstones:?}");
     }
 
     fn crash(self: &Arc<Self>, machines: Vec<usize>) {
@@ -226,8 +296,8 @@ fn play<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     let (world, stack) = (World::new(seed), SqlStack::new(1, MACHINES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
-    let (transfers, is_at_risk) = Default::default();
-    let bank = Arc::new(Bank { fleet: fleet.clone(), stack, transfers, is_at_risk });
+    let (transfers, is_at_risk, crashes_left) = Default::default();
+    let bank = Arc::new(Bank { fleet: fleet.clone(), stack, transfers, is_at_risk, crashes_left });
     let mut told = outside.run(story(bank.clone()));
     while told.is_empty() {
         let Some(process) = world.step(Arc::clone).filter(|_| bank.is_at_risk.load(Relaxed)) else {
@@ -250,7 +320,7 @@ fn is_thorough() -> bool {
 fn crash_points_of_a_backup_and_its_restore() {
     let story = async |bank: Arc<Bank>| {
         bank.open(2).await;
-        bank.copy(1).await;
+        bank.copy(1, bank.back_up().await).await;
         bank.close().await;
     };
     let mut steps = 0;
@@ -271,31 +341,46 @@ fn crash_points_of_a_backup_and_its_restore() {
     }
 }
 
+/// In every seed, a crash falls inside a backup, and a backup that is restored falls inside a move.
 #[test]
 fn crash_points_by_chance_while_money_and_rows_move_and_the_vault_fails() {
     let story = async |bank: Arc<Bank>| {
         let dice = bank.fleet.dice();
-        bank.open(1 + dice.below(3)).await;
+        let mut partitions = 1 + dice.below(3);
+        bank.open(partitions).await;
         bank.stack.listing.files.failure_odds.store(dice.pick(&[0, 100]), Relaxed);
+        bank.crashes_left.store(6, Relaxed);
+        let crash_inside_a_backup = async {
+            bank.await_chunks(1 + dice.below(2)).await;
+            let writer = bank.home_leader().map_or(0, |it| it.0);
+            let choices =
+                [vec![writer], vec![bank.fleet.any_machine()], Vec::from_iter(0..MACHINES)];
+            bank.crash(dice.pick(&choices));
+        };
         let copies = async {
-            let mut in_mid_move = 0;
-            for tenant in 1..=2 {
-                bank.split(1 + dice.below(4)).await;
-                in_mid_move += usize::from(bank.copy(tenant).await);
+            for tenant in 1..=3 {
+                // A failure has a backup begin again, which may be after the move. The last meets none.
+                if tenant == 3 {
+                    bank.stack.listing.files.failure_odds.store(0, Relaxed);
+                    bank.crashes_left.store(0, Relaxed);
+                    bank.fleet.outside.sleep(3 * DOWNTIME).await;
+                }
+                partitions = 1 + (partitions + dice.below(3)) % 4;
+                let transfers = bank.back_up_in_mid_move(partitions).await;
+                let was_in_mid_move = bank.copy(tenant, transfers).await;
+                assert!(was_in_mid_move || tenant < 3);
                 bank.settle(0).await;
             }
             bank.close().await;
-            in_mid_move
         };
-        join(copies, join_all((1..=TELLERS).map(|teller| bank.serve(teller)))).await.0
+        let tellers = join_all((1..=TELLERS).map(|teller| bank.serve(teller)));
+        join3(crash_inside_a_backup, copies, tellers).await;
     };
-    let mut in_mid_move = 0;
     for seed in 0..if is_thorough() { 500 } else { 4 } {
         println!("seed {seed}");
-        let mut crashes_left = 6;
-        in_mid_move += play(seed, story, |bank, machine| {
-            if crashes_left > 0 && bank.fleet.dice().one_in(6000) {
-                crashes_left -= 1;
+        play(seed, story, |bank, machine| {
+            if bank.crashes_left.load(Relaxed) > 0 && bank.fleet.dice().one_in(6000) {
+                let crashes_left = bank.crashes_left.fetch_sub(1, Relaxed) - 1;
                 bank.crash(if crashes_left == 2 {
                     bank.fleet.machines().collect()
                 } else {
@@ -304,8 +389,39 @@ fn crash_points_by_chance_while_money_and_rows_move_and_the_vault_fails() {
             }
         });
     }
-    println!("{in_mid_move} backups were taken in mid-move");
-    assert!(in_mid_move > 0);
+}
+
+/// Its successor finishes later backups and removes the folder, and then it goes on writing there.
+#[test]
+fn a_leader_that_is_paused_in_mid_backup_adds_no_damaged_one_to_the_list() {
+    let story = async |bank: Arc<Bank>, chunks: usize, later_backups: usize| {
+        bank.open(2).await;
+        bank.set_speed(SLOW);
+        let folder = join(bank.await_chunks(chunks), bank.order_backup(true)).await.0;
+        let writer = bank.fleet.node(bank.home_leader().unwrap().0).unwrap().process;
+        writer.set_paused(true);
+        assert_eq!(bank.await_backup().await, None);
+        for _ in 1..later_backups {
+            bank.order_backup(true).await;
+            assert_eq!(bank.await_backup().await, None);
+        }
+        assert!(!bank.files().iter().any(|it| it.starts_with(&folder)), "it has been removed");
+        writer.set_paused(false);
+        bank.fleet.outside.sleep(2 * DOWNTIME).await;
+        let has_manifest = bank.files().contains(&format!("{folder}/manifest"));
+        assert!(has_manifest || chunks < 3, "with all its chunks written, nothing stops it");
+
+        let listed = bank.listed().await;
+        assert_eq!(listed.len(), later_backups.min(KEEP), "{listed:?}");
+        for (tenant, backup) in (1..).zip(listed) {
+            let machine = bank.restore(tenant, &backup.address).await;
+            bank.audit(tenant, machine, 0).await;
+        }
+        bank.close().await;
+    };
+    for (chunks, later_backups) in [(1, 1), (2, 1), (3, 1), (3, 4)] {
+        play(0, |bank| story(bank, chunks, later_backups), |_, _| {});
+    }
 }
 
 #[test]

@@ -11,8 +11,23 @@ use parking_lot::Mutex;
 use rookery_backup::{Address, Error, Listing, Result, Vault};
 use rookery_runtime::SharedEnv;
 
-/// Each way. Most requests are quick, and a few are slow enough for much to happen meanwhile.
-const LATENCIES_MS: [u64; 8] = [0, 1, 1, 1, 2, 2, 5, 40];
+/// Most requests are quick, and a few are slow enough for much to happen meanwhile.
+const LATENCIES_MS: &[u64] = &[0, 1, 1, 1, 2, 2, 5, 40];
+const STALL_POLL: Duration = Duration::from_millis(1);
+
+/// The latencies to draw from, for each way of a request.
+#[derive(Clone, Copy)]
+pub struct Speed {
+    /// While there are none, reads wait.
+    pub reads_ms: &'static [u64],
+    pub writes_ms: &'static [u64],
+}
+
+impl Default for Speed {
+    fn default() -> Speed {
+        Speed { reads_ms: LATENCIES_MS, writes_ms: LATENCIES_MS }
+    }
+}
 
 /// What all nodes see.
 #[derive(Default)]
@@ -20,43 +35,54 @@ pub struct Files {
     pub by_address: Mutex<BTreeMap<String, Bytes>>,
     /// The odds that a request fails, before or after it has had its effect. Zero means never.
     pub failure_odds: AtomicU32,
+    pub speed: Mutex<Speed>,
 }
 
 /// One node's way there.
 pub struct SimulatedVault(pub SharedEnv, pub Arc<Files>);
 
 impl SimulatedVault {
-    async fn travel(&self) -> Result<()> {
-        self.0
-            .sleep(Duration::from_millis(
-                LATENCIES_MS[self.0.random_u64() as usize % LATENCIES_MS.len()],
-            ))
-            .await;
+    async fn travel(&self, latencies_ms: fn(Speed) -> &'static [u64]) -> Result<()> {
+        let choices = loop {
+            let choices = latencies_ms(*self.1.speed.lock());
+            if !choices.is_empty() {
+                break choices;
+            }
+            self.0.sleep(STALL_POLL).await;
+        };
+        let latency_ms = choices[self.0.random_u64() as usize % choices.len()];
+        self.0.sleep(Duration::from_millis(latency_ms)).await;
         match self.0.random_u64().checked_rem(self.1.failure_odds.load(Relaxed).into()) {
             Some(0) => Err(Error::Vault("the vault is out of order".into())),
             _ => Ok(()),
         }
     }
 
-    async fn visit<T>(&self, act: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T) -> Result<T> {
-        self.travel().await?;
-        let answer = act(&mut self.1.by_address.lock());
-        self.travel().await.map(|()| answer)
+    async fn read<T>(&self, look: impl FnOnce(&BTreeMap<String, Bytes>) -> T) -> Result<T> {
+        self.travel(|speed| speed.reads_ms).await?;
+        let answer = look(&self.1.by_address.lock());
+        self.travel(|speed| speed.reads_ms).await.map(|()| answer)
+    }
+
+    async fn write(&self, change: impl FnOnce(&mut BTreeMap<String, Bytes>)) -> Result<()> {
+        self.travel(|speed| speed.writes_ms).await?;
+        change(&mut self.1.by_address.lock());
+        self.travel(|speed| speed.writes_ms).await
     }
 }
 
 #[async_trait]
 impl Vault for SimulatedVault {
     async fn put(&self, file: &Address, bytes: Bytes) -> Result<()> {
-        self.visit(|files| drop(files.insert(file.to_string(), bytes))).await
+        self.write(|files| drop(files.insert(file.to_string(), bytes))).await
     }
 
     async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
-        self.visit(|files| files.get(&file.to_string()).cloned()).await
+        self.read(|files| files.get(&file.to_string()).cloned()).await
     }
 
     async fn list(&self, folder: &Address) -> Result<Listing> {
-        self.visit(|all| {
+        self.read(|all| {
             let (prefix, mut folders, mut files) =
                 (format!("{folder}/"), BTreeSet::new(), BTreeMap::new());
             for (address, bytes) in all {
@@ -72,11 +98,14 @@ impl Vault for SimulatedVault {
     }
 
     async fn remove(&self, file: &Address) -> Result<()> {
-        self.visit(|files| drop(files.remove(&file.to_string()))).await
+        self.write(|files| drop(files.remove(&file.to_string()))).await
     }
 
+    /// File by file, as in a bucket.
     async fn remove_folder(&self, folder: &Address) -> Result<()> {
-        let prefix = format!("{folder}/");
-        self.visit(|files| files.retain(|it, _| !it.starts_with(&prefix))).await
+        for name in self.list(folder).await?.files.keys() {
+            self.remove(&folder.join(name)).await?;
+        }
+        Ok(())
     }
 }

@@ -35,9 +35,9 @@ const QUOTA: Quota = Quota { size_bytes: 1 << 16, tps: 1 };
 const NODES_PER_PROBE: usize = 2;
 const CREATORS_PER_NODE: usize = 2;
 /// Until the new tenants have fallen asleep and left memory.
-const COOLING_SECONDS: u32 = 80;
-const REST_SECONDS: u32 = 15;
-const OUTAGE_SECONDS: u32 = 5;
+const COOLING_SECONDS: u32 = 100;
+const REST_SECONDS: u32 = 30;
+const OUTAGE_SECONDS: u32 = 10;
 const RECOVERY_SECONDS_MAX: u32 = 60;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -123,6 +123,7 @@ impl Trial {
         let root = self.holders(PartitionId::ROOT).await;
         self.lose("the root, all three", &root, &self.spared_by(&root).await).await;
         self.lose("every node", &Vec::from_iter(fleet.machines()), &[]).await;
+        self.watch("at rest again", REST_SECONDS, &[]).await;
         self.audit().await;
     }
 

@@ -12,6 +12,22 @@ tests:
         eval_time: 24m
         exp_samples: [{ labels: '{alertname="RookeryReplicasAway"}', value: 1 }]
 
+  - name: a restart that overlaps another wakes nobody, and a wait that lasts says what to run
+    interval: 1m
+    input_series:
+      - { series: 'rookery_blocked_by{job="rookery", instance="a", peer="db3"}', values: "1 stale _x3 1x5" }
+      - { series: 'rookery_blocked_by{job="rookery", instance="b", peer="db3"}', values: "_x5 1x5" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 3m, exp_samples: [] }
+    alert_rule_test:
+      - alertname: RookeryWaitingForNode
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: page, job: rookery, peer: db3 }
+            exp_annotations:
+              summary: Partitions wait for node db3, or for the disk that it had.
+              action: Bring it back, or if it is gone for good, run `rookery fleet forget db3`.
+
   - name: an election is no outage of the directory
     interval: 1m
     input_series:

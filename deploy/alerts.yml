@@ -69,6 +69,14 @@ groups:
           summary: "{{ $value }} databases have used nine tenths of their sizes."
           action: Their writes will soon be refused, unless they are resized.
 
+      - alert: RookeryWaitingForNode
+        expr: max by (job, peer) (rookery_blocked_by) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Partitions wait for node {{ $labels.peer }}, or for the disk that it had."
+          action: "Bring it back, or if it is gone for good, run `rookery fleet forget {{ $labels.peer }}`."
+
   - name: rookery-node
     rules:
       - alert: RookeryNodeNotReady

@@ -392,6 +392,15 @@ The new cell reaped it before its replicas had moved, and the old one never diso
 zone, a node that restarted waited for ever to be called up. Nothing is reaped during a passage now.
 `scripts/sweep cells`.
 
+## An old disk remembered a `forget` that no longer held
+**Found** from outside, and missed by 200,000 seeds, since the simulator forgot only disks that never came back. **Cause:** a node kept its
+forgets on its disk, and believed them when it started. **Now** it believes only its peers: [disks-given-up.md](disks-given-up.md).
+`old_disk_remembers_a_forget`, `an_old_disk_that_remembers_a_forget_waits_for_the_node_that_came_back`.
+
+## A power cut that took one disk needed a person
+**Found** from outside. The two that remained waited for the third disk for ever. **Now** they bar it when another answers to its name.
+`power_cut_takes_a_disk`, `a_power_cut_that_takes_one_disk_needs_no_command_and_the_disk_may_turn_up`.
+
 ## A cancelled change of anchor
 **Found** by reading, and never seen. If a transaction was sent elsewhere twice while changing its anchor, and was cancelled just then,
 `ROLLBACK TO` would have carried on without the locks of its first reads. It now counts as lost. This has no test.

@@ -31,5 +31,7 @@ The last is what lets a dead node's replicas be rebuilt on a node that has itsel
 for a restart, which only ever costs a probe. Messages name the run that they are for, because a
 leader's heartbeat says "commit up to what you told me you had", and the new run may not have it.
 
+Who need not be heard from is in [disks-given-up.md](disks-given-up.md).
+
 **The test** is the story `old_disk_meets_laggard` in the simulator, and old copies are one of its
 random faults.

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use rookery_layout::PartitionId;
-use rookery_partition::{Effect, Event, Host, Job, Purpose, Survey, TICK};
+use rookery_partition::{DiskOrigin, Effect, Event, Host, Job, Purpose, Survey, TICK};
 use rookery_runtime::{Caller, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
 use rookery_transaction::Leader;
@@ -30,7 +30,7 @@ pub(crate) struct Disk {
 pub(crate) async fn run(
     cluster: Arc<Cluster>,
     disk: Disk,
-    newborn: bool,
+    origin: DiskOrigin,
     mut events: mpsc::UnboundedReceiver<Event>,
     mut questions: mpsc::UnboundedReceiver<Question>,
 ) {
@@ -39,7 +39,7 @@ pub(crate) async fn run(
         Ok(survey) => survey,
         Err(error) => return cluster.fail(error),
     };
-    let mut host = Host::new(cluster.network.me(), newborn, survey, env.random_u64(), env.now());
+    let mut host = Host::new(cluster.network.me(), origin, survey, env.random_u64(), env.now());
     cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.clone())));
     env.spawn(tick(cluster.clone()));
     let mut batch = Vec::new();

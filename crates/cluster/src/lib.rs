@@ -30,7 +30,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 pub use door::LeaderService;
 pub use pace::Pace;
-pub use rookery_partition::Status;
+pub use rookery_partition::{Bar, DiskOrigin, Status};
 pub use router::RouteError;
 
 /// How long a node that is stopping waits for its transactions to end before it hands over.
@@ -58,20 +58,20 @@ pub struct Cluster {
     pace: Arc<Pace>,
     latencies: Arc<LatencyCounter>,
     disk: driver::Disk,
+    origin: DiskOrigin,
     format: AtomicU8,
     failure: OnceLock<storage::Error>,
     failing: Notify,
 }
 
 impl Cluster {
-    /// `store` must merge with `rookery_kv::cells::merge`. `newborn` says that this very process
-    /// made the node's identity, and so has no earlier promises to recall.
+    /// `store` must merge with `rookery_kv::cells::merge`.
     pub fn start(
         env: SharedEnv,
         network: SharedNetwork,
         log: Arc<dyn Log>,
         store: Arc<dyn Store>,
-        newborn: bool,
+        origin: DiskOrigin,
     ) -> Arc<Cluster> {
         let (events, event_queue) = mpsc::unbounded_channel();
         let (questions, question_queue) = mpsc::unbounded_channel();
@@ -90,11 +90,12 @@ impl Cluster {
             pace: Arc::default(),
             latencies: Arc::default(),
             disk: disk.clone(),
+            origin,
             format: Format::FIRST.0.into(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
-        cluster.env.spawn(driver::run(cluster.clone(), disk, newborn, event_queue, question_queue));
+        cluster.env.spawn(driver::run(cluster.clone(), disk, origin, event_queue, question_queue));
         cluster.serve(ServiceId::Membership, Arc::new(reshape::Membership(cluster.clone())));
         cluster
     }
@@ -142,9 +143,29 @@ impl Cluster {
         self.tell(Event::Destroy { partition });
     }
 
-    /// Stops this node waiting to hear from `node`, until it restarts.
+    /// Bars a disk on an operator's word, given just now. It must never come from this node's disk.
     pub fn forget(&self, node: NodeId) {
         self.tell(Event::Forget { node });
+    }
+
+    /// Bars a disk because another answers to its node's name.
+    pub fn note_replaced(&self, node: NodeId) {
+        self.tell(Event::Replaced { node });
+    }
+
+    /// Why a disk is barred, if it is and this node's disk has that.
+    pub async fn durable_bar(&self, node: NodeId) -> Option<Bar> {
+        self.ask(move |host| host.durable_bar(node)).await
+    }
+
+    /// What the node found when it started.
+    pub fn disk_origin(&self) -> DiskOrigin {
+        self.origin
+    }
+
+    /// Says that the node has all that it should, even if its files began as copies.
+    pub fn note_caught_up(&self) {
+        self.tell(Event::CaughtUp);
     }
 
     pub async fn status(&self) -> Status {

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rookery_cluster::{Cluster, Status};
+use rookery_cluster::{Bar, Cluster, DiskOrigin, Status};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
@@ -35,7 +36,7 @@ pub enum Request {
     Room,
     /// `Vec<NodeInfo>`: every node that this one has heard of or waits for.
     Acquaintances,
-    /// `()`, once this node will never again wait for those.
+    /// `()`, once this node has durably barred those disks.
     Forget(Vec<NodeId>),
     /// `()`, once this node's mirror has caught up with the directory.
     CatchUp,
@@ -61,6 +62,8 @@ pub enum Request {
 pub struct Report {
     /// What keeps the node from being up.
     pub waiting_for: Option<String>,
+    /// The nodes that keep a partition of this one from serving, until they return or are forgotten.
+    pub blocked_by: Vec<String>,
     pub replicas: usize,
     pub leaders: usize,
     pub holds_directory: bool,
@@ -87,6 +90,9 @@ pub struct Agent {
     pub joining: Joining,
     pub machine: Arc<dyn Machine>,
     pub last_reading: Mutex<LastReading>,
+    /// Its files began as copies, and it has not been up since.
+    pub is_on_copy: AtomicBool,
+    /// Only for placing replicas. It comes from this node's disk, so it must end no wait (R6).
     forgotten: Mutex<BTreeSet<NodeId>>,
     /// Held while `forgotten` is changed and written, so that the disk gets the changes in order.
     forgetting: tokio::sync::Mutex<()>,
@@ -130,7 +136,7 @@ impl Agent {
         machine: Arc<dyn Machine>,
     ) -> rookery_storage::Result<Arc<Agent>> {
         let forgotten: BTreeSet<NodeId> = shelf.load(Drawer::Forgotten)?.pop().unwrap_or_default();
-        forgotten.iter().for_each(|&node| cluster.forget(node));
+        let is_on_copy = (cluster.disk_origin() == DiskOrigin::Copy).into();
         let founder = Founder::new(&shelf, absent_seeds)?;
         let (forgotten, forgetting) = (Mutex::new(forgotten), Default::default());
         let last_reading =
@@ -143,6 +149,7 @@ impl Agent {
             joining,
             machine,
             last_reading,
+            is_on_copy,
             forgotten,
             forgetting,
         }))
@@ -200,8 +207,8 @@ impl Agent {
 
     /// A node may be awaited after it has left the roster, and then goes by its id.
     async fn acquaintances(&self) -> Vec<NodeInfo> {
-        let awaited = self.cluster.status().await.awaited.into_iter();
-        let awaited = awaited.map(|id| NodeInfo {
+        let Status { awaited, missed, .. } = self.cluster.status().await;
+        let awaited = awaited.into_iter().chain(missed).map(|id| NodeInfo {
             id,
             name: self.name_of(id),
             zone: None,
@@ -219,26 +226,19 @@ impl Agent {
         known.or_else(linked).map_or_else(|| id.to_string(), |node| node.name)
     }
 
-    fn describe(&self, id: NodeId) -> String {
-        let name = self.name_of(id);
-        if self.cluster.network().linked().iter().any(|node| node.name == name && node.id != id) {
-            return format!("node {name}'s former disk (see `rookery fleet forget`)");
-        }
-        format!("node {name}")
-    }
-
     pub async fn report(&self) -> Report {
         let status = self.cluster.status().await;
-        let waiting_for = match &status.awaited[..] {
+        let mut waiting_for = match &status.awaited[..] {
             _ if status.caught_up => self.unmet_duty().await,
             [] => Some("its replicas to catch up".into()),
-            awaited => {
-                let names: Vec<String> = awaited.iter().map(|&node| self.describe(node)).collect();
-                Some(format!("word from {}", names.join(" and ")))
-            }
+            _ => Some(self.explain_wait(&status)),
         };
+        if waiting_for.is_none() {
+            waiting_for = self.adopt_files().await.err().map(|error| format!("its disk: {error}"));
+        }
+        let blocked_by = self.blockers(&status);
         let Status { replicas, leaders, holds_directory, .. } = status;
-        Report { waiting_for, replicas, leaders, holds_directory }
+        Report { waiting_for, blocked_by, replicas, leaders, holds_directory }
     }
 
     /// What the directory counts on this node for, and its replicas cannot know of.
@@ -261,10 +261,13 @@ impl Agent {
     async fn forget(&self, nodes: &[NodeId]) -> Result<()> {
         self.change_forgotten(|forgotten| forgotten.extend(nodes)).await?;
         nodes.iter().for_each(|&node| self.cluster.forget(node));
+        for &node in nodes {
+            self.await_bar(node, Bar::Forgotten).await?;
+        }
         Ok(())
     }
 
-    /// A node that is back after all must be waited for again, or its promises could be missed.
+    /// A node that is back after all may be given replicas again.
     /// The return of another cell's would go unseen, so it stays forgotten only while that matters.
     pub async fn remember_returners(&self) -> Result<()> {
         let mut forgotten = self.forgotten.lock().clone();

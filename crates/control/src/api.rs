@@ -218,6 +218,8 @@ pub struct PartitionDetail {
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FleetStatus {
+    /// What to do, if partitions wait for nodes that may never answer.
+    pub advice: Option<String>,
     pub nodes: Vec<NodeStatus>,
     /// The nodes that hold a replica. The others can be switched off.
     pub nodes_in_use: usize,

@@ -22,6 +22,7 @@ mod directory;
 mod error;
 mod founding;
 pub mod http;
+mod lost_disks;
 mod machine;
 mod mirror;
 mod placement;
@@ -106,6 +107,7 @@ impl Control {
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);
         cluster.env().spawn(upkeep::run(agent.clone()));
+        cluster.env().spawn(lost_disks::watch(agent.clone()));
         cells::start(&agent);
         let control = Arc::new(Control {
             tenants: Arc::new(Tenants::new(agent.clone())),

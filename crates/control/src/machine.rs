@@ -32,6 +32,11 @@ pub trait Machine: Send + Sync + 'static {
     /// Durably shuts out every build that cannot read `format`, which this one can. It may block.
     fn require_format(&self, format: Format) -> std::io::Result<()>;
 
+    /// Durably takes its present files for its own, though they began as copies. It may block.
+    fn adopt_files(&self) -> std::io::Result<()> {
+        Ok(())
+    }
+
     /// Only for a process that runs many nodes, as the simulator does.
     fn commons(&self) -> Option<&Commons> {
         None

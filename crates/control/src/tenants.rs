@@ -130,6 +130,11 @@ impl Tenants {
         ))
     }
 
+    /// Whom a partition with these replicas may be waiting for, and what can be done about it.
+    pub fn explain_outage(&self, replicas: &[NodeId]) -> String {
+        self.agent.explain_outage(replicas)
+    }
+
     /// For each other cell that `is_wanted`, the nodes through which to reach it.
     pub fn ways_abroad(&self, is_wanted: impl Fn(CellId) -> bool) -> Vec<Vec<NodeInfo>> {
         let cells = self.agent.other_cells().into_iter().filter(|&cell| is_wanted(cell));

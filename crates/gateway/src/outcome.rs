@@ -307,7 +307,10 @@ impl Remote {
             Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),
             Err(RouteError::Unavailable) if self.is_begun() => (None, failed_over()),
             Err(RouteError::Unavailable) => {
-                (None, Reply::failure(retryable("the database has no leader just now")))
+                let replicas = self.tenant.replicas.get(&self.anchor);
+                let why = self.gateway.tenants.explain_outage(replicas.map_or(&[], Vec::as_slice));
+                let message = format!("the database has no leader just now. {why}");
+                (None, Reply::failure(retryable(&message)))
             }
         };
         if reply.fate == Fate::Unknown {

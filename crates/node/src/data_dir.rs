@@ -4,6 +4,7 @@
 //! lock              held while a node runs here
 //! format            the oldest format that a build must read to run here, as a number
 //! identity          who this is, and of which cluster
+//! inodes            where the file system had the identity, the log and the store
 //! log/, store/      what it has promised, and its rows
 //! peers             addresses at which it has met other nodes
 //! disk-lessons      what it has learned of how much its disk can take
@@ -18,16 +19,20 @@
 //! I2. An identity whose log or store is not whole is never used again: it may have made promises
 //!     that it no longer remembers. The node starts over under a new one.
 //! I3. Nothing is deleted, and a directory that is refused is not changed.
+//! I4. Files that are not where `inodes` says are copies, and may be old. They count as such, through
+//!     any number of restarts, until the node has caught up on them.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use rookery_cluster::DiskOrigin;
 use rookery_guard::Fingerprint;
 use rookery_runtime::NodeId;
 use rookery_runtime::format::{self, Format, FormatError, Formats};
@@ -36,6 +41,7 @@ use serde::{Deserialize, Serialize};
 
 const FORMAT: &str = "format";
 const IDENTITY: &str = "identity";
+const INODES: &str = "inodes";
 const DAMAGED: &str = "damaged";
 const SECRETS: &str = "secrets";
 const PEERS: &str = "peers";
@@ -58,8 +64,7 @@ pub struct DataDir {
 
 pub struct Opened {
     pub node: NodeId,
-    /// The identity was made just now.
-    pub newborn: bool,
+    pub origin: DiskOrigin,
     pub storage: Storage,
 }
 
@@ -121,7 +126,7 @@ impl DataDir {
                 None => "its identity is missing or unreadable".to_owned(),
                 Some(identity) => match self.reopen(options(identity.salt)) {
                     Ok(storage) => {
-                        return Ok(Opened { node: identity.node, newborn: false, storage });
+                        return Ok(Opened { node: identity.node, origin: self.origin()?, storage });
                     }
                     Err(Error::Damaged(damage)) => damage,
                     Err(error) => bail!(error),
@@ -136,7 +141,8 @@ impl DataDir {
             bytes.extend(digest(&SHA256, &bytes).as_ref());
             self.require_format(Format::FIRST)?;
             self.write(IDENTITY, &bytes)?; // I1
-            Ok(Opened { node, newborn: true, storage })
+            self.adopt_files()?;
+            Ok(Opened { node, origin: DiskOrigin::New, storage })
         };
         open_or_create()
             .with_context(|| format!("cannot use the data directory {}", self.path.display()))
@@ -160,6 +166,31 @@ impl DataDir {
             }
             _ => Ok(None),
         }
+    }
+
+    /// I4. A snapshot of the whole volume keeps its inodes, and so goes unnoticed.
+    fn origin(&self) -> io::Result<DiskOrigin> {
+        let is_same = self.read(INODES)? == Some(self.inodes()?.into_bytes());
+        Ok(if is_same { DiskOrigin::LastUsed } else { DiskOrigin::Copy })
+    }
+
+    /// Takes the present files for the node's own from now on.
+    pub fn adopt_files(&self) -> io::Result<()> {
+        self.write(INODES, self.inodes()?.as_bytes())
+    }
+
+    /// Inodes are reused, so each goes with its time of birth where the file system keeps that. The
+    /// identity is never changed (I1), so its time of change also shows a copy made over it.
+    fn inodes(&self) -> io::Result<String> {
+        let line = |part| {
+            let file = fs::metadata(self.path.join(part))?;
+            let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+            let born = born.unwrap_or_default().as_nanos();
+            let (seconds, nanos) =
+                if file.is_file() { (file.ctime(), file.ctime_nsec()) } else { (0, 0) };
+            Ok(format!("{part} {} {born} {seconds}.{nanos:09}\n", file.ino()))
+        };
+        [IDENTITY, "log", "store"].into_iter().map(line).collect()
     }
 
     fn reopen(&self, options: StorageOptions) -> rookery_storage::Result<Storage> {
@@ -241,6 +272,10 @@ mod tests {
 
     /// Starts and stops a node of `cluster`, and gives its id and whether that is new.
     fn start(path: &Path, cluster: u8) -> Result<(NodeId, bool)> {
+        open(path, cluster).map(|(node, origin)| (node, origin == DiskOrigin::New))
+    }
+
+    fn open(path: &Path, cluster: u8) -> Result<(NodeId, DiskOrigin)> {
         let options = |salt| StorageOptions {
             merge: rookery_kv::cells::merge,
             salt,
@@ -249,13 +284,40 @@ mod tests {
             cores: 1,
         };
         let opened = DataDir::lock(path)?.open(&[[cluster; 32]], options)?;
-        Ok((opened.node, opened.newborn))
+        Ok((opened.node, opened.origin))
     }
 
     fn change_identity(path: &Path, at: usize) {
         let mut bytes = fs::read(path.join(IDENTITY)).unwrap();
         bytes[at] ^= 2;
         fs::write(path.join(IDENTITY), bytes).unwrap();
+    }
+
+    #[test]
+    fn files_that_are_copies_count_as_such_until_they_are_adopted() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = &directory.path().join("node");
+        let origin = || open(path, 1).unwrap().1;
+        assert_eq!([origin(), origin()], [DiskOrigin::New, DiskOrigin::LastUsed]);
+        for (script, expected) in [
+            ("mv node away; mv away node", DiskOrigin::LastUsed),
+            ("cp -a node copy; rm -r node; mv copy node", DiskOrigin::Copy),
+            (
+                "cp -a node copy; rm -r node/log node/store; mv copy/log copy/store node",
+                DiskOrigin::Copy,
+            ),
+            ("cp -a node again; cp -a again/. node", DiskOrigin::Copy),
+        ] {
+            // The clock that stamps files is coarse.
+            let script = format!("sleep 0.02; {script}");
+            let mut shell = std::process::Command::new("sh");
+            assert!(
+                shell.args(["-ec", &script]).current_dir(&directory).status().unwrap().success()
+            );
+            assert_eq!([origin(), origin()], [expected; 2], "{script}");
+            DataDir::lock(path).unwrap().adopt_files().unwrap();
+            assert_eq!(origin(), DiskOrigin::LastUsed);
+        }
     }
 
     #[test]

@@ -110,6 +110,10 @@ impl Machine for RealMachine {
         self.data_dir.require_format(format)
     }
 
+    fn adopt_files(&self) -> std::io::Result<()> {
+        self.data_dir.adopt_files()
+    }
+
     fn cpu_time(&self) -> Duration {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }

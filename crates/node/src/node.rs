@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rookery_backend::{Backend, Cutter};
-use rookery_cluster::Cluster;
+use rookery_cluster::{Cluster, DiskOrigin};
 use rookery_control::{Control, Settings};
 use rookery_coordinator::Coordinator;
 use rookery_gateway::Gateway;
@@ -19,8 +19,7 @@ pub struct Parts {
     pub log: Arc<dyn Log>,
     /// Opened with `rookery_kv::cells::merge`.
     pub store: Arc<dyn Store>,
-    /// This identity was made by this very process, and so has promised nothing.
-    pub newborn: bool,
+    pub origin: DiskOrigin,
     pub settings: Settings,
     pub resources: Resources,
     /// Offered to SQL clients.
@@ -41,9 +40,9 @@ pub struct Node {
 impl Node {
     /// Starts every layer. It blocks while they read from the log and the store.
     pub fn assemble(parts: Parts) -> rookery_storage::Result<Node> {
-        let Parts { env, network, log, store, newborn, settings, resources, tls, .. } = parts;
+        let Parts { env, network, log, store, origin, settings, resources, tls, .. } = parts;
         let shares = Shares::start(env.clone(), network.clone(), resources);
-        let cluster = Cluster::start(env, network, log, store.clone(), newborn);
+        let cluster = Cluster::start(env, network, log, store.clone(), origin);
         let coordinator = Coordinator::start(&cluster);
         Backend::start(
             &cluster,

@@ -72,7 +72,7 @@ impl Server {
         let credentials = Credentials::load(&config, directory.clone())?;
         let Opened {
             node: id,
-            newborn,
+            origin,
             storage: Storage { log, store, scrubber, gauge, cache_bytes },
         } = open(&directory, &config, &credentials, resources)?;
         let (keyring, certificates) =
@@ -101,7 +101,7 @@ impl Server {
             network: network.clone(),
             log,
             store: store.clone(),
-            newborn,
+            origin,
             settings,
             resources,
             tls: Some(certificates.clone()),

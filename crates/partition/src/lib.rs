@@ -13,12 +13,13 @@
 //! - **Reads are confirmed outside the log** (`replica::leading`), in messages that share one
 //!   envelope with everything else bound for the same node.
 //! - **A restarted node trusts nothing on its disk** until its peers have told it what it once
-//!   promised (`recall`).
+//!   promised (`recall`), or the disks that cannot answer are barred (`bars`).
 //!
 //! Left out: locks and transactions, which a leader keeps in memory above this crate, and joint
 //! consensus, since members change one at a time.
 
 mod apply;
+mod bars;
 mod checkpoint;
 mod command;
 mod group_commit;
@@ -36,11 +37,13 @@ mod survey;
 mod tail;
 mod view;
 
+pub use bars::{Bar, Bars, Returns};
 pub use command::{Change, Command, Commit, Part, RunId, Tally, Write};
 pub use host::{Effect, Event, Host, Status, TICK};
 pub use job::{Done, Job, Purpose};
 pub use members::Members;
 pub use message::Envelope;
+pub use recall::DiskOrigin;
 pub use record::Position;
 pub use state::State;
 pub use survey::{Survey, revision_at_rest};

@@ -7,6 +7,7 @@ use rookery_layout::PartitionId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::bars::{Bars, Digest};
 use crate::peers::Incarnation;
 use crate::recall::Promise;
 use crate::{Members, Position, State};
@@ -16,6 +17,8 @@ pub struct Envelope {
     pub(crate) from: Incarnation,
     /// What was said to an earlier run of a node assumes a disk that it may no longer have.
     pub(crate) to: Incarnation,
+    /// The sender's, unless the receiver is known to have the same (BAR-2).
+    pub(crate) bars: Option<Bars>,
     pub(crate) messages: Vec<Message>,
 }
 
@@ -27,6 +30,8 @@ pub(crate) enum Message {
         fit: bool,
         /// Whether its log is quick just now.
         quick: bool,
+        /// Of the bars on its disk, unless those are being changed.
+        bars: Option<Digest>,
     },
     /// Asks for the receiver's promises for `partitions`, and with `inventory`, for all others of
     /// which the sender is a member.
@@ -37,6 +42,10 @@ pub(crate) enum Message {
     Recalled {
         promises: Vec<(PartitionId, Promise)>,
         inventory: bool,
+        /// Of the bars on the sender's disk.
+        bars: Digest,
+        /// Whether that disk is known to be a copy.
+        is_copy: bool,
     },
     /// From the first voter of a new partition to the others.
     Create {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 
+use crate::bars::{Bars, Digest};
 use crate::group_commit::GroupCommit;
 use crate::job::{Application, Work};
 use crate::message::{Envelope, Message};
@@ -20,6 +21,8 @@ pub(crate) struct Outside {
     pub incarnation: Incarnation,
     pub now: Moment,
     pub peers: Peers,
+    pub bars: Bars,
+    pub bars_digest: Digest,
     /// Whether this node is able and willing to lead.
     pub fit: bool,
     pub log: GroupCommit,
@@ -36,12 +39,14 @@ pub(crate) struct Outside {
 }
 
 impl Outside {
-    pub fn new(me: NodeId, seed: u64, now: Moment) -> Outside {
+    pub fn new(me: NodeId, bars: Bars, seed: u64, now: Moment) -> Outside {
         Outside {
             me,
             incarnation: Incarnation(seed | 1),
             now,
             peers: Peers::default(),
+            bars_digest: bars.digest(),
+            bars,
             fit: true,
             log: GroupCommit::default(),
             applications: Vec::new(),
@@ -85,8 +90,9 @@ impl Outside {
 
     fn post(&mut self, to: NodeId) {
         let (messages, _) = self.outbox.remove(&to).unwrap_or_default();
+        let bars = (self.peers.bars(to) != self.bars_digest).then(|| self.bars.clone());
         let envelope =
-            Envelope { from: self.incarnation, to: self.peers.incarnation(to), messages };
+            Envelope { from: self.incarnation, to: self.peers.incarnation(to), bars, messages };
         self.effects.push(Effect::Send { to, envelope });
     }
 

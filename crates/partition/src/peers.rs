@@ -9,6 +9,8 @@ use std::time::Duration;
 use rookery_runtime::{Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::bars::Digest;
+
 pub(crate) const PULSE_INTERVAL: Duration = Duration::from_millis(200);
 const SILENCE_MAX: Duration = Duration::from_millis(1000);
 /// A peer that stays silent for this long is dropped from the table, which bounds it.
@@ -30,6 +32,7 @@ struct Peer {
     hears_us: bool,
     fit: bool,
     quick: bool,
+    bars: Digest,
 }
 
 impl Peers {
@@ -47,6 +50,15 @@ impl Peers {
     pub fn pulse(&mut self, node: NodeId, hears_us: bool, fit: bool, quick: bool) {
         let peer = self.0.entry(node).or_default();
         (peer.hears_us, peer.fit, peer.quick) = (hears_us, fit, quick);
+    }
+
+    pub fn note_bars(&mut self, node: NodeId, bars: Digest) {
+        self.0.entry(node).or_default().bars = bars;
+    }
+
+    /// Of bars that this run of the peer has had. It only ever adds to them.
+    pub fn bars(&self, node: NodeId) -> Digest {
+        self.0.get(&node).map_or(Digest::default(), |peer| peer.bars)
     }
 
     /// Gives up on peers that are silent or no longer linked, and returns whether there were any.

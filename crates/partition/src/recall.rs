@@ -17,6 +17,15 @@
 //! P7. It asks the rest of its peers too, a few at a time. It may have missed its own removal, and
 //!     all whom it knew may since have been replaced.
 //!
+//! It need not hear from a member whose disk is barred (see `bars`), in just these cases. A bar on its
+//! own disk is never enough, since it may have been lifted after that disk was copied.
+//!
+//! P8. An operator has told this very run to forget the member.
+//! P9. The member was forgotten earlier, and another member has reported with the same bar.
+//! P10. Another disk has taken the member's name, a majority of the voters remain and have reported
+//!     with the same bar, and none of them runs on files that are known to be copies. An old disk
+//!     that shows no sign of it, beside an empty one, makes two losses.
+//!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
 //!
@@ -30,8 +39,20 @@ use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::bars::{Bar, Bars};
 use crate::record::{Record, Standing};
 use crate::{Members, Position};
+
+/// What a node can tell about its disk when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DiskOrigin {
+    /// This very process made the node's identity, so it has no earlier promises to recall.
+    New,
+    /// It seems to be the one that the node last ran on. It may be old all the same.
+    LastUsed,
+    /// Its files are copies, and the node has not caught up since they were made.
+    Copy,
+}
 
 /// What one replica remembers. The default is the answer of a node that never had one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,21 +90,16 @@ impl Recollection {
     pub fn has_heard(&self, node: NodeId) -> bool {
         self.logs.iter().any(|&(reporter, _)| reporter == node)
     }
-
-    fn awaited(&self, me: NodeId, forgotten: &BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
-        // A learner was promised nothing, but it may have been promoted without our knowing.
-        self.members.all().filter(move |node| {
-            *node != me && !self.has_heard(*node) && !self.vouched && !forgotten.contains(node)
-        })
-    }
 }
 
 #[derive(Debug)]
 pub(crate) struct Recall {
     me: NodeId,
     open: BTreeMap<PartitionId, Recollection>,
-    /// Nodes that an operator has declared gone for good.
+    /// Nodes that an operator has told this run to forget (P8).
     pub forgotten: BTreeSet<NodeId>,
+    /// The nodes, this one too, whose origin was [`DiskOrigin::Copy`] when they last reported (P10).
+    pub copies: BTreeSet<NodeId>,
     /// Peers that have yet to list the partitions that they share with us. That finds replicas
     /// which an old disk never held, and those that fell behind while we were cut off.
     pub inventories: BTreeSet<NodeId>,
@@ -93,8 +109,38 @@ pub(crate) struct Recall {
 
 impl Recall {
     pub fn new(me: NodeId) -> Recall {
-        let (forgotten, inventories) = Default::default();
-        Recall { me, open: BTreeMap::new(), forgotten, inventories, last_canvassed: me }
+        let (open, forgotten, copies, inventories) = Default::default();
+        Recall { me, open, forgotten, copies, inventories, last_canvassed: me }
+    }
+
+    pub fn note_origin(&mut self, node: NodeId, is_copy: bool) {
+        _ = if is_copy { self.copies.insert(node) } else { self.copies.remove(&node) };
+    }
+
+    /// The members that a replica must still hear from (P1).
+    fn awaited(&self, recollection: &Recollection, bars: &Bars) -> impl Iterator<Item = NodeId> {
+        // A learner was promised nothing, but it may have been promoted without our knowing.
+        recollection.members.all().filter(move |&node| {
+            node != self.me
+                && !recollection.has_heard(node)
+                && !recollection.vouched
+                && !self.is_excused(node, recollection, bars)
+        })
+    }
+
+    /// P8 to P10. Every report in `recollection` came with the same bar on `node` (BAR-3).
+    fn is_excused(&self, node: NodeId, recollection: &Recollection, bars: &Bars) -> bool {
+        let members = &recollection.members;
+        let has_spoken = |member| member == self.me || recollection.has_heard(member);
+        match bars.on(node) {
+            _ if self.forgotten.contains(&node) => true,
+            Some(Bar::Forgotten) => members.all().any(|member| recollection.has_heard(member)),
+            Some(Bar::Replaced) => {
+                members.majority(has_spoken)
+                    && !members.all().any(|it| has_spoken(it) && self.copies.contains(&it))
+            }
+            Some(Bar::Lifted) | None => false,
+        }
     }
 
     pub fn begin(&mut self, partition: PartitionId, members: Members) {
@@ -152,12 +198,19 @@ impl Recall {
         }
     }
 
+    /// Forgets the reports on the partitions of `node`, which were made before it was barred (BAR-3).
+    pub fn void_reports_about(&mut self, node: NodeId) {
+        let shared = self.open.values_mut().filter(|it| it.members.contains(node));
+        shared.for_each(|recollection| recollection.logs.clear());
+    }
+
     /// Takes the partitions that wait for nobody.
-    pub fn take_finished(&mut self) -> Vec<(PartitionId, Recollection)> {
-        let finished = |_: &PartitionId, recollection: &mut Recollection| {
-            recollection.awaited(self.me, &self.forgotten).next().is_none()
-        };
-        self.open.extract_if(.., finished).collect()
+    pub fn take_finished(&mut self, bars: &Bars) -> Vec<(PartitionId, Recollection)> {
+        let mut open = std::mem::take(&mut self.open);
+        let finished = open.extract_if(.., |_, it| self.awaited(it, bars).next().is_none());
+        let finished = finished.collect();
+        self.open = open;
+        finished
     }
 
     pub fn open(&self) -> impl Iterator<Item = PartitionId> {
@@ -172,11 +225,11 @@ impl Recall {
     }
 
     /// What is still to be asked of each node.
-    pub fn questions(&self) -> BTreeMap<NodeId, Vec<PartitionId>> {
+    pub fn questions(&self, bars: &Bars) -> BTreeMap<NodeId, Vec<PartitionId>> {
         let mut questions: BTreeMap<_, _> =
             self.inventories.iter().map(|&node| (node, Vec::new())).collect();
         for (&partition, recollection) in &self.open {
-            for node in recollection.awaited(self.me, &self.forgotten) {
+            for node in self.awaited(recollection, bars) {
                 questions.entry(node).or_default().push(partition);
             }
         }

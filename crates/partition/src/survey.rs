@@ -11,21 +11,32 @@ use rookery_layout::PartitionId;
 use rookery_storage::{self as storage, Log, Order, Reach, Snapshot, Store, StoreBatch};
 
 use crate::State;
+use crate::bars::Bars;
 use crate::job::erase_if_used;
 use crate::record::{Record, Standing};
 use crate::state::{Prefix, decode};
 
+/// No partition has this id. Its record in the log is the node's [`Bars`].
+pub(crate) const BARS: PartitionId = PartitionId(u64::MAX);
+
+#[derive(Default)]
 pub struct Survey {
     pub(crate) records: Vec<(PartitionId, Record)>,
+    pub(crate) bars: Bars,
 }
 
 impl Survey {
     pub fn take(log: &dyn Log, store: &dyn Store) -> storage::Result<Survey> {
         let snapshot = store.snapshot();
         let (mut records, mut repairs, mut leftovers) = (vec![], vec![], StoreBatch::default());
+        let mut bars = Bars::default();
         for group in log.groups() {
             let partition = PartitionId(group.0);
             let bytes = log.record(group).unwrap_or_default();
+            if partition == BARS {
+                bars = decode(&bytes, "the bars", partition)?;
+                continue;
+            }
             let mut record: Record = decode(&bytes, "the record", partition)?;
             let state = State::read(partition, &*snapshot)?;
             let is_empty = |it: &Record| it.standing != Standing::Member || it.is_blank();
@@ -57,7 +68,7 @@ impl Survey {
         if !leftovers.is_empty() {
             store.write(leftovers)?;
         }
-        Ok(Survey { records })
+        Ok(Survey { records, bars })
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_cluster::Cluster;
+use rookery_cluster::{Cluster, DiskOrigin};
 use rookery_layout::PartitionId;
 use rookery_runtime::{CellId, NodeId, NodeInfo, SharedEnv};
 use rookery_storage::{MemoryLog, MemoryStore, Order, Reach, Store};
@@ -30,8 +30,8 @@ pub struct Fleet {
 
 struct Machine {
     disk: Disk,
-    /// No node has run on the disk yet.
-    blank: bool,
+    /// What the next node to start will make of the disk.
+    origin: DiskOrigin,
     clock_error_micros: i64,
     node: Option<Node>,
 }
@@ -74,7 +74,7 @@ impl Fleet {
         let world = outside.world.clone();
         let machine = |index| {
             let disk = Disk::empty(index, &world.dice);
-            Mutex::new(Machine { disk, blank: true, clock_error_micros: 0, node: None })
+            Mutex::new(Machine { disk, origin: DiskOrigin::New, clock_error_micros: 0, node: None })
         };
         let machines = (0..machines).map(machine).collect();
         Arc::new(Fleet {
@@ -192,9 +192,9 @@ impl Fleet {
             cell: None,
         };
         let network = self.wires.plug_in(index, info, process.clone());
-        let newborn = std::mem::take(&mut machine.blank);
+        let origin = std::mem::replace(&mut machine.origin, DiskOrigin::LastUsed);
         let hardware =
-            Hardware { env: process.clone(), network, log, store: store.clone(), newborn };
+            Hardware { env: process.clone(), network, log, store: store.clone(), origin };
         let cluster = self.stack.assemble(index, hardware);
         let watched = cluster.clone();
         process
@@ -221,11 +221,16 @@ impl Fleet {
         self.machines[machine].lock().disk.image(self.dice())
     }
 
-    /// Crashes the node, and leaves `backup` in place of its disk.
+    /// Crashes the node, and leaves `backup` in place of its disk. Nothing shows that it is a copy.
     pub fn restore(&self, machine: usize, backup: &Disk) {
+        self.put_in(machine, backup, DiskOrigin::LastUsed);
+    }
+
+    pub fn put_in(&self, machine: usize, disk: &Disk, origin: DiskOrigin) {
         self.crash(machine);
         info!(machine, "a disk is replaced by an old copy");
-        self.machines[machine].lock().disk = backup.image(self.dice());
+        let mut machine = self.machines[machine].lock();
+        (machine.disk, machine.origin) = (disk.image(self.dice()), origin);
     }
 
     /// Crashes the node, and leaves it an empty disk. Returns the identity that is gone.
@@ -233,7 +238,7 @@ impl Fleet {
         self.crash(index);
         info!(machine = index, "a disk is replaced by an empty one");
         let mut machine = self.machines[index].lock();
-        machine.blank = true;
+        machine.origin = DiskOrigin::New;
         std::mem::replace(&mut machine.disk, Disk::empty(index, self.dice())).id
     }
 

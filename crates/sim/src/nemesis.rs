@@ -51,6 +51,8 @@ pub enum Fault {
     /// H1: a replica returns on an old disk and finds only one that lags.
     OldDiskMeetsLaggard,
     EmptyDisk,
+    /// All lose power and one loses its disk, and nobody runs `fleet forget`. Often the disk turns up.
+    PowerCutTakesDisk,
     Move,
     Handover,
     ClockJump,
@@ -77,7 +79,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 22] = {
+    pub const ALL: [Fault; 23] = {
         use Fault::*;
         [
             Storm,
@@ -94,6 +96,7 @@ impl Fault {
             OldDisk,
             OldDiskMeetsLaggard,
             EmptyDisk,
+            PowerCutTakesDisk,
             Move,
             Handover,
             ClockJump,
@@ -241,6 +244,7 @@ impl Nemesis {
             Fault::OldDisk => self.old_disk(machine).await,
             Fault::OldDiskMeetsLaggard => drop(self.old_disk_meets_laggard(partition).await),
             Fault::EmptyDisk => self.empty_disk(machine).await,
+            Fault::PowerCutTakesDisk => self.power_cut_takes_disk(machine).await,
             Fault::Move | Fault::Handover => self.reshape(partition, fault == Fault::Move).await,
             Fault::ClockJump => {
                 let limit = self.crowd.scenario.clock_error_max.as_micros() as i64;
@@ -515,6 +519,28 @@ impl Nemesis {
         self.restart_later(machine).await;
         if self.dice().one_in(2) || fleet.stack.forget(fleet, gone).await.is_none() {
             self.state.lock().unforgotten.push(gone);
+        }
+    }
+
+    async fn power_cut_takes_disk(&self, machine: usize) {
+        let was_sound = !self.state.lock().damaged.contains(&self.fleet.id(machine));
+        if !self.may_damage(machine) {
+            return;
+        }
+        let fleet = &self.fleet;
+        fleet.machines().for_each(|machine| fleet.crash(machine));
+        let former = fleet.back_up(machine);
+        fleet.wipe(machine);
+        let successor = fleet.id(machine);
+        join_all(fleet.machines().map(|machine| self.restart_later(machine))).await;
+        self.wait(SPELL).await;
+        if self.dice().one_in(2) && was_sound && fleet.id(machine) == successor {
+            info!(machine, "a former disk turns up");
+            // It has lost nothing, and now it is the successor's promises that are gone.
+            self.state.lock().damaged.remove(&former.id);
+            self.state.lock().damaged.insert(successor);
+            fleet.restore(machine, &former);
+            self.restart_later(machine).await;
         }
     }
 

@@ -151,7 +151,8 @@ fn describe(fleet: &FleetStatus) -> Output {
         ]
     };
     let headings = ["NODE", "CELL", "ZONE", "REPLICAS", "LEADERS", "STATE"];
-    Output::new(fleet, table(headings, fleet.nodes.iter().map(row)))
+    let advice = fleet.advice.as_ref().map_or(String::new(), |it| format!("\n\n{it}."));
+    Output::new(fleet, table(headings, fleet.nodes.iter().map(row)) + &advice)
 }
 
 fn describe_autopilot(autopilot: &Autopilot) -> Output {

@@ -238,7 +238,7 @@ fn a_restarted_node_waits_for_a_dead_one_until_that_is_forgotten() {
     cluster.await_up(1);
     assert_eq!(rows(&url), "1");
 
-    // The word was kept on disk.
+    // Its peer remembers.
     cluster.kill(1);
     cluster.restart(1);
     cluster.await_up(1);

@@ -13,6 +13,7 @@ mod faults;
 mod formats;
 mod founding;
 mod harness;
+mod lost_disks;
 mod machines;
 mod moves;
 mod operating;

@@ -60,10 +60,13 @@ impl Control {
         let machine = self.agent.machine.clone();
         let cpu_seconds = ConstCounter::new(machine.cpu_time().as_secs_f64());
         let room_bytes = self.cluster.env().offload(move || machine.room_bytes()).await;
+        let blockers = report.blocked_by.iter().map(|name| ([("peer", escaped(name))], 1.0));
+        let blockers = blockers.chain(report.blocked_by.is_empty().then(|| ([("peer", String::new())], 0.0)));
         let latencies = Histogram(self.cluster.latencies().read());
 
         page.0.register("node", "Which node this is", Info::new(labels.map(|(it, value)| (it, escaped(&value)))));
         page.flag("caught_up", "Whether it has caught up, so that another node may go", report.waiting_for.is_none());
+        page.0.register("blocked_by", "A node that must return or be forgotten before a partition here serves", Gauges(blockers.collect()));
         page.flag("ready", "Whether clients should be sent here", self.check_readiness().await.is_ok());
         page.count("replicas", "The replicas that it holds", report.replicas);
         page.count("leaders", "The partitions that it leads and has in memory", report.leaders);
@@ -138,9 +141,9 @@ impl Page {
 }
 
 #[derive(Debug)]
-struct Gauges(Vec<([(&'static str, String); 2], f64)>);
+struct Gauges<const LABELS: usize>(Vec<([(&'static str, String); LABELS], f64)>);
 
-impl EncodeMetric for Gauges {
+impl<const LABELS: usize> EncodeMetric for Gauges<LABELS> {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
         self.0.iter().try_for_each(|(labels, it)| encoder.encode_family(labels)?.encode_gauge(it))
     }

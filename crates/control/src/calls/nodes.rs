@@ -12,6 +12,7 @@ use crate::api::{
     Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeName, NodeStatus,
 };
 use crate::cells::Errand;
+use crate::lost_disks::advice;
 use crate::{Control, Error, Result, directory};
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
@@ -52,11 +53,24 @@ impl Control {
                 || self.agent.contacts(cell).into_iter().map(|it| self.report_on(it, None));
             reports.extend(theirs.unwrap_or_else(|_| Vec::from_iter(contacts())));
         }
+        let blockers = BTreeSet::from_iter(reports.iter().flat_map(|it| &it.report.blocked_by));
+        let blockers = Vec::from_iter(blockers.into_iter().map(String::as_str));
+        let advice = (!blockers.is_empty()).then(|| {
+            format!(
+                "Partitions wait for node {}. {}",
+                blockers.join(" and node "),
+                advice(&blockers)
+            )
+        });
         // One line for each machine: the disk that answers, or else its newest.
         let by_name: BTreeMap<_, _> =
             reports.into_iter().map(NodeStatus::from).map(|it| (it.id.clone(), it)).collect();
         let nodes: Vec<NodeStatus> = by_name.into_values().collect();
-        FleetStatus { nodes_in_use: nodes.iter().filter(|node| node.replicas > 0).count(), nodes }
+        FleetStatus {
+            nodes_in_use: nodes.iter().filter(|node| node.replicas > 0).count(),
+            nodes,
+            advice,
+        }
     }
 
     /// The disks that answer come last.
@@ -174,6 +188,7 @@ impl Control {
         let (mirror, answers) = (self.mirror.read(), report.is_some());
         let report = report.unwrap_or_else(|| Report {
             waiting_for: Some("its process, which does not answer".into()),
+            blocked_by: Vec::new(),
             replicas: mirror.load.get(&node.id).copied().unwrap_or_default(),
             leaders: 0,
             holds_directory: false,

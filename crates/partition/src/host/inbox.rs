@@ -24,9 +24,13 @@ impl Host {
             self.replicas().for_each(|(_, replica, _)| replica.peer_restarted(from));
             self.recall_again_from(from);
         }
+        envelope.bars.inspect(|bars| self.merge_bars(bars));
         if envelope.to == self.out.incarnation {
+            let is_barred = self.out.bars.on(from).is_some();
             for message in envelope.messages {
-                self.receive_message(from, message);
+                if !is_barred || matches!(message, Message::Pulse { .. }) {
+                    self.receive_message(from, message);
+                }
             }
         }
         let revived = self.out.peers.is_alive(from) && (restarted || !was_alive);
@@ -40,7 +44,7 @@ impl Host {
     }
 
     /// P5.
-    fn recall_again_from(&mut self, node: NodeId) {
+    pub(super) fn recall_again_from(&mut self, node: NodeId) {
         self.recall.void_reports_of(node);
         for (&partition, slot) in &self.slots {
             if let Some(debt) = slot.debt().filter(|debt| debt.has_heard(node)) {
@@ -51,19 +55,26 @@ impl Host {
 
     pub(super) fn pulse(&mut self, to: NodeId) {
         let (fit, quick) = (self.out.fit, self.out.log.is_quick(self.out.now));
-        let pulse = Message::Pulse { hears_you: self.out.peers.is_heard(to), fit, quick };
-        self.out.send(to, pulse);
+        let (hears_you, bars) = (self.out.peers.is_heard(to), self.durable_digest());
+        self.out.send(to, Message::Pulse { hears_you, fit, quick, bars });
     }
 
     fn receive_message(&mut self, from: NodeId, message: Message) {
         match message {
-            Message::Pulse { hears_you, fit, quick } => {
-                self.out.peers.pulse(from, hears_you, fit, quick)
+            Message::Pulse { hears_you, fit, quick, bars } => {
+                self.out.peers.pulse(from, hears_you, fit, quick);
+                bars.inspect(|&bars| self.out.peers.note_bars(from, bars));
+                if bars == Some(self.out.bars_digest) {
+                    self.returns.confirm(from);
+                }
             }
             Message::Recall { partitions, inventory } => {
                 self.answer_recall(from, partitions, inventory)
             }
-            Message::Recalled { promises, inventory } => {
+            // BAR-3. The question is asked again.
+            Message::Recalled { bars, .. } if Some(bars) != self.durable_digest() => {}
+            Message::Recalled { promises, inventory, is_copy, .. } => {
+                self.recall.note_origin(from, is_copy);
                 let mut began = false;
                 for (partition, promise) in promises {
                     began |= self.hear_promise(partition, from, promise);
@@ -81,6 +92,7 @@ impl Host {
                 self.deliver(partition, Input::Members(members))
             }
             Message::Dropped { partition } => self.deliver(partition, Input::Drop),
+            Message::Replica(partition, _) if !self.is_readmitted(from, partition) => {}
             Message::Replica(partition, message) => {
                 self.deliver(partition, Input::Message(from, message))
             }
@@ -89,7 +101,7 @@ impl Host {
 
     pub(super) fn ask_recall(&mut self) {
         self.due.recall = self.out.now + RECALL_INTERVAL;
-        let mut questions = self.recall.questions();
+        let mut questions = self.recall.questions(&self.out.bars);
         if is_due(&mut self.due.recall_again, self.out.now, RECALL_AGAIN_INTERVAL) {
             for (node, partition) in self.recall.reporters() {
                 questions.entry(node).or_default().push(partition); // P6
@@ -129,6 +141,7 @@ impl Host {
     }
 
     fn answer_recall(&mut self, to: NodeId, mut partitions: Vec<PartitionId>, inventory: bool) {
+        let Some(bars) = self.durable_digest() else { return }; // BAR-3
         if inventory {
             let shared = self.slots.iter().filter(|(_, slot)| slot.record().members.contains(to));
             partitions.extend(shared.map(|(&partition, _)| partition));
@@ -136,7 +149,8 @@ impl Host {
             partitions.dedup();
         }
         let promises = partitions.into_iter().map(|it| (it, self.promise(it, to))).collect();
-        self.out.send(to, Message::Recalled { promises, inventory });
+        let is_copy = self.recall.copies.contains(&self.out.me);
+        self.out.send(to, Message::Recalled { promises, inventory, bars, is_copy });
     }
 
     fn promise(&self, partition: PartitionId, to: NodeId) -> Promise {
@@ -180,7 +194,7 @@ impl Host {
     }
 
     pub(super) fn finish_recalls(&mut self) {
-        for (partition, mut recollection) in self.recall.take_finished() {
+        for (partition, mut recollection) in self.recall.take_finished(&self.out.bars) {
             let (term, last, known_since) = match self.slots.get(&partition).map(Slot::record) {
                 Some(record) => (record.term, record.last(), record.members.since),
                 None => Default::default(),
@@ -188,11 +202,9 @@ impl Host {
             tracing::debug!(%partition, term, ?last, ?recollection, "a replica has recalled");
             let in_debt = self.slots.get(&partition).and_then(Slot::debt).is_some();
             let members = recollection.members.clone();
-            recollection.logs.retain(|&(holder, log)| {
-                log > last
-                    && members.voters.contains(&holder)
-                    && !self.recall.forgotten.contains(&holder)
-            });
+            recollection
+                .logs
+                .retain(|&(holder, log)| log > last && members.voters.contains(&holder));
             let news = recollection.term > term || !recollection.logs.is_empty() || in_debt;
             // A list from before our removal comes with logs that may lack what we acknowledged.
             if news && members.contains(self.out.me) && members.since >= known_since {
@@ -212,7 +224,11 @@ mod tests {
     use super::*;
     use crate::message::RaftMessage;
     use crate::record::Record;
-    use crate::{Effect, Event, Members, Position, Survey, TICK};
+    use crate::{DiskOrigin, Effect, Event, Members, Position, Survey, TICK};
+
+    fn recalled(promises: Vec<(PartitionId, Promise)>) -> Message {
+        Message::Recalled { promises, inventory: false, bars: Default::default(), is_copy: false }
+    }
 
     #[test]
     fn a_dropped_replica_does_not_wait_to_recall_because_a_peer_has_yet_to_drop_its_own() {
@@ -221,12 +237,12 @@ mod tests {
         let live = Record::at(Position::BIRTH, members);
         let mut dropped = live.blanked();
         dropped.standing = Standing::Dropped;
-        let survey = Survey { records: vec![(partition, dropped.clone())] };
-        let mut host = Host::new(me, false, survey, 0, Moment::default());
+        let survey = Survey { records: vec![(partition, dropped.clone())], ..Survey::default() };
+        let mut host = Host::new(me, DiskOrigin::LastUsed, survey, 0, Moment::default());
 
         for (from, record) in [(late, &live), (other, &dropped)] {
             let promises = vec![(partition, Promise::from(record))];
-            host.receive_message(from, Message::Recalled { promises, inventory: false });
+            host.receive_message(from, recalled(promises));
         }
         assert!(host.status().caught_up);
     }
@@ -234,11 +250,11 @@ mod tests {
     #[test]
     fn a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced() {
         let (partition, [me, leader, dead]) = (PartitionId(7), [1, 2, 3].map(NodeId));
-        let mut host = Host::new(me, false, Survey { records: Vec::new() }, 0, Moment::default());
+        let mut host = Host::new(me, DiskOrigin::LastUsed, Survey::default(), 0, Moment::default());
         let report = |host: &mut Host, since, voters, learners| {
             let members = Members { voters, learners, since, ..Members::default() };
             let promises = vec![(partition, Promise { members, ..Promise::default() })];
-            host.receive_message(leader, Message::Recalled { promises, inventory: false });
+            host.receive_message(leader, recalled(promises));
         };
         host.out.peers.hear(leader, Default::default(), Moment::default());
         host.out.peers.pulse(leader, true, true, true);
@@ -258,7 +274,7 @@ mod tests {
     const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
     fn newborn() -> Host {
-        Host::new(VOTERS[0], true, Survey { records: Vec::new() }, 0, Moment::default())
+        Host::new(VOTERS[0], DiskOrigin::New, Survey::default(), 0, Moment::default())
     }
 
     /// Does the host's jobs until it has no more, and returns what its replica has sent.

@@ -1,5 +1,6 @@
 //! All the replicas of one node, and the events and effects that connect them to the world.
 
+mod barring;
 mod inbox;
 mod slots;
 
@@ -12,13 +13,14 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::bars::{Bar, Returns};
 use crate::checkpoint::Checkpoints;
 use crate::job::{Application, Outcome, Work};
 use crate::message::{Message, ReplicaMessage};
 use crate::outside::Outside;
 use crate::peers::PULSE_INTERVAL;
-use crate::recall::Recall;
-use crate::record::Standing;
+use crate::recall::{DiskOrigin, Recall};
+use crate::record::{Record, Standing};
 use crate::replica::{DOZE, Replica};
 use crate::{Done, Envelope, Job, State, Survey, View};
 use slots::{Founding, Input, Slot};
@@ -81,9 +83,16 @@ pub enum Event {
     Destroy {
         partition: PartitionId,
     },
+    /// An operator says, now, that this disk is gone for good.
     Forget {
         node: NodeId,
     },
+    /// Another disk answers to the name of this one's node.
+    Replaced {
+        node: NodeId,
+    },
+    /// The node has all that it should, so it no longer matters that its files began as copies.
+    CaughtUp,
     /// The node is about to stop, and seeks no more leaderships.
     Retire,
 }
@@ -146,6 +155,10 @@ pub struct Status {
     pub alive: Vec<NodeId>,
     /// The nodes that it must hear from before it can catch up.
     pub awaited: Vec<NodeId>,
+    /// The nodes that are away, and without which some partition here has no majority.
+    pub missed: Vec<NodeId>,
+    /// This node and those that have reported to it, if their files are known to be copies.
+    pub copies: Vec<NodeId>,
 }
 
 pub struct Host {
@@ -154,6 +167,9 @@ pub struct Host {
     recall: Recall,
     /// This process made the node's identity, so it remembers all that the node ever promised.
     newborn: bool,
+    /// The number of the log write that holds the latest bars.
+    bars_write: u64,
+    returns: Returns,
     retiring: bool,
     /// The replicas that an event has touched since the last [`Host::flush`].
     touched: BTreeSet<PartitionId>,
@@ -183,12 +199,14 @@ struct Deadlines {
 
 impl Host {
     /// `seed` must differ between any two runs of a node.
-    pub fn new(me: NodeId, newborn: bool, survey: Survey, seed: u64, now: Moment) -> Host {
+    pub fn new(me: NodeId, origin: DiskOrigin, survey: Survey, seed: u64, now: Moment) -> Host {
         let mut host = Host {
-            out: Outside::new(me, seed, now),
+            out: Outside::new(me, survey.bars, seed, now),
             slots: FxHashMap::default(),
             recall: Recall::new(me),
-            newborn,
+            newborn: origin == DiskOrigin::New,
+            bars_write: 0,
+            returns: Returns::default(),
             retiring: false,
             touched: BTreeSet::new(),
             awake: BTreeSet::new(),
@@ -201,6 +219,7 @@ impl Host {
             checkpoints: Checkpoints::default(),
             due: Deadlines::default(),
         };
+        host.recall.note_origin(me, origin == DiskOrigin::Copy);
         for (partition, mut record) in survey.records {
             if record.standing == Standing::Member && record.is_blank() {
                 // It may not know whom to ask, so it waits to be invited again.
@@ -237,11 +256,12 @@ impl Host {
             }
             Event::Destroy { partition } => self.deliver(partition, Input::Drop),
             Event::Forget { node } => {
-                if self.recall.forgotten.insert(node) {
-                    self.finish_recalls();
-                    self.replicas().for_each(|(_, replica, _)| replica.forget(node));
-                }
+                self.bar(node, Bar::Forgotten);
+                self.recall.forgotten.insert(node);
+                self.finish_recalls();
             }
+            Event::Replaced { node } => self.bar(node, Bar::Replaced),
+            Event::CaughtUp => self.recall.note_origin(self.out.me, false),
             Event::Retire => self.retiring = true,
         }
     }
@@ -282,8 +302,22 @@ impl Host {
             leaders: self.slots.values().filter(serving).count(),
             holds_directory: self.hosted().any(PartitionId::is_directory),
             alive: alive.into_iter().collect(),
-            awaited: self.recall.questions().into_keys().collect(),
+            awaited: self.recall.questions(&self.out.bars).into_keys().collect(),
+            missed: self.missed().into_iter().collect(),
+            copies: self.recall.copies.iter().copied().collect(),
         }
+    }
+
+    fn missed(&self) -> BTreeSet<NodeId> {
+        let mut missed = BTreeSet::new();
+        for (&partition, slot) in &self.slots {
+            let Record { standing, members, .. } = slot.record();
+            let counts = |node| self.out.is_alive(node) && self.is_readmitted(node, partition);
+            if *standing == Standing::Member && !members.majority(counts) {
+                missed.extend(members.all().filter(|&node| !self.out.is_alive(node)));
+            }
+        }
+        missed
     }
 
     /// How far a replica has applied its log, if it is in memory. One that is not has nothing to apply.
@@ -308,7 +342,7 @@ impl Host {
     /// The members of its replicas, and whoever else it must hear from.
     pub fn associates(&self) -> BTreeSet<NodeId> {
         let members = self.hosted().flat_map(|it| self.slots[&it].record().members.all());
-        let mut associates: BTreeSet<NodeId> = self.recall.questions().into_keys().collect();
+        let mut associates = BTreeSet::from_iter(self.recall.questions(&self.out.bars).into_keys());
         associates.extend(members);
         associates
     }

@@ -230,11 +230,6 @@ impl Replica {
         !self.election.owed.logs.is_empty()
     }
 
-    /// Stops waiting for a log that only a forgotten node had.
-    pub fn forget(&mut self, node: NodeId) {
-        self.election.owed.logs.retain(|&(holder, _)| holder != node);
-    }
-
     /// Unlearns what we knew of a node, since it may have come back with an older disk.
     pub fn peer_restarted(&mut self, node: NodeId) {
         self.raft.raft.msgs.retain(|message| message.to != node.0);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use rookery_cluster::Cluster;
+use rookery_cluster::{Cluster, DiskOrigin};
 use rookery_history::{Answer, Failure, Row, Step};
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
@@ -36,7 +36,7 @@ pub struct Hardware {
     pub network: SharedNetwork,
     pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
-    pub newborn: bool,
+    pub origin: DiskOrigin,
 }
 
 /// Tenants are numbered from zero. What returns an `Option` tries once, and may be called again.

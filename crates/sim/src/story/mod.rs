@@ -17,6 +17,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_cluster::DiskOrigin;
 use rookery_history::{Answer, AttemptId, Counter, Failure, Key, Mark, Step};
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
@@ -72,7 +73,13 @@ enum Command {
     Resume(usize),
     BackUp(usize),
     Restore(usize),
+    /// The same, but the node can tell that its files are copies.
+    RestoreCopy(usize),
     Wipe(usize),
+    /// Puts back the disk that was last wiped, as it was then.
+    Unwipe(usize),
+    /// Tells the nodes that run that the machine's wiped disk, or else its present one, is gone for good.
+    Forget(usize),
     /// Forgets the disk that was wiped, and replaces its replica.
     Repair,
     Move(Vec<usize>),
@@ -105,7 +112,7 @@ struct Stage {
     ids: BTreeMap<String, Step>,
     outside: Arc<Process>,
     backup: Option<Disk>,
-    wiped: Option<NodeId>,
+    wiped: Vec<Disk>,
 }
 
 fn tell(outcome: Result<Answer, Failure>) -> String {
@@ -164,7 +171,7 @@ impl Stage {
         client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.unwrap();
         client.commit().await.unwrap();
         let (open, pending, held, ids) = Default::default();
-        Stage { crowd, open, pending, held, ids, outside, backup: None, wiped: None }
+        Stage { crowd, open, pending, held, ids, outside, backup: None, wiped: Vec::new() }
     }
 
     fn client(&self, via: usize) -> Client {
@@ -283,9 +290,22 @@ impl Stage {
             Command::Resume(machine) => fleet.node(machine).unwrap().process.set_paused(false),
             Command::BackUp(machine) => self.backup = Some(fleet.back_up(machine)),
             Command::Restore(machine) => fleet.restore(machine, self.backup.as_ref().unwrap()),
-            Command::Wipe(machine) => self.wiped = Some(fleet.wipe(machine)),
+            Command::RestoreCopy(machine) => {
+                fleet.put_in(machine, self.backup.as_ref().unwrap(), DiskOrigin::Copy)
+            }
+            Command::Wipe(machine) => {
+                fleet.crash(machine);
+                self.wiped.push(fleet.back_up(machine));
+                fleet.wipe(machine);
+            }
+            Command::Unwipe(machine) => fleet.restore(machine, &self.wiped.pop().unwrap()),
+            Command::Forget(machine) => {
+                let mut wiped = self.wiped.iter().map(|disk| disk.id);
+                let gone = wiped.rfind(|&disk| Fleet::machine_named_in(disk) == machine);
+                fleet.stack.forget(fleet, gone.unwrap_or(fleet.id(machine))).await;
+            }
             Command::Repair => {
-                fleet.stack.forget(fleet, self.wiped.unwrap()).await.unwrap();
+                fleet.stack.forget(fleet, self.wiped.last().unwrap().id).await.unwrap();
                 fleet.insist("repair", || fleet.stack.repair(fleet, 0)).await;
             }
             Command::BeginMove(machines) => {
@@ -444,6 +464,11 @@ stories! {
     paused_leader
     all_crash
     empty_disk
+    old_disk_remembers_a_forget
+    forgotten_node_was_only_paused
+    forget_outlives_restarts
+    power_cut_takes_a_disk
+    empty_disk_beside_a_copy
     sleeping_tenant
     leader_needs_snapshot
     heir_lags

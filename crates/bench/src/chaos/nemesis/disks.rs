@@ -27,6 +27,25 @@ impl Nemesis<'_> {
         nodes.iter().try_for_each(|node| self.replace_disk(node, None))
     }
 
+    pub(super) async fn kill_all_and_empty_disk(&mut self, nodes: &[Node]) -> Result<()> {
+        self.crash(nodes, &[]).await?;
+        self.replace_disk(&nodes[0], None)
+    }
+
+    /// It returns at any stage of its successor's being rebuilt.
+    pub(super) async fn former_disk_returns(&mut self, nodes: &[Node]) -> Result<()> {
+        let (victim, former) = (&nodes[0], self.copies.path().join("former"));
+        self.crash(nodes, &[]).await?;
+        self.rig.map(|rig| rig.panel(victim).take_unflushed());
+        fs::rename(&victim.data_dir, &former)?;
+        for node in nodes {
+            self.cluster.start(node.index).await?;
+        }
+        self.wait(OUTAGE_MILLIS).await;
+        self.kill(&[self.cluster.status().await?.nodes.swap_remove(victim.index)]).await?;
+        self.replace_disk(victim, Some(&former))
+    }
+
     pub(super) async fn old_disk(&mut self, node: &Node, at_one_instant: bool) -> Result<()> {
         let copy = self.copy_disk(node, at_one_instant).await?;
         self.wait(CALM_MILLIS).await;

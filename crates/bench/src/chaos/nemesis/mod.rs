@@ -52,6 +52,10 @@ pub enum Fault {
     PauseInTurn,
     Terminate,
     EmptyDisk,
+    /// All are killed, and one comes back with an empty disk. Nobody runs `fleet forget`.
+    KillAllAndEmptyDisk,
+    /// The same, and a while later its former disk takes the place of the new one.
+    FormerDiskReturns,
     /// A copy from one instant of the running node, as a volume's snapshot is.
     OldDisk,
     /// A copy made file by file while the node wrote to them.
@@ -184,6 +188,8 @@ impl<'a> Nemesis<'a> {
             Fault::PauseInTurn => self.pause_in_turn(nodes).await?,
             Fault::Terminate => victim.terminate().await?,
             Fault::EmptyDisk => self.empty_disks(one, others).await?,
+            Fault::KillAllAndEmptyDisk => self.kill_all_and_empty_disk(nodes).await?,
+            Fault::FormerDiskReturns => self.former_disk_returns(nodes).await?,
             Fault::LoseZone => self.empty_disks(&zone, &other_zones).await?,
             Fault::OldDisk => self.old_disk(victim, true).await?,
             Fault::SmearedDisk => self.old_disk(victim, false).await?,

@@ -1,6 +1,6 @@
 //! Clients at `kv::Transaction`, on nodes that have a `Cluster` and a `Coordinator` and no more.
-//! The stack does the control plane's work itself: it places replicas, and remembers where a split
-//! is going.
+//! The stack does the control plane's work itself: it places replicas, notices disks that were
+//! replaced, and remembers where a split is going.
 
 mod scheme;
 mod service;
@@ -30,11 +30,11 @@ use service::{KvService, Reply, Request};
 use session::KvSession;
 
 const PATIENCE: Duration = Duration::from_secs(3);
+const WATCH_PAUSE: Duration = Duration::from_millis(500);
 const RESHAPE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct KvStack {
     scenario: Scenario,
-    forgotten: Mutex<Vec<NodeId>>,
     /// The latest on each machine.
     coordinators: Mutex<BTreeMap<usize, Arc<Coordinator>>>,
     tenants: Vec<Mutex<Tenant>>,
@@ -72,6 +72,21 @@ async fn call(
     Ok((leader, format::decode(&reply).expect("the service encoded it")))
 }
 
+/// A disk's id says which machine it was in, so no roster is needed.
+async fn bar_former_disks(cluster: Arc<Cluster>) {
+    loop {
+        cluster.env().sleep(WATCH_PAUSE).await;
+        let (associates, linked) = (cluster.associates().await, cluster.network().linked());
+        for disk in associates {
+            let machine = Fleet::machine_named_in(disk);
+            let present = linked.iter().find(|it| Fleet::machine_named_in(it.id) == machine);
+            if present.is_some_and(|node| node.id != disk) {
+                cluster.note_replaced(disk);
+            }
+        }
+    }
+}
+
 /// The home first.
 fn partitions(scenario: &Scenario, tenant: usize) -> Vec<PartitionId> {
     let first = 1 + tenant * scenario.partitions;
@@ -85,21 +100,21 @@ impl KvStack {
             let spare = home.split_off(1);
             Mutex::new(Tenant { scheme: Scheme::hashed(home), order: 0, moving: false, spare })
         };
-        let (forgotten, coordinators) = Default::default();
+        let coordinators = Mutex::default();
         let tenants = (0..scenario.tenants).map(tenant).collect();
-        KvStack { scenario: scenario.clone(), forgotten, coordinators, tenants }
+        KvStack { scenario: scenario.clone(), coordinators, tenants }
     }
 }
 
 #[async_trait]
 impl Stack for KvStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
-        let Hardware { env, network, log, store, newborn } = hardware;
-        let cluster = Cluster::start(env.clone(), network, log, store, newborn);
+        let Hardware { env, network, log, store, origin } = hardware;
+        let cluster = Cluster::start(env.clone(), network, log, store, origin);
         let coordinator = Coordinator::start(&cluster);
         cluster.serve(ServiceId::Backend, Arc::new(KvService::new(env, coordinator.clone())));
         self.coordinators.lock().insert(machine, coordinator);
-        self.forgotten.lock().iter().for_each(|&node| cluster.forget(node));
+        cluster.env().spawn(bar_former_disks(cluster.clone()));
         cluster
     }
 
@@ -149,9 +164,9 @@ impl Stack for KvStack {
     }
 
     async fn forget(&self, fleet: &Fleet, gone: NodeId) -> Option<()> {
-        self.forgotten.lock().push(gone);
-        fleet.machines().filter_map(|it| fleet.node(it)).for_each(|node| node.cluster.forget(gone));
-        Some(())
+        let nodes = Vec::from_iter(fleet.machines().filter_map(|it| fleet.node(it)));
+        nodes.iter().for_each(|node| node.cluster.forget(gone));
+        (nodes.len() == fleet.machines().len()).then_some(())
     }
 
     async fn repair(&self, fleet: &Fleet, tenant: usize) -> Option<()> {

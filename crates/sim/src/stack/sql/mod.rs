@@ -134,7 +134,7 @@ async fn voters_of(fleet: &Fleet, partition: PartitionId) -> Option<Vec<NodeId>>
 #[async_trait]
 impl Stack for SqlStack {
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster> {
-        let Hardware { env, network, log, store, newborn } = hardware;
+        let Hardware { env, network, log, store, origin } = hardware;
         let store =
             self.thrift.as_ref().map_or(store.clone(), |it| it.wrap(store, network.clone()));
         let fresh =
@@ -159,7 +159,7 @@ impl Stack for SqlStack {
             network,
             log,
             store,
-            newborn,
+            origin,
             settings,
             resources,
             tls: None,

@@ -1,0 +1,108 @@
+//! When a partition goes on without a disk, when it waits for a person, and what that person is told.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::faults::{rows, shop};
+use crate::harness::{Cluster, copy_dir, sql, try_sql};
+
+fn copy_disk(cluster: &Cluster, node: usize) -> std::path::PathBuf {
+    let (disk, copy) = (cluster.data_dir(node), cluster.dir.path().join("copy"));
+    cluster.signal(node, Signal::STOP);
+    copy_dir(&disk, &copy);
+    cluster.signal(node, Signal::CONT);
+    copy
+}
+
+/// The message of the retryable error that a read through `node` must end in.
+fn refusal(cluster: &Cluster, url: &str, node: usize) -> String {
+    let error = try_sql(&cluster.url_at(url, node), "SELECT id FROM t").expect_err("it answered");
+    let error = error.as_db_error().unwrap_or_else(|| panic!("{error:?}"));
+    assert_eq!(error.code().code(), "40001", "{error}");
+    error.message().to_owned()
+}
+
+fn await_all_up(cluster: &Cluster) {
+    (0..3).for_each(|node| cluster.await_up(node));
+}
+
+#[test]
+fn an_old_disk_that_remembers_a_forget_waits_for_the_node_that_came_back() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    cluster.kill(2);
+    cluster.run("fleet forget 2");
+    let copy = copy_disk(&cluster, 0);
+    cluster.restart(2);
+    await_all_up(&cluster);
+    let (through_0, disk) = (cluster.url_at(&url, 0), cluster.data_dir(0));
+    cluster.signal(1, Signal::STOP);
+    sleep(Duration::from_secs(4));
+    sql(&through_0, "INSERT INTO t VALUES (2)");
+
+    [0, 2].into_iter().for_each(|node| cluster.kill(node));
+    copy_dir(&copy, &disk);
+    cluster.restart(0);
+    cluster.signal(1, Signal::CONT);
+    assert!(refusal(&cluster, &url, 1).contains("It waits for node 2."));
+    cluster.restart(2);
+    assert_eq!(rows(&url), "1 2");
+}
+
+#[test]
+fn a_power_cut_that_takes_one_disk_needs_no_command_and_the_disk_may_turn_up() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    let (disk, former) = (cluster.data_dir(2), cluster.dir.path().join("former"));
+    cluster.kill(1);
+    sql(&url, "INSERT INTO t VALUES (2)");
+    [0, 2].into_iter().for_each(|node| cluster.kill(node));
+    fs::rename(&disk, &former).unwrap();
+
+    cluster.run("local up");
+    assert_eq!(rows(&url), "1 2");
+    assert!(cluster.run("fleet audit barred").contains("node 2 is back with an empty disk"));
+    sql(&url, "INSERT INTO t VALUES (3)");
+    shop(&cluster, "late");
+
+    (0..3).for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(&former, &disk).unwrap();
+    cluster.run("local up");
+    cluster.kill(0);
+    assert_eq!(rows(&url), "1 2 3");
+}
+
+#[test]
+fn an_empty_disk_beside_a_copy_waits_for_a_person_who_is_told_what_to_run() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    let copy = copy_disk(&cluster, 0);
+    cluster.run("local down");
+    copy_dir(&copy, &cluster.data_dir(0));
+    fs::remove_dir_all(cluster.data_dir(2)).unwrap();
+    (0..3).for_each(|node| cluster.restart(node));
+
+    let command = "run `rookery fleet forget 2`";
+    let told = refusal(&cluster, &url, 1);
+    assert!(told.contains("node 2's former disk") && told.contains(command), "{told}");
+    let status = cluster.run("fleet status");
+    assert!(status.contains("the files of node 0 are copies"), "{status}");
+    assert!(status.lines().last().unwrap().contains(command), "{status}");
+    let (_, metrics) = cluster.get(1, "/metrics", Some(&cluster.token));
+    assert!(metrics.contains("rookery_blocked_by{peer=\"2\"} 1"), "{metrics}");
+
+    cluster.run("fleet forget 2");
+    await_all_up(&cluster);
+    assert_eq!(rows(&url), "1");
+    assert!(cluster.json("fleet status")["advice"].is_null());
+
+    // Node 0 has caught up on those files, so they no longer count against it.
+    (0..3).for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    cluster.run("local up");
+    assert_eq!(rows(&url), "1");
+}

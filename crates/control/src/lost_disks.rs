@@ -1,0 +1,159 @@
+//! Disks that were replaced or copied: noticing them, and telling people what a wait is for.
+//!
+//! Replication decides when a partition may go on without a disk (`partition/src/recall.rs`). It knows
+//! no names, so it is told from here when a second disk answers to a name. That needs only the mirror's
+//! roster, and so works for the directory's own partition too.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rookery_cluster::{Bar, Status};
+use rookery_runtime::{NodeId, NodeInfo};
+
+use crate::agent::Agent;
+use crate::api::AuditEntry;
+use crate::upkeep::PATIENCE;
+use crate::{Error, Result};
+
+const ROUND_PAUSE: Duration = Duration::from_millis(500);
+const POLL_PAUSE: Duration = Duration::from_millis(10);
+/// Stands for the token in what a node adds to its audit log of its own accord.
+const AUTHOR: &str = "rookery";
+
+pub async fn watch(agent: Arc<Agent>) {
+    loop {
+        agent.cluster.env().sleep(ROUND_PAUSE).await;
+        for former in agent.former_disks() {
+            if agent.cluster.durable_bar(former.id).await.is_none() {
+                agent.bar_former_disk(former).await;
+            }
+        }
+        if agent.is_on_copy.load(Ordering::Relaxed) {
+            // It adopts the files once the node is up, even if nobody asks whether it is.
+            agent.report().await;
+        }
+    }
+}
+
+/// What a person can do about nodes that do not answer.
+pub fn advice(names: &[impl AsRef<str>]) -> String {
+    let commands = names.iter().map(|name| format!("`rookery fleet forget {}`", name.as_ref()));
+    let commands = Vec::from_iter(commands).join(" and ");
+    match names {
+        [_] => format!("Bring it back, or if it is gone for good, run {commands}"),
+        _ => format!("Bring them back, or if they are gone for good, run {commands}"),
+    }
+}
+
+impl Agent {
+    /// The disks that do not answer, while a peer does under the same name.
+    fn former_disks(&self) -> Vec<NodeInfo> {
+        let (linked, me) = (self.cluster.network().linked(), self.cluster.network().me());
+        let is_replaced = |disk: &&NodeInfo| {
+            linked.binary_search_by_key(&disk.id, |node| node.id).is_err()
+                && linked.iter().any(|node| node.name == disk.name && node.id != me)
+        };
+        let (visitors, mirror) = (self.visitors(), self.mirror.read());
+        let known = mirror.members.values().map(|member| &member.info).chain(&visitors);
+        known.filter(is_replaced).cloned().collect()
+    }
+
+    /// The audit log comes first, since the bar spreads at once, and then no other node would write it.
+    async fn bar_former_disk(&self, NodeInfo { id, name, .. }: NodeInfo) {
+        let entry = AuditEntry {
+            unix_micros: self.cluster.env().wall_clock().0,
+            node: self.me().name,
+            address: "-".into(),
+            token: Some(AUTHOR.into()),
+            customer: None,
+            method: "BAR".into(),
+            path: format!("/v1/fleet/{name}"),
+            details: format!(
+                "node {name} is back with an empty disk or another, so its former identity {id} is \
+                 barred. Each of its partitions goes on from the more up-to-date of the other two \
+                 logs, in a higher term, unless one of those is lost too or may be old"
+            ),
+            status: Some(200),
+        };
+        let machine = self.machine.clone();
+        self.cluster.env().offload(move || machine.audit(&entry)).await;
+        self.cluster.note_replaced(id);
+        if let Err(error) = self.await_bar(id, Bar::Replaced).await {
+            tracing::warn!(%error, "a former disk is not barred yet");
+        }
+    }
+
+    pub async fn await_bar(&self, node: NodeId, bar: Bar) -> Result<()> {
+        let durable = async {
+            while self.cluster.durable_bar(node).await < Some(bar) {
+                self.cluster.env().sleep(POLL_PAUSE).await;
+            }
+        };
+        self.cluster.env().timeout(PATIENCE, durable).await.map_err(|_| {
+            Error::Unavailable(format!("{node} is back, or this node's disk is slow; try again"))
+        })
+    }
+
+    /// For a node that is up. Files that began as copies are then as good as any.
+    pub async fn adopt_files(&self) -> std::io::Result<()> {
+        if self.is_on_copy.load(Ordering::Relaxed) {
+            let machine = self.machine.clone();
+            self.cluster.env().offload(move || machine.adopt_files()).await?;
+            self.cluster.note_caught_up();
+            self.is_on_copy.store(false, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// The names of the nodes without which some partition here cannot serve.
+    pub fn blockers(&self, status: &Status) -> Vec<String> {
+        self.names(self.absent(&[&status.awaited[..], &status.missed].concat()))
+    }
+
+    /// What a node that has not caught up is waiting for.
+    pub fn explain_wait(&self, status: &Status) -> String {
+        let mut text = format!("word from {}", self.describe(&status.awaited));
+        let absent = self.absent(&status.awaited);
+        if absent.is_empty() {
+            return text;
+        }
+        let copies = self.names(status.copies.iter().copied());
+        if !copies.is_empty() {
+            let copies = copies.join(" and node ");
+            text += &format!(", since the files of node {copies} are copies, and may be old");
+        }
+        format!("{text}. {}", advice(&self.names(absent)))
+    }
+
+    /// For a client of a partition that has no leader. Only this cell's nodes are known to be away.
+    pub fn explain_outage(&self, replicas: &[NodeId]) -> String {
+        let mut absent = self.absent(replicas);
+        absent.retain(|&node| !self.cluster.network().is_foreign(node));
+        if absent.is_empty() {
+            return "If that lasts, `rookery fleet status` says what it waits for".into();
+        }
+        format!("It waits for {}. {}", self.describe(&absent), advice(&self.names(absent)))
+    }
+
+    fn absent(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let linked = self.linked();
+        nodes.iter().copied().filter(|node| !linked.contains(node)).collect()
+    }
+
+    fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> {
+        Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(|node| self.name_of(node))))
+    }
+
+    fn describe(&self, nodes: &[NodeId]) -> String {
+        let linked = self.cluster.network().linked();
+        let describe = |&id: &NodeId| match self.name_of(id) {
+            name if linked.iter().any(|node| node.name == name && node.id != id) => {
+                format!("node {name}'s former disk")
+            }
+            name => format!("node {name}"),
+        };
+        Vec::from_iter(BTreeSet::from_iter(nodes.iter().map(describe))).join(" and ")
+    }
+}

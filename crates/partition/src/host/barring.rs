@@ -1,0 +1,56 @@
+//! Keeps the node's bars on its disk and acts on their changes. The rules are in `bars`.
+
+use rookery_layout::PartitionId;
+use rookery_runtime::{NodeId, format};
+use rookery_storage::{GroupId, LogWrite};
+
+use super::Host;
+use crate::bars::{Bar, Bars, Digest};
+use crate::survey::BARS;
+
+impl Host {
+    /// Why `node` is barred, if it is and the disk has that.
+    pub fn durable_bar(&self, node: NodeId) -> Option<Bar> {
+        self.durable_digest().and(self.out.bars.on(node))
+    }
+
+    /// None while the latest change is on its way to the disk (BAR-3).
+    pub(super) fn durable_digest(&self) -> Option<Digest> {
+        (self.bars_write <= self.out.log.durable).then_some(self.out.bars_digest)
+    }
+
+    pub(super) fn bar(&mut self, node: NodeId, bar: Bar) {
+        self.merge_bars(&self.out.bars.against(node, bar));
+    }
+
+    pub(super) fn merge_bars(&mut self, bars: &Bars) {
+        let changes = self.out.bars.merge(bars, self.out.me);
+        if changes.is_empty() {
+            return;
+        }
+        self.out.bars_digest = self.out.bars.digest();
+        let (group, record) = (GroupId(BARS.0), format::encode(&self.out.bars));
+        self.bars_write = self.out.log.push(BARS, [LogWrite::Record { group, record }]);
+        for (node, was_barred) in changes {
+            if let Some(bar) = self.out.bars.on(node) {
+                tracing::debug!(%node, ?bar, "a disk is barred");
+                self.recall_again_from(node);
+                self.recall.void_reports_about(node);
+            } else if was_barred {
+                tracing::debug!(%node, "a barred disk is back");
+                self.recall.forgotten.remove(&node);
+                self.returns.begin(node);
+            }
+        }
+        self.due.recall = self.out.now;
+    }
+
+    /// BAR-5.
+    pub(super) fn is_readmitted(&self, node: NodeId, partition: PartitionId) -> bool {
+        !self.returns.includes(node)
+            || self.slots.get(&partition).is_none_or(|slot| {
+                let members = &slot.record().members;
+                self.returns.awaited(node, self.out.me, members, &self.out.bars).next().is_none()
+            })
+    }
+}

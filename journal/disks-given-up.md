@@ -1,0 +1,26 @@
+# Going on without a disk
+
+**Problem.** A restarted replica waits to hear from every member ([old-disks.md](old-disks.md)). Two things end that wait for a member that
+cannot answer, and both were wrong. `fleet forget` was kept on each node's disk, so an old copy brought back a forget that the node's return had
+ended, and a commit was lost. And nothing but `fleet forget` ended it, so a power cut that took one disk was an outage until somebody came.
+
+**Options** for keeping a forget. None was measured: they differ in what they lose, not in speed.
+
+1. In memory only. Safe, but every later restart needs the command again, and on three nodes there is nowhere to rebuild.
+2. For good: a disk that was given up starts over as a new node if it turns up. A fact that never changes is safe on any disk. But a volume
+   that failed to mount looks just like an empty disk, and on a bad day the disk that we threw away is the last copy.
+3. In each partition's log, by removing the voter. That wakes every sleeping group, and needs the leader that the wait is keeping from us.
+4. On the peers' disks: a replica believes a bar only if another member reports it too, and a bar can be lifted.
+
+**Decision.** The fourth. The rules are BAR-1 to BAR-5 in `partition/src/bars.rs`, and P8 to P10 in `recall.rs`. Bars are one small
+record per node, whatever the number of groups, and nothing in them needs the directory.
+
+**Our first design was wrong** in assuming that a forgotten node restarts, and so must speak to every member before it takes part. One that was
+only paused wakes and commits with one peer, while the other still holds the bar and would later vouch for it. Hence BAR-5, and the story
+`forgotten_node_was_only_paused`. Nor is it enough to send bars with reports: a node that returns can be added to a partition whose third member never
+hears from it. So bars ride on every envelope until the receiver's pulse shows that it has them, which at rest costs three bytes a pulse and one an envelope,
+and nine more a pulse once there has been a bar.
+
+**An empty disk is safe to pass over if the other two are sound,** since that is plain Raft. So the question is only whether one of them may be
+old. Each node notes the inodes and times of its files, and says in its reports if they are no longer the same. It keeps saying so until it has been up,
+or a second restart would make a copy look sound. A snapshot of a volume shows nothing, and beside an empty disk it is a second loss.

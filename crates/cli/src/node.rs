@@ -3,13 +3,15 @@
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Args};
+use jiff::SignedDuration;
 use rookery_control::CELL_NODES_DEFAULT;
 use rookery_guard::Circle;
-use rookery_node::{CertificateFiles, Config, DiskSpec, Plaintext, SharedPorts};
+use rookery_node::{CertificateFiles, Config, DiskSpec, Plaintext, ROUND_TRIP_MAX, SharedPorts};
 use rustix::process::{getpid, getsid, setsid};
 use serde_json::json;
 
@@ -71,6 +73,9 @@ pub struct Options {
     /// Simulate a slower disk, such as fsync=2ms,iops=500,mib=100
     #[arg(long, value_name = "SPEC")]
     disk: Option<DiskSpec>,
+    /// Simulate a network: add this round trip, such as 1ms, to every connection. Give every node the same
+    #[arg(long, value_name = "TIME", value_parser = parse_round_trip)]
+    rtt: Option<Duration>,
     /// How many cores to use [default: all]
     #[arg(long)]
     cores: Option<NonZeroUsize>,
@@ -101,6 +106,14 @@ pub struct Options {
 
 pub fn parse_cell_nodes(text: &str) -> Result<usize, &'static str> {
     text.parse().ok().filter(|&nodes| nodes >= 3).ok_or("a cell has at least 3 nodes")
+}
+
+pub fn parse_round_trip(text: &str) -> Result<Duration, String> {
+    let round_trip = text.parse::<SignedDuration>().ok().and_then(|it| it.try_into().ok());
+    let round_trip = round_trip.or((text == "0").then_some(Duration::ZERO));
+    round_trip
+        .filter(|&it| it <= ROUND_TRIP_MAX)
+        .ok_or_else(|| format!("write a time of up to {ROUND_TRIP_MAX:?}, such as 1ms or 250us"))
 }
 
 impl Options {
@@ -144,6 +157,7 @@ impl Options {
             cell_nodes: self.cell_nodes,
             public_address: self.public_address,
             disk: self.disk.unwrap_or_default(),
+            round_trip: self.rtt.unwrap_or_default(),
             cores: self.cores,
             memory_bytes: self.memory,
             fair_shares: self.fair_shares,

@@ -26,6 +26,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::Node;
+use crate::latency::Latency;
 
 const CONNECTIONS_MAX: usize = 2048;
 /// For the first byte, for the handshake, and for the head of each request.
@@ -52,11 +53,12 @@ impl Api {
     }
 
     /// A connection stays in the lobby to its end, since each request has to bear a token anew.
-    pub async fn serve(&self, stream: TcpStream, origin: Origin) {
+    pub async fn serve(&self, stream: TcpStream, origin: Origin, latency: &Latency) {
         let visit = self.lobby.enter(origin.address);
         let conversation = async {
             let mut first = [0];
             timeout(PATIENCE, stream.peek(&mut first)).await.ok()?.ok()?;
+            let stream = latency.to_client(stream);
             if first != [TLS_FIRST_BYTE] {
                 return self.converse(stream, origin, &visit).await;
             }

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rookery_guard::Circle;
 use rookery_storage::DiskSpec;
@@ -35,6 +36,8 @@ pub struct Config {
     pub proxies: Vec<IpAddr>,
     /// The default simulates nothing.
     pub disk: DiskSpec,
+    /// Simulated, on every connection. Give all nodes the same.
+    pub round_trip: Duration,
     /// By default, all that the process may use.
     pub cores: Option<NonZeroUsize>,
     /// By default, all that the process may use, divided among the nodes of a local cluster.

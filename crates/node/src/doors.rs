@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::api::Api;
+use crate::latency::Latency;
 use crate::port::Port;
 use crate::{Node, Plaintext};
 
@@ -35,6 +36,7 @@ pub struct Reception {
     pub api: Api,
     pub plaintext: Plaintext,
     pub proxies: Vec<IpAddr>,
+    pub latency: Latency,
 }
 
 impl Doors {
@@ -77,13 +79,13 @@ impl Reception {
 
     async fn serve_sql(self: Arc<Self>, mut stream: TcpStream) {
         if let Some(origin) = self.origin(&mut stream, self.plaintext.sql).await {
-            self.node.gateway.clone().serve(stream, origin).await;
+            self.node.gateway.clone().serve(self.latency.to_client(stream), origin).await;
         }
     }
 
     async fn serve_api(self: Arc<Self>, mut stream: TcpStream) {
         if let Some(origin) = self.origin(&mut stream, self.plaintext.api).await {
-            self.api.serve(stream, origin).await;
+            self.api.serve(stream, origin, &self.latency).await;
         }
     }
 

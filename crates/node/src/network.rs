@@ -35,6 +35,7 @@ use self::discovery::AddressBook;
 use self::far::Far;
 use self::peer::Peer;
 use crate::env::poll_vital;
+use crate::latency::Latency;
 
 pub struct TcpNetwork {
     env: SharedEnv,
@@ -42,6 +43,7 @@ pub struct TcpNetwork {
     info: RwLock<NodeInfo>,
     formats: Arc<Mutex<Formats>>,
     keyring: Keyring,
+    latency: Latency,
     book: AddressBook,
     far: Far,
     this: Weak<TcpNetwork>,
@@ -60,6 +62,7 @@ impl TcpNetwork {
         formats: Arc<Mutex<Formats>>,
         keyring: Keyring,
         seeds: Vec<String>,
+        latency: Latency,
     ) -> Arc<TcpNetwork> {
         Arc::new_cyclic(|this| TcpNetwork {
             env,
@@ -69,6 +72,7 @@ impl TcpNetwork {
             this: this.clone(),
             formats,
             keyring,
+            latency,
             book: AddressBook::new(seeds),
             peers: RwLock::default(),
             services: RwLock::default(),

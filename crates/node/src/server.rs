@@ -22,6 +22,7 @@ use crate::credentials::Credentials;
 use crate::data_dir::{DataDir, Opened};
 use crate::doors::{Doors, Reception};
 use crate::env::ServerEnv;
+use crate::latency::Latency;
 use crate::machine::RealMachine;
 use crate::network::TcpNetwork;
 use crate::port::{self, Port};
@@ -88,9 +89,16 @@ impl Server {
 
         let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
         let info = NodeInfo { id, name, zone: config.zone.clone(), address, cell: None };
+        let latency = Latency::start(config.round_trip).context("cannot start threads")?;
         let seeds = config.join.iter().map(complete).collect();
-        let network =
-            TcpNetwork::new(env.clone(), info, directory.formats.clone(), keyring.clone(), seeds);
+        let network = TcpNetwork::new(
+            env.clone(),
+            info,
+            directory.formats.clone(),
+            keyring.clone(),
+            seeds,
+            latency.clone(),
+        );
         let disk_bytes = config.disk.size_bytes;
         let machine = RealMachine::start(cores, cache_bytes, directory.clone(), disk_bytes, gauge);
         let settings = settings(&config, sql.port(), keyring, network.clone(), machine);
@@ -113,12 +121,8 @@ impl Server {
         std::thread::spawn(|| found.send(scrubber.await_damage()));
         network.connect(node_port.open()?, directory.peers());
         let api = Api::new(&node, certificates);
-        let reception = Reception {
-            node: Arc::new(node),
-            api,
-            plaintext: config.plaintext,
-            proxies: config.proxies,
-        };
+        let Config { plaintext, proxies, .. } = config;
+        let reception = Reception { node: Arc::new(node), api, plaintext, proxies, latency };
         Ok(Server {
             reception: Arc::new(reception),
             network,

@@ -15,6 +15,7 @@ use std::num::{NonZeroU16, NonZeroUsize};
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rookery_control::CELL_NODES_DEFAULT;
@@ -37,6 +38,7 @@ pub struct Shape {
     pub zones: Option<NonZeroU16>,
     pub cell_nodes: Option<usize>,
     pub disk: Option<String>,
+    pub round_trip: Option<Duration>,
     pub node_cores: Option<NonZeroUsize>,
     pub node_memory_bytes: Option<u64>,
     pub fair_shares: Option<String>,
@@ -50,6 +52,7 @@ impl Default for Shape {
             nodes: 3,
             port: 6543,
             cell_nodes: None,
+            round_trip: None,
             zones,
             disk,
             node_cores,

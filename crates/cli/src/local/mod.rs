@@ -83,6 +83,9 @@ pub struct ShapeOptions {
     /// Simulate each node's disk, such as fsync=2ms,iops=500,mib=100
     #[arg(long, value_name = "SPEC")]
     disk: Option<DiskSpec>,
+    /// Simulate a network: add this round trip, such as 1ms, between nodes and from clients
+    #[arg(long, value_name = "TIME", value_parser = crate::node::parse_round_trip)]
+    rtt: Option<Duration>,
     /// How many cores each node uses [default: all]
     #[arg(long, value_name = "COUNT")]
     node_cores: Option<NonZeroUsize>,
@@ -105,6 +108,7 @@ impl ShapeOptions {
             zones: self.zones.or(base.zones),
             cell_nodes: self.cell_nodes.or(base.cell_nodes),
             disk: self.disk.map(|disk| disk.to_string()).or(base.disk),
+            round_trip: self.rtt.or(base.round_trip),
             node_cores: self.node_cores.or(base.node_cores),
             node_memory_bytes: self.node_memory.or(base.node_memory_bytes),
             fair_shares: self.fair_shares.or(base.fair_shares),

@@ -128,6 +128,7 @@ impl Home {
             ("--api-listen", Some(own.api.to_string())),
             ("--public-address", Some(shape.shared_sql().to_string())),
             ("--disk", shape.disk.clone()),
+            ("--rtt", shape.round_trip.map(|time| format!("{}ns", time.as_nanos()))),
             ("--cores", shape.node_cores.map(|cores| cores.to_string())),
             ("--memory", shape.node_memory_bytes.map(|bytes| bytes.to_string())),
             ("--fair-shares", shape.fair_shares.clone()),

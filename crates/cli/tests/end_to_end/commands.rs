@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -186,4 +187,17 @@ fn a_data_directory_that_is_in_use_or_another_clusters_is_refused() {
     ours.refuses("local start --node 0", "another cluster");
     ours.refuses("local up", "another cluster");
     assert!(ours.data_dir(0).exists());
+}
+
+/// Only the least time is asserted, which a busy machine cannot upset.
+#[test]
+fn a_simulated_round_trip_lies_before_the_client_and_between_the_nodes() {
+    let cluster = Cluster::start_with("--rtt 30ms");
+    let url = cluster.url_at(&cluster.create("shop"), cluster.leader("shop"));
+    let mut client = connect(&url).unwrap();
+    client.batch_execute("CREATE TABLE t (id int)").unwrap();
+    let began = Instant::now();
+    client.batch_execute("INSERT INTO t VALUES (1)").unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(60));
+    cluster.refuses("local up --rtt 5s", "write a time of up to 200ms");
 }

@@ -48,7 +48,7 @@ impl TcpNetwork {
 
     async fn admit(self: &Arc<Self>, connection: TcpStream, visit: &Visit) -> io::Result<()> {
         visit.take_turn().await;
-        let mut secured = secure::accept(connection, &self.keyring).await?;
+        let mut secured = secure::accept(self.latency.to_node(connection), &self.keyring).await?;
         visit.welcome();
         match self.exchange_hellos(&mut secured.stream).await? {
             hello if hello.is_empty() => self.pass_on(secured).await,
@@ -81,7 +81,7 @@ impl TcpNetwork {
     /// The newest secret is tried first, so that the link outlasts the older one.
     pub(super) async fn open(&self, address: &str) -> io::Result<Secured> {
         for secret in self.keyring.all().into_iter().rev() {
-            let securing = secure::connect(reach(address).await?, secret);
+            let securing = secure::connect(self.latency.to_node(reach(address).await?), secret);
             if let Some(secured) = timeout(HANDSHAKE_TIMEOUT, securing).await?? {
                 return Ok(secured);
             }
@@ -176,7 +176,7 @@ async fn reach(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::Error::other("the name has no address");
     for resolved in tokio::net::lookup_host(address).await? {
         match timeout(CONNECT_TIMEOUT, TcpStream::connect(resolved)).await {
-            Ok(Ok(connection)) => return Ok(connection),
+            Ok(Ok(connection)) => return connection.set_nodelay(true).map(|()| connection),
             Ok(Err(error)) => failure = error,
             Err(elapsed) => failure = elapsed.into(),
         }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use rookery_guard::{Keyring, Secret};
 use rustls::server::Acceptor;
-use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
-pub type Stream = TlsStream<TcpStream>;
+use crate::latency::Connection;
+
+pub type Stream = TlsStream<Connection>;
 
 /// A stream, and the secret that its other end has proved to know.
 pub struct Secured {
@@ -16,7 +17,7 @@ pub struct Secured {
     pub secret: Arc<Secret>,
 }
 
-pub async fn accept(connection: TcpStream, keyring: &Keyring) -> io::Result<Secured> {
+pub async fn accept(connection: Connection, keyring: &Keyring) -> io::Result<Secured> {
     let start = LazyConfigAcceptor::new(Acceptor::default(), connection).await?;
     let is_named =
         |it: &Arc<Secret>| start.client_hello().server_name() == Some(&it.server_name().to_str());
@@ -26,8 +27,7 @@ pub async fn accept(connection: TcpStream, keyring: &Keyring) -> io::Result<Secu
 }
 
 /// `None` if the other end does not have `secret`.
-pub async fn connect(connection: TcpStream, secret: Arc<Secret>) -> io::Result<Option<Secured>> {
-    connection.set_nodelay(true)?;
+pub async fn connect(connection: Connection, secret: Arc<Secret>) -> io::Result<Option<Secured>> {
     match TlsConnector::from(secret.link_client()).connect(secret.server_name(), connection).await {
         Ok(stream) => Ok(Some(Secured { stream: stream.into(), secret })),
         Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),

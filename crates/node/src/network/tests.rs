@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 
 use super::TcpNetwork;
 use crate::env::ServerEnv;
+use crate::latency::Latency;
 use crate::port::Port;
 
 struct Node {
@@ -116,6 +117,7 @@ impl Node {
             Arc::default(),
             Keyring::new(vec![Secret::stretch(secret.as_bytes())]),
             seeds.iter().map(|seed| seed.address()).collect(),
+            Latency::default(),
         );
         let echo = Arc::new(Echo::default());
         network.serve(Backend, echo.clone());

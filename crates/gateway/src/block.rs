@@ -62,12 +62,16 @@ impl Block {
         self.savepoints.len()
     }
 
-    /// A failed block takes only what ends it or undoes its failure.
+    /// A failed block takes only what ends it or undoes its failure. PREPARE TRANSACTION would end it,
+    /// so what is unsupported is left to say so itself.
     pub fn admit(&self, class: &Class) -> Result<()> {
         use TransactionControl::{Commit, Rollback, RollbackTo};
         let ends =
             matches!(class, Class::Transaction(Commit { .. } | Rollback { .. } | RollbackTo(_)));
-        if self.state == State::Failed && !ends && *class != Class::Empty {
+        if self.state == State::Failed
+            && !ends
+            && !matches!(class, Class::Empty | Class::Unsupported(_))
+        {
             let message =
                 "current transaction is aborted, commands ignored until end of transaction block";
             return Err(Error::new(SqlState::IN_FAILED_SQL_TRANSACTION, message));

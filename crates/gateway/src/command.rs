@@ -112,8 +112,11 @@ impl Session {
                 if !hold {
                     self.block.require_shared("DECLARE CURSOR")?;
                 }
-                let held = (*scroll || *hold).then(|| Held::new(*scroll, *hold));
-                self.declare(name, excerpt, query, *binary, held).await?
+                let scrolls = *scroll == Some(true);
+                let held = (scrolls || *hold).then(|| Held::new(scrolls, *hold));
+                let tag = self.declare(name, excerpt, query, *binary, held).await?;
+                self.portals.get_mut(name)?.is_no_scroll = *scroll == Some(false);
+                tag
             }
             Class::Fetch { cursor, direction, count, returns_rows } => {
                 let rows =

@@ -84,7 +84,15 @@ impl Session {
         let depth = Some(self.block.depth());
         self.portals.insert(
             name,
-            Portal { prepared, formats, rows, depth, owes_description: false, passed: 0 },
+            Portal {
+                prepared,
+                formats,
+                rows,
+                depth,
+                owes_description: false,
+                passed: 0,
+                is_no_scroll: true,
+            },
         )?;
         self.client.output.send(BindComplete::new());
         Ok(())

@@ -32,6 +32,8 @@ pub struct Portal {
     pub owes_description: bool,
     /// How many rows FETCH and MOVE have gone past, unless it scrolls.
     pub passed: u64,
+    /// Whether PostgreSQL too would refuse to go backward. Without NO SCROLL it can, for most queries.
+    pub is_no_scroll: bool,
 }
 
 pub enum Rows {
@@ -196,7 +198,15 @@ impl Session {
         }
         let rows = held.map_or(Rows::AtLeader(id), Rows::Held);
         let depth = Some(self.block.depth());
-        let portal = Portal { prepared, formats, rows, depth, owes_description: false, passed: 0 };
+        let portal = Portal {
+            prepared,
+            formats,
+            rows,
+            depth,
+            owes_description: false,
+            passed: 0,
+            is_no_scroll: true,
+        };
         self.portals.insert(name.to_owned(), portal).map(|()| "DECLARE CURSOR")
     }
 
@@ -219,10 +229,11 @@ impl Session {
             Direction::Forward | Direction::Relative => count,
         };
         let Ok(mut wanted @ 1..) = u64::try_from(ahead) else {
-            let error = Error::new(
-                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "cursor can only scan forward",
-            );
+            let state = match portal.is_no_scroll {
+                true => SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                false => SqlState::FEATURE_NOT_SUPPORTED,
+            };
+            let error = Error::new(state, "cursor can only scan forward");
             return Err(error.with_hint("Declare it with SCROLL option to enable backward scan."));
         };
         if matches!(direction, Direction::Absolute | Direction::Relative) {

@@ -178,7 +178,7 @@ impl Session {
         if name == IDEMPOTENCY_KEY {
             settings::check_idempotency_key(value, local)?;
         }
-        let value = settings::check(name, value)?;
+        let value = settings::check(name, value, &self.user)?;
         let is_late = self.block.has_queried || self.block.depth() > 0;
         let tightens = name == "transaction_read_only" && value.as_deref() == Some("on");
         if is_late

@@ -115,7 +115,8 @@ impl Stranger<'_> {
         let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
         tab.admit(Errand::Login).await.map_err(too_fast)?;
-        let settings = initial_settings(parameters)?.with("session_authorization", Some(&user))?;
+        let settings =
+            initial_settings(parameters, &user)?.with("session_authorization", Some(&user))?;
         let seat = gateway.roster.seat(tenant.account.tenant, gateway.env.random_u64() as i32)?;
         // Only now has anyone paid for the handshake.
         self.visit.welcome();
@@ -219,7 +220,7 @@ async fn authenticate(
 }
 
 /// What the startup message asks for, which is also what RESET returns to.
-fn initial_settings(mut parameters: BTreeMap<String, String>) -> Result<Settings> {
+fn initial_settings(mut parameters: BTreeMap<String, String>, user: &str) -> Result<Settings> {
     let replication = parameters.remove("replication");
     if replication.is_some_and(|mode| !["false", "off", "no", "0"].contains(&mode.as_str())) {
         return Err(Error::unsupported("replication"));
@@ -231,7 +232,7 @@ fn initial_settings(mut parameters: BTreeMap<String, String>) -> Result<Settings
         if name == settings::IDEMPOTENCY_KEY {
             settings::check_idempotency_key(Some(&value), false)?;
         }
-        initial = initial.with(&name, settings::check(&name, Some(&value))?.as_deref())?;
+        initial = initial.with(&name, settings::check(&name, Some(&value), user)?.as_deref())?;
     }
     Ok(initial)
 }

@@ -17,7 +17,7 @@ use rookery_value::{Error, Result, SqlState};
 use smallvec::SmallVec;
 
 use crate::cache::Generation;
-use crate::catalog::{Catalog, Oid, is_temporary};
+use crate::catalog::{Catalog, Oid, Relation, is_temporary};
 use crate::error::KvResult;
 use crate::write::Duties;
 use crate::{AdvisoryLock, Cache, Session};
@@ -189,6 +189,20 @@ impl Context<'_> {
         let mut edits = self.state.private.take().map(|it| it.edits).unwrap_or_default();
         Arc::make_mut(&mut edits).extend(changed);
         self.state.private = Some(Private { generation, edits });
+    }
+
+    /// PostgreSQL lets a read-only transaction write what is temporary. Here that is replicated like the rest.
+    pub(crate) fn refuse_temporary_if_read_only(&self, relation: Oid) -> Result<()> {
+        let is_temporary =
+            |it: Relation<'_>| is_temporary(&self.catalog().schema(it.schema()).name);
+        if self.session.is_read_only()
+            && self.catalog().relation(relation).is_some_and(is_temporary)
+        {
+            return Err(Error::unsupported(
+                "changing a temporary relation in a read-only transaction",
+            ));
+        }
+        Ok(())
     }
 
     /// `action` is a command or a function, as the message names it.

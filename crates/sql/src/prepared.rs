@@ -248,6 +248,9 @@ impl Context<'_> {
         loop {
             let prepared = replanned.as_ref().unwrap_or(original);
             if let Some(command) = prepared.writing_command() {
+                if let Action::Write(write) = &prepared.action {
+                    self.refuse_temporary_if_read_only(write.source().0.oid)?;
+                }
                 self.refuse_if_read_only(command)?;
                 self.kv.intend_to_write().await.sql()?;
                 self.state.has_written = true;
@@ -301,7 +304,7 @@ impl Context<'_> {
             }
         };
         let bound = binder.finish()?;
-        catalog.require_populated(&bound.relations)?;
+        bound.require_populated()?;
         let columns = match &action {
             Action::Query(query) => Some(describe(&query.outputs)),
             Action::Write(write) if !write.outputs().is_empty() => Some(describe(write.outputs())),

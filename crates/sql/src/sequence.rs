@@ -12,6 +12,7 @@ use crate::error::KvResult;
 impl Context<'_> {
     pub(crate) async fn nextval(&mut self, oid: Oid) -> Result<i64> {
         let sequence = self.open_sequence(oid).await?;
+        self.refuse_temporary_if_read_only(oid)?;
         self.refuse_if_read_only("nextval()")?;
         let Sequence { name, rule, counter, .. } = &*sequence;
         let Some(value) = self.kv.sequence_next(*counter, rule).await.sql()? else {
@@ -27,6 +28,7 @@ impl Context<'_> {
 
     pub(crate) async fn setval(&mut self, oid: Oid, value: i64, is_called: bool) -> Result<i64> {
         let sequence = self.open_sequence(oid).await?;
+        self.refuse_temporary_if_read_only(oid)?;
         self.refuse_if_read_only("setval()")?;
         let Sequence { name, rule, counter, .. } = &*sequence;
         if !(rule.min..=rule.max).contains(&value) {

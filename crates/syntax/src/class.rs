@@ -37,7 +37,8 @@ pub enum Class {
     DeclareCursor {
         name: String,
         binary: bool,
-        scroll: bool,
+        /// `None` if it says neither SCROLL nor NO SCROLL.
+        scroll: Option<bool>,
         hold: bool,
         query: Excerpt,
     },

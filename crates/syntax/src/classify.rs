@@ -9,6 +9,7 @@ use crate::{
 // Bits of `DeclareCursorStmt::options`, from PostgreSQL's parsenodes.h.
 const CURSOR_BINARY: i32 = 0x01;
 const CURSOR_SCROLL: i32 = 0x02;
+const CURSOR_NO_SCROLL: i32 = 0x04;
 const CURSOR_HOLD: i32 = 0x20;
 
 pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
@@ -36,7 +37,8 @@ pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
         NodeEnum::DeclareCursorStmt(declare) => Class::DeclareCursor {
             name: declare.portalname.clone(),
             binary: declare.options & CURSOR_BINARY != 0,
-            scroll: declare.options & CURSOR_SCROLL != 0,
+            scroll: (declare.options & (CURSOR_SCROLL | CURSOR_NO_SCROLL) != 0)
+                .then_some(declare.options & CURSOR_SCROLL != 0),
             hold: declare.options & CURSOR_HOLD != 0,
             query: excerpt_after(text, "for"),
         },

@@ -18,10 +18,13 @@ pub enum Kind {
     Always,
     /// Within these bounds.
     Integer(i32, i32),
+    Real,
     Milliseconds,
     OneOf(&'static [&'static str]),
     /// The part of PostgreSQL's values that Rookery can honour.
     Only(&'static [&'static str]),
+    /// A database has one user, whom a session may name.
+    Role,
     Zone,
     Encoding,
     DateStyle,
@@ -30,7 +33,7 @@ pub enum Kind {
 const UNITS_IN_MILLISECONDS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
-pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
+pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<String> {
     let Definition { name, default, kind } = *definition;
     let invalid = || {
         let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
@@ -52,6 +55,11 @@ pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
             let number = value.trim().parse().ok().filter(|number| (least..=most).contains(number));
             number.map(|number: i32| number.to_string()).ok_or_else(invalid)
         }
+        Kind::Real => {
+            let number = value.trim().parse().ok().filter(|number: &f64| number.is_finite());
+            number.map(|number| number.to_string()).ok_or_else(invalid)
+        }
+        Kind::Role if value == user || (name, value) == ("role", "none") => Ok(value.to_owned()),
         Kind::Milliseconds => duration(value).map(show_duration).ok_or_else(invalid),
         Kind::OneOf(all) => among(all).ok_or_else(invalid),
         Kind::Only(all) => among(all).ok_or_else(unsupported),
@@ -63,7 +71,7 @@ pub fn canonical(definition: &Definition, value: &str) -> Result<String> {
             _ => Err(unsupported()),
         },
         Kind::DateStyle if value.split(',').all(is_default_date_style) => Ok(default.to_owned()),
-        Kind::Always | Kind::DateStyle => Err(unsupported()),
+        Kind::Always | Kind::DateStyle | Kind::Role => Err(unsupported()),
     }
 }
 

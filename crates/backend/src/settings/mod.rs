@@ -104,16 +104,26 @@ pub fn spelling(name: &str) -> &str {
 }
 
 /// Refuses what cannot be set, and returns the value as it will be shown. `None` is a reset.
-pub fn check(name: &str, value: Option<&str>) -> Result<Option<String>> {
+pub fn check(name: &str, value: Option<&str>, user: &str) -> Result<Option<String>> {
     match (table::find(name), value) {
-        (Some(_), None) if name == "session_authorization" => Ok(None),
-        (Some(definition), None) => kind::canonical(definition, definition.default).map(|_| None),
-        (Some(definition), Some(value)) => kind::canonical(definition, value).map(Some),
-        (None, _) if name.contains('.') && !name.starts_with("rookery.") => {
-            Ok(value.map(String::from))
+        (Some(definition), None) if definition.kind == Kind::Role => Ok(None),
+        (Some(definition), None) => {
+            kind::canonical(definition, definition.default, user).map(|_| None)
         }
-        (None, _) => Err(unrecognized(name)),
+        (Some(definition), Some(value)) => kind::canonical(definition, value, user).map(Some),
+        (None, _) if !name.contains('.') || name.starts_with("rookery.") => Err(unrecognized(name)),
+        (None, _) if name.split('.').all(is_identifier) => Ok(value.map(String::from)),
+        (None, _) => {
+            let message = format!("invalid configuration parameter name \"{name}\"");
+            Err(Error::new(SqlState::INVALID_NAME, message))
+        }
     }
+}
+
+fn is_identifier(word: &str) -> bool {
+    let may_start = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    word.starts_with(may_start)
+        && word.chars().all(|c| may_start(c) || c.is_ascii_digit() || c == '$')
 }
 
 /// The one value that `SET name TO a, b` means.
@@ -132,6 +142,9 @@ pub fn join(name: &str, values: &[String]) -> Result<String> {
 }
 
 pub fn unrecognized(name: &str) -> Error {
+    if table::is_absent(name) {
+        return Error::unsupported(format!("the setting {name}"));
+    }
     let message = format!("unrecognized configuration parameter \"{name}\"");
     Error::new(SqlState::UNDEFINED_OBJECT, message)
 }
@@ -150,7 +163,7 @@ mod tests {
     use super::*;
 
     fn shown(name: &str, value: &str) -> String {
-        check(name, Some(value)).map_or_else(|error| error.state.to_string(), Option::unwrap)
+        check(name, Some(value), "t1").map_or_else(|error| error.state.to_string(), Option::unwrap)
     }
 
     #[test]

@@ -80,35 +80,68 @@ pub const TABLE: &[Definition] = &[
     setting("lc_time", "C", PLAIN_LOCALE),
     setting("password_encryption", "scram-sha-256", Only(&["scram-sha-256"])),
     setting("quote_all_identifiers", "off", Always),
-    setting("role", "none", Only(&["none"])),
+    setting("role", "none", Role),
+    setting("session_authorization", "", Role),
     setting("session_replication_role", "origin", Only(&["origin"])),
     setting("standard_conforming_strings", "on", Always),
     setting("transform_null_equals", "off", Always),
     // Advice that no answer depends on.
     setting("check_function_bodies", "on", Flag),
+    setting("constraint_exclusion", "partition", OneOf(&["partition", "on", "off"])),
+    setting("cpu_index_tuple_cost", "0.005", Real),
+    setting("cpu_operator_cost", "0.0025", Real),
+    setting("cpu_tuple_cost", "0.01", Real),
+    setting("cursor_tuple_fraction", "0.1", Real),
     setting("deadlock_timeout", "1s", Milliseconds),
+    setting("default_statistics_target", "100", Integer(1, 10_000)),
+    setting("default_toast_compression", "pglz", OneOf(&["pglz", "lz4"])),
     setting("effective_cache_size", "4GB", Text),
+    setting("effective_io_concurrency", "1", COUNT),
+    setting("enable_async_append", "on", Flag),
     setting("enable_bitmapscan", "on", Flag),
+    setting("enable_gathermerge", "on", Flag),
     setting("enable_hashagg", "on", Flag),
     setting("enable_hashjoin", "on", Flag),
+    setting("enable_incremental_sort", "on", Flag),
     setting("enable_indexonlyscan", "on", Flag),
     setting("enable_indexscan", "on", Flag),
     setting("enable_material", "on", Flag),
+    setting("enable_memoize", "on", Flag),
     setting("enable_mergejoin", "on", Flag),
     setting("enable_nestloop", "on", Flag),
+    setting("enable_parallel_append", "on", Flag),
+    setting("enable_parallel_hash", "on", Flag),
+    setting("enable_partition_pruning", "on", Flag),
+    setting("enable_partitionwise_aggregate", "off", Flag),
+    setting("enable_partitionwise_join", "off", Flag),
     setting("enable_seqscan", "on", Flag),
     setting("enable_sort", "on", Flag),
+    setting("enable_tidscan", "on", Flag),
     setting("escape_string_warning", "on", Flag),
+    setting("force_parallel_mode", "off", OneOf(&["off", "on", "regress", "0", "1"])),
     setting("from_collapse_limit", "8", COUNT),
     setting("geqo", "on", Flag),
+    setting("geqo_threshold", "12", COUNT),
+    setting("gin_fuzzy_search_limit", "0", COUNT),
+    setting("hash_mem_multiplier", "2", Real),
     setting("jit", "off", Flag),
+    setting("jit_above_cost", "100000", Real),
     setting("join_collapse_limit", "8", COUNT),
     setting("maintenance_work_mem", "64MB", Text),
+    setting("max_parallel_maintenance_workers", "0", COUNT),
+    setting("max_parallel_workers", "0", COUNT),
     setting("max_parallel_workers_per_gather", "0", COUNT),
+    setting("min_parallel_index_scan_size", "512kB", Text),
+    setting("min_parallel_table_scan_size", "8MB", Text),
+    setting("parallel_leader_participation", "on", Flag),
+    setting("parallel_setup_cost", "1000", Real),
+    setting("parallel_tuple_cost", "0.1", Real),
     setting("plan_cache_mode", "auto", OneOf(&["auto", "force_generic_plan", "force_custom_plan"])),
-    setting("random_page_cost", "4", Text),
+    setting("random_page_cost", "4", Real),
     setting("row_security", "on", Flag),
+    setting("seq_page_cost", "1", Real),
     setting("synchronize_seqscans", "on", Flag),
+    setting("temp_buffers", "8MB", Text),
     setting("work_mem", "4MB", Text),
     setting("xmloption", "content", OneOf(&["content", "document"])),
     // Facts.
@@ -125,9 +158,32 @@ pub const TABLE: &[Definition] = &[
     setting("server_encoding", "UTF8", Fixed),
     setting("server_version", "15.8 (Rookery)", Fixed),
     setting("server_version_num", "150008", Fixed),
-    setting("session_authorization", "", Fixed),
 ];
 
 pub fn find(name: &str) -> Option<&'static Definition> {
     TABLE.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+}
+
+/// PostgreSQL has these settings too. A star stands for any ending.
+const ABSENT: &str = "\
+    allow_* archive_* authentication_timeout autovacuum* backend_flush_after backtrace_functions \
+    bgwriter_* bonjour* checkpoint_* client_connection_check_interval cluster_name commit_* \
+    compute_query_id config_file data_* db_user_namespace debug_* default_text_search_config \
+    dynamic_* event_source exit_on_error external_pid_file fsync full_page_writes geqo_* gin_* \
+    hba_file hot_standby* huge_page* ident_file ignore_* jit_* krb_* listen_addresses \
+    lo_compat_privileges local_preload_libraries log_* logging_collector logical_decoding_work_mem \
+    maintenance_io_concurrency max_* min_* old_snapshot_threshold port post_auth_delay \
+    pre_auth_delay primary_* promote_trigger_file recovery_* recursive_worktable_factor \
+    remove_temp_files_after_crash restart_after_crash restore_command \
+    restrict_nonsystem_relation_kind segment_size session_preload_libraries shared_* ssl* \
+    stats_fetch_consistency superuser_reserved_connections synchronous_standby_names syslog_* \
+    tcp_* temp_* timezone_abbreviations trace_* track_* unix_socket_* update_process_title \
+    vacuum_* wal_* xmlbinary zero_damaged_pages";
+
+/// Whether a name that is not in the table is unsupported, and not misspelt.
+pub fn is_absent(name: &str) -> bool {
+    let is_meant = |entry: &str| {
+        entry.strip_suffix('*').map_or(name == entry, |start| name.starts_with(start))
+    };
+    !name.contains('.') && ABSENT.split(' ').any(is_meant)
 }

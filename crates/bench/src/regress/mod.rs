@@ -166,7 +166,7 @@ impl Run<'_> {
         played.and(self.api.drop_database(&name))
     }
 
-    /// The database and its user are named as the tenant's are, since answers can show both.
+    /// Like a tenant's, its user owns it and is no superuser. Answers can show both names, so they are the tenant's.
     fn create_reference(
         &self,
         server: &mut Wire,
@@ -176,7 +176,7 @@ impl Run<'_> {
         let user = tenant.config().get_user().context("a tenant has a user")?;
         let password = self.options.postgres.config().get_password().unwrap_or_default();
         let password = String::from_utf8_lossy(password).replace('\'', "''");
-        server.rows(&format!("create user \"{user}\" superuser password '{password}'"))?;
+        server.rows(&format!("create user \"{user}\" password '{password}'"))?;
         server.rows(&format!("create database {name} owner \"{user}\""))?;
         Ok(self.options.postgres.sibling(user, name))
     }

@@ -12,12 +12,16 @@ use super::select::{comparable, sort_key};
 use super::{Binder, Clause, Located, fault};
 use crate::expr::{Effect, Expr, Op, SlotSet};
 use crate::plan::{AggregateCall, Expansion, Relation, SetCall, Stage};
+use crate::system::Names;
 use crate::tree::{self, each};
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, node: &FuncCall) -> Result<Expr> {
         if node.func_variadic {
             return self.call(&spread(node)?);
+        }
+        if let Some(cast) = self.cast_to_enum(node)? {
+            return Ok(cast);
         }
         let name = function_name(node)?;
         if let Some(window) = &node.over {
@@ -34,6 +38,24 @@ impl Binder<'_> {
         let expr = self.function(name, arguments, &names)?;
         refuse_aggregate_syntax(name, node)?;
         Ok(expr)
+    }
+
+    /// `mood('happy')`, unless a function has that name.
+    fn cast_to_enum(&mut self, node: &FuncCall) -> Result<Option<Expr>> {
+        let (path, [argument]) = (tree::names(&node.funcname), &node.args[..]) else {
+            return Ok(None);
+        };
+        let is_function = |name| {
+            Effect::named(name).next().is_some()
+                || rookery_function::signatures().any(|it| it.name == name)
+        };
+        let names = Names { catalog: self.catalog, ..self.names() };
+        if names.type_at(&path).is_none() || function_name(node).is_ok_and(is_function) {
+            return Ok(None);
+        }
+        let ty = tree::given(self.own_type(&path, node.location))?;
+        let argument = self.bind(argument)?;
+        self.coerce(argument, ty, CastContext::Explicit).map(Some)
     }
 
     /// A scalar or a set-returning function, or a cast that is written as a call.
@@ -57,7 +79,9 @@ impl Binder<'_> {
         }
         let function = match (resolve_named(name, &types, names), Type::from_name(name), &types[..])
         {
-            (Err(_), Some(to), &[from]) if cast::allowed(from, to, CastContext::Explicit) => {
+            (Err(_), Some(to), &[from])
+                if from != Type::Record && cast::allowed(from, to, CastContext::Explicit) =>
+            {
                 return self.coerce(arguments.remove(0), to, CastContext::Explicit);
             }
             (function, ..) => function?,
@@ -183,7 +207,7 @@ impl Binder<'_> {
     }
 
     /// An aggregate belongs to the innermost query whose columns it reads.
-    fn level_of(&self, slots: &SlotSet) -> usize {
+    pub(super) fn level_of(&self, slots: &SlotSet) -> usize {
         let is_read = |scope: &Scope| {
             let mut columns = scope.items.iter().flat_map(|item| &item.columns);
             columns.any(|column| column.expr.reads_any(slots))

@@ -30,6 +30,10 @@ impl Binder<'_> {
             None if MISSING_TYPES.split(' ').any(|missing| missing == own) => {
                 return Err(Error::unsupported(format!("the type {own}"))).at(name.location);
             }
+            None if self.is_relation(&names) => {
+                let feature = format!("using the relation {} as a type", names.join("."));
+                return Err(Error::unsupported(feature)).at(name.location);
+            }
             None => {
                 let message = format!("type \"{}\" does not exist", names.join("."));
                 return fault(SqlState::UNDEFINED_OBJECT, name.location, message);
@@ -45,8 +49,13 @@ impl Binder<'_> {
         Ok((ty, Typmod::new(ty, &arguments).at(name.location)?))
     }
 
+    fn is_relation(&self, path: &[&str]) -> bool {
+        tree::range_var(path)
+            .is_ok_and(|name| self.names().resolve(&name.schemaname, &name.relname).is_ok())
+    }
+
     /// An enum, or an array of one.
-    fn own_type(&mut self, path: &[&str], location: i32) -> Option<Type> {
+    pub(super) fn own_type(&mut self, path: &[&str], location: i32) -> Option<Type> {
         let ty = Names { catalog: self.catalog, ..self.names() }.type_at(path)?;
         self.rely_on_type(ty);
         self.note_relative(location, Expr::null(ty));
@@ -260,6 +269,9 @@ impl Binder<'_> {
                 self.convert(expr, array_of(Type::Text)?)
             }
             _ if is_named(expr.ty) => self.convert(expr, Type::Text),
+            _ if let Some((row, presence)) = expr.as_nullable_row() => {
+                Ok(self.with_names(row.clone())?.unless_null(presence.clone()))
+            }
             Some((Op::Row { names, types }, fields)) if types.iter().copied().any(is_named) => {
                 let fields = fields.iter().map(|field| self.with_names(field.clone()));
                 Ok(Expr::named_row(fields.collect::<Result<_>>()?, names.clone()))

@@ -55,6 +55,12 @@ impl Binder<'_> {
             operands.iter().map(|operand| self.learnt(operand.clone()).ty).collect();
         let mut call = resolve_operator(symbol, &types).at(location)?;
         let (operands, ty) = (self.convert_for(&mut call, operands)?, call.result);
+        // Text joined to a value is as immutable as that value's cast to text.
+        if symbol == "||" && ty == Type::Text && call.arguments != [Type::Text; 2] {
+            let texts = self.convert_all(operands, &[Type::Text; 2])?;
+            return self.operator(symbol, texts, location);
+        }
+
         Ok(Expr::apply(call.into(), operands, ty))
     }
 

@@ -305,6 +305,13 @@ impl Binder<'_> {
                 );
                 fault(SqlState::WRONG_OBJECT_TYPE, row.location, message)
             }
+            _ if let Some((row, presence)) = row.as_nullable_row() => {
+                let guarded = |field: Output| Output {
+                    expr: field.expr.unless_null(presence.clone()),
+                    ..field
+                };
+                Ok(self.fields_of(row, asked)?.into_iter().map(guarded).collect())
+            }
             (Some((Op::Row { names: Some(names), .. }, operands)), _) => Ok(names
                 .iter()
                 .zip(operands)
@@ -372,7 +379,11 @@ impl Binder<'_> {
     fn collate(&mut self, collate: &ast::CollateClause) -> Result<Expr> {
         match tree::names(&collate.collname).pop().unwrap_or_default() {
             "default" | "C" | "POSIX" | "ucs_basic" | "C.UTF-8" | "C.utf8" => {
-                self.child(&collate.arg)
+                let expr = self.child(&collate.arg)?;
+                if expr.ty != Type::Unknown {
+                    require_collatable(expr.ty)?;
+                }
+                Ok(expr)
             }
             name => Err(Error::unsupported(format!("the collation \"{name}\""))),
         }
@@ -393,4 +404,12 @@ fn constant(constant: &ast::AConst) -> Result<Expr> {
         Some(a_const::Val::Bsval(_)) => return Err(Error::unsupported("a bit string")),
     };
     Ok(Expr::constant(value, ty))
+}
+
+pub fn require_collatable(ty: Type) -> Result<()> {
+    if !ty.element().unwrap_or(ty).is_string() {
+        let message = format!("collations are not supported by type {ty}");
+        return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+    }
+    Ok(())
 }

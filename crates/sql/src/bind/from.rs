@@ -1,5 +1,7 @@
 //! The FROM clause.
 
+use std::ops::Range;
+
 use rookery_function::is_set_returning;
 use rookery_syntax::ast::{self, Alias, JoinExpr, JoinType, Node, NodeEnum, RangeFunction};
 use rookery_value::{Error, Result, SqlState, Type};
@@ -74,9 +76,14 @@ impl Binder<'_> {
     fn join(&mut self, join: &JoinExpr) -> Result<Relation> {
         self.count_join()?;
         let first = self.scope().items.len();
-        let left = self.bind_from_item(tree::given(join.larg.as_deref())?)?;
+        let outer_rival = self.scope().first_rival;
+        if join.alias.is_some() {
+            self.scope_mut().first_rival = first;
+        }
+        let mut left = self.bind_from_item(tree::given(join.larg.as_deref())?)?;
         let middle = self.scope().items.len();
-        let right = self.bind_from_item(tree::given(join.rarg.as_deref())?)?;
+        let mut right = self.bind_from_item(tree::given(join.rarg.as_deref())?)?;
+        self.scope_mut().first_rival = outer_rival;
         let (end, kind) = (self.scope().items.len(), join.jointype());
         if matches!(kind, JoinType::JoinRight | JoinType::JoinFull)
             && !right.free().is_disjoint(&left.defines())
@@ -92,35 +99,53 @@ impl Binder<'_> {
                 .seeing_from(first, |binder| binder.condition(node, Clause::JoinOn))?
                 .conjuncts();
         }
-        let padded = match kind {
-            JoinType::JoinLeft => middle..end,
-            JoinType::JoinRight => first..middle,
-            JoinType::JoinFull => first..end,
-            _ => end..end,
-        };
-        for (position, item) in self.scope_mut().items.iter_mut().enumerate().skip(first) {
+        if matches!(kind, JoinType::JoinRight | JoinType::JoinFull) {
+            left = self.make_nullable(left, first..middle)?;
+        }
+        if matches!(kind, JoinType::JoinLeft | JoinType::JoinFull) {
+            right = self.make_nullable(right, middle..end)?;
+        }
+        for item in &mut self.scope_mut().items[first..] {
             item.joined = true;
             if join.alias.is_some() {
                 item.name.clear();
             }
-            if padded.contains(&position)
-                && !matches!(&item.lockable, Lockable::Tables(t) if t.is_empty())
-            {
-                item.lockable =
-                    Lockable::Refused("cannot be applied to the nullable side of an outer join");
-            }
         }
-        if let Some(alias) = &join.join_using_alias {
+        if let (Some(alias), None) = (&join.join_using_alias, &join.alias) {
             let (name, columns) = (alias.aliasname.clone(), columns[..merged].to_vec());
-            self.add_item(Item { name, columns, joined: true, ..Item::default() })?;
+            self.add_item(Item { name, columns, joined: true, is_join: true, ..Item::default() })?;
         }
-        self.add_item(aliased(Item { columns, ..Item::default() }, join.alias.as_ref())?)?;
+        self.add_item(aliased(
+            Item { columns, is_join: true, ..Item::default() },
+            join.alias.as_ref(),
+        )?)?;
         Ok(match kind {
             JoinType::JoinLeft => left.join(JoinKind::Left, right, on),
             JoinType::JoinRight => right.join(JoinKind::Left, left, on),
             JoinType::JoinFull => left.join(JoinKind::Full, right, on),
             _ => left.join(JoinKind::Inner, right, on),
         })
+    }
+
+    /// Readies one side of an outer join, which has these items, for giving no row.
+    fn make_nullable(&mut self, side: Relation, items: Range<usize>) -> Result<Relation> {
+        self.refuse_recursion_in(&side)?;
+        let (marker, mut is_marked) = (self.new_slot(), false);
+        for item in &mut self.scope_mut().items[items] {
+            if !matches!(&item.lockable, Lockable::Tables(tables) if tables.is_empty()) {
+                item.lockable =
+                    Lockable::Refused("cannot be applied to the nullable side of an outer join");
+            }
+            // Any column of a row that is there may be NULL, but a table's key is not. As in PostgreSQL,
+            // the row of a join is made of its columns, and is always there.
+            if item.presence.is_none() && !item.is_join {
+                is_marked |= item.table.is_none();
+                let key = item.table.as_ref().map(|row| Expr::slot(row.key(), Type::Bytea));
+                item.presence = key.or(Some(Expr::slot(marker, Type::Bool)));
+            }
+        }
+        let mark = is_marked.then(|| (marker, Expr::constant(true.into(), Type::Bool)));
+        Ok(side.compute(mark.into_iter().collect()))
     }
 
     /// The columns of a join, the conditions of its USING, and how many columns that merged.

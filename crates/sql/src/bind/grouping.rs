@@ -65,15 +65,18 @@ impl Binder<'_> {
         let mut ungrouped = input.defines();
         let pinned = self.pin(keys, projection);
         let scope = self.scope();
-        let is_key = |slot: Slot| keys.iter().any(|key| key.as_slot() == Some(slot));
-        for row in scope.items.iter().filter_map(|item| item.table.as_ref()).filter(|_| is_plain) {
+        let place_of = |slot: Slot| keys.iter().position(|key| key.as_slot() == Some(slot));
+        let is_in_every_set =
+            |slot| place_of(slot).is_some_and(|at| clause.sets.iter().all(|set| set.contains(&at)));
+        for row in scope.items.iter().filter_map(|item| item.table.as_ref()) {
             let key = row.table.clustered().and_then(|index| index.plain_columns());
-            if key.is_some_and(|key| key.iter().all(|&id| is_key(row.slot(row.table.position(id)))))
-            {
+            if key.is_some_and(|key| {
+                key.iter().all(|&id| is_in_every_set(row.slot(row.table.position(id))))
+            }) {
                 ungrouped = &ungrouped - &row.slots();
             }
         }
-        ungrouped.retain(|&slot| !is_key(slot));
+        ungrouped.retain(|&slot| place_of(slot).is_none());
         let check = Check { scope, keys, ungrouped };
         projection.exprs_mut().try_for_each(|expr| check.expr(expr))?;
         let windows = scope.windows.iter().flat_map(Window::exprs);
@@ -86,6 +89,9 @@ impl Binder<'_> {
             return Ok(groups.filter(having));
         }
         let calls = std::mem::take(&mut self.scope_mut().aggregates);
+        // With neither keys nor aggregates there is one group, whatever the rows are.
+        let input =
+            if calls.is_empty() && clause.keys.is_empty() { Relation::unit() } else { input };
         let zeros = groupings.into_iter().map(|(slot, mut values)| (slot, values.remove(0)));
         Ok(input
             .then(Stage::Group(Grouping { keys: clause.keys, calls }))

@@ -14,6 +14,7 @@ use super::select::Projection;
 use super::{Binder, Clause, fault, too_complex};
 use crate::expr::{Expr, Op, Slot, SlotSet};
 use crate::plan::{Grouping, JoinKind, Output, Relation, Stage, Step, Values};
+use crate::tree::each;
 
 /// As in PostgreSQL.
 const SETS_MAX: usize = 4096;
@@ -55,6 +56,9 @@ impl Binder<'_> {
         outputs: &mut [Output],
     ) -> Result<GroupBy> {
         let mut clause = GroupBy { keys: Vec::new(), sets: vec![Set::new()] };
+        if each!(GroupingSet in nodes).next().is_some() {
+            self.tell_outputs_apart(nodes, outputs)?;
+        }
         for node in nodes {
             let more = self.sets_of(node, &mut clause.keys, outputs)?;
             clause.sets = product(&clause.sets, &more)?;
@@ -62,6 +66,27 @@ impl Binder<'_> {
         let mut seen = BTreeSet::new();
         clause.sets.retain(|set| !is_distinct || seen.insert(set.clone()));
         Ok(clause)
+    }
+
+    /// Two outputs that compute the same are separate keys if the clause names both, since a set may have
+    /// one without the other. Keys are told by their expressions, so the later one's is wrapped.
+    fn tell_outputs_apart(&mut self, nodes: &[Node], outputs: &mut [Output]) -> Result<()> {
+        let (mut unseen, mut named) = (Vec::from_iter(nodes), BTreeSet::new());
+        while let Some(node) = unseen.pop() {
+            match &node.node {
+                Some(NodeEnum::GroupingSet(set)) => unseen.extend(&set.content),
+                Some(NodeEnum::RowExpr(row)) => unseen.extend(&row.args),
+                _ => named.extend(self.output_meant(node, Clause::GroupBy, "GROUP BY", outputs)?),
+            }
+        }
+        for &later in &named {
+            if named.range(..later).any(|&earlier| outputs[earlier].expr == outputs[later].expr) {
+                let expr = self.known(outputs[later].expr.clone())?;
+                let always = Expr::constant((later as i64).into(), Type::Int8);
+                outputs[later].expr = expr.unless_null(always);
+            }
+        }
+        Ok(())
     }
 
     fn sets_of(
@@ -110,6 +135,10 @@ impl Binder<'_> {
             ));
         }
         let arguments = self.bind_all(nodes)?;
+        if self.level_of(&arguments.iter().flat_map(Expr::slots).collect()) + 1 < self.scopes.len()
+        {
+            return Err(Error::unsupported("GROUPING of an outer query's keys"));
+        }
         let same =
             self.scope().groupings.iter().find(|call| call.1 == arguments).map(|call| call.0);
         let slot = same.unwrap_or_else(|| self.new_slot());

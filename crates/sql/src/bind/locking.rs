@@ -53,6 +53,10 @@ impl Binder<'_> {
                     );
                     return fault(SqlState::UNDEFINED_TABLE, name.location, message);
                 };
+                if item.is_join {
+                    let message = format!("{} cannot be applied to a join", title(strength));
+                    return fault(SqlState::FEATURE_NOT_SUPPORTED, name.location, message);
+                }
                 named.push(item);
             }
             let chosen = if named.is_empty() { lockable(items) } else { lockable(named) };
@@ -69,6 +73,11 @@ impl Binder<'_> {
                 _ => Contention::Wait,
             };
             for row in rows {
+                if row.table.materialized.is_some() {
+                    let message =
+                        format!("cannot lock rows in materialized view \"{}\"", row.table.name);
+                    return fault(SqlState::WRONG_OBJECT_TYPE, -1, message);
+                }
                 let access = access(strength, &row.table);
                 match claims.iter_mut().find(|claim| claim.row.first == row.first) {
                     Some(claim) => {

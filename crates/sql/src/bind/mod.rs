@@ -37,7 +37,8 @@ use rookery_kv::{Access, ColumnId, ColumnSet, Transaction};
 use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 
-pub use scope::Clause;
+pub use expression::require_collatable;
+pub use scope::{Clause, is_star};
 pub use target::Target;
 
 use crate::Cache;
@@ -71,6 +72,7 @@ pub struct Binder<'a> {
     scopes: Vec<Scope>,
     parameters: Vec<Option<Type>>,
     shape: Shape,
+    unpopulated: Option<String>,
     relations: BTreeSet<Oid>,
     columns: BTreeSet<(Oid, ColumnId)>,
     relative_literals: Vec<(i32, Expr)>,
@@ -94,6 +96,8 @@ pub struct Bound {
     pub parameters: Vec<Type>,
     /// The catalog entries that it relies on.
     pub relations: Vec<Oid>,
+    /// A materialized view that it reads, and that has yet to be filled.
+    unpopulated: Option<String>,
     /// The columns that its own text names. Those of a view are numbered from one.
     pub columns: Vec<(Oid, ColumnId)>,
     /// The quoted literals whose meaning depends on the session or the catalog, by location.
@@ -105,6 +109,15 @@ pub struct Bound {
     pub effects: bool,
     /// The tables of which a sample might lead to a better plan.
     pub unsampled: BTreeSet<Oid>,
+}
+
+impl Bound {
+    pub fn require_populated(&self) -> Result<()> {
+        let Some(name) = &self.unpopulated else { return Ok(()) };
+        let message = format!("materialized view \"{name}\" has not been populated");
+        Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_hint("Use the REFRESH MATERIALIZED VIEW command."))
+    }
 }
 
 /// The FROM of an UPDATE, or the USING of a DELETE.
@@ -125,6 +138,7 @@ impl<'a> Binder<'a> {
             scopes: vec![Scope::default()],
             parameters: parameters.iter().map(|ty| ty.filter(|&ty| ty != Type::Unknown)).collect(),
             shape: Shape::default(),
+            unpopulated: None,
             relations: BTreeSet::new(),
             columns: BTreeSet::new(),
             relative_literals: Vec::new(),
@@ -174,6 +188,13 @@ impl<'a> Binder<'a> {
     ) -> Result<Plan> {
         let mut relation = self.table_relation(target)?;
         if let Some(sources) = sources.0 {
+            if !sources.free().is_disjoint(&target.slots()) {
+                let message = format!(
+                    "invalid reference to FROM-clause entry for table \"{}\"",
+                    target.table.name
+                );
+                return fault(SqlState::INVALID_COLUMN_REFERENCE, -1, message);
+            }
             relation = relation.join(JoinKind::Inner, sources, Vec::new());
         }
         let access = Access::new(ColumnSet::NONE, writes);
@@ -225,6 +246,7 @@ impl<'a> Binder<'a> {
             parameters: self.parameters.iter().enumerate().map(typed).collect::<Result<_>>()?,
             shape: self.shape,
             relations: self.relations.into_iter().collect(),
+            unpopulated: self.unpopulated,
             columns: self.columns.into_iter().collect(),
             relative_literals: self.relative_literals,
             writes: self.writes,

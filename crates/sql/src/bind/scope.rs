@@ -37,6 +37,7 @@ pub enum Clause {
     Generated,
     /// ALTER COLUMN ... USING.
     Transform,
+    CopyWhere,
 }
 
 /// One level of a query: a SELECT, or the statement around it.
@@ -45,6 +46,8 @@ pub(super) struct Scope {
     pub items: Vec<Item>,
     /// The items before this one are out of sight, as they are from a join's ON.
     pub first_visible: usize,
+    /// The items before this one are outside a join that has an alias, so their names may recur in it.
+    pub first_rival: usize,
     pub ctes: Vec<Cte>,
     pub clause: Clause,
     pub aggregates: Vec<(Slot, AggregateCall)>,
@@ -65,10 +68,14 @@ pub(super) struct Item {
     pub hidden: Vec<Output>,
     /// Its columns are now reached through a join's, unless they are qualified.
     pub joined: bool,
+    /// It is the result of a join.
+    pub is_join: bool,
     /// The table that it is.
     pub table: Option<TableRow>,
     /// The tables that FOR UPDATE of it locks, or the reason that it cannot.
     pub lockable: Lockable,
+    /// On the nullable side of an outer join: something that is NULL just when it had no row to give.
+    pub presence: Option<Expr>,
 }
 
 #[derive(Clone)]
@@ -107,13 +114,14 @@ impl Clause {
             Clause::Index => "index expressions",
             Clause::Generated => "column generation expressions",
             Clause::Transform => "transform expressions",
+            Clause::CopyWhere => "COPY FROM WHERE conditions",
         }
     }
 
-    /// Whether it belongs to a table's definition, and so is computed from one row alone.
+    /// Whether it is computed from one row alone, as all that belongs to a table's definition is.
     pub(super) fn is_stored(self) -> bool {
         use Clause::*;
-        matches!(self, Check | Default | Index | Generated | Transform)
+        matches!(self, Check | Default | Index | Generated | Transform | CopyWhere)
     }
 }
 
@@ -166,13 +174,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
-        let items = &mut self.scope_mut().items;
+        let Scope { items, first_rival, .. } = self.scope_mut();
         let schema = |item: &Item| item.table.as_ref().map(|row| row.table.schema);
         let clashes = |other: &Item| {
             let in_other_schemas = schema(&item).zip(schema(other)).is_some_and(|(a, b)| a != b);
             other.name == item.name && !in_other_schemas
         };
-        if !item.name.is_empty() && items.iter().any(clashes) {
+        if !item.name.is_empty() && items[*first_rival..].iter().any(clashes) {
             let message = format!("table name \"{}\" specified more than once", item.name);
             return Err(Error::new(SqlState::DUPLICATE_ALIAS, message));
         }
@@ -250,10 +258,35 @@ impl Binder<'_> {
     }
 
     fn whole_row(&mut self, qualifier: &[&str]) -> Result<Output> {
+        match self.scope().clause {
+            Clause::Generated => {
+                let message = "cannot use whole-row variable in column generation expression";
+                return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+            }
+            Clause::Check | Clause::Index => {
+                return Err(Error::unsupported("a whole row in a stored expression"));
+            }
+            _ => {}
+        }
         let columns = self.star(qualifier)?.into_iter();
-        let (fields, names) = columns.map(|column| (column.expr, column.name.into())).unzip();
-        let name = qualifier.last().copied().unwrap_or_default().to_owned();
-        Ok(Output { name, expr: Expr::named_row(fields, Some(Arc::new(names))), origin: None })
+        let (fields, mut names): (_, Vec<_>) =
+            columns.map(|column| (column.expr, column.name.into())).unzip();
+        let item = self.item(qualifier).ok();
+        // A table's row has the table's own type, whatever an alias calls the columns.
+        if let Some(row) = item.and_then(|item| item.table.as_ref()) {
+            let shown = row.table.columns.iter().filter(|column| !column.is_hidden());
+            names = shown.map(|column| column.name.as_str().into()).collect();
+        }
+        let row = Expr::named_row(fields, Some(Arc::new(names)));
+        let expr = match item.and_then(|item| item.presence.clone()) {
+            Some(presence) => row.unless_null(presence),
+            None => row,
+        };
+        Ok(Output {
+            name: qualifier.last().copied().unwrap_or_default().to_owned(),
+            expr,
+            origin: None,
+        })
     }
 
     pub(super) fn note_use(&mut self, origin: Option<(Oid, ColumnId)>) {
@@ -297,7 +330,7 @@ impl Binder<'_> {
     }
 }
 
-pub(super) fn is_star(reference: &ColumnRef) -> bool {
+pub fn is_star(reference: &ColumnRef) -> bool {
     reference.fields.last().is_some_and(|field| matches!(field.node, Some(NodeEnum::AStar(_))))
 }
 

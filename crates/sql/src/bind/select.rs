@@ -6,6 +6,7 @@ use rookery_syntax::ast::{
 use rookery_value::key::Order;
 use rookery_value::{Error, Result, SqlState, Type};
 
+use super::call::expand;
 use super::output::refuse_if_too_wide;
 use super::scope::{Item, Lockable};
 use super::{Binder, Clause, Located, fault};
@@ -94,13 +95,13 @@ impl Binder<'_> {
             refuse_if_too_wide(keys.len())?;
         }
         let mut projection = Projection { outputs, ..Projection::default() };
+        let group_by =
+            self.group_by(&select.group_clause, select.group_distinct, &mut projection.outputs)?;
         for sort in each!(SortBy in select.sort_clause) {
             let node = tree::given(sort.node.as_deref())?;
             let expr = self.key(node, Clause::OrderBy, "ORDER BY", &mut projection.outputs)?;
             projection.order.push(sort_key(expr, sort)?);
         }
-        let group_by =
-            self.group_by(&select.group_clause, select.group_distinct, &mut projection.outputs)?;
         let is_distinct = !select.distinct_clause.is_empty();
         self.distinct(&select.distinct_clause, &mut projection)?;
 
@@ -114,10 +115,14 @@ impl Binder<'_> {
             relation = self.group(relation, group_by, having, &mut projection)?;
         }
         relation = self.apply_windows(relation);
+        // Under DISTINCT ON and ORDER BY, each row that is kept gives its whole set, if no key needs it sooner.
+        let expands_last = !projection.distinct_on.is_empty()
+            && !select.sort_clause.is_empty()
+            && !projection.order.iter().any(|key| self.scope().reads_set(&key.expr));
         let sets = std::mem::take(&mut self.scope_mut().sets);
-        relation = super::call::expand(relation, sets);
-        let (mut relation, ties) = self.arrange(relation, is_distinct, &mut projection);
-
+        let (early, late) = if expands_last { (Vec::new(), sets) } else { (sets, Vec::new()) };
+        let (relation, ties) = self.arrange(expand(relation, early), is_distinct, &mut projection);
+        let mut relation = expand(relation, late);
         let lockable = refusal.map_or_else(|| self.lockable(), Lockable::Refused);
         if !select.locking_clause.is_empty() {
             relation = relation.then(Stage::Lock(self.claims(&select.locking_clause, refusal)?));
@@ -144,7 +149,22 @@ impl Binder<'_> {
         title: &str,
         outputs: &mut [Output],
     ) -> Result<Expr> {
-        let position = match &node.node {
+        let Some(position) = self.output_meant(node, clause, title, outputs)? else {
+            return self.in_clause(clause, |binder| binder.typed(node));
+        };
+        outputs[position].expr = self.known(outputs[position].expr.clone())?;
+        Ok(outputs[position].expr.clone())
+    }
+
+    /// The place of the output that such an item names or numbers, if it does.
+    pub(super) fn output_meant(
+        &self,
+        node: &Node,
+        clause: Clause,
+        title: &str,
+        outputs: &[Output],
+    ) -> Result<Option<usize>> {
+        Ok(match &node.node {
             Some(NodeEnum::AConst(ast::AConst { val, location, .. })) => {
                 let Some(a_const::Val::Ival(ast::Integer { ival })) = val else {
                     let message = format!("non-integer constant in {title}");
@@ -165,12 +185,7 @@ impl Binder<'_> {
                 }
             }
             _ => None,
-        };
-        let Some(position) = position else {
-            return self.in_clause(clause, |binder| binder.typed(node));
-        };
-        outputs[position].expr = self.known(outputs[position].expr.clone())?;
-        Ok(outputs[position].expr.clone())
+        })
     }
 
     fn distinct(&mut self, nodes: &[Node], projection: &mut Projection) -> Result<()> {

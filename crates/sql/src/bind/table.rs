@@ -75,6 +75,9 @@ impl Binder<'_> {
         }
         match self.entry(name)? {
             Entry::Table(table) => {
+                if table.materialized.as_ref().is_some_and(|own| !own.is_populated) {
+                    self.unpopulated = Some(table.name.clone());
+                }
                 let row = self.table_row(&table);
                 Ok((
                     self.table_relation(&row)?,
@@ -126,8 +129,8 @@ impl Binder<'_> {
     fn entry(&mut self, name: &RangeVar) -> Result<Entry> {
         let Names { catalog, search_path } = self.names();
         let relation = match catalog.resolve(search_path, &name.schemaname, &name.relname) {
-            Err(_) if system::is_absent(&name.schemaname, &name.relname) => {
-                Err(Error::unsupported(format!("the system table {}", name.relname)))
+            Err(missing) => {
+                Err(system::refusal(&name.schemaname, &name.relname).unwrap_or(missing))
             }
             found => found,
         };

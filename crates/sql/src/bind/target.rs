@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use rookery_syntax::ast::{Node, RangeVar, ResTarget};
+use rookery_syntax::ast::{Node, NodeEnum, RangeVar, ResTarget};
 use rookery_value::{Error, Result, SqlState, Type};
 
 use super::scope::{Item, only};
-use super::{Binder, Clause, Located, fault, unplaced};
+use super::select::Select;
+use super::{Binder, Clause, Located, WORK_MAX, fault, unplaced};
 use crate::catalog::{self, Column, Table, View};
 use crate::expr::{Expr, Op};
-use crate::plan::{Output, Relation, TableRow};
+use crate::plan::{Output, Relation, Stage, TableRow};
 use crate::system::Class;
 use crate::tree::each;
 
@@ -104,30 +105,58 @@ impl Binder<'_> {
         row.clone()
     }
 
+    /// Which columns of a view can be written, or `None` if its rows cannot.
+    pub fn writable_columns(&mut self, view: &View) -> Option<Vec<bool>> {
+        let through = self.through(view).ok()?;
+        Some(through.columns.iter().map(|column| through.position(column).is_some()).collect())
+    }
+
     fn through(&mut self, view: &View) -> Result<Through> {
         self.relations.insert(view.oid);
-        let select = self.view(view).map_err(unplaced)?;
-        let (mut relation, mut conditions) = (&select.relation, Vec::new());
-        while let Relation::Filter(input, own) = relation {
-            conditions.splice(0..0, own.iter().cloned());
-            relation = input;
-        }
-        match relation {
-            Relation::Table(source) if source.row.table.materialized.is_none() => {
-                // The view knows the table by the names of its day.
-                let row = TableRow {
-                    table: self.catalog.table(source.row.table.oid).clone(),
-                    ..source.row
-                };
-                Ok(Through { view: view.name.clone(), row, columns: select.outputs, conditions })
-            }
-            _ => Err(Error::new(
-                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                format!("cannot write to view \"{}\"", view.name),
-            )
-            .with_detail(
-                "Only a view that picks rows and columns of one table can be written to.",
-            )),
+        let Select { relation, outputs: mut columns, .. } = self.view(view).map_err(unplaced)?;
+        let (mut relation, mut conditions) = (&relation, Vec::new());
+        loop {
+            relation = match relation {
+                Relation::Filter(input, own) => {
+                    conditions.splice(0..0, own.iter().cloned());
+                    input
+                }
+                Relation::Stage(input, Stage::Sort(_)) => input,
+                // These are the computed columns of a view beneath, which are put in their places.
+                Relation::Stage(input, Stage::Compute(values)) => {
+                    let pairs: Vec<_> = values
+                        .iter()
+                        .map(|(slot, expr)| (expr.in_slot(*slot), expr.clone()))
+                        .collect();
+                    let slots = values.iter().map(|(slot, _)| *slot).collect();
+                    for expr in
+                        columns.iter_mut().map(|column| &mut column.expr).chain(&mut conditions)
+                    {
+                        *expr = expr.replacing(&pairs);
+                        if expr.reads_any(&slots) || expr.size() as usize > WORK_MAX {
+                            return Err(Error::unsupported(
+                                "writing through these computed columns of a view",
+                            ));
+                        }
+                    }
+                    input
+                }
+                Relation::Table(source)
+                    if source.row.table.materialized.is_none() && names_its_source(view)? =>
+                {
+                    // The view knows the table by the names of its day.
+                    let row = TableRow {
+                        table: self.catalog.table(source.row.table.oid).clone(),
+                        ..source.row
+                    };
+                    return Ok(Through { view: view.name.clone(), row, columns, conditions });
+                }
+                _ => {
+                    let message = format!("cannot write to view \"{}\"", view.name);
+                    return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+.with_detail("Only a view that picks rows and columns of one table can be written to."));
+                }
+            };
         }
     }
 
@@ -163,4 +192,11 @@ impl Binder<'_> {
         };
         self.function("_pg_assign", vec![whole, key, item], &[])
     }
+}
+
+/// Whether it selects from a table or a view, and not from a subquery or a WITH query.
+fn names_its_source(view: &View) -> Result<bool> {
+    let statement = rookery_syntax::parse(&view.sql)?;
+    let Some(NodeEnum::SelectStmt(select)) = &statement.tree else { return Ok(false) };
+    Ok(select.with_clause.is_none() && each!(RangeVar in select.from_clause).next().is_some())
 }

@@ -4,8 +4,9 @@ use std::sync::LazyLock;
 
 use rookery_function::{Signature, choose, is_aggregate};
 use rookery_syntax::ast::{FuncCall, Node, WindowDef};
+use rookery_value::cast::CastContext;
 use rookery_value::key::Order;
-use rookery_value::{Category, Error, Result, SqlState, Type};
+use rookery_value::{Category, Error, Result, SqlState, Type, cast};
 
 use super::call::refuse_aggregate_syntax;
 use super::select::{comparable, sort_key};
@@ -273,19 +274,17 @@ impl Binder<'_> {
                 )));
             }
         };
-        if offset_type == Type::Int8
-            && offset.ty.category() == Category::Numeric
-            && !offset.ty.is_integer()
+        if offset.ty.category() == Category::Numeric
+            && !cast::allowed(offset.ty, offset_type, CastContext::Implicit)
         {
-            return Err(Error::unsupported(format!(
-                "RANGE over integers with an offset of type {}",
-                offset.ty
-            )));
+            let feature =
+                format!("RANGE over {} with an offset of type {}", key.expr.ty, offset.ty);
+            return Err(Error::unsupported(feature));
         }
         let offset = self.demand(offset, offset_type, "RANGE")?;
         let symbol = if precedes == key.order.descending { "+" } else { "-" };
         let edge = self.operator(symbol, vec![key.expr.clone(), offset.clone()], -1)?;
-        Ok(FrameEdge::Key { edge, offset })
+        Ok(FrameEdge::Key { edge, offset, precedes })
     }
 
     pub(super) fn apply_windows(&mut self, mut relation: Relation) -> Relation {

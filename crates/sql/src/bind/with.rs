@@ -3,6 +3,7 @@
 //! One that is free of side effects is put in place of its first mention, so that conditions
 //! reach its indexes. Later mentions, and every mention of any other, share one run of it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rookery_syntax::ast::{
@@ -15,8 +16,9 @@ use super::from::rename;
 use super::select::{Select, comparable};
 use super::set::has_own_clauses;
 use super::{Binder, fault};
+use crate::ddl::formula;
 use crate::expr::{Slot, SlotSet};
-use crate::plan::{CacheId, Output, Recursion, Replay, Shared, Step};
+use crate::plan::{CacheId, Output, Recursion, Relation, Replay, Shared, Step};
 use crate::tree::{self, each};
 use crate::write::Write;
 
@@ -76,7 +78,7 @@ impl Binder<'_> {
         if with.ctes.len() > QUERIES_PER_WITH_MAX {
             return Err(super::too_complex("the WITH clause has too many queries"));
         }
-        for cte in each!(CommonTableExpr in with.ctes) {
+        for cte in in_order_of_use(with)? {
             let name = cte.ctename.clone();
             if self.scope().ctes.iter().any(|other| other.name == name) {
                 let message = format!("WITH query name \"{name}\" specified more than once");
@@ -129,7 +131,13 @@ impl Binder<'_> {
         let mut select = recursion.map_or_else(|| self.select(text), Ok)?;
         self.resolve_outputs(&mut select.outputs, &[])?;
         let (columns, volatile) = (select.outputs.clone(), self.volatiles > volatiles);
-        if volatile || is_recursive || cte.ctematerialized() == CteMaterialize::Always {
+        // Its mentions must all share the one mention that a recursion may have of itself.
+        let reads_recursion = self.recursion_read_by(&select.relation).is_some();
+        if volatile
+            || is_recursive
+            || reads_recursion
+            || cte.ctematerialized() == CteMaterialize::Always
+        {
             return Ok((columns, self.share(select, volatile)));
         }
         Ok((columns, State::Inlined { select: Some(Box::new(select)), text: text.clone() }))
@@ -196,6 +204,21 @@ impl Binder<'_> {
         Ok(Some(self.source(outputs, UNKNOWN_ROWS, free, self.volatiles > volatiles, step)))
     }
 
+    /// The name of a recursive query whose last round is among what `relation` reads.
+    fn recursion_read_by(&self, relation: &Relation) -> Option<&str> {
+        let mut ctes = self.scopes.iter().flat_map(|scope| &scope.ctes);
+        let is_read = |cte: &&Cte| matches!(cte.state, State::Work { round, .. } if relation.free().contains(&round));
+        ctes.find(is_read).map(|cte| cte.name.as_str())
+    }
+
+    /// The nullable side of an outer join would give a row in every round, even one that has none.
+    pub(super) fn refuse_recursion_in(&self, side: &Relation) -> Result<()> {
+        let Some(name) = self.recursion_read_by(side) else { return Ok(()) };
+        let message =
+            format!("recursive reference to query \"{name}\" must not appear within an outer join");
+        Err(Error::new(SqlState::INVALID_RECURSION, message))
+    }
+
     /// The rows of the WITH query of that name, if one is in sight.
     pub(super) fn cte(&mut self, name: &str) -> Result<Option<Select>> {
         let found = self.scopes.iter().enumerate().rev().find_map(|(level, scope)| {
@@ -259,6 +282,30 @@ impl Binder<'_> {
         self.scopes.extend(inner_scopes);
         outcome
     }
+}
+
+/// Under RECURSIVE a query may mention later ones, which must then be bound before it.
+fn in_order_of_use(with: &WithClause) -> Result<Vec<&CommonTableExpr>> {
+    let written = each!(CommonTableExpr in with.ctes).map(|cte| &**cte);
+    if !with.recursive || with.ctes.len() == 1 {
+        return Ok(written.collect());
+    }
+    let mut unbound: BTreeSet<&str> = written.clone().map(|cte| &*cte.ctename).collect();
+    let (mut waiting, mut ordered) = (Vec::new(), Vec::new());
+    for cte in written {
+        let names = formula::relation_names(cte)?.into_iter();
+        let others = names.filter(|(schema, name)| schema.is_empty() && *name != cte.ctename);
+        waiting.push((cte, others.map(|(_, name)| name).collect::<BTreeSet<_>>()));
+    }
+    while !waiting.is_empty() {
+        // What looks like a cycle may be a name that an inner WITH hides, so binding decides.
+        let ready =
+            waiting.iter().position(|(_, uses)| !uses.iter().any(|name| unbound.contains(&**name)));
+        let (cte, _) = waiting.remove(ready.unwrap_or(0));
+        unbound.remove(&*cte.ctename);
+        ordered.push(cte);
+    }
+    Ok(ordered)
 }
 
 impl State {

@@ -158,21 +158,6 @@ impl Catalog {
         self.entries().filter_map(|entry| entry.relations().next()?.view())
     }
 
-    /// Fails if one of these entries is a materialized view that has yet to be filled.
-    pub fn require_populated(&self, entries: &[Oid]) -> Result<()> {
-        for &oid in entries {
-            if let Some(Entry::Table(table)) = self.entry(oid)
-                && table.materialized.as_ref().is_some_and(|own| !own.is_populated)
-            {
-                let message =
-                    format!("materialized view \"{}\" has not been populated", table.name);
-                return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-                    .with_hint("Use the REFRESH MATERIALIZED VIEW command."));
-            }
-        }
-        Ok(())
-    }
-
     pub fn sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
         self.entries().filter_map(|entry| match entry {
             Entry::Sequence(sequence) => Some(sequence),

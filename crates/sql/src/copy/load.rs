@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rookery_syntax::ast;
-use rookery_value::{Error, Result};
+use rookery_value::{Error, Result, SqlState};
 
 use super::format::{Format, Header, Kind};
 use super::parse::{Parsed, Parser};
@@ -59,11 +59,18 @@ impl Load {
         let defaults =
             others.map(|position| Ok((position, default_of(binder, &target, position)?)));
         let defaults = defaults.collect::<Result<_>>()?;
-        let filter = copy.where_clause.as_ref().map(|node| binder.condition(node, Clause::Where));
+        let filter =
+            copy.where_clause.as_ref().map(|node| binder.condition(node, Clause::CopyWhere));
+        let filter = filter.transpose()?;
+        let read = filter.as_ref().map(Expr::slots).unwrap_or_default();
+        if target.columns_in(&read).any(|position| table.columns[position].generation().is_some()) {
+            let message = "generated columns are not supported in COPY FROM WHERE conditions";
+            return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
         Ok(Load {
             writer: TableWriter::new(binder.catalog(), &table)?,
             format: Format::parse(copy, &names)?,
-            filter: filter.transpose()?,
+            filter,
             target,
             positions,
             defaults,

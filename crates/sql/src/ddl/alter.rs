@@ -3,16 +3,20 @@
 use rookery_function::Volatility;
 use rookery_syntax::ast::{self, AlterTableType as Kind, DropBehavior, NodeEnum};
 use rookery_value::{Error, Result, SqlState, Type, Typmod, cell};
+use std::collections::BTreeSet;
 
-use super::column::{admit_column_name, admit_column_type, collation_of, require_identity_type};
+use super::column::{
+    admit_column_name, admit_column_type, admit_compression, collation_of, require_identity_type,
+};
 use super::constraint::{admit_types, no_such_constraint};
 use super::dependency::Object;
 use super::editor::Editor;
+use super::formula;
 use super::index::require_ordered;
 use super::job::{Fill, Job, Task};
-use super::table::admit_storage_options;
+use super::storage_options::admit_storage_options;
 use crate::bind::Clause;
-use crate::catalog::{Column, ColumnDefault, Oid, Relation, Table};
+use crate::catalog::{Column, ColumnDefault, Index, Oid, Relation, Table, Timing};
 use crate::execute::Frame;
 use crate::tree::{self, each};
 use crate::write::default_of;
@@ -21,8 +25,9 @@ impl Editor<'_, '_> {
     pub async fn alter_table(&mut self, alter: &ast::AlterTableStmt) -> Result<()> {
         let name = tree::given(alter.relation.as_ref())?;
         let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
-        let mut commands: Vec<_> = each!(AlterTableCmd in alter.cmds).collect();
+        let mut commands: Vec<_> = each!(AlterTableCmd in alter.cmds).map(Box::as_ref).collect();
         commands.sort_by_key(|command| pass(command));
+        refuse_changed_inputs(&commands)?;
         for command in commands {
             if self.tune(oid, command)? {
                 continue;
@@ -30,6 +35,9 @@ impl Editor<'_, '_> {
             match self.relation(oid) {
                 Relation::Table(table) if table.materialized.is_none() => {
                     self.alter_once(oid, command).await?
+                }
+                other if is_for(command.subtype(), other) => {
+                    return Err(unsupported(command.subtype(), other.kind()));
                 }
                 other => return Err(other.is_not("a table")),
             }
@@ -48,10 +56,18 @@ impl Editor<'_, '_> {
                 kind @ (Kind::AtSetRelOptions | Kind::AtResetRelOptions),
                 Some(NodeEnum::List(list)),
             ) => {
-                let new = if kind == Kind::AtSetRelOptions {
-                    admit_storage_options(&list.items)?
-                } else {
-                    Vec::new()
+                if let Relation::View(_) = self.relation(oid) {
+                    return Err(Error::unsupported("a view with options"));
+                }
+                let new = match kind {
+                    Kind::AtSetRelOptions => admit_storage_options(&list.items)?,
+                    _ if each!(DefElem in list.items).all(|it| it.arg.is_none()) => Vec::new(),
+                    _ => {
+                        return Err(Error::new(
+                            SqlState::SYNTAX_ERROR,
+                            "RESET must not include values for parameters",
+                        ));
+                    }
                 };
                 let is_named = |old: &str| {
                     each!(DefElem in list.items)
@@ -70,15 +86,23 @@ impl Editor<'_, '_> {
                     _ => {}
                 }
             }
+            (Kind::AtReplicaIdentity, Some(NodeEnum::ReplicaIdentityStmt(identity)))
+                if !identity.name.is_empty() =>
+            {
+                let (table, index) = self.index_of(oid, &identity.name)?;
+                admit_replica_identity(table, index)?
+            }
+            (Kind::AtClusterOn, _) => _ = self.index_of(oid, &command.name)?,
+            (Kind::AtSetOptions | Kind::AtResetOptions, _) => match self.relation(oid) {
+                Relation::Table(table) => _ = table.require(&command.name)?,
+                other => return Err(other.is_not("a table")),
+            },
             (
                 Kind::AtSetLogged
                 | Kind::AtSetUnLogged
                 | Kind::AtDropOids
                 | Kind::AtReplicaIdentity
-                | Kind::AtClusterOn
                 | Kind::AtDropCluster
-                | Kind::AtSetOptions
-                | Kind::AtResetOptions
                 | Kind::AtEnableTrigAll
                 | Kind::AtEnableTrigUser
                 | Kind::AtDisableTrigUser
@@ -89,6 +113,21 @@ impl Editor<'_, '_> {
             _ => return Ok(false),
         }
         Ok(true)
+    }
+
+    fn index_of(&self, table: Oid, name: &str) -> Result<(&Table, &Index)> {
+        let relation = self.relation(table);
+        match self.catalog.relation_in(relation.schema(), name) {
+            Some(Relation::Index(owner, index)) if owner.oid == table => Ok((owner, index)),
+            Some(other) => {
+                Err(other.is_not(&format!("an index for table \"{}\"", relation.name())))
+            }
+            None => {
+                let message =
+                    format!("index \"{name}\" for table \"{}\" does not exist", relation.name());
+                Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
+            }
+        }
     }
 
     async fn alter_once(&mut self, oid: Oid, command: &ast::AlterTableCmd) -> Result<()> {
@@ -134,13 +173,11 @@ impl Editor<'_, '_> {
                 self.change_table(oid, |table| table.columns[position].default = None);
                 Ok(())
             }
-            (Kind::AtSetStatistics | Kind::AtSetStorage | Kind::AtSetCompression, _) => {
-                table.require(name).map(drop)
+            (Kind::AtSetCompression, Some(NodeEnum::String(method))) => {
+                admit_compression(&method.sval, table.columns[table.require(name)?].ty)
             }
-            (other, _) => {
-                let name = other.as_str_name().trim_start_matches("AT_");
-                Err(Error::unsupported(format!("the {name} form of ALTER TABLE")))
-            }
+            (Kind::AtSetStatistics | Kind::AtSetStorage, _) => table.require(name).map(drop),
+            (other, _) => Err(unsupported(other, "table")),
         }
     }
 
@@ -343,6 +380,69 @@ impl Editor<'_, '_> {
         };
         self.change_table(table.oid, |table| table.columns[position].default = default);
         Ok(())
+    }
+}
+
+/// Whether PostgreSQL has this form of ALTER for a relation that is not a plain table.
+fn is_for(kind: Kind, relation: Relation<'_>) -> bool {
+    match relation {
+        Relation::View(_) => kind == Kind::AtColumnDefault,
+        Relation::Index(..) => {
+            matches!(kind, Kind::AtSetStatistics | Kind::AtSetTableSpace | Kind::AtAttachPartition)
+        }
+        Relation::Table(_) => matches!(
+            kind,
+            Kind::AtSetStatistics
+                | Kind::AtSetStorage
+                | Kind::AtSetCompression
+                | Kind::AtSetTableSpace
+                | Kind::AtSetAccessMethod
+        ),
+        Relation::Sequence(_) => false,
+    }
+}
+
+fn unsupported(kind: Kind, noun: &str) -> Error {
+    let name = kind.as_str_name().trim_start_matches("AT_");
+    Error::unsupported(format!("the {name} form of ALTER {}", noun.to_uppercase()))
+}
+
+/// USING must see the row as it was before the statement, and here it sees what earlier commands left.
+fn refuse_changed_inputs(commands: &[&ast::AlterTableCmd]) -> Result<()> {
+    let mut changed = BTreeSet::new();
+    for command in commands {
+        if let (Kind::AtAlterColumnType, Some(NodeEnum::ColumnDef(definition))) =
+            (command.subtype(), tree::inner(&command.def))
+            && let Some(using) = &definition.raw_default
+            && formula::column_names(using)?.iter().any(|name| changed.contains(name))
+        {
+            return Err(Error::unsupported(
+                "USING a column that the same statement drops or retypes",
+            ));
+        }
+        if matches!(command.subtype(), Kind::AtAlterColumnType | Kind::AtDropColumn) {
+            changed.insert(&command.name);
+        }
+    }
+    Ok(())
+}
+
+fn admit_replica_identity(table: &Table, index: &Index) -> Result<()> {
+    let is_total = index.predicate.is_none() && index.timing() == Timing::NotDeferrable;
+    match index.plain_columns().filter(|_| is_total) {
+        Some(columns) if index.unique && columns.iter().all(|&id| table.column(id).not_null) => {
+            Ok(())
+        }
+        None if index.unique => {
+            Err(Error::unsupported("a partial, deferrable or expression index as replica identity"))
+        }
+        _ => {
+            let message = format!(
+                "index \"{}\" cannot be a replica identity: it must be unique, and its columns NOT NULL",
+                index.name
+            );
+            Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message))
+        }
     }
 }
 

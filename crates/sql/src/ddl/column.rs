@@ -8,7 +8,7 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod};
 
 use super::editor::Editor;
 use super::formula::require_immutable;
-use crate::bind::Clause;
+use crate::bind::{Clause, require_collatable};
 use crate::catalog::{Column, ColumnDefault, Formula, Oid, Table};
 use crate::expr::Expr;
 use crate::system::collation_named;
@@ -46,6 +46,7 @@ impl Editor<'_, '_> {
             Some(ty) => (ty, Typmod::NONE),
             None => self.column_type(definition)?,
         };
+        admit_compression(&definition.compression, ty)?;
         let position = self.change_table(table, |t| append(t, &definition.colname, ty, typmod))?;
         let of_table =
             format!("column \"{}\" of table \"{}\"", definition.colname, self.table(table).name);
@@ -202,6 +203,19 @@ pub fn admit_column_name(table: &Table, name: &str) -> Result<()> {
     Err(Error::new(SqlState::DUPLICATE_COLUMN, message))
 }
 
+/// The store compresses everything in its own way, so the method is only checked.
+pub fn admit_compression(method: &str, ty: Type) -> Result<()> {
+    match method {
+        "" | "default" => Ok(()),
+        _ if ty.length() > 0 => Err(Error::unsupported(format!("compression of type {ty}"))),
+        "pglz" | "lz4" => Ok(()),
+        _ => Err(Error::new(
+            SqlState::INVALID_PARAMETER_VALUE,
+            format!("invalid compression method \"{method}\""),
+        )),
+    }
+}
+
 pub fn admit_column_type(name: &str, ty: Type) -> Result<()> {
     if matches!(ty.element().unwrap_or(ty), Type::Void | Type::Record | Type::Unknown) {
         let message = format!("column \"{name}\" has pseudo-type {ty}");
@@ -221,12 +235,7 @@ pub fn admit_collation(name: &[Node]) -> Result<Option<String>> {
 
 pub fn collation_of(definition: &ast::ColumnDef, ty: Type) -> Result<Option<String>> {
     let Some(clause) = &definition.coll_clause else { return Ok(None) };
-    if !ty.element().unwrap_or(ty).is_string() {
-        return Err(Error::new(
-            SqlState::DATATYPE_MISMATCH,
-            format!("collations are not supported by type {ty}"),
-        ));
-    }
+    require_collatable(ty)?;
     admit_collation(&clause.collname)
 }
 

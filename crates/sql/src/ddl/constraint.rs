@@ -1,5 +1,7 @@
 //! Adding, validating and changing constraints.
 
+use std::collections::BTreeSet;
+
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, ConstrType, Node};
 use rookery_value::{Error, Result, SqlState};
@@ -110,6 +112,17 @@ impl Editor<'_, '_> {
             let message = format!("\"{name}\" is not a unique index of whole columns and all rows");
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
+        let is_default = |part: &IndexPart| {
+            let own = part.column().and_then(|id| table.column(id).collation.as_ref());
+            !part.descending
+                && !part.nulls_first
+                && part.class.is_none()
+                && part.collation.as_ref().is_none_or(|it| Some(it) == own)
+        };
+        if !index.parts.iter().all(is_default) {
+            let message = format!("index \"{name}\" does not have default sorting behavior");
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
         if self.catalog.references_to(table.oid).any(|(_, key)| key.parent_index == index.oid) {
             return Err(Error::unsupported("USING an index that a foreign key relies on"));
         }
@@ -135,6 +148,9 @@ impl Editor<'_, '_> {
             return Err(Error::new(SqlState::INVALID_FOREIGN_KEY, message));
         }
         let names = tree::names(&constraint.fk_attrs);
+        let (mut delete_sets, mut seen) =
+            (columns_named(&table, &constraint.fk_del_set_cols, ROLE)?, BTreeSet::new());
+        delete_sets.retain(|&id| seen.insert(id));
         let key = ForeignKey {
             name: self.constraint_name(&table, &constraint.conname, &names, "fkey")?,
             oid: self.catalog.new_oid()?,
@@ -145,7 +161,7 @@ impl Editor<'_, '_> {
             match_full: constraint.fk_matchtype == "f",
             on_update: action(&constraint.fk_upd_action),
             on_delete: action(&constraint.fk_del_action),
-            delete_sets: columns_named(&table, &constraint.fk_del_set_cols, ROLE)?,
+            delete_sets,
             timing: timing(constraint.deferrable, constraint.initdeferred),
             validated: !constraint.skip_validation,
             comment: None,
@@ -291,7 +307,7 @@ fn columns_named(table: &Table, names: &[Node], role: &str) -> Result<Vec<Column
 }
 
 fn repeated(columns: &[ColumnId]) -> Option<ColumnId> {
-    let mut seen = std::collections::BTreeSet::new();
+    let mut seen = BTreeSet::new();
     columns.iter().copied().find(|&id| !seen.insert(id))
 }
 

@@ -1,13 +1,16 @@
 //! What depends on what. It is worked out from the catalog when asked, and never stored.
 
+use std::sync::Arc;
+
 use rookery_function::quote_identifier;
 use rookery_kv::ColumnId;
-use rookery_value::Type;
+use rookery_value::{SqlState, Type};
 
 use super::editor::Editor;
 use super::formula::mentions;
+use crate::bind::Binder;
 use crate::catalog::{
-    Catalog, ColumnDefault, Formula, IndexPart, Oid, PartSource, Relation, Table,
+    Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
 };
 
 /// Something that can be dropped. The parts of a table come with the table's oid.
@@ -90,6 +93,7 @@ impl Object {
                 let relying =
                     catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
                 users.extend(relying.map(|(child, key)| Object::ForeignKey(child.oid, key.oid)));
+                users.extend(views_grouping_by(catalog, table, oid));
             }
             Object::Default(..) | Object::Check(..) | Object::ForeignKey(..) => {}
         }
@@ -154,6 +158,29 @@ fn views_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> impl Itera
         sources.any(|source| column.is_none_or(|id| source.used.contains(&id)))
     });
     views.filter_map(|view| catalog.relation(view.oid)).map(Object::of)
+}
+
+/// The views that group by a primary key, and show columns which only that key makes unambiguous.
+fn views_grouping_by(catalog: &Catalog, table: Oid, index: Oid) -> Vec<Object> {
+    let mut keyless = Table::clone(catalog.table(table));
+    let reads_table = |view: &&Arc<View>| view.sources.iter().any(|source| source.oid == table);
+    let views: Vec<_> = catalog.views().filter(reads_table).collect();
+    if views.is_empty() || keyless.clustered().is_none_or(|key| key.oid != index) {
+        return Vec::new();
+    }
+    keyless.indexes.retain(|other| other.oid != index);
+    let mut without = catalog.clone();
+    without.put(Entry::Table(Arc::new(keyless)));
+    let breaks = |view: &&Arc<View>| {
+        let bound = Binder::new(&without, &[], &[]).view_query(view);
+        bound.is_err_and(|error| error.state == SqlState::GROUPING_ERROR)
+    };
+    views
+        .into_iter()
+        .filter(breaks)
+        .filter_map(|view| catalog.relation(view.oid))
+        .map(Object::of)
+        .collect()
 }
 
 impl Editor<'_, '_> {

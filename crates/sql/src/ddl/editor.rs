@@ -291,7 +291,7 @@ pub fn find<'a>(
 ) -> Result<Relation<'a>> {
     refuse_other_database(context, name)?;
     let names = Names { catalog, search_path: context.search_path() };
-    if !name.schemaname.is_empty() {
+    if !matches!(&*name.schemaname, "" | "pg_toast") {
         names.require_schema(&name.schemaname)?;
     }
     match names.resolve(&name.schemaname, &name.relname)? {

@@ -184,11 +184,18 @@ pub fn formulas(table: &mut Table) -> impl Iterator<Item = &mut Formula> {
 }
 
 /// The schema and name of everything that a query reads from. Some may be its own WITH queries.
-pub fn relation_names(select: &ast::SelectStmt) -> Result<Vec<(String, String)>> {
+pub fn relation_names(select: &impl serde::Serialize) -> Result<Vec<(String, String)>> {
     let tree = as_json(select)?;
     let text = |name: &Json, field: &str| name[field].as_str().unwrap_or_default().to_owned();
     let names = nodes_of_kind(&tree, "RangeVar").into_iter();
     Ok(names.map(|name| (text(name, "schemaname"), text(name, "relname"))).collect())
+}
+
+/// The last name of each reference to a column in an expression.
+pub fn column_names(expression: &Node) -> Result<Vec<String>> {
+    let tree = as_json(expression)?;
+    let references = nodes_of_kind(&tree, "ColumnRef").into_iter();
+    Ok(references.filter_map(|it| last_name(&it["fields"])).map(String::from).collect())
 }
 
 /// Replaces each relation in a query for which `replace`, given its schema, its name and whether it

@@ -12,9 +12,11 @@ use super::constraint::admit_one_more;
 use super::editor::Editor;
 use super::formula::require_immutable;
 use super::job::{Fill, Job, Task};
+use super::maintenance::refuse_in_block;
 use super::naming::admit_constraint_name;
-use super::table::{admit_storage_options, admit_tablespace};
-use crate::bind::Clause;
+use super::storage_options::admit_storage_options;
+use super::table::admit_tablespace;
+use crate::bind::{Clause, require_collatable};
 use crate::catalog::{Index, IndexPart, Method, Oid, PartSource, Relation, Table, Timing};
 use crate::system::other_class_named;
 use crate::tree::{self, each};
@@ -61,7 +63,15 @@ impl Editor<'_, '_> {
     }
 
     fn part(&mut self, table: &Arc<Table>, element: &ast::IndexElem) -> Result<IndexPart> {
-        let collation = admit_collation(&element.collation)?;
+        let (mut expression, mut collation) = (element.expr.as_deref(), &element.collation);
+        if let (Some(NodeEnum::CollateClause(clause)), true) =
+            (tree::inner(&element.expr), collation.is_empty())
+        {
+            (expression, collation) = (clause.arg.as_deref(), &clause.collname);
+        }
+        if !element.opclassopts.is_empty() {
+            return Err(Error::unsupported("an operator class with options"));
+        }
         let named = tree::names(&element.opclass).pop();
         let class = named.filter(|class| other_class_named(class).is_some()).map(String::from);
         // Text is compared by its bytes, which is all that the pattern classes ask for.
@@ -70,19 +80,27 @@ impl Editor<'_, '_> {
         {
             return Err(Error::unsupported(format!("operator class \"{class}\"")));
         }
-        let source = match element.expr.as_deref() {
-            None => PartSource::Column(column_named(table, &element.name)?),
+        let (source, ty) = match expression {
+            None => column_named(table, &element.name)
+                .map(|id| (PartSource::Column(id), table.column(id).ty))?,
             Some(node) => {
                 let (formula, expr) =
                     self.formula(table, node, |binder, node| binder.expr(node, Clause::Index))?;
                 require_immutable(&expr, "functions in index expression must be marked IMMUTABLE")?;
                 require_ordered(expr.ty)?;
+                if expr.ty == Type::Record {
+                    return Err(Error::unsupported("a row as a part of an index"));
+                }
                 match (&node.node, &formula.columns[..]) {
-                    (Some(NodeEnum::ColumnRef(_)), &[id]) => PartSource::Column(id),
-                    _ => PartSource::Expression(formula),
+                    (Some(NodeEnum::ColumnRef(_)), &[id]) => (PartSource::Column(id), expr.ty),
+                    _ => (PartSource::Expression(formula), expr.ty),
                 }
             }
         };
+        if !collation.is_empty() {
+            require_collatable(ty)?;
+        }
+        let collation = admit_collation(collation)?;
         let descending = element.ordering() == SortByDir::SortbyDesc;
         let nulls_first = match element.nulls_ordering() {
             SortByNulls::SortbyNullsFirst => true,
@@ -180,6 +198,11 @@ impl Editor<'_, '_> {
     pub fn reindex(&mut self, reindex: &ast::ReindexStmt) -> Result<()> {
         for option in each!(DefElem in reindex.params).filter(|it| it.defname == "tablespace") {
             admit_tablespace(&tree::option_text(option).unwrap_or_default())?;
+        }
+        for option in each!(DefElem in reindex.params).filter(|it| it.defname == "concurrently") {
+            if tree::option_flag(option)? {
+                refuse_in_block(self.context, "REINDEX CONCURRENTLY")?;
+            }
         }
         let Some(name) = &reindex.relation else {
             return Err(Error::unsupported("REINDEX of more than a table"));

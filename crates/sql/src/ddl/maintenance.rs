@@ -1,4 +1,4 @@
-//! Statements that name tables or constraints and change neither: LOCK, VACUUM, SET CONSTRAINTS.
+//! Statements that name objects and change none: LOCK, VACUUM, SET CONSTRAINTS, CREATE EXTENSION.
 
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, KeyRange, Wait};
 use rookery_syntax::ast;
@@ -8,6 +8,7 @@ use super::editor::find;
 use crate::Context;
 use crate::catalog::{Entry, Oid, Relation, Table, Timing};
 use crate::error::KvResult;
+use crate::system::Class;
 use crate::tree::{self, each};
 
 // PostgreSQL's lock modes, by number. Those below these conflict only with DDL.
@@ -68,9 +69,20 @@ pub fn vacuum(context: &Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
     for option in each!(DefElem in vacuum.options) {
         check_vacuum_option(option, vacuum.is_vacuumcmd)?;
     }
+    let flag = |name| {
+        each!(DefElem in vacuum.options)
+            .find(|it| it.defname == name)
+            .and_then(|it| tree::option_flag(it).ok())
+    };
+    if (flag("full"), flag("process_toast")) == (Some(true), Some(false)) {
+        return Err(Error::unsupported("VACUUM FULL without PROCESS_TOAST"));
+    }
     for target in each!(VacuumRelation in vacuum.rels) {
-        let relation = find(context, context.catalog(), tree::given(target.relation.as_ref())?)?;
-        if let Relation::Table(table) = relation {
+        let name = tree::given(target.relation.as_ref())?;
+        if let Ok(Class::System(_)) = context.names().resolve(&name.schemaname, &name.relname) {
+            continue;
+        }
+        if let Relation::Table(table) = find(context, context.catalog(), name)? {
             tree::names(&target.va_cols)
                 .into_iter()
                 .try_for_each(|name| table.require(name).map(drop))?;
@@ -99,6 +111,22 @@ fn check_vacuum_option(option: &ast::DefElem, is_vacuum: bool) -> Result<()> {
         )),
         _ => refuse(format!("unrecognized VACUUM option \"{name}\"")),
     }
+}
+
+/// Every PostgreSQL database has `plpgsql`, so dumps and frameworks ask for it whether or not they use it.
+pub fn create_extension(
+    context: &mut Context<'_>,
+    create: &ast::CreateExtensionStmt,
+) -> Result<()> {
+    let (state, message) = (SqlState::DUPLICATE_OBJECT, "extension \"plpgsql\" already exists");
+    match (create.extname.as_str(), create.if_not_exists) {
+        ("plpgsql", true) => {
+            context.session.notify(Notice::new(state, format!("{message}, skipping")))
+        }
+        ("plpgsql", false) => return Err(Error::new(state, message)),
+        (other, _) => return Err(Error::unsupported(format!("CREATE EXTENSION {other}"))),
+    }
+    Ok(())
 }
 
 pub async fn set_constraints(

@@ -24,6 +24,7 @@ mod maintenance;
 mod naming;
 mod rename;
 mod sequence;
+mod storage_options;
 mod table;
 mod temporary;
 mod view;
@@ -80,6 +81,7 @@ pub async fn run(
         NodeEnum::ConstraintsSetStmt(set) => maintenance::set_constraints(context, set).await?,
         // Every commit is durable already.
         NodeEnum::CheckPointStmt(_) => {}
+        NodeEnum::CreateExtensionStmt(create) => maintenance::create_extension(context, create)?,
         NodeEnum::IndexStmt(create) if create.concurrent => backfill::begin(context, statement)?,
         _ => rows = change_schema(Editor::open(context, command).await?, tree, arguments).await?,
     }
@@ -209,6 +211,7 @@ fn command(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::VacuumStmt(_) => "ANALYZE",
         NodeEnum::ConstraintsSetStmt(_) => "SET CONSTRAINTS",
         NodeEnum::CheckPointStmt(_) => "CHECKPOINT",
+        NodeEnum::CreateExtensionStmt(_) => "CREATE EXTENSION",
         _ => return None,
     })
 }

@@ -50,13 +50,30 @@ impl Editor<'_, '_> {
                 return Err(Error::unsupported("revoking a privilege from the owner"));
             }
         }
-        tree::each!(RangeVar in grant.objects).try_for_each(|name| self.find(name).map(drop))
+        grant.objects.iter().try_for_each(|object| self.find_granted(grant, object))
+    }
+
+    fn find_granted(&self, grant: &ast::GrantStmt, object: &ast::Node) -> Result<()> {
+        use ast::ObjectType::*;
+        let (path, is_schema) =
+            (tree::dotted(object), grant.targtype() == ast::GrantTargetType::AclTargetAllInSchema);
+        match (&object.node, grant.objtype(), &path[..]) {
+            (Some(ast::NodeEnum::RangeVar(name)), ..) => self.find(name).map(drop),
+            (_, kind, [name]) if is_schema || kind == ObjectSchema => {
+                self.names().require_schema(name).map(drop)
+            }
+            (_, ObjectDatabase, [name]) if *name == self.context.session.database() => Ok(()),
+            (_, ObjectType, _) => self.names().require_enumeration(&path).map(drop),
+            _ => Err(Error::unsupported("a privilege on this object")),
+        }
     }
 
     /// A database has one user, who owns everything in it.
     pub fn admit_owner(&self, role: &ast::RoleSpec) -> Result<()> {
         let is_named = matches!(role.roletype(), RoleSpecType::RolespecCstring);
-        if is_named && role.rolename != self.context.session.user() {
+        if is_named
+            && ![self.context.session.user(), "pg_database_owner"].contains(&&*role.rolename)
+        {
             let message = format!("role \"{}\" does not exist", role.rolename);
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
         }
@@ -79,20 +96,28 @@ impl Editor<'_, '_> {
     /// The schema that a new relation belongs in.
     pub fn home_of(&mut self, name: &ast::RangeVar) -> Result<Oid> {
         refuse_other_database(self.context, name)?;
+        if name.relpersistence == "u" && name.schemaname == "pg_temp" {
+            let message = "only temporary relations may be created in temporary schemas";
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
         if name.relpersistence == "t" || name.schemaname == "pg_temp" {
             return self.temporary_schema(&name.schemaname);
         }
-        if matches!(&*name.schemaname, "pg_catalog" | "information_schema") {
-            let message = format!("permission denied for schema {}", name.schemaname);
-            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
-        }
         if !name.schemaname.is_empty() {
-            return self.catalog.require_schema(&name.schemaname);
+            return self.writable_schema(&name.schemaname);
         }
         let mut path = self.context.search_path().iter().filter(|schema| !is_temporary(schema));
         path.find_map(|schema| self.catalog.schema_named(schema)).ok_or_else(|| {
             Error::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })
+    }
+
+    pub fn writable_schema(&self, name: &str) -> Result<Oid> {
+        if matches!(name, "pg_catalog" | "information_schema") {
+            let message = format!("permission denied for schema {name}");
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
+        self.catalog.require_schema(name)
     }
 
     pub fn admit_relation_name(&self, schema: Oid, name: &str) -> Result<()> {

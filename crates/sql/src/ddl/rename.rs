@@ -112,12 +112,12 @@ impl Editor<'_, '_> {
             return Err(Error::unsupported("moving an object into a temporary schema"));
         }
         if alter.object_type() == ObjectType::ObjectType {
-            let schema = self.catalog.require_schema(&alter.newschema)?;
+            let schema = self.writable_schema(&alter.newschema)?;
             return self.move_enum(alter.object.as_deref(), Some(schema), None);
         }
         let name = tree::given(alter.relation.as_ref())?;
         let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
-        let schema = self.catalog.require_schema(&alter.newschema)?;
+        let schema = self.writable_schema(&alter.newschema)?;
         match self.relation(oid) {
             relation if relation.schema() == schema => return Ok(()),
             relation @ Relation::Index(..) => {

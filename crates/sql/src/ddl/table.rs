@@ -9,10 +9,11 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::constraint::{RULES_MAX, admit_one_more, too_many_rules};
 use super::editor::Editor;
+use super::storage_options::admit_storage_options;
 use super::{Arguments, column, formula};
 use crate::bind::{Binder, Bound};
 use crate::catalog::{
-    Check, ColumnDefault, Entry, Index, Oid, OnCommit, PartSource, Sequence, Table,
+    Check, ColumnDefault, Entry, Index, Oid, OnCommit, PartSource, Relation, Sequence, Table, View,
 };
 use crate::error::KvResult;
 use crate::execute::Frame;
@@ -104,7 +105,14 @@ impl Editor<'_, '_> {
     /// LIKE.
     fn imitate(&mut self, oid: Oid, like: &ast::TableLikeClause) -> Result<()> {
         let includes = |bit: u32| like.options & bit != 0;
-        let mut model = Table::clone(&*self.find_table(tree::given(like.relation.as_ref())?)?);
+        let mut model = match self.find(tree::given(like.relation.as_ref())?)? {
+            Relation::Table(table) => Table::clone(table),
+            Relation::View(view) => {
+                return self.imitate_view(oid, &view.clone(), includes(LIKE_COMMENTS));
+            }
+            other => return Err(other.is_not("a table or view")),
+        };
+        let comment = |original: Option<String>| original.filter(|_| includes(LIKE_COMMENTS));
         let old_ids: Vec<ColumnId> = model.columns.iter().map(|column| column.id).collect();
         let first = self.table(oid).next_column.0;
         let renumber =
@@ -131,13 +139,17 @@ impl Editor<'_, '_> {
                 let column = &mut table.columns[position];
                 (column.not_null, column.default) = (original.not_null, default);
                 column.collation = original.collation;
-                column.comment = original.comment.filter(|_| includes(LIKE_COMMENTS));
+                column.comment = comment(original.comment);
             });
         }
         for check in model.checks.into_iter().filter(|_| includes(LIKE_CONSTRAINTS)) {
             admit_one_more(self.catalog.table(oid))?;
-            let check =
-                Check { oid: self.catalog.new_oid()?, validated: true, comment: None, ..check };
+            let check = Check {
+                oid: self.catalog.new_oid()?,
+                validated: true,
+                comment: comment(check.comment),
+                ..check
+            };
             self.change_table(oid, |table| table.checks.push(check));
         }
         for mut index in model.indexes.into_iter().filter(|_| includes(LIKE_INDEXES)) {
@@ -147,9 +159,24 @@ impl Editor<'_, '_> {
                     renumber(id);
                 }
             }
-            self.add_index(oid, Index { name: String::new(), comment: None, ..index })?;
+            self.add_index(
+                oid,
+                Index { name: String::new(), comment: comment(index.comment), ..index },
+            )?;
         }
         Ok(())
+    }
+
+    fn imitate_view(&mut self, oid: Oid, view: &View, with_comments: bool) -> Result<()> {
+        self.sources.push(view.oid);
+        self.change_table(oid, |table| {
+            for original in &view.columns {
+                let position = column::append(table, &original.name, original.ty, original.typmod)?;
+                table.columns[position].comment =
+                    original.comment.clone().filter(|_| with_comments);
+            }
+            Ok(())
+        })
     }
 
     /// Gives the number of rows, unless it was asked for none.
@@ -195,7 +222,7 @@ impl Editor<'_, '_> {
         bound: &Bound,
         parameters: Vec<Value>,
     ) -> Result<u64> {
-        self.catalog.require_populated(&bound.relations)?;
+        bound.require_populated()?;
         self.sources.extend(&bound.relations);
         self.save().await?;
         let context = &mut *self.context;
@@ -292,37 +319,6 @@ fn refuse_variants(create: &ast::CreateStmt) -> Result<()> {
     } else {
         return Ok(());
     })
-}
-
-/// These tune PostgreSQL's storage and change no answer, so they are only checked and spelled.
-pub fn admit_storage_options(options: &[ast::Node]) -> Result<Vec<String>> {
-    const KNOWN: &[&str] = &[
-        "autosummarize",
-        "deduplicate_items",
-        "fastupdate",
-        "fillfactor",
-        "gin_pending_list_limit",
-        "pages_per_range",
-        "parallel_workers",
-        "toast_tuple_target",
-        "vacuum_",
-    ];
-    let mut spelled = Vec::new();
-    for option in each!(DefElem in options) {
-        let name = option.defname.as_str();
-        let is_known = KNOWN.iter().any(|known| name.starts_with(known))
-            || name.contains("autovacuum_")
-            || (name == "oids" && !tree::option_flag(option)?);
-        if !is_known {
-            let message = format!("unrecognized parameter \"{name}\"");
-            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
-        }
-        if name != "oids" && option.defnamespace.is_empty() {
-            spelled
-                .push(format!("{name}={}", tree::option_text(option).as_deref().unwrap_or("true")));
-        }
-    }
-    Ok(spelled)
 }
 
 pub fn admit_tablespace(name: &str) -> Result<()> {

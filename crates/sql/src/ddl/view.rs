@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, ViewCheckOption};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, Result, SqlState, Type};
 
 use super::column::{admit_column_type, append};
 use super::drop::require_kind;
@@ -12,7 +12,10 @@ use super::editor::Editor;
 use super::table::admit_destination;
 use super::{destination, formula};
 use crate::bind::Bound;
-use crate::catalog::{Entry, Materialized, Oid, Relation, View, ViewColumn, ViewSource};
+use crate::catalog::{
+    Entry, Index, Materialized, Oid, Relation, Table, View, ViewColumn, ViewSource,
+};
+use crate::expr::Op;
 use crate::plan::{Output, Query};
 use crate::tree;
 
@@ -106,6 +109,9 @@ impl Editor<'_, '_> {
     pub async fn refresh(&mut self, refresh: &ast::RefreshMatViewStmt) -> Result<()> {
         let relation = self.find(tree::given(refresh.relation.as_ref())?)?;
         require_kind(relation, ast::ObjectType::ObjectMatview)?;
+        if let (true, Relation::Table(table)) = (refresh.concurrent, relation) {
+            admit_concurrent_refresh(table, refresh)?;
+        }
         let oid = relation.oid();
         self.renew_storage(oid)?;
         self.materialize(oid, !refresh.skip_data).await.map(drop)
@@ -182,6 +188,11 @@ fn columns_of(outputs: &[Output], aliases: &[&str]) -> Result<Vec<ViewColumn>> {
             let message = format!("column \"{name}\" specified more than once");
             return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
         }
+        if expr.ty == Type::Record
+            && !matches!(expr.as_apply(), Some((Op::Row { names: None, .. }, _)))
+        {
+            return Err(Error::unsupported("a whole row as a column of a view"));
+        }
         admit_column_type(name, expr.ty)?;
         columns.push(ViewColumn {
             name: name.into(),
@@ -197,8 +208,7 @@ fn columns_of(outputs: &[Output], aliases: &[&str]) -> Result<Vec<ViewColumn>> {
 fn admit_replacement(old: &View, columns: &mut [ViewColumn], bound: &Bound) -> Result<()> {
     let invalid = |message: String| Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
     if bound.relations.contains(&old.oid) {
-        let message = format!("infinite recursion detected in rules for relation \"{}\"", old.name);
-        return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+        return Err(Error::unsupported("a view that reads itself"));
     }
     if columns.len() < old.columns.len() {
         return invalid("cannot drop columns from view".into());
@@ -219,4 +229,25 @@ fn admit_replacement(old: &View, columns: &mut [ViewColumn], bound: &Bound) -> R
         new.comment.clone_from(&old.comment);
     }
     Ok(())
+}
+
+/// It is refreshed like any other, but what PostgreSQL asks for is asked for here too.
+fn admit_concurrent_refresh(table: &Table, refresh: &ast::RefreshMatViewStmt) -> Result<()> {
+    let is_key = |index: &Index| {
+        index.unique && index.predicate.is_none() && index.plain_columns().is_some()
+    };
+    Err(if table.materialized.as_ref().is_some_and(|own| !own.is_populated) {
+        Error::unsupported("CONCURRENTLY for a materialized view that is not populated")
+    } else if refresh.skip_data {
+        Error::new(
+            SqlState::SYNTAX_ERROR,
+            "CONCURRENTLY and WITH NO DATA options cannot be used together",
+        )
+    } else if !table.valid_indexes().any(is_key) {
+        let message = format!("cannot refresh materialized view \"{}\" concurrently", table.name);
+        Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_hint("Give it a unique index of whole columns and all rows.")
+    } else {
+        return Ok(());
+    })
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use rookery_function::{Accumulator, Call};
+use rookery_value::key::Order;
 use rookery_value::{Error, Interval, Result, SqlState, Value};
 
 use super::frame::Charge;
@@ -154,14 +155,23 @@ impl Partition {
                 let steps = offset.as_int().unwrap_or_default();
                 if matches!(edge, FrameEdge::Preceding(_)) { -steps } else { steps }
             }
-            FrameEdge::Key { edge, offset } => {
+            FrameEdge::Key { edge, offset, precedes } => {
                 checked_offset(offset.value(context, frame).await?, is_end)?;
-                let key = edge.value(context, frame).await?;
-                let is_before = |row: &Row| {
-                    let ordering = compare(&row.order[0], &key, window.order[0].order);
-                    ordering == Ordering::Less || (is_end && ordering == Ordering::Equal)
+                let (order, own) = (window.order[0].order, &self.rows[at].order[0]);
+                return match edge.value(context, frame).await {
+                    // An infinite offset from the opposite infinity takes in every number.
+                    Ok(key) if is_nan(&key) && !is_nan(own) => {
+                        Ok(self.end_of_values(order, is_end))
+                    }
+                    Ok(key) => Ok(self.rows.partition_point(|row| {
+                        let ordering = compare(&row.order[0], &key, order);
+                        ordering == Ordering::Less || (is_end && ordering == Ordering::Equal)
+                    })),
+                    Err(error) if error.state == SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
+                        Ok(self.end_of_values(order, !precedes))
+                    }
+                    Err(error) => Err(error),
                 };
-                return Ok(self.rows.partition_point(is_before));
             }
         };
         let moved = |from: usize, last: usize| {
@@ -170,6 +180,15 @@ impl Partition {
         Ok(match window.unit {
             FrameUnit::Rows => moved(at, self.rows.len()),
             _ => self.starts[moved(self.rows[at].peers, self.starts.len() - 1)],
+        })
+    }
+
+    /// Where the rows whose key is neither NULL nor NaN start, or where the rows after them do.
+    fn end_of_values(&self, order: Order, is_last: bool) -> usize {
+        self.rows.partition_point(|row| match &row.order[0] {
+            Value::Null => order.nulls_first,
+            key if is_nan(key) => order.descending,
+            _ => is_last,
         })
     }
 
@@ -273,17 +292,27 @@ fn positive(argument: i64, function: &str, state: SqlState) -> Result<usize> {
     (argument > 0).then_some(argument as usize).ok_or_else(|| Error::new(state, message()))
 }
 
+fn is_nan(value: &Value) -> bool {
+    match value {
+        Value::Float(float) => float.is_nan(),
+        Value::Numeric(numeric) => numeric.is_nan(),
+        _ => false,
+    }
+}
+
 fn checked_offset(offset: Value, is_end: bool) -> Result<Value> {
     let is_negative = match &offset {
         Value::Int(int) => *int < 0,
-        Value::Float(float) => *float < 0.0 || float.is_nan(),
-        Value::Numeric(numeric) => numeric.is_negative() || numeric.is_nan(),
+        Value::Float(float) => *float < 0.0,
+        Value::Numeric(numeric) => numeric.is_negative(),
         Value::Interval(interval) => *interval < Interval::default(),
         _ => false,
     };
     let (state, fault) = match offset {
         Value::Null => (SqlState::NULL_VALUE_NOT_ALLOWED, "null"),
-        _ if is_negative => (SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE, "negative"),
+        _ if is_negative || is_nan(&offset) => {
+            (SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE, "negative")
+        }
         _ => return Ok(offset),
     };
     let edge = if is_end { "ending" } else { "starting" };

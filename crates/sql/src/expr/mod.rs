@@ -96,6 +96,25 @@ impl Expr {
         Expr::apply(Op::Row { types, names }, fields, Type::Record)
     }
 
+    /// Itself, or NULL if `presence` is.
+    pub fn unless_null(self, presence: Expr) -> Expr {
+        let (is_present, ty) = (Expr::apply(Op::IsNotNull, vec![presence], Type::Bool), self.ty);
+        Expr::apply(Op::Case, vec![is_present, self, Expr::null(ty)], ty)
+    }
+
+    /// The row and its `presence`, if [`Expr::unless_null`] has made this of a row.
+    pub fn as_nullable_row(&self) -> Option<(&Expr, &Expr)> {
+        let (Op::Case, [test, row, Expr { kind: Kind::Constant(Value::Null), .. }]) =
+            self.as_apply()?
+        else {
+            return None;
+        };
+        match (test.as_apply()?, row.as_apply()?) {
+            ((Op::IsNotNull, [presence]), (Op::Row { .. }, _)) => Some((row, presence)),
+            _ => None,
+        }
+    }
+
     /// A NULL of the type of `branches`, which are at least one, and of their modifier if they agree.
     pub fn null_like(branches: &[Expr]) -> Expr {
         let Expr { ty, typmod, location, .. } = branches[0];

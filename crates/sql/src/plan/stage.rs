@@ -94,6 +94,7 @@ pub enum FrameEdge {
     Key {
         edge: Expr,
         offset: Expr,
+        precedes: bool,
     },
 }
 
@@ -158,7 +159,7 @@ impl FrameEdge {
         match self {
             FrameEdge::Unbounded | FrameEdge::Current => Vec::new(),
             FrameEdge::Preceding(offset) | FrameEdge::Following(offset) => vec![offset],
-            FrameEdge::Key { edge, offset } => vec![edge, offset],
+            FrameEdge::Key { edge, offset, .. } => vec![edge, offset],
         }
     }
 }

@@ -216,7 +216,11 @@ impl<'a, 'p> Names<'a, 'p> {
             "" => self.searched().find_map(|schema| self.find_in(schema, name)),
             _ => self.find_in(schema, name),
         };
-        found.map_or_else(|| self.catalog.resolve(&[], schema, name).map(Class::Own), Ok)
+        let missing = || {
+            super::refusal(schema, name)
+                .map_or_else(|| self.catalog.resolve(&[], schema, name).map(Class::Own), Err)
+        };
+        found.map_or_else(missing, Ok)
     }
 
     /// The search path, which begins with `pg_catalog` unless it names it.

@@ -7,6 +7,7 @@ use super::class::{Attribute, Class};
 use super::relation::schema_owner;
 use super::{Sheet, SystemTable, builtin, definition, each, spelling, values, whole};
 use crate::Context;
+use crate::bind::Binder;
 use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Table, Timing};
 
 const CHARACTER_BYTES_MAX: i64 = 4;
@@ -56,7 +57,7 @@ pub fn tables() -> Vec<SystemTable> {
             13004,
             "views",
             "table_catalog name, table_schema name, table_name name, view_definition varchar,
-             check_option varchar = NONE, is_updatable varchar = NO, is_insertable_into varchar = NO,
+             check_option varchar = NONE, is_updatable varchar, is_insertable_into varchar,
              is_trigger_updatable varchar = NO, is_trigger_deletable varchar = NO,
              is_trigger_insertable_into varchar = NO",
             views,
@@ -164,13 +165,16 @@ fn tables_and_views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) 
         "v" => "VIEW",
         _ => return,
     };
-    sheet.push(path_of(context, class).chain(values![kind, yes(class.as_table().is_some())]));
+    let is_insertable =
+        class.as_table().is_some() || writable_columns(context, class).contains(&true);
+    sheet.push(path_of(context, class).chain(values![kind, yes(is_insertable)]));
 }
 
 fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     if !matches!(class.kind(), "r" | "v") || context.names().is_foreign(class.schema()) {
         return;
     }
+    let writable = writable_columns(context, class);
     for attribute in class.attributes(context) {
         let Attribute { number, ty, typmod, .. } = attribute;
         let spelled = attribute
@@ -210,7 +214,7 @@ fn columns(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             yes(identity.is_some_and(|(rule, _)| rule.cycle)),
             if generation.is_some() { "ALWAYS" } else { "NEVER" },
             generation,
-            yes(class.as_table().is_some()),
+            yes(class.as_table().is_some() || writable.get(number as usize - 1) == Some(&true)),
         ];
         let measures = lengths(ty, typmod)
             .into_iter()
@@ -255,8 +259,16 @@ pub fn time_precision(ty: Type, typmod: Typmod) -> [Value; 2] {
 
 fn views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     if class.kind() == "v" {
-        sheet.push(path_of(context, class).chain(values![definition::view(context, class)]));
+        let is_writable = yes(writable_columns(context, class).contains(&true));
+        let rest = values![definition::view(context, class), is_writable, is_writable];
+        sheet.push(path_of(context, class).chain(rest));
     }
+}
+
+/// Of a view whose rows can be written: whether each column can.
+fn writable_columns(context: &Context<'_>, class: Class<'_>) -> Vec<bool> {
+    let Class::Own(Relation::View(view)) = class else { return Vec::new() };
+    Binder::new(context.catalog(), &[], &[]).writable_columns(view).unwrap_or_default()
 }
 
 fn view_table_usage(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {

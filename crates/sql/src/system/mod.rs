@@ -31,7 +31,7 @@ mod types;
 use std::sync::LazyLock;
 
 use async_trait::async_trait;
-use rookery_value::{Result, Settings, Type, Value, text};
+use rookery_value::{Error, Result, Settings, Type, Value, text};
 
 pub use builtin::{collation_named, other_class_named};
 pub use class::{Class, Names};
@@ -51,9 +51,10 @@ const FIRST_VIEW: Oid = Oid(12000);
 
 /// PostgreSQL has these tables, and we do not. A star stands for any ending.
 const ABSENT: &str = "\
-    pg_authid pg_available_extension* pg_cursors pg_group pg_largeobject pg_locks pg_prepared_statements \
-    pg_publication_tables pg_replication_* pg_rules pg_shadow pg_stat* \
-    pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
+    pg_authid pg_available_extension* pg_backend_memory_contexts pg_config pg_cursors pg_file_settings \
+    pg_group pg_hba_file_rules pg_ident_file_mappings pg_largeobject pg_locks pg_parameter_acl \
+    pg_prepared_statements pg_publication_tables pg_replication_* pg_rules pg_shadow \
+    pg_shmem_allocations pg_stat* pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
 
 static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     let lists = [
@@ -124,13 +125,19 @@ fn query(oid: u32, name: &'static str, columns: &'static str, sql: &'static str)
     SystemTable::new(oid, name, columns, Body::Query(sql))
 }
 
-/// Whether a name that was not found is unsupported, and not misspelt.
-pub fn is_absent(schema: &str, name: &str) -> bool {
+/// The error for a name that was not found, if it is unsupported and not misspelt.
+pub fn refusal(schema: &str, name: &str) -> Option<Error> {
+    is_absent(schema, name).then(|| Error::unsupported(format!("the system table {name}")))
+}
+
+fn is_absent(schema: &str, name: &str) -> bool {
     let is_meant = |entry: &str| {
         entry.strip_suffix('*').map_or(name == entry, |start| name.starts_with(start))
     };
+    let is_index = name.starts_with("pg_") && name.ends_with("_index");
     schema == "information_schema"
-        || matches!(schema, "" | "pg_catalog") && ABSENT.split(' ').any(is_meant)
+        || schema == "pg_toast"
+        || matches!(schema, "" | "pg_catalog") && (ABSENT.split(' ').any(is_meant) || is_index)
 }
 
 fn empty_tables() -> impl Iterator<Item = SystemTable> {

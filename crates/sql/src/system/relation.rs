@@ -124,7 +124,7 @@ fn views() -> [SystemTable; 5] {
 }
 
 /// Only rows are counted, so the other figures are null.
-fn statistics() -> [SystemTable; 4] {
+fn statistics() -> [SystemTable; 8] {
     let usage = "relid oid, schemaname name, relname name, seq_scan int8 = null,
         seq_tup_read int8 = null, idx_scan int8 = null, idx_tup_fetch int8 = null,
         n_tup_ins int8 = null, n_tup_upd int8 = null, n_tup_del int8 = null,
@@ -137,11 +137,20 @@ fn statistics() -> [SystemTable; 4] {
         heap_blks_hit int8 = null, idx_blks_read int8 = null, idx_blks_hit int8 = null,
         toast_blks_read int8 = null, toast_blks_hit int8 = null, tidx_blks_read int8 = null,
         tidx_blks_hit int8 = null";
+    let index_usage = "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name,
+        idx_scan int8 = null, idx_tup_read int8 = null, idx_tup_fetch int8 = null";
+    let index_blocks =
+        "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name,
+        idx_blks_read int8 = null, idx_blks_hit int8 = null";
     [
         each(12142, "pg_stat_all_tables", usage, pg_stat_tables),
         each(12161, "pg_stat_user_tables", usage, pg_stat_tables),
         each(12170, "pg_statio_all_tables", blocks, pg_statio_tables),
         each(12179, "pg_statio_user_tables", blocks, pg_statio_tables),
+        each(12183, "pg_stat_all_indexes", index_usage, pg_stat_indexes),
+        each(12192, "pg_stat_user_indexes", index_usage, pg_stat_indexes),
+        each(12196, "pg_statio_all_indexes", index_blocks, pg_stat_indexes),
+        each(12205, "pg_statio_user_indexes", index_blocks, pg_stat_indexes),
     ]
 }
 
@@ -154,6 +163,12 @@ fn pg_stat_tables(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
 fn pg_statio_tables(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     let Some(table) = class.as_table() else { return };
     sheet.push(values![table.oid, context.names().schema_name(table.schema), class.name()]);
+}
+
+fn pg_stat_indexes(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
+    let Class::Own(Relation::Index(table, index)) = class else { return };
+    let schema = context.names().schema_name(table.schema);
+    sheet.push(values![table.oid, index.oid, schema, &*table.name, class.name()]);
 }
 
 pub fn schema_owner(schema: Oid) -> Oid {

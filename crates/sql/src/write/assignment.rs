@@ -6,7 +6,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 use super::TableWriter;
 use super::writer::Change;
 use crate::Context;
-use crate::bind::{Binder, Clause, Target};
+use crate::bind::{Binder, Clause, Target, is_star};
 use crate::catalog::{Column, ColumnDefault, Table};
 use crate::execute::Frame;
 use crate::expr::{Expr, Slot, SlotSet};
@@ -118,12 +118,19 @@ fn source_of(target: &ast::ResTarget) -> Result<Source<'_>> {
     };
     let (place, width) = (multiple.colno as usize - 1, multiple.ncolumns as usize);
     match tree::inner(&multiple.source) {
-        Some(NodeEnum::RowExpr(row)) if row.args.len() == width => {
+        // How many values `ROW(t.*)` has is known only once it is bound, as for a subquery.
+        Some(NodeEnum::RowExpr(row))
+            if !each!(ColumnRef in row.args).any(is_star) && row.args.len() == width =>
+        {
             Ok(Source::Node(&row.args[place]))
         }
-        Some(NodeEnum::RowExpr(_)) => Err(wrong_width()),
-        Some(NodeEnum::SubLink(_)) if place > 0 => Ok(Source::RestOfSubquery),
-        Some(NodeEnum::SubLink(_)) => {
+        Some(NodeEnum::RowExpr(row)) if !each!(ColumnRef in row.args).any(is_star) => {
+            Err(wrong_width())
+        }
+        Some(NodeEnum::SubLink(_) | NodeEnum::RowExpr(_)) if place > 0 => {
+            Ok(Source::RestOfSubquery)
+        }
+        Some(NodeEnum::SubLink(_) | NodeEnum::RowExpr(_)) => {
             Ok(Source::FirstOfSubquery(tree::given(multiple.source.as_deref())?, width))
         }
         _ => Err(Error::new(

@@ -223,7 +223,7 @@ fn inferred<'a>(
     if let Some(node) = &infer.where_clause {
         known = binder.condition(node, Clause::Index)?.conjuncts();
     }
-    let mut arbiters = Vec::new();
+    let (mut arbiters, mut may_be_implied) = (Vec::new(), false);
     for index in table.valid_indexes().filter(|index| index.unique) {
         let parts = index.parts.iter().map(|part| match &part.source {
             PartSource::Column(id) => Ok(column(table.position(*id))),
@@ -235,9 +235,16 @@ fn inferred<'a>(
             conditions = binder.formula(&predicate.sql, target, Clause::Index)?.conjuncts();
         }
         let within = |some: &[Expr], all: &[Expr]| some.iter().all(|expr| all.contains(expr));
-        if within(&parts, &wanted) && within(&wanted, &parts) && within(&conditions, &known) {
-            arbiters.push(index);
+        if within(&parts, &wanted) && within(&wanted, &parts) {
+            arbiters.extend(within(&conditions, &known).then_some(index));
+            may_be_implied |=
+                known.iter().any(|own| conditions.iter().any(|it| it.reads_any(&own.slots())));
         }
+    }
+    if arbiters.is_empty() && may_be_implied {
+        return Err(Error::unsupported(
+            "ON CONFLICT with a WHERE that does not repeat the index's predicate",
+        ));
     }
     if arbiters.is_empty() {
         let message =

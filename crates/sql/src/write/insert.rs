@@ -241,6 +241,9 @@ impl<'a> Listed<'a> {
         binder: &mut Binder<'_>,
         select: &ast::SelectStmt,
     ) -> Result<(Option<Plan>, Vec<Row>)> {
+        if crate::ddl::destination(select).is_some() {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "SELECT ... INTO is not allowed here"));
+        }
         let is_plain_list = !select.values_lists.is_empty()
             && select.sort_clause.is_empty()
             && select.locking_clause.is_empty()

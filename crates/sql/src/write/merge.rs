@@ -46,6 +46,19 @@ impl Merge {
             each!(MergeWhenClause in merge.merge_when_clauses)
                 .filter(move |when| when.match_kind() == kind)
         };
+        if merge.with_clause.as_ref().is_some_and(|with| with.recursive) {
+            return Err(Error::new(
+                SqlState::SYNTAX_ERROR,
+                "WITH RECURSIVE is not supported for MERGE statement",
+            ));
+        }
+        for kind in [MergeMatchKind::MergeWhenMatched, MergeMatchKind::MergeWhenNotMatchedByTarget]
+        {
+            if clauses(kind).skip_while(|when| when.condition.is_some()).nth(1).is_some() {
+                let message = "unreachable WHEN clause specified after unconditional WHEN clause";
+                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+            }
+        }
         binder.with(merge.with_clause.as_ref())?;
         let written = binder.target(tree::given(merge.relation.as_ref())?)?;
         if written.is_view()

@@ -1,0 +1,78 @@
+//! `WITH (...)` of a table or an index. These tune PostgreSQL's storage and change no answer, so they
+//! are only checked, and spelled to be shown again.
+
+use rookery_syntax::ast::{DefElem, Node};
+use rookery_value::{Error, Result, SqlState, Type, text};
+
+use crate::tree::{self, each};
+
+enum Kind {
+    Flag,
+    /// A flag, or `auto`.
+    Choice,
+    Number(f64, f64),
+}
+
+const ANY_COUNT: Kind = Kind::Number(-1.0, i32::MAX as f64);
+
+pub fn admit_storage_options(options: &[Node]) -> Result<Vec<String>> {
+    let mut spelled: Vec<String> = Vec::new();
+    for option in each!(DefElem in options) {
+        let DefElem { defname: name, defnamespace: namespace, .. } = &**option;
+        let value = tree::option_text(option).unwrap_or_else(|| "true".to_owned());
+        if name == "oids" {
+            if tree::option_flag(option)? {
+                return Err(Error::unsupported("a table WITH OIDS"));
+            }
+            continue;
+        }
+        check(name, &value)?;
+        let start = format!("{name}=");
+        match namespace.as_str() {
+            "" if spelled.iter().any(|earlier| earlier.starts_with(&start)) => {
+                return Err(invalid(format!("parameter \"{name}\" specified more than once")));
+            }
+            "" => spelled.push(start + &value),
+            "toast" if name.contains("vacuum_") => {}
+            _ => return Err(invalid(format!("unrecognized parameter \"{namespace}.{name}\""))),
+        }
+    }
+    Ok(spelled)
+}
+
+fn check(name: &str, value: &str) -> Result<()> {
+    let is_flag = || text::parse(value, Type::Bool, &Default::default()).is_ok();
+    let is_valid = match kind_of(name) {
+        Some(Kind::Flag) => is_flag(),
+        Some(Kind::Choice) => is_flag() || value.eq_ignore_ascii_case("auto"),
+        Some(Kind::Number(least, most)) => {
+            value.trim().parse().is_ok_and(|number| (least..=most).contains(&number))
+        }
+        None => return Err(invalid(format!("unrecognized parameter \"{name}\""))),
+    };
+    if is_valid {
+        Ok(())
+    } else {
+        Err(invalid(format!("invalid value for option \"{name}\": {value}")))
+    }
+}
+
+fn kind_of(name: &str) -> Option<Kind> {
+    Some(match name {
+        "autosummarize" | "autovacuum_enabled" | "deduplicate_items" | "fastupdate"
+        | "user_catalog_table" | "vacuum_truncate" => Kind::Flag,
+        "vacuum_index_cleanup" => Kind::Choice,
+        "fillfactor" => Kind::Number(10.0, 100.0),
+        "pages_per_range" => Kind::Number(1.0, 131_072.0),
+        "parallel_workers" => Kind::Number(0.0, 1024.0),
+        "toast_tuple_target" => Kind::Number(128.0, 8160.0),
+        "gin_pending_list_limit" | "log_autovacuum_min_duration" => ANY_COUNT,
+        _ if !name.starts_with("autovacuum_") && !name.starts_with("vacuum_") => return None,
+        _ if name.ends_with("_scale_factor") => Kind::Number(0.0, 100.0),
+        _ => ANY_COUNT,
+    })
+}
+
+fn invalid(message: String) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}

@@ -28,6 +28,19 @@ tests:
               summary: Partitions wait for node db3, or for the disk that it had.
               action: Bring it back, or if it is gone for good, run `rookery fleet forget db3`.
 
+  - name: a zone that is down wakes somebody, and once it is forgotten a ticket asks for another
+    interval: 1m
+    input_series:
+      - { series: 'rookery_fleet_zones_down{job="rookery"}', values: "1x5 0x20" }
+      - { series: 'rookery_fleet_partitions_crowded{job="rookery"}', values: "0x5 9x20" }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="RookeryZoneDown"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="RookeryZonesCrowded"}', value: 1 }]
+
   - name: an election is no outage of the directory
     interval: 1m
     input_series:

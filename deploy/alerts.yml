@@ -27,6 +27,24 @@ groups:
           summary: "{{ $value }} replicas are on nodes that do not answer, and are not rebuilt yet."
           action: One more failure may stop their databases. Bring the nodes back, or add some.
 
+      - alert: RookeryZoneDown
+        expr: max by (job) (rookery_fleet_zones_down) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: A whole zone is down, and its replicas are not rebuilt in zones that already have one.
+          action: >-
+            Bring it back, or add nodes in it or in a new zone. If it is gone for good, `rookery fleet forget`
+            each of its nodes, and their replicas are rebuilt in the zones that are left.
+
+      - alert: RookeryZonesCrowded
+        expr: max by (job) (rookery_fleet_partitions_crowded) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} partitions have two replicas in one zone, and would not survive its loss."
+          action: Add nodes in a third zone. The replicas then move there by themselves.
+
       - alert: RookeryDatabasesSlow
         expr: >-
           max by (job) (avg_over_time(rookery_fleet_databases_slow[5m]))

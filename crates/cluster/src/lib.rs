@@ -30,7 +30,8 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 pub use door::LeaderService;
 pub use pace::Pace;
-pub use rookery_partition::{Bar, DiskOrigin, Status};
+pub use reshape::{ReshapeError, Shape};
+pub use rookery_partition::{Bar, DiskOrigin, Goal, Refusal, Status, Zones};
 pub use router::RouteError;
 
 /// How long a node that is stopping waits for its transactions to end before it hands over.
@@ -199,6 +200,11 @@ impl Cluster {
 
     pub async fn hosted(&self) -> Vec<PartitionId> {
         self.ask(|host| host.hosted().collect()).await
+    }
+
+    /// How many of the partitions that this node holds would have no majority without `nodes`.
+    pub async fn count_stopped_without(&self, nodes: BTreeSet<NodeId>) -> usize {
+        self.ask(move |host| host.count_stopped_without(&nodes)).await
     }
 
     /// The nodes that this one shares a replica with, as far as it knows.

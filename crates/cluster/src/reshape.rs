@@ -1,5 +1,6 @@
 //! Creating a partition, and changing which nodes hold it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use rookery_layout::PartitionId;
-use rookery_partition::Event;
+use rookery_partition::{Bar, Event, Goal, Members, Refusal, Zones};
 use rookery_runtime::{Caller, NodeId, ServiceId, format};
 use rookery_transaction::{Insistence, Leader};
 use serde::{Deserialize, Serialize};
@@ -24,34 +25,57 @@ const DRAIN_RETRY: Duration = Duration::from_millis(500);
 /// Transactions that have outlasted this many drains are aborted by the next.
 const DRAINS_BEFORE_FORCE: u32 = 8;
 
+/// Which nodes are to hold a partition, and which to lead it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shape {
+    pub voters: Vec<NodeId>,
+    pub lead: Option<NodeId>,
+    pub insistence: Insistence,
+    /// Of the old voters and the new. The leader needs it only for those that it has no link to.
+    pub zones: BTreeMap<NodeId, Option<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReshapeError {
+    #[error(transparent)]
+    Route(#[from] RouteError),
+    /// With the voters that the partition has instead (R13).
+    #[error("the partition cannot be given those replicas: {reason}")]
+    Refused { reason: Refusal, voters: Vec<NodeId> },
+}
+
 #[derive(Serialize, Deserialize)]
-struct Shape {
-    voters: Vec<NodeId>,
-    lead: Option<NodeId>,
-    insistence: Insistence,
+enum Reply {
+    Reached,
+    Underway,
+    Refused { reason: Refusal, voters: Vec<NodeId> },
 }
 
 impl Cluster {
     /// Creates a partition, led by the first of `voters` that can be reached, and waits until it
     /// serves. Call it once for an id, ever: the replicas trust that they have no past.
+    /// `candidates` are all the nodes that could have held it.
     pub async fn create(
         &self,
         partition: PartitionId,
         voters: &[NodeId],
+        candidates: &Zones,
         patience: Duration,
-    ) -> Result<(), RouteError> {
+    ) -> Result<(), ReshapeError> {
+        let refused = |reason| ReshapeError::Refused { reason, voters: Vec::new() };
+        candidates.check_first_voters(voters).map_err(refused)?;
         let request = Knock::Founding.seal(partition, format::encode(voters).into());
         for &founder in voters {
             if let Verdict::Answered(_) =
                 self.knock(founder, ServiceId::Membership, request.clone()).await?
             {
                 self.routes.set(partition, founder);
-                return self
-                    .reshape(partition, voters, voters, None, Insistence::Firm, patience)
-                    .await;
+                let (insistence, zones) = (Insistence::Firm, BTreeMap::new());
+                let shape = Shape { voters: voters.to_vec(), lead: None, insistence, zones };
+                return self.reshape(partition, voters, &shape, patience).await;
             }
         }
-        Err(RouteError::Unavailable)
+        Err(RouteError::Unavailable.into())
     }
 
     pub(crate) fn found(&self, partition: PartitionId, voters: &[u8]) {
@@ -60,64 +84,84 @@ impl Cluster {
         }
     }
 
-    /// Moves replicas, live, until `voters` hold the partition and `lead`, if given, leads it.
+    /// Moves replicas, live, until the partition has `shape`, unless that would make it less safe.
     /// If it fails, the move may go on or stop midway; calling again resumes it.
     pub async fn reshape(
         &self,
         partition: PartitionId,
         hints: &[NodeId],
-        voters: &[NodeId],
-        lead: Option<NodeId>,
-        insistence: Insistence,
+        shape: &Shape,
         patience: Duration,
-    ) -> Result<(), RouteError> {
+    ) -> Result<(), ReshapeError> {
+        let Shape { voters, lead, .. } = shape;
         assert!(!voters.is_empty() && lead.is_none_or(|lead| voters.contains(&lead)));
-        let request =
-            Bytes::from(format::encode(&Shape { voters: voters.to_vec(), lead, insistence }));
+        let request = Bytes::from(format::encode(shape));
         let (hints, deadline) = ([hints, voters].concat(), self.env.now() + patience);
         loop {
             let patience = deadline - self.env.now();
-            match self
-                .call(partition, &hints, ServiceId::Membership, request.clone(), patience)
-                .await
-            {
-                Ok((_, reply)) if format::decode(&reply) == Ok(true) => return Ok(()),
-                Err(RouteError::Gone) => return Err(RouteError::Gone),
-                _ if self.env.now() >= deadline => return Err(RouteError::Lost),
+            let call =
+                self.call(partition, &hints, ServiceId::Membership, request.clone(), patience);
+            match call.await.map(|(_, reply)| format::decode(&reply)) {
+                Ok(Ok(Reply::Reached)) => return Ok(()),
+                Ok(Ok(Reply::Refused { reason, voters })) => {
+                    return Err(ReshapeError::Refused { reason, voters });
+                }
+                Err(RouteError::Gone) => return Err(RouteError::Gone.into()),
+                _ if self.env.now() >= deadline => return Err(RouteError::Lost.into()),
                 _ => self.env.sleep(POLL_INTERVAL).await,
             }
         }
     }
 
-    /// Works toward `shape` for a while, and returns whether the partition has it.
-    async fn approach(&self, leader: &Arc<Leader>, shape: Shape) -> bool {
-        let Shape { voters: goal, lead, insistence } = shape;
+    /// An order is believed only about the zones of nodes that cannot speak for themselves.
+    async fn goal(&self, leader: &Leader, shape: Shape) -> Goal {
+        let (Shape { voters, zones: of, .. }, state) = (shape, leader.state());
+        let (mut zones, linked) = (Zones { of, ..Zones::default() }, self.network.linked());
+        for node in state.members.all().chain(voters.iter().copied()) {
+            if let Some(linked) = linked.iter().find(|it| it.id == node) {
+                zones.of.insert(node, linked.zone.clone());
+            } else if self.durable_bar(node).await == Some(Bar::Forgotten) {
+                zones.forgotten.insert(node);
+            }
+        }
+        Goal { voters, zones }
+    }
+
+    /// Works toward `shape` for a while.
+    async fn approach(&self, leader: &Arc<Leader>, shape: Shape) -> Reply {
+        let Shape { lead, insistence, .. } = shape;
         let (me, deadline) = (self.network.me(), self.env.now() + WAIT_MAX);
         let (partition, term) = (leader.partition(), leader.term());
-        self.tell(Event::Reshape { partition, term, voters: goal.clone() });
+        let goal = self.goal(leader, shape).await;
+        // Even a goal that will be refused, since a swap that has begun needs one to end.
+        self.tell(Event::Reshape { partition, term, goal: Box::new(goal.clone()) });
         while self.env.now() < deadline {
-            let voters = leader.voters();
-            let joined = goal.iter().all(|node| voters.contains(node))
-                && leader.state().members.learners.is_empty();
+            let Members { voters, learners, swap, .. } = leader.state().members.clone();
+            if let (Err(reason), None) = (goal.check(&voters), swap) {
+                return Reply::Refused { reason, voters };
+            }
+            let goal = &goal.voters;
+            let joined = goal.iter().all(|node| voters.contains(node)) && learners.is_empty();
             if joined && voters.iter().all(|node| goal.contains(node) || *node == me) {
                 if goal.contains(&me) && lead.is_none_or(|lead| lead == me) {
-                    return true;
+                    return Reply::Reached;
                 }
                 if must_wait(leader, insistence) {
                     self.env.sleep(DRAIN_RETRY).await;
-                    return false;
+                    return Reply::Underway;
                 }
-                let heirs = self.ready_heirs(leader, lead.map_or(goal, |lead| vec![lead])).await;
+                let heirs = lead.map_or_else(|| goal.clone(), |lead| vec![lead]);
+                let heirs = self.ready_heirs(leader, heirs).await;
                 if !heirs.is_empty() {
                     self.try_to_hand_over(leader, heirs, insistence).await;
                 }
-                return false;
+                return Reply::Underway;
             }
             if self.env.timeout(POLL_INTERVAL, leader.deposed()).await.is_ok() {
                 break;
             }
         }
-        false
+        Reply::Underway
     }
 
     /// Those that could serve at once. A new replica has the whole log long before it has applied
@@ -172,10 +216,10 @@ pub(crate) struct Membership(pub Arc<Cluster>);
 #[async_trait]
 impl LeaderService for Membership {
     async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
-        let reached = match format::decode(&request) {
+        let reply = match format::decode(&request) {
             Ok(shape) => self.0.approach(&leader, shape).await,
-            Err(_) => false,
+            Err(_) => Reply::Underway,
         };
-        format::encode(&reached).into()
+        format::encode(&reply).into()
     }
 }

@@ -21,7 +21,7 @@ use crate::directory::reply;
 use crate::founding::Founder;
 use crate::machine::{LastReading, Machine};
 use crate::mirror::Mirror;
-use crate::placement::Health;
+use crate::placement::{Health, REPLICAS};
 use crate::record::Version;
 use crate::shelf::{Drawer, Shelf};
 use crate::upkeep::PATIENCE;
@@ -254,8 +254,23 @@ impl Agent {
         if roster.iter().any(|node| node.name == me.name && node.id != me.id) {
             return Some("the replicas of its former disk to be rebuilt".into());
         }
+        if let crowded @ 1.. = self.count_crowded(&me, &roster).await {
+            return Some(format!("{crowded} partitions to be spread from its zone over three"));
+        }
         let missing = self.audit().await.missing;
         (missing > 0).then(|| format!("{missing} replicas that were made while it was away"))
+    }
+
+    /// Its partitions that could not lose its zone, if there are zones enough to cure that.
+    async fn count_crowded(&self, me: &NodeInfo, roster: &[NodeInfo]) -> usize {
+        let (linked, members) = (self.linked(), self.mirror.read().members.clone());
+        let open = members.values().filter(|it| !it.draining && linked.contains(&it.info.id));
+        let zones = BTreeSet::from_iter(open.filter_map(|it| it.info.zone.as_ref()));
+        if me.zone.is_none() || zones.len() < REPLICAS {
+            return 0;
+        }
+        let alike = roster.iter().filter(|node| node.zone == me.zone);
+        self.cluster.count_stopped_without(alike.map(|node| node.id).collect()).await
     }
 
     async fn forget(&self, nodes: &[NodeId]) -> Result<()> {

@@ -1,10 +1,11 @@
 //! Why a call failed, in one line that says what to do next.
 
+use rookery_cluster::ReshapeError;
 use rookery_runtime::format::FormatError;
 use rookery_runtime::{CellId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
-pub type Result<T> = std::result::Result<T, Error>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// All but `Unavailable` mean that nothing changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -92,6 +93,15 @@ impl From<rookery_kv::Error> for Error {
 impl From<rookery_storage::Error> for Error {
     fn from(error: rookery_storage::Error) -> Error {
         Error::Unavailable(error.to_string())
+    }
+}
+
+impl From<ReshapeError> for Error {
+    fn from(error: ReshapeError) -> Error {
+        match error {
+            ReshapeError::Route(_) => Error::Unavailable(error.to_string()),
+            ReshapeError::Refused { .. } => Error::Refused(error.to_string()),
+        }
     }
 }
 

@@ -104,7 +104,7 @@ impl Agent {
         let nodes = self.assemble().await?;
         let voters = match self.canvass(&nodes).await? {
             Some(pledged) => pledged,
-            None => first_voters(&nodes)?,
+            None => fleet_of(&nodes).place(PartitionId::ROOT, &[])?,
         };
         if !voters.iter().all(|&voter| nodes.iter().any(|node| node.id == voter)) {
             return Err(Error::Refused(
@@ -116,7 +116,9 @@ impl Agent {
             agent::ask::<()>(&self.cluster, node, &Request::Pledge(voters.clone()), STEP_PATIENCE)
                 .await?;
         }
-        let created = self.cluster.create(PartitionId::ROOT, &voters, STEP_PATIENCE).await;
+        // A pledge stands (F3), also if a node has since come in another zone. Repair sees to that.
+        let zones = fleet_of(&nodes).zones(|node| voters.contains(&node.id()));
+        let created = self.cluster.create(PartitionId::ROOT, &voters, &zones, STEP_PATIENCE).await;
         created.map_err(|_| {
             Error::Unavailable("the directory elected no leader; see `rookery fleet status`".into())
         })?;
@@ -178,10 +180,10 @@ impl Agent {
     }
 }
 
-fn first_voters(nodes: &[NodeInfo]) -> Result<Vec<NodeId>> {
+fn fleet_of(nodes: &[NodeInfo]) -> Fleet {
     let members =
         nodes.iter().map(|info| Member { info: info.clone(), arrival: 0, draining: false });
-    Fleet::new(members.collect(), |_| Health::Alive, |_| 0).place(PartitionId::ROOT, &[])
+    Fleet::new(members.collect(), |_| Health::Alive, |_| 0)
 }
 
 fn already_founded() -> Error {

@@ -2,9 +2,12 @@
 //!
 //! Zones come first, then being alive, then having room, then holding few replicas. A zone that is down still gets its replica of a
 //! new tenant, and catches up later: two replicas in one zone would stay a risk for good.
+//!
+//! These only propose. A partition's leader refuses whatever would make it less safe (R13).
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rookery_cluster::{Goal, Zones};
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 
@@ -116,6 +119,25 @@ impl Fleet {
         node.ok_or_else(|| Error::no_node(name))
     }
 
+    pub fn zones(&self, of: impl Fn(&Node) -> bool) -> Zones {
+        let nodes = || self.nodes().filter(|node| of(node));
+        let forgotten = nodes().filter(|node| node.health == Health::Forgotten);
+        Zones {
+            of: nodes().map(|node| (node.id(), node.member.info.zone.clone())).collect(),
+            forgotten: forgotten.map(Node::id).collect(),
+        }
+    }
+
+    /// Refuses now the move that the partition's leader would refuse later.
+    pub fn check_move(&self, from: &[NodeId], to: &[NodeId]) -> Result<()> {
+        let zones = self.zones(|node| from.contains(&node.id()) || to.contains(&node.id()));
+        Goal { voters: to.to_vec(), zones }.check(from).map_err(|reason| {
+            Error::Refused(format!(
+                "the partition cannot move there: {reason}; choose another node"
+            ))
+        })
+    }
+
     /// The voters of a new partition. The first is asked to lead, now and after any failure, so
     /// those that are alive come first, in an order that differs from one partition to the next.
     pub fn place(&self, partition: PartitionId, copysets: &[[NodeId; 3]]) -> Result<Vec<NodeId>> {
@@ -160,7 +182,10 @@ impl Fleet {
     /// `voters`, with those that are leaving replaced where that is possible, and topped up.
     pub fn mend(&self, voters: &[NodeId]) -> Vec<NodeId> {
         let mut mended = voters.to_vec();
-        for &leaver in voters.iter().filter(|&&node| self.is_leaving(node)) {
+        let mut leavers = Vec::from_iter(voters.iter().copied().filter(|&it| self.is_leaving(it)));
+        // The forgotten go first, since they must not be counted when a zone is sought for another.
+        leavers.sort_by_key(|leaver| self.nodes[leaver].health != Health::Forgotten);
+        for leaver in leavers {
             let mut rest = without(&mended, leaver);
             if rest.len() < REPLICAS {
                 let Some(heir) = self.heir(leaver, &rest) else { continue };
@@ -178,8 +203,9 @@ impl Fleet {
             let surplus = self.most_expendable(&mended, None, None);
             mended.retain(|&node| Some(node) != surplus);
         }
-        // Two that had to share a zone part as soon as a node arrives in another.
-        for at in 0..mended.len() {
+        // Two that had to share a zone part as soon as a node arrives in another. The later one
+        // goes, since it may not have been copied yet.
+        for at in (0..mended.len()).rev() {
             let rest = without(&mended, mended[at]);
             let is_alone = |node: &Node| self.crowding(node, &rest) == 0;
             if !self.nodes.get(&mended[at]).is_none_or(is_alone)
@@ -207,14 +233,14 @@ impl Fleet {
     }
 
     /// The move that has `to` lead a partition whose leader is now `leader`.
-    pub fn move_to(&self, voters: &[NodeId], leader: NodeId, to: &Node) -> Result<Move> {
+    pub fn move_to(&self, from: &[NodeId], leader: NodeId, to: &Node) -> Result<Move> {
         let refusal = |reason| Err(Error::Refused(format!("node {} {reason}", to.name())));
         if !to.is_alive() {
             return refusal("is down; start it, or choose another");
         } else if !to.is_open() {
             return refusal("is being drained; choose another");
         }
-        let mut voters = voters.to_vec();
+        let mut voters = from.to_vec();
         if !voters.contains(&to.id()) {
             voters.push(to.id());
         }
@@ -222,6 +248,7 @@ impl Fleet {
             let evicted = self.most_expendable(&voters, Some(to), Some(leader));
             voters.retain(|&node| Some(node) != evicted);
         }
+        self.check_move(from, &voters)?;
         Ok(Move { voters, lead: Some(to.id()) })
     }
 
@@ -238,12 +265,17 @@ impl Fleet {
         self.nodes.get(&id).is_some_and(|node| !node.is_open() || node.health == Health::Lost)
     }
 
-    /// Who takes over from `leaver`: its own machine's new disk, or a node in no worse a zone.
+    /// Who takes over from `leaver`: a node in no worse a zone, and best its own machine's new disk.
+    /// Only once it is forgotten will any zone do.
     fn heir(&self, leaver: NodeId, rest: &[NodeId]) -> Option<NodeId> {
         let leaver = &self.nodes[&leaver];
-        let crowding_max = self.crowding(leaver, rest);
-        self.best(rest, |node| node.is_alive() && node.name() == leaver.name()).or_else(|| {
-            self.best(rest, |node| node.is_alive() && self.crowding(node, rest) <= crowding_max)
+        let fits = |node: &Node| {
+            node.is_alive() && self.crowding(node, rest) <= self.crowding(leaver, rest)
+        };
+        self.best(rest, |node| fits(node) && node.name() == leaver.name()).or_else(|| {
+            self.best(rest, |node| {
+                fits(node) || node.is_alive() && leaver.health == Health::Forgotten
+            })
         })
     }
 
@@ -399,10 +431,33 @@ mod tests {
     }
 
     #[test]
+    fn a_zone_is_given_a_second_replica_only_in_place_of_one_that_is_forgotten() {
+        assert_eq!(mended(&["a x 1 forgotten", "b y 1", "c z 1", "d y 0"], &[1, 2, 3]), [2, 3, 4]);
+        assert_eq!(mended(&["a x 1 silent", "b y 1", "c z 1", "a y 0"], &[1, 2, 3]), [1, 2, 3]);
+        let zone_lives = ["a x 1 forgotten", "b y 1", "c z 1", "d y 0", "e x 9"];
+        assert_eq!(mended(&zone_lives, &[1, 2, 3]), [2, 3, 5]);
+    }
+
+    /// A repair that is refused would be proposed again for ever.
+    #[test]
+    fn no_repair_of_a_small_fleet_is_one_that_a_leader_would_refuse() {
+        let kinds = ["x", "y", "z"].map(|zone| {
+            ["", " draining", " lost", " forgotten"].map(|ailment| format!("{zone} 0{ailment}"))
+        });
+        let (kinds, voters) = (kinds.as_flattened(), [1, 2, 3].map(NodeId));
+        for number in 0..kinds.len().pow(5) {
+            let line = |at| format!("n{at} {}", kinds[number / kinds.len().pow(at) % kinds.len()]);
+            let lines = [0, 1, 2, 3, 4].map(line);
+            let fleet = fleet(&lines.each_ref().map(String::as_str));
+            assert_eq!(fleet.check_move(&voters, &fleet.mend(&voters)), Ok(()), "{lines:?}");
+        }
+    }
+
+    #[test]
     fn replicas_that_share_a_zone_part_when_a_node_is_added_in_another() {
         assert_eq!(mended(&["a x 1", "b x 1", "c y 1", "d y 0"], &[1, 2, 3]), [1, 2, 3]);
-        assert_eq!(mended(&["a x 1", "b x 1", "c y 1", "d z 0"], &[1, 2, 3]), [2, 3, 4]);
-        assert_eq!(mended(&["a x 1", "b x 1", "c x 1", "d y 0", "e z 0"], &[1, 2, 3]), [3, 4, 5]);
+        assert_eq!(mended(&["a x 1", "b x 1", "c y 1", "d z 0"], &[1, 2, 3]), [1, 3, 4]);
+        assert_eq!(mended(&["a x 1", "b x 1", "c x 1", "d y 0", "e z 0"], &[1, 2, 3]), [1, 4, 5]);
     }
 
     #[test]

@@ -15,13 +15,15 @@
 //! - **A restarted node trusts nothing on its disk** until its peers have told it what it once
 //!   promised (`recall`), or the disks that cannot answer are barred (`bars`).
 //!
-//! Left out: locks and transactions, which a leader keeps in memory above this crate, and joint
-//! consensus, since members change one at a time.
+//! Members change one at a time, and never so that a partition becomes less safe (`goal`).
+//!
+//! Left out: locks and transactions, which a leader keeps in memory above this crate.
 
 mod apply;
 mod bars;
 mod checkpoint;
 mod command;
+mod goal;
 mod group_commit;
 mod host;
 mod job;
@@ -36,15 +38,18 @@ mod state;
 mod survey;
 mod tail;
 mod view;
+mod zones;
 
 pub use bars::{Bar, Bars, Returns};
 pub use command::{Change, Command, Commit, Part, RunId, Tally, Write};
+pub use goal::{Goal, Progress};
 pub use host::{Effect, Event, Host, Status, TICK};
 pub use job::{Done, Job, Purpose};
-pub use members::Members;
+pub use members::{MemberChange, Members, Swap};
 pub use message::Envelope;
 pub use recall::DiskOrigin;
-pub use record::Position;
+pub use record::{Position, RecordSummary};
 pub use state::State;
 pub use survey::{Survey, revision_at_rest};
 pub use view::{Space, View};
+pub use zones::{Refusal, Zones};

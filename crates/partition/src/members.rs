@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Position;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Members {
     pub voters: Vec<NodeId>,
     /// Replicas that are still being filled. They count for nothing.
@@ -25,14 +25,14 @@ pub struct Members {
     pub since_term: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Swap {
     pub leaving: NodeId,
     pub joining: NodeId,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Change {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum MemberChange {
     Invite(NodeId),
     Promote(NodeId),
     Remove(NodeId),
@@ -40,34 +40,36 @@ pub(crate) enum Change {
     EndSwap,
 }
 
-impl Change {
-    pub fn to_raft(self) -> ConfChangeV2 {
+impl MemberChange {
+    pub(crate) fn to_raft(self) -> ConfChangeV2 {
         let changes = match self {
-            Change::Invite(node) => vec![(AddLearnerNode, node)],
-            Change::Promote(node) => vec![(AddNode, node)],
-            Change::Remove(node) => vec![(RemoveNode, node)],
-            Change::BeginSwap(swap) => vec![(AddNode, swap.joining), (RemoveNode, swap.leaving)],
-            Change::EndSwap => Vec::new(),
+            MemberChange::Invite(node) => vec![(AddLearnerNode, node)],
+            MemberChange::Promote(node) => vec![(AddNode, node)],
+            MemberChange::Remove(node) => vec![(RemoveNode, node)],
+            MemberChange::BeginSwap(swap) => {
+                vec![(AddNode, swap.joining), (RemoveNode, swap.leaving)]
+            }
+            MemberChange::EndSwap => Vec::new(),
         };
         let single = |(kind, node): (_, NodeId)| raft_proto::new_conf_change_single(node.0, kind);
         let transition = match self {
-            Change::BeginSwap(_) => ConfChangeTransition::Explicit,
+            MemberChange::BeginSwap(_) => ConfChangeTransition::Explicit,
             _ => ConfChangeTransition::Auto,
         };
         let changes = changes.into_iter().map(single).collect();
         ConfChangeV2 { transition, changes, ..ConfChangeV2::default() }
     }
 
-    fn from_raft(change: &ConfChangeV2) -> Change {
+    fn from_raft(change: &ConfChangeV2) -> MemberChange {
         let changes = change.changes.iter().map(|it| (it.change_type, NodeId(it.node_id)));
         match changes.collect::<Vec<_>>()[..] {
-            [(AddLearnerNode, node)] => Change::Invite(node),
-            [(AddNode, node)] => Change::Promote(node),
-            [(RemoveNode, node)] => Change::Remove(node),
+            [(AddLearnerNode, node)] => MemberChange::Invite(node),
+            [(AddNode, node)] => MemberChange::Promote(node),
+            [(RemoveNode, node)] => MemberChange::Remove(node),
             [(AddNode, joining), (RemoveNode, leaving)] => {
-                Change::BeginSwap(Swap { leaving, joining })
+                MemberChange::BeginSwap(Swap { leaving, joining })
             }
-            _ => Change::EndSwap,
+            _ => MemberChange::EndSwap,
         }
     }
 }
@@ -81,12 +83,17 @@ impl Members {
         self.all().any(|member| member == node)
     }
 
+    /// The voters, as they will be once any swap has ended.
+    pub fn lasting_voters(&self) -> Vec<NodeId> {
+        self.voters_without(self.swap.map(|swap| swap.leaving)).collect()
+    }
+
     pub(crate) fn made_at(&self) -> Position {
         Position { term: self.since_term, index: self.since }
     }
 
     /// Whether the voters that pass `test` are a majority.
-    pub(crate) fn majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
+    pub fn majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
         let holds_without = |absent: Option<NodeId>| {
             let voters = self.voters_without(absent);
             voters.clone().filter(|&voter| test(voter)).count() > voters.count() / 2
@@ -100,26 +107,35 @@ impl Members {
     }
 
     /// Follows a committed entry, and returns its change if it holds one that is new to this list.
-    pub(crate) fn follow(&mut self, entry: &Entry) -> Option<Change> {
+    pub(crate) fn follow(&mut self, entry: &Entry) -> Option<MemberChange> {
         if entry.get_entry_type() != EntryType::EntryConfChangeV2 || entry.index <= self.since {
             return None;
         }
         let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader encoded it");
-        let change = Change::from_raft(&change);
+        let change = MemberChange::from_raft(&change);
+        self.apply(change);
+        (self.since, self.since_term) = (entry.index, entry.term);
+        Some(change)
+    }
+
+    /// Leaves `since` as it is.
+    pub fn apply(&mut self, change: MemberChange) {
         let node = match change {
-            Change::Invite(node) | Change::Promote(node) | Change::Remove(node) => node,
-            Change::BeginSwap(swap) => self.swap.insert(swap).joining,
-            Change::EndSwap => self.swap.take().expect("Raft ends only a swap that began").leaving,
+            MemberChange::Invite(node)
+            | MemberChange::Promote(node)
+            | MemberChange::Remove(node) => node,
+            MemberChange::BeginSwap(swap) => self.swap.insert(swap).joining,
+            MemberChange::EndSwap => {
+                self.swap.take().expect("Raft ends only a swap that began").leaving
+            }
         };
         self.voters.retain(|&voter| voter != node);
         self.learners.retain(|&learner| learner != node);
         match change {
-            Change::Invite(_) => self.learners.push(node),
-            Change::Promote(_) | Change::BeginSwap(_) => self.voters.push(node),
-            Change::Remove(_) | Change::EndSwap => {}
+            MemberChange::Invite(_) => self.learners.push(node),
+            MemberChange::Promote(_) | MemberChange::BeginSwap(_) => self.voters.push(node),
+            MemberChange::Remove(_) | MemberChange::EndSwap => {}
         }
-        (self.since, self.since_term) = (entry.index, entry.term);
-        Some(change)
     }
 
     pub(crate) fn to_raft(&self) -> ConfState {

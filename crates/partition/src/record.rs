@@ -47,6 +47,26 @@ pub(crate) struct Record {
     term_starts: Vec<Position>,
 }
 
+/// What a record says of its partition, for a check from outside the node.
+pub struct RecordSummary {
+    pub members: Members,
+    pub last: Position,
+    /// The entry as of which those are the members. `None` until one has been committed.
+    pub committed: Option<Position>,
+}
+
+impl RecordSummary {
+    /// `None` unless the replica holds a log.
+    pub fn decode(bytes: &[u8]) -> Option<RecordSummary> {
+        let record: Record = format::decode(bytes).ok()?;
+        (record.standing == Standing::Member && !record.is_blank()).then(|| RecordSummary {
+            last: record.last(),
+            committed: record.position(record.digested).filter(|&it| it > Position::BIRTH),
+            members: record.members,
+        })
+    }
+}
+
 impl Record {
     /// The record of a replica whose log is empty, and whose store is at `position`.
     pub fn at(position: Position, members: Members) -> Record {

@@ -12,6 +12,7 @@ use rookery_storage::{MemoryLog, MemoryStore, Order, Reach, Store};
 use rookery_transaction::Leader;
 use tracing::info;
 
+use crate::redundancy::Redundancy;
 use crate::stack::{Hardware, Stack};
 use crate::world::{Dice, Process, Wires, World};
 
@@ -25,6 +26,7 @@ pub struct Fleet {
     pub outside: SharedEnv,
     pub wires: Arc<Wires>,
     pub stack: Box<dyn Stack>,
+    pub redundancy: Arc<Redundancy>,
     machines: Vec<Mutex<Machine>>,
 }
 
@@ -82,6 +84,7 @@ impl Fleet {
             outside: outside.clone(),
             world,
             stack,
+            redundancy: Arc::default(),
             machines,
         })
     }
@@ -191,6 +194,7 @@ impl Fleet {
             address: String::new(),
             cell: None,
         };
+        let log = self.redundancy.watch(id, info.zone.clone(), log);
         let network = self.wires.plug_in(index, info, process.clone());
         let origin = std::mem::replace(&mut machine.origin, DiskOrigin::LastUsed);
         let hardware =

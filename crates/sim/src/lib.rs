@@ -4,6 +4,7 @@
 //! clients are. The `fleet` starts the server's own code on the `world`'s clocks, wires and disks.
 //! Each `client` runs random transactions through a `stack` while the `nemesis` does its worst, and
 //! now and then lets the fleet recover, which it must. Last, the `history` is checked.
+//! All along, no partition may lose `redundancy` by a change of its members.
 //!
 //! Nothing else decides anything, so a seed that fails does so again, step for step, with a `trace`.
 //!
@@ -12,6 +13,7 @@
 mod client;
 mod fleet;
 mod nemesis;
+mod redundancy;
 mod remains;
 mod run;
 mod scenario;

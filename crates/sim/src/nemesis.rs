@@ -183,6 +183,7 @@ impl Nemesis {
             };
             fleet.insist(&format!("catch up on machine {machine}"), ready).await;
         }
+        fleet.machines().for_each(|it| fleet.redundancy.set_forgotten(fleet.id(it), false));
         self.state.lock().damaged.clear();
     }
 
@@ -193,8 +194,12 @@ impl Nemesis {
             |machine, on| fleet.insist("drain", move || operator.set_draining(fleet, machine, on));
         let drained = std::mem::take(&mut self.state.lock().drained);
         join_all(drained.iter().map(|&machine| set(machine, false))).await;
-        let &machine =
-            drained.first().filter(|&&it| fleet.mates(it).len() > self.crowd.scenario.replicas)?;
+        let has_room = |&&machine: &&usize| {
+            let (mates, zone) = (fleet.mates(machine), fleet.stack.zone(machine));
+            let alike = mates.iter().filter(|&&mate| fleet.stack.zone(mate) == zone);
+            mates.len() > self.crowd.scenario.replicas && alike.count() > 1
+        };
+        let &machine = drained.first().filter(has_room)?;
         set(machine, true).await;
         let empty = || async move { fleet.hosted(machine).await?.is_empty().then_some(()) };
         fleet.insist(&format!("empty machine {machine}"), empty).await;

@@ -39,7 +39,9 @@ pub struct Report {
 pub fn run(workload: Workload, seed: u64, traced: bool) -> Report {
     let world = World::new(seed);
     let (trace, _recording) = trace::record(&world, traced);
-    let (outside, crowd) = populate(&world, Scenario::draw(workload, &world.dice));
+    let scenario = Scenario::draw(workload, &world.dice);
+    let scenario = if seed % 3 == 1 { scenario.in_zones(&world.dice) } else { scenario };
+    let (outside, crowd) = populate(&world, scenario);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         let (timer, life) = (crowd.fleet.outside.clone(), live(crowd.clone()));
         let lived = world.block_on(&outside, async move { timer.timeout(LIFE_MAX, life).await });

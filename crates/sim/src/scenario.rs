@@ -32,6 +32,8 @@ pub struct Scenario {
     pub garbling_odds: u32,
     pub machines: usize,
     pub cell_nodes: usize,
+    /// Zero if the machines have none.
+    pub zones: usize,
     /// Of each tenant.
     pub replicas: usize,
     pub tenants: usize,
@@ -86,6 +88,7 @@ impl Scenario {
             garbling_odds: 0,
             machines,
             cell_nodes: machines,
+            zones: 0,
             // The control plane always keeps three.
             replicas: if workload == Workload::Sql { 3 } else { replicas },
             tenants: 1 + dice.below(if splits { 2 } else { 3 }),
@@ -101,6 +104,18 @@ impl Scenario {
             fault_gap_max: Duration::from_millis(dice.pick(&[500, 3000, 8000])),
             clock_error_max: Duration::from_secs(dice.pick(&[1, 600, 36_000])),
         }
+    }
+
+    /// The same on machines that lie in zones, mostly with several in each, so that replicas can move.
+    pub fn in_zones(mut self, dice: &Dice) -> Scenario {
+        if self.workload == Workload::Cells {
+            let (machines, cell_nodes) = dice.pick(&[(6, 3), (6, 3), (9, 3), (12, 6)]);
+            return Scenario { machines, cell_nodes, zones: 3, ..self };
+        }
+        let (machines, zones) = dice.pick(&[(4, 2), (4, 3), (5, 4), (6, 3), (6, 3), (9, 3)]);
+        let machines = self.machines.max(machines);
+        self.faults.push(Fault::Move);
+        Scenario { machines, cell_nodes: machines, zones, ..self }
     }
 
     /// Outcomes are kept for an hour, by clocks that may be wrong in opposite directions.

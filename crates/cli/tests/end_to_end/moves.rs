@@ -1,5 +1,6 @@
 //! Replicas that move while their database is in use.
 
+use std::collections::BTreeSet;
 use std::thread;
 
 use crate::faults::{rows, shop};
@@ -155,4 +156,31 @@ fn a_cluster_of_one_node_grows_to_three_replicas() {
         (is_done && cluster.replicas("shop") == [0, 1, 2]).then_some(())
     });
     assert_eq!(rows(&url), "1");
+}
+
+/// Node `n` is in zone `n % 3`, and the databases begin on the first three. Slow disks keep each
+/// list of voters in force for long enough to be seen.
+#[test]
+fn drains_at_once_keep_a_replica_in_every_zone_and_one_that_could_not_is_refused() {
+    let cluster = Cluster::start_with("--zones 3 --disk fsync=20ms");
+    cluster.run("fleet autopilot off");
+    let names = ["one", "two", "three"];
+    let urls = names.map(|name| shop(&cluster, name));
+    cluster.run("local add --nodes 3");
+    let drain = |node| drop(cluster.run(&format!("fleet drain {node} --no-wait")));
+    thread::scope(|scope| [0, 1, 2].map(|node| scope.spawn(move || drain(node))).map(drop));
+    cluster.refuses("fleet drain 3", "too few nodes or zones");
+
+    eventually("the drains", || {
+        let is_moved = names.map(|name| {
+            let replicas = cluster.replicas(name);
+            let zones = BTreeSet::from_iter(replicas.iter().map(|node| node % 3));
+            assert_eq!(zones.len(), 3, "{name} is on {replicas:?}");
+            replicas == [3, 4, 5]
+        });
+        (is_moved == [true; 3]).then_some(())
+    });
+    cluster.refuses("fleet drain 4", "nowhere to go that is as safe");
+    cluster.kill(3);
+    urls.iter().for_each(|url| assert_eq!(rows(url), "1"));
 }

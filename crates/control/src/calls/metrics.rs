@@ -4,6 +4,7 @@
 //! series exist once. No label names a tenant or a partition: there are a fixed number of series
 //! for each node, however many tenants come and go.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
@@ -12,6 +13,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
+use rookery_runtime::NodeId;
 use rookery_transaction::Latencies;
 
 use crate::Control;
@@ -46,6 +48,7 @@ impl Control {
             measure_tenants(&overview, &mut page);
             measure_packing(&overview.nodes, &mut page);
             self.measure_roster(&mut page);
+            self.measure_zones(&mut page);
         }
         let mut encoded = String::new();
         text::encode(&mut encoded, &page.0).expect("a string can be written to");
@@ -85,6 +88,30 @@ impl Control {
         page.count("fleet_nodes_in_use", "Nodes that hold tenants' replicas", mirror.load.len());
         page.count("fleet_nodes_away", "Those of them that do not answer", away().count());
         page.count("fleet_replicas_away", "The replicas on nodes that are away", unreachable);
+    }
+
+    fn measure_zones(&self, page: &mut Page) {
+        let (linked, tenants) = (self.agent.linked(), self.mirror.tenants());
+        let (roster, load) = (self.agent.roster(), self.mirror.read().load.clone());
+        let zone_of =
+            BTreeMap::from_iter(roster.iter().filter_map(|it| Some((it.id, it.zone.as_ref()?))));
+        let holding = BTreeSet::from_iter(load.keys().filter_map(|node| zone_of.get(node)));
+        let answering = BTreeSet::from_iter(linked.iter().filter_map(|node| zone_of.get(node)));
+        let down = holding.difference(&answering).count();
+        page.count(
+            "fleet_zones_down",
+            "Zones that hold replicas, and have no node that answers",
+            down,
+        );
+
+        let shares_zone = |replicas: &[NodeId]| {
+            let mut seen = BTreeSet::new();
+            !replicas.iter().filter_map(|node| zone_of.get(node)).all(|zone| seen.insert(zone))
+        };
+        let has_zones = BTreeSet::from_iter(zone_of.values()).len() > 1;
+        let partitions = tenants.iter().flat_map(|record| record.serving());
+        let crowded = partitions.filter(|it| has_zones && shares_zone(&it.replicas)).count();
+        page.count("fleet_partitions_crowded", "Partitions with two replicas in one zone", crowded);
     }
 }
 

@@ -151,7 +151,8 @@ impl Office {
             record.partitions.push(born);
             reservations.push(reservation);
         }
-        try_join_all(record.partitions[1..].iter().map(|partition| self.found(partition))).await?;
+        let fleet = self.fleet(members);
+        try_join_all(record.partitions[1..].iter().map(|it| self.found(it, &fleet))).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         Ok(Some(record))

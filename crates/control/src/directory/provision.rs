@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use rookery_cluster::ReshapeError;
 use rookery_layout::{PartitionId, Quota, TenantId};
 use rookery_packer::Demand;
 use rookery_runtime::NodeId;
@@ -18,7 +19,7 @@ use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::api::ResizeDatabase;
 use crate::credentials::Verifier;
-use crate::placement::Fleet;
+use crate::placement::{Fleet, Node};
 use crate::record::{Change, Chore, PartitionRecord, Subject, TenantRecord};
 use crate::{Error, Result};
 
@@ -53,7 +54,7 @@ impl Office {
         self.weigh(&mut fleet, &Demand::expected(quota.size_bytes, quota.tps));
         fleet.shun_spares();
         let (home, reservation) = self.conceive(&mut rows, &fleet).await?;
-        self.found(&home).await?;
+        self.found(&home, &fleet).await?;
         let record = TenantRecord {
             name: name.into(),
             id: TenantId(home.id.0),
@@ -90,10 +91,13 @@ impl Office {
         ))
     }
 
-    pub(super) async fn found(&self, partition: &PartitionRecord) -> Result<()> {
-        let created = self.cluster().create(partition.id, &partition.replicas, CREATE_PATIENCE);
+    pub(super) async fn found(&self, partition: &PartitionRecord, fleet: &Fleet) -> Result<()> {
+        let (PartitionRecord { id, replicas, .. }, open) = (partition, fleet.zones(Node::is_open));
         let reason = "the nodes chosen for the database did not answer; see `rookery fleet status`";
-        created.await.map_err(|_| Error::Unavailable(reason.into()))
+        match self.cluster().create(*id, replicas, &open, CREATE_PATIENCE).await {
+            Err(ReshapeError::Route(_)) => Err(Error::Unavailable(reason.into())),
+            created => Ok(created?),
+        }
     }
 
     pub(super) async fn resize(

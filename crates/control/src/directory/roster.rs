@@ -55,9 +55,18 @@ impl Office {
         room: &Room,
     ) -> Result<Member> {
         let id = self.fleet_with(members.clone(), &[]).named(name)?.id();
+        let before = self.fleet(members.clone());
         members.iter_mut().filter(|it| it.info.id == id).for_each(|it| it.draining = draining);
         let fleet = self.fleet(members);
-        let is_stuck = |voters: &[NodeId]| draining && fleet.mend(voters).contains(&id);
+        // Its own replica, or that of a node which is being drained and counts on this one.
+        let is_stuck = |voters: &[NodeId]| {
+            let stays =
+                |node: &NodeId| voters.contains(node) && !before.mend(voters).contains(node);
+            let is_draining =
+                |node: &NodeId| fleet.nodes().any(|it| it.id() == *node && it.member.draining);
+            draining
+                && fleet.mend(voters).iter().any(|it| *it == id || stays(it) && is_draining(it))
+        };
         let tenants = self.agent().mirror.tenants();
         let stuck_tenant = tenants.iter().find(|record| {
             record.partitions.iter().any(|partition| is_stuck(partition.destined()))
@@ -72,8 +81,8 @@ impl Office {
             }
         };
         Err(Error::Refused(format!(
-            "too few nodes or zones are up to take node {name}'s replica of {stuck}; add a node \
-             first"
+            "too few nodes or zones are up to drain node {name}: a replica of {stuck} would have \
+             nowhere to go that is as safe; first add a node, in the same zone if it has one"
         )))
     }
 

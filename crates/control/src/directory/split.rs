@@ -68,7 +68,8 @@ impl Office {
         }
         let born = &record.partitions[first_born..];
         room.admit_split(&record, &scheme.partitions)?;
-        try_join_all(born.iter().map(|partition| self.found(partition))).await?;
+        let fleet = self.fleet(members);
+        try_join_all(born.iter().map(|partition| self.found(partition, &fleet))).await?;
         record.splitting = true;
         if provenance.author == Author::Operator {
             record.ordered_at = self.cluster().env().wall_clock();

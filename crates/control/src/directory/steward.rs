@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rookery_cluster::{Refusal, ReshapeError, RouteError, Shape};
 use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{Insistence, Leader};
@@ -17,9 +18,9 @@ use tokio::sync::{Notify, Semaphore};
 use super::Office;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
+use crate::Result;
 use crate::placement::Fleet;
 use crate::record::{Change, Move, PartitionRecord, TenantRecord};
-use crate::{Error, Result};
 
 /// How long a node is silent before its replicas are rebuilt elsewhere. A restart takes less.
 const LOST_AFTER: Duration = Duration::from_secs(60);
@@ -175,9 +176,9 @@ impl Office {
     }
 
     async fn round(&self, fleet: &Fleet, tenants: Vec<Arc<TenantRecord>>) -> bool {
-        let voters = self.leader.voters();
-        let mended = fleet.mend(&voters);
-        let mut found_work = mended != voters || !self.leader.state().members.learners.is_empty();
+        let mended = fleet.mend(&self.leader.state().members.lasting_voters());
+        let mut found_work =
+            mended != self.leader.voters() || !self.leader.state().members.learners.is_empty();
         if found_work {
             self.launch_directory_move(mended).await;
         }
@@ -241,23 +242,41 @@ impl Office {
     /// The directory needs no record of its own moves: its leader knows its voters.
     pub(super) async fn launch_directory_move(&self, voters: Vec<NodeId>) {
         let (office, to, id) = (self.clone(), Move { voters, lead: None }, self.leader.partition());
-        let work = async move { office.reshape(id, &[], &to, Insistence::Firm).await };
+        let work = async move { Ok(office.reshape(id, &[], &to, Insistence::Firm).await?) };
         self.launch(Task::Move(id), work).await;
     }
 
     async fn move_partition(self, name: Arc<str>, id: PartitionId) -> Result<()> {
         let Some((planned, wanted)) = self.record_intent(&name, id).await? else { return Ok(()) };
         let insistence = self.insistence_of(&name, &wanted).await?;
-        self.reshape(id, &planned.holders().collect::<Vec<_>>(), &wanted, insistence).await?;
+        let holders = Vec::from_iter(planned.holders());
+        // The leader may lack a fact that this node has, and a new plan would then be the same.
+        let is_hopeless = |reason, voters: &[NodeId]| {
+            !matches!(reason, Refusal::UnknownZone(_))
+                && self.mirrored_fleet().check_move(voters, &wanted.voters).is_err()
+        };
+        let kept = match self.reshape(id, &holders, &wanted, insistence).await {
+            Ok(()) => None,
+            // The fleet has changed since the move was planned. The next is planned from what is.
+            Err(ReshapeError::Refused { reason, voters }) if is_hopeless(reason, &voters) => {
+                tracing::warn!(partition = %id, %reason, "a move is refused, and given up");
+                Some(voters)
+            }
+            Err(error) => return Err(error.into()),
+        };
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(&name).await? else { return Ok(()) };
         let Some(partition) = record.partition_mut(id).filter(|now| now.moving == planned.moving)
         else {
             return Ok(());
         };
-        (partition.replicas, partition.moving) = (wanted.voters, None);
-        partition.abandoned.clear();
-        record.moves_done += 1;
+        if let Some(voters) = kept {
+            partition.steer(Move { voters, lead: None });
+        } else {
+            (partition.replicas, partition.moving) = (wanted.voters, None);
+            partition.abandoned.clear();
+            record.moves_done += 1;
+        }
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 
@@ -302,8 +321,11 @@ impl Office {
         hints: &[NodeId],
         to: &Move,
         insistence: Insistence,
-    ) -> Result<()> {
+    ) -> Result<(), ReshapeError> {
         let cluster = self.cluster();
+        let involved = [hints, &to.voters, &self.leader.voters()].concat();
+        let zones = self.mirrored_fleet().zones(|node| involved.contains(&node.id())).of;
+        let shape = Shape { voters: to.voters.clone(), lead: to.lead, insistence, zones };
         let linked = || &self.agent().linked() & &to.voters.iter().copied().collect();
         let at_first = linked();
         let setback = async {
@@ -313,10 +335,8 @@ impl Office {
         };
         tokio::select! {
             biased;
-            done = cluster.reshape(partition, hints, &to.voters, to.lead, insistence, RESHAPE_PATIENCE) => {
-                done.map_err(|error| Error::Unavailable(error.to_string()))
-            }
-            () = setback => Err(Error::Unavailable("one of its nodes fell silent".into())),
+            done = cluster.reshape(partition, hints, &shape, RESHAPE_PATIENCE) => done,
+            () = setback => Err(RouteError::Lost.into()),
         }
     }
 }

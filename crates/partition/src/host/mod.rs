@@ -22,7 +22,7 @@ use crate::peers::PULSE_INTERVAL;
 use crate::recall::{DiskOrigin, Recall};
 use crate::record::{Record, Standing};
 use crate::replica::{DOZE, Replica};
-use crate::{Done, Envelope, Job, State, Survey, View};
+use crate::{Done, Envelope, Goal, Job, Members, State, Survey, View};
 use slots::{Founding, Input, Slot};
 
 /// How often the shell sends [`Event::Tick`].
@@ -70,11 +70,11 @@ pub enum Event {
         partition: PartitionId,
         voters: Vec<NodeId>,
     },
-    /// Works toward these voters, except that a leader does not remove itself.
+    /// Works toward the goal, unless that is refused. A leader does not remove itself.
     Reshape {
         partition: PartitionId,
         term: u64,
-        voters: Vec<NodeId>,
+        goal: Box<Goal>,
     },
     HandOver {
         partition: PartitionId,
@@ -248,8 +248,8 @@ impl Host {
                 self.with(partition, |replica, _| replica.confirm(term, round));
             }
             Event::Create { partition, voters } => self.found(partition, voters),
-            Event::Reshape { partition, term, voters } => {
-                self.with(partition, |replica, _| replica.reshape(term, voters));
+            Event::Reshape { partition, term, goal } => {
+                self.with(partition, |replica, _| replica.reshape(term, goal));
             }
             Event::HandOver { partition, heirs } => {
                 self.with(partition, |replica, out| replica.hand_over(&heirs, out));
@@ -337,6 +337,13 @@ impl Host {
     pub fn hosted(&self) -> impl Iterator<Item = PartitionId> {
         let members = self.slots.iter().filter(|(_, it)| it.record().standing == Standing::Member);
         members.map(|(&partition, _)| partition)
+    }
+
+    /// How many of the partitions that it holds would have no majority without `nodes`.
+    pub fn count_stopped_without(&self, nodes: &BTreeSet<NodeId>) -> usize {
+        let records = self.hosted().map(|partition| self.slots[&partition].record());
+        let is_stopped = |members: &Members| !members.majority(|voter| !nodes.contains(&voter));
+        records.filter(|record| !record.is_blank() && is_stopped(&record.members)).count()
     }
 
     /// The members of its replicas, and whoever else it must hear from.

@@ -14,11 +14,10 @@ use rookery_runtime::{Moment, NodeId};
 use rookery_storage::Entry;
 
 use super::Replica;
-use crate::members::{Change, Swap};
 use crate::message::ReplicaMessage;
 use crate::outside::Outside;
 use crate::peers::Incarnation;
-use crate::{Effect, Members};
+use crate::{Effect, Goal, MemberChange, Members, Progress};
 
 /// A learner this close to the end of the log can be promoted without stalling commits.
 const PROMOTION_LAG_ENTRIES_MAX: u64 = 1024;
@@ -33,8 +32,7 @@ pub(super) struct Leadership {
     phase: Phase,
     proposals: Vec<Entry>,
     rounds: Rounds,
-    /// The voters that the partition should come to have.
-    goal: Option<Vec<NodeId>>,
+    goal: Option<Box<Goal>>,
     /// The learner that this leader added, and which run of it.
     invited: Option<(NodeId, Incarnation)>,
     /// Since when it has waited for a majority, and the commit and the round that it has had since.
@@ -109,9 +107,9 @@ impl Replica {
         }
     }
 
-    pub fn reshape(&mut self, term: u64, voters: Vec<NodeId>) {
+    pub fn reshape(&mut self, term: u64, goal: Box<Goal>) {
         if let Some(leadership) = self.serving(term) {
-            leadership.goal = Some(voters);
+            leadership.goal = Some(goal);
         }
     }
 
@@ -240,8 +238,13 @@ impl Replica {
         if self.raft.raft.has_pending_conf() {
             return;
         }
-        let Some(change) = self.next_change(goal, out) else { return };
-        if let (Change::Invite(node), Some(leadership)) = (change, &mut self.leadership) {
+        let next = goal.next_change(self.members(), &self.progress(goal, out));
+        if next.is_err() || goal.is_reached_by(self.members()) {
+            // Whoever set a goal learns of its refusal by `Goal::check`.
+            self.leadership.iter_mut().for_each(|leadership| leadership.goal = None);
+        }
+        let Ok(Some(change)) = next else { return };
+        if let (MemberChange::Invite(node), Some(leadership)) = (change, &mut self.leadership) {
             leadership.invited = Some((node, out.peers.incarnation(node)));
         }
         let proposed = self.raft.propose_conf_change(Vec::new(), change.to_raft());
@@ -260,42 +263,24 @@ impl Replica {
                 })
     }
 
-    /// Copies before it removes, so that there are never fewer copies than the goal asks for.
-    fn next_change(&self, goal: &[NodeId], out: &Outside) -> Option<Change> {
-        let members = self.members();
-        // A leader is removed by its heir: Raft would have it go on leading from outside.
-        let is_removable = |&extra: &NodeId| {
-            let able = members.voters.iter().filter(|&&it| it != extra && self.keeps_up(it, out));
-            extra != out.me && able.count() > (members.voters.len() - 1) / 2
-        };
-        if let Some(swap) = members.swap {
-            return is_removable(&swap.leaving).then_some(Change::EndSwap);
+    fn progress(&self, goal: &Goal, out: &Outside) -> Progress {
+        let (members, wanted) = (self.members(), goal.voters.iter().copied());
+        Progress {
+            leader: out.me,
+            alive: members.all().chain(wanted).filter(|&node| out.is_alive(node)).collect(),
+            caught_up: members.all().filter(|&node| self.keeps_up(node, out)).collect(),
+            vouched_for: members.learners.iter().copied().find(|&it| self.vouches_for(it, out)),
         }
-        let extras = members.voters.iter().copied().filter(|node| !goal.contains(node));
-        let extra = extras.min_by_key(|&node| (node == out.me, out.is_alive(node)));
-        if let Some(&joining) = members.learners.first() {
-            // A learner that nobody vouches for might wait for ever to recall, so it starts over.
-            if !goal.contains(&joining) || !self.vouches_for(joining, out) {
-                return Some(Change::Remove(joining));
-            }
-            let swap = extra.map(|leaving| Change::BeginSwap(Swap { leaving, joining }));
-            return self.keeps_up(joining, out).then(|| swap.unwrap_or(Change::Promote(joining)));
-        }
-        let mut missing = goal.iter().copied().filter(|&node| !members.contains(node)).peekable();
-        if missing.peek().is_some() {
-            return missing.find(|&node| out.is_alive(node)).map(Change::Invite);
-        }
-        extra.filter(is_removable).map(Change::Remove)
     }
 
     /// Whether this leader is being swapped out, toward voters that are no longer the goal. The
     /// layer above hands over only on reaching the goal, and the swap must end before that.
     fn blocks_swap(&self, me: NodeId) -> bool {
         let Members { voters, swap, .. } = self.members();
-        let is_reached = |goal: &Vec<NodeId>| {
+        let is_reached = |Goal { voters: goal, .. }: &Goal| {
             goal.len() + 1 == voters.len() && goal.iter().all(|it| *it != me && voters.contains(it))
         };
-        let goal = self.leadership.as_ref().and_then(|leadership| leadership.goal.as_ref());
+        let goal = self.leadership.as_ref().and_then(|leadership| leadership.goal.as_deref());
         swap.is_some_and(|swap| swap.leaving == me) && goal.is_some_and(|goal| !is_reached(goal))
     }
 

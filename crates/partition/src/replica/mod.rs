@@ -25,7 +25,7 @@ use rookery_runtime::{Moment, NodeId};
 use rookery_storage::{Entry, GroupId, LogWrite};
 
 use crate::job::{Application, READ_BYTES_MAX, Work};
-use crate::members::{Change, Swap};
+use crate::members::{MemberChange, Swap};
 use crate::message::{Message, RaftMessage, ReplicaMessage};
 use crate::outside::Outside;
 use crate::peers::Incarnation;
@@ -300,8 +300,8 @@ impl Replica {
         tracing::debug!(%partition, ?members, "the members change");
         self.raft.apply_conf_change(&change.to_raft()).expect("a leader checked the change");
         self.name_partners(out);
-        let ((Change::Remove(node), _) | (Change::EndSwap, Some(Swap { leaving: node, .. }))) =
-            (change, swap)
+        let ((MemberChange::Remove(node), _)
+        | (MemberChange::EndSwap, Some(Swap { leaving: node, .. }))) = (change, swap)
         else {
             return;
         };

@@ -26,7 +26,8 @@ pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
         Workload::Kv | Workload::Split => Box::new(kv::KvStack::new(scenario)),
         Workload::Sql | Workload::Garbled | Workload::Cells => {
-            Box::new(sql::SqlStack::new(scenario.tenants, scenario.cell_nodes))
+            let stack = sql::SqlStack::new(scenario.tenants, scenario.cell_nodes);
+            Box::new(stack.in_zones(scenario.zones))
         }
     }
 }
@@ -45,8 +46,11 @@ pub trait Stack: Send + Sync {
     /// Starts a node.
     fn assemble(&self, machine: usize, hardware: Hardware) -> Arc<Cluster>;
 
-    fn zone(&self, _machine: usize) -> Option<String> {
-        None
+    /// How many the machines are dealt into. Zero if they have none.
+    fn zones(&self) -> usize;
+
+    fn zone(&self, machine: usize) -> Option<String> {
+        machine.checked_rem(self.zones()).map(|zone| zone.to_string())
     }
 
     /// Does what the node does on SIGTERM, short of exiting.

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rookery_cluster::Shape;
 use rookery_kv::{IndexId, Transaction, cells};
 use rookery_layout::PartitionId;
+use rookery_runtime::NodeId;
 use rookery_runtime::ServiceId;
 use rookery_transaction::{Insistence, Leader};
 
@@ -25,6 +27,10 @@ const ROW_BYTES: usize = 600 << 10;
 const ROWS: u32 = 60;
 const SLOW_JOB_MAX: Duration = Duration::from_millis(200);
 
+fn shape(voters: [NodeId; 3], lead: Option<NodeId>) -> Shape {
+    Shape { voters: voters.into(), lead, insistence: Insistence::Firm, zones: [].into() }
+}
+
 async fn fill(leader: &Arc<Leader>) {
     for key in 0..ROWS {
         let (mut writer, row) = (leader.begin(None).unwrap(), cells::single(&[0; ROW_BYTES]));
@@ -37,9 +43,7 @@ async fn fill(leader: &Arc<Leader>) {
 async fn hand_to(fleet: &Fleet, heir: usize) -> bool {
     let (voters, patience) = ([0, 1, 2].map(|machine| fleet.id(machine)), Duration::from_secs(1));
     let handed = fleet.on(3, |node| async move {
-        node.cluster
-            .reshape(BULKY, &[], &voters, Some(voters[heir]), Insistence::Firm, patience)
-            .await
+        node.cluster.reshape(BULKY, &[], &shape(voters, Some(voters[heir])), patience).await
     });
     handed.await == Some(Ok(()))
 }
@@ -201,8 +205,7 @@ fn a_node_is_up_while_a_replica_is_being_moved_to_it() {
         slow_down(&fleet, 3, SLOW_JOB_MAX);
         let (voters, patience) = ([0, 1, 3].map(|it| fleet.id(it)), Duration::from_secs(2));
         let status = fleet.on(3, |Node { cluster, .. }| async move {
-            let moved =
-                cluster.reshape(BULKY, &[], &voters, None, Insistence::Firm, patience).await;
+            let moved = cluster.reshape(BULKY, &[], &shape(voters, None), patience).await;
             assert!(moved.is_err() && cluster.hosted().await.contains(&BULKY));
             cluster.status().await
         });

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_backend::resolve_layout;
+use rookery_cluster::Zones;
 use rookery_history::{Counter, Step};
 use rookery_kv::{Access, IndexId, Transaction, Wait, cells};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
@@ -17,8 +18,9 @@ use crate::{remains, run};
 
 pub async fn create(fleet: &Fleet, partition: PartitionId) {
     let voters = [0, 1, 2].map(|machine| fleet.id(machine));
+    let zones = Zones { of: fleet.redundancy.zones(), ..Zones::default() };
     let created = fleet.on(0, |node| async move {
-        node.cluster.create(partition, &voters, Duration::from_secs(1)).await
+        node.cluster.create(partition, &voters, &zones, Duration::from_secs(1)).await
     });
     assert_eq!(created.await, Some(Ok(())));
 }

@@ -79,7 +79,7 @@ impl Nemesis<'_> {
         Ok(copy)
     }
 
-    fn replace_disk(&self, node: &Node, copy: Option<&Path>) -> Result<()> {
+    pub(super) fn replace_disk(&self, node: &Node, copy: Option<&Path>) -> Result<()> {
         // The new files may get the inodes of the old.
         self.rig.map(|rig| rig.panel(node).take_unflushed());
         fs::remove_dir_all(&node.data_dir)?;

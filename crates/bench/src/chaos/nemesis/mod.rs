@@ -10,6 +10,7 @@ mod flood;
 mod links;
 mod relay;
 mod rig;
+mod zones;
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
@@ -62,10 +63,12 @@ pub enum Fault {
     SmearedDisk,
     /// All restart, and the old disk first meets a node that missed what it has forgotten.
     OldDiskMeetsLaggard,
-    /// Needs three zones, as does the next.
+    /// Needs three zones, as do the next two.
     KillZone,
     /// Its nodes come back with empty disks.
     LoseZone,
+    /// The same, while a node of each zone is drained and tenants change cells.
+    LoseZoneMidMove,
     /// Every node that holds a directory. Needs five nodes in each cell.
     KillControlPlane,
     Flood,
@@ -99,7 +102,7 @@ impl Fault {
         let zones: std::collections::BTreeSet<_> = nodes.iter().map(|node| &node.zone).collect();
         let mates = |node: &Node| nodes.iter().filter(|it| it.cell == node.cell).count();
         let fits = |fault: &Fault| match fault {
-            Fault::KillZone | Fault::LoseZone => zones.len() >= 3,
+            Fault::KillZone | Fault::LoseZone | Fault::LoseZoneMidMove => zones.len() >= 3,
             Fault::KillControlPlane => {
                 nodes.iter().all(|node| mates(node) >= NODES_BESIDE_DIRECTORY_MIN)
             }
@@ -191,6 +194,7 @@ impl<'a> Nemesis<'a> {
             Fault::KillAllAndEmptyDisk => self.kill_all_and_empty_disk(nodes).await?,
             Fault::FormerDiskReturns => self.former_disk_returns(nodes).await?,
             Fault::LoseZone => self.empty_disks(&zone, &other_zones).await?,
+            Fault::LoseZoneMidMove => self.lose_zone_mid_move(&zone, &other_zones).await?,
             Fault::OldDisk => self.old_disk(victim, true).await?,
             Fault::SmearedDisk => self.old_disk(victim, false).await?,
             Fault::OldDiskMeetsLaggard => self.old_disk_meets_laggard(nodes).await?,

@@ -283,6 +283,7 @@ impl Office {
             return Ok(());
         }
         let partition = record.partition_mut(id).expect("it is as it was seen");
+        fleet.check_move(&partition.replicas, &voters)?;
         tracing::debug!(partition = %id, ?voters, "the autopilot moves a partition");
         partition.steer(Move { lead: Some(voters[0]), voters });
         rows.publish(&self.directory.feed, Change::Tenant(record)).await

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use rookery_cluster::Zones;
 use rookery_kv::{IndexId, KeyRange};
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
@@ -154,8 +155,9 @@ impl Office {
         try_join_all(founders.iter().map(convene)).await?;
         let (id, voters) =
             (self.draw_cell().await?, Vec::from_iter(founders.iter().map(|it| it.id)));
-        let created = self.cluster().create(directory_of(id), &voters, STEP_PATIENCE).await;
-        created.map_err(|error| Error::Unavailable(error.to_string()))?;
+        let of = founders.iter().map(|node| (node.id, node.zone.clone())).collect();
+        let zones = Zones { of, ..Zones::default() };
+        self.cluster().create(directory_of(id), &voters, &zones, STEP_PATIENCE).await?;
         let contacts = founders.into_iter().map(|node| NodeInfo { cell: Some(id), ..node });
         let cell = CellRecord { id, contacts: contacts.collect() };
         // Or a founder that lost its disk before it had registered would never be replaced.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use rookery_cluster::{Cluster, RouteError};
+use rookery_cluster::{Cluster, RouteError, Shape, Zones};
 use rookery_coordinator::Coordinator;
 use rookery_history::Row;
 use rookery_kv as kv;
@@ -118,6 +118,10 @@ impl Stack for KvStack {
         cluster
     }
 
+    fn zones(&self) -> usize {
+        self.scenario.zones
+    }
+
     async fn retire(&self, fleet: &Fleet, machine: usize) {
         fleet.on(machine, |node| async move { node.cluster.retire().await }).await;
     }
@@ -126,8 +130,11 @@ impl Stack for KvStack {
         for partition in (0..self.scenario.tenants).flat_map(|tenant| self.partitions(tenant)) {
             let ids = fleet.machines().map(|machine| fleet.id(machine));
             let voters = fleet.dice().several(self.scenario.replicas, ids);
+            // However badly they are spread, since a partition must then stay as safe as it is.
+            let mut zones = Zones { of: fleet.redundancy.zones(), ..Zones::default() };
+            zones.of.retain(|node, _| voters.contains(node));
             let created = fleet.on(fleet.any_machine(), |node| async move {
-                node.cluster.create(partition, &voters, RESHAPE_PATIENCE).await
+                node.cluster.create(partition, &voters, &zones, RESHAPE_PATIENCE).await
             });
             assert_eq!(created.await, Some(Ok(())), "a sound fleet could not create {partition}");
         }
@@ -155,15 +162,16 @@ impl Stack for KvStack {
         voters: Vec<NodeId>,
         lead: Option<NodeId>,
     ) -> Option<()> {
+        let zones = fleet.redundancy.zones();
+        let shape = Shape { voters, lead, insistence: Insistence::Firm, zones };
         let reshaped = fleet.on(fleet.any_machine(), |node| async move {
-            node.cluster
-                .reshape(partition, &[], &voters, lead, Insistence::Firm, RESHAPE_PATIENCE)
-                .await
+            node.cluster.reshape(partition, &[], &shape, RESHAPE_PATIENCE).await
         });
         reshaped.await?.ok()
     }
 
     async fn forget(&self, fleet: &Fleet, gone: NodeId) -> Option<()> {
+        fleet.redundancy.set_forgotten(gone, true);
         let nodes = Vec::from_iter(fleet.machines().filter_map(|it| fleet.node(it)));
         nodes.iter().for_each(|node| node.cluster.forget(gone));
         (nodes.len() == fleet.machines().len()).then_some(())
@@ -174,7 +182,11 @@ impl Stack for KvStack {
             let present = self.voters(fleet, partition).await?;
             let mut voters: Vec<NodeId> =
                 fleet.machines().map(|machine| fleet.id(machine)).collect();
-            voters.sort_by_key(|node| !present.contains(node));
+            // Among zones, a lost disk's own machine is the one place that is sure to be allowed.
+            let machines = Vec::from_iter(present.iter().map(|&it| Fleet::machine_named_in(it)));
+            let is_elsewhere = |node| !machines.contains(&Fleet::machine_named_in(node));
+            voters
+                .sort_by_key(|&it| (!present.contains(&it), self.zones() > 0 && is_elsewhere(it)));
             voters.truncate(self.scenario.replicas);
             self.reshape(fleet, partition, voters, None).await?;
         }

@@ -16,6 +16,8 @@ mod steps;
 #[cfg(test)]
 mod upgrade;
 mod vault;
+#[cfg(test)]
+mod zones;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -83,6 +85,7 @@ impl Listing {
 pub struct SqlStack {
     tenants: usize,
     cell_nodes: usize,
+    zones: usize,
     /// Only in a fleet that is too large for every node to have its own copy of everything.
     thrift: Option<Arc<scale::Thrift>>,
     listing: Arc<Listing>,
@@ -94,7 +97,11 @@ fn name(tenant: usize) -> String {
 
 impl SqlStack {
     pub fn new(tenants: usize, cell_nodes: usize) -> SqlStack {
-        SqlStack { tenants, cell_nodes, thrift: None, listing: Arc::default() }
+        SqlStack { tenants, cell_nodes, zones: 0, thrift: None, listing: Arc::default() }
+    }
+
+    pub fn in_zones(self, zones: usize) -> SqlStack {
+        SqlStack { zones, ..self }
     }
 
     fn tenant_of(&self, partition: PartitionId) -> Option<usize> {
@@ -171,8 +178,8 @@ impl Stack for SqlStack {
         node.cluster.clone()
     }
 
-    fn zone(&self, machine: usize) -> Option<String> {
-        self.thrift.is_some().then(|| (machine % scale::ZONES).to_string())
+    fn zones(&self) -> usize {
+        self.zones
     }
 
     async fn retire(&self, fleet: &Fleet, machine: usize) {
@@ -259,6 +266,10 @@ impl Stack for SqlStack {
         };
         fleet.machines().all(is_linked).then_some(())?;
         let name = Fleet::machine_named_in(node).to_string();
+        // It is a machine that is named, and its present disk may fail to answer just then.
+        for disk in [node, fleet.id(Fleet::machine_named_in(node))] {
+            fleet.redundancy.set_forgotten(disk, true);
+        }
         match self.control(fleet, |it| async move { it.forget(&name).await }).await? {
             Ok(forgotten) => forgotten.not_told.is_empty().then_some(()),
             // Nobody knows of a disk there but the one that runs.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_cluster::Shape;
 use rookery_control::Scope;
 use rookery_control::api::{MovePartition, NodeName};
 use rookery_layout::Scheme;
@@ -97,7 +98,8 @@ impl Flight {
             if with_layout {
                 node.coordinator.relayout(&whole, 1, sparing, &[]).await.unwrap();
             }
-            node.cluster.reshape(home, &[], &voters, heir, sparing, Duration::from_secs(15)).await
+            let shape = Shape { voters, lead: heir, insistence: sparing, zones: [].into() };
+            node.cluster.reshape(home, &[], &shape, Duration::from_secs(15)).await
         });
         assert!(orders.await.unwrap().is_err(), "the handover waits");
     }
@@ -234,6 +236,22 @@ fn play<F: Future<Output = ()> + Send + 'static>(seed: u64, story: impl FnOnce(F
 #[test]
 fn a_fleet_is_packed_settles_is_relieved_and_keeps_an_operators_order() {
     (0..2).for_each(|seed| play(seed, Flight::fly));
+}
+
+/// The simulator checks R13 at every change of members.
+#[test]
+fn a_fleet_in_three_zones_is_packed_with_no_two_replicas_ever_in_one() {
+    let (world, stack) = (World::new(0), SqlStack::new(TENANTS, 9).in_zones(3));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, 9, Box::new(stack.clone()));
+    let flight = Flight { fleet: fleet.clone(), stack };
+    world.block_on(&outside, async move {
+        flight.found().await;
+        assert_eq!(flight.in_use().await.len(), 9);
+        flight.work(180).await;
+        assert_eq!(flight.in_use().await.len(), 3);
+    });
+    run::end(&fleet);
 }
 
 #[test]

@@ -28,7 +28,7 @@ use crate::stack::Session;
 use crate::world::{Process, SEEDS, World};
 use meter::Meter;
 
-pub const ZONES: usize = 3;
+const ZONES: usize = 3;
 /// A node is then about two thirds full of replicas.
 const CACHE_BYTES_PER_TENANT: u64 = 18 << 10;
 const QUOTA: Quota = Quota { size_bytes: 1 << 16, tps: 1 };
@@ -76,8 +76,10 @@ pub fn run(Shape { nodes, tenants_per_node, cell_nodes }: Shape, seed: u64) {
     let nodes = nodes.unwrap_or(cell_nodes);
     let world = World::with_processors(seed, nodes as u64);
     let thrift = Some(Thrift::new(CACHE_BYTES_PER_TENANT * tenants_per_node as u64));
-    let (stack, outside) =
-        (SqlStack { thrift, ..SqlStack::new(0, cell_nodes) }, Process::new(&world, String::new()));
+    let (stack, outside) = (
+        SqlStack { thrift, zones: ZONES, ..SqlStack::new(0, cell_nodes) },
+        Process::new(&world, String::new()),
+    );
     let fleet = Fleet::new(&outside, nodes, Box::new(stack.clone()));
     let probes = Arc::new(Vec::from_iter((0..nodes / NODES_PER_PROBE).map(|_| Mutex::default())));
     let trial = Trial {

@@ -1,0 +1,171 @@
+//! Zones that go down, or are lost for good, while replicas move (R13).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_control::api::ChangeCell;
+use rookery_control::{Control, directory_of};
+use rookery_layout::PartitionId;
+use rookery_runtime::{CellId, NodeId};
+
+use super::{SqlStack, name};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::stack::Operator;
+use crate::world::{Process, World};
+
+const ZONES: usize = 3;
+const MACHINES: usize = 6;
+/// Three replicas are each invited, and swapped in two changes.
+const CHANGES_PER_PASSAGE: usize = 9;
+/// Longer than repair waits for a silent node.
+const LONG_OUTAGE: Duration = Duration::from_secs(90);
+
+struct Trial {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+impl Trial {
+    fn home(&self) -> PartitionId {
+        self.fleet.stack.partitions(0)[0]
+    }
+
+    fn machines_in(&self, zone: usize) -> impl Iterator<Item = usize> {
+        self.fleet.machines().filter(move |machine| machine % ZONES == zone)
+    }
+
+    async fn sql(&self, script: &str) {
+        self.fleet.insist(script, || self.stack.run_script(&self.fleet, 0, script)).await;
+    }
+
+    async fn voters(&self) -> Vec<NodeId> {
+        self.fleet.insist("end a move", || self.fleet.stack.voters(&self.fleet, self.home())).await
+    }
+
+    /// Of the tenant's voters and of the directory's, as their leaders have them.
+    fn zones_in_use(&self) -> [usize; 2] {
+        [self.home(), directory_of(CellId::FIRST)].map(|partition| {
+            let voters = self.fleet.leader_of(partition).expect("it is awake").1.voters();
+            BTreeSet::from_iter(voters.iter().map(|&it| Fleet::machine_named_in(it) % ZONES)).len()
+        })
+    }
+
+    async fn forget(&self, machine: usize) {
+        self.fleet.redundancy.set_forgotten(self.fleet.id(machine), true);
+        let forget = |it: Arc<Control>| async move { it.forget(&machine.to_string()).await };
+        let attempt = || async { self.stack.control(&self.fleet, forget).await?.ok() };
+        self.fleet.insist("forget a node", attempt).await;
+    }
+
+    async fn await_all_up(&self) {
+        let all_up = || async {
+            let status =
+                self.stack.control(&self.fleet, |it| async move { it.fleet_status().await });
+            let nodes = status.await?.nodes;
+            (nodes.iter().filter(|node| node.up).count() == MACHINES).then_some(())
+        };
+        self.fleet.insist("have every node up", all_up).await;
+    }
+
+    async fn lose_zone_in_passage(self, zone: usize, changes: usize) {
+        let fleet = &*self.fleet;
+        let home = self.stack.control(fleet, |it| async move { it.cell_of_tenant(&name(0)).await });
+        let order = ChangeCell { cell: 1 - home.await.unwrap().unwrap().unwrap().0 };
+        let send =
+            |it: Arc<Control>, name: String| async move { it.change_cell(&name, order).await };
+        let mut lists = BTreeSet::new();
+        let watch = async {
+            while lists.len() <= changes {
+                lists.extend(fleet.leader_of(self.home()).map(|it| it.1.state().members.since));
+                fleet.outside.sleep(Duration::from_micros(50)).await;
+            }
+            self.machines_in(zone).for_each(|machine| _ = fleet.wipe(machine));
+        };
+        futures::join!(self.stack.about(fleet, name(0), send), watch);
+        self.sql("UPDATE kept SET n = 1; SELECT 1 / count(*) FROM kept").await;
+
+        self.machines_in(zone).for_each(|machine| fleet.start(machine));
+        fleet.insist("end the passage", || fleet.stack.repair(fleet, 0)).await;
+    }
+
+    async fn outlast_a_zone(self) {
+        let (fleet, before) = (&*self.fleet, self.voters().await);
+        self.machines_in(2).for_each(|machine| fleet.crash(machine));
+        fleet.outside.sleep(LONG_OUTAGE).await;
+        assert_eq!(self.voters().await, before, "a zone that is down still counts");
+
+        for machine in self.machines_in(2) {
+            self.forget(machine).await;
+        }
+        let is_rebuilt = || async { (self.zones_in_use() == [2, 2]).then_some(()) };
+        fleet.insist("rebuild the replicas in the other zones", is_rebuilt).await;
+        fleet.outside.sleep(Duration::from_secs(5)).await;
+
+        for machine in self.machines_in(2) {
+            fleet.wipe(machine);
+            fleet.start(machine);
+            // So that the copies take longer than joining does.
+            fleet.node(machine).unwrap().process.set_job_time_max(Duration::from_millis(500));
+        }
+        self.await_all_up().await;
+        self.machines_in(0).for_each(|machine| fleet.crash(machine));
+        self.sql("UPDATE kept SET n = 1").await;
+    }
+
+    /// Repair turns the move to another zone, which was right for the voters that were planned.
+    async fn lose_the_node_that_a_drain_counts_on(self) {
+        let (fleet, before) = (&*self.fleet, self.voters().await);
+        let drained = Fleet::machine_named_in(before[0]);
+        let successor = (drained + ZONES) % MACHINES;
+        fleet.node(successor).unwrap().process.set_job_time_max(Duration::from_secs(3));
+        self.stack.set_draining(fleet, drained, true).await.unwrap();
+        let learners = || fleet.leader_of(self.home()).unwrap().1.state().members.learners.len();
+        fleet.insist("begin to copy", || async { (learners() > 0).then_some(()) }).await;
+        fleet.crash(successor);
+        self.forget(successor).await;
+        assert_eq!(self.voters().await, before);
+        assert_eq!(learners(), 0);
+    }
+}
+
+fn play<F: Future<Output = ()> + Send + 'static>(
+    cell_nodes: usize,
+    story: impl FnOnce(Trial) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(0), SqlStack::new(1, cell_nodes).in_zones(ZONES));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    let trial = Trial { fleet: fleet.clone(), stack };
+    world.block_on(&outside, async move {
+        let fleet = &trial.fleet;
+        run::start(fleet).await;
+        fleet.stack.found(fleet).await;
+        let switch =
+            trial.stack.control(fleet, |it| async move { it.autopilot(Some(false)).await });
+        switch.await.unwrap().unwrap();
+        trial.sql("CREATE TABLE kept AS SELECT 0 AS n").await;
+        story(trial).await;
+    });
+    run::end(&fleet);
+}
+
+#[test]
+fn any_zone_is_lost_for_good_after_any_change_of_members_in_a_move_between_cells() {
+    for (zone, changes) in (0..ZONES).flat_map(|it| (1..=CHANGES_PER_PASSAGE).map(move |n| (it, n)))
+    {
+        println!("zone {zone} is lost after {changes} changes");
+        play(MACHINES / 2, move |trial| trial.lose_zone_in_passage(zone, changes));
+    }
+}
+
+#[test]
+fn a_zone_counts_until_it_is_forgotten_and_all_are_up_only_once_its_successor_has_its_replicas() {
+    play(MACHINES, Trial::outlast_a_zone);
+}
+
+#[test]
+fn a_move_that_can_no_longer_be_made_safely_is_given_up() {
+    play(MACHINES, Trial::lose_the_node_that_a_drain_counts_on);
+}

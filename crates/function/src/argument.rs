@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rookery_value::{
-    Array, Date, Error, Interval, Json, Network, Numeric, Result, Time, Timestamp, Value,
+    Array, Date, Error, Interval, Json, Network, Numeric, Result, Time, Timestamp, Value, ZonedTime,
 };
 
 /// A body that needs only its arguments: `pure!(|a: i64, b: i64| a & b)`. It may use `?`.
@@ -63,6 +63,7 @@ arguments! {
     Network: packed @ Value::Bytea(_) => Network::of(packed)?;
     Date: Value::Date(date) => *date;
     Time: Value::Time(time) => *time;
+    ZonedTime: Value::Int(packed) => ZonedTime::unpack(*packed);
     Timestamp: Value::Timestamp(timestamp) => *timestamp;
     Interval: Value::Interval(interval) => *interval;
     &'a Json: Value::Jsonb(json) => &**json;

@@ -7,7 +7,7 @@ use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use crate::overload::{Choice, Notation, choose_written};
 use crate::registry::{Body, Function, overloads};
-use crate::{Accumulator, Comparison, Context, Kind, Volatility, absent};
+use crate::{Accumulator, Comparison, Context, Kind, Volatility};
 
 /// The rows of a set-returning function. A row of several [`Call::columns`] is a record.
 pub type Rows = Box<dyn Iterator<Item = Result<Value>> + Send + Sync>;
@@ -42,9 +42,6 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Call> {
 
 /// For `f(a, x => b)`: `names` are those of the last arguments, which stay in the order written.
 pub fn resolve_named(name: &str, arguments: &[Type], names: &[&str]) -> Result<Call> {
-    if overloads(name).is_empty() && absent::includes(name) {
-        return Err(Error::unsupported(format!("function {name}()")));
-    }
     choose_written(name, Notation::Function(names), overloads(name), arguments).map(Call::from)
 }
 

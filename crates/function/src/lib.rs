@@ -11,7 +11,8 @@
 //! Nothing here reads a clock, a catalog or a transaction: all but the arguments comes through
 //! [`Context`]. Forms that do not evaluate every argument (CASE, COALESCE, AND) are the executor's.
 
-mod absent;
+pub mod absent;
+
 mod accumulator;
 mod argument;
 mod call;

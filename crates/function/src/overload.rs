@@ -3,6 +3,7 @@
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{Category, Error, Result, SqlState, Type};
 
+use crate::absent;
 use crate::signature::{Pattern, Signature};
 
 const ARGUMENTS_MAX: usize = 100;
@@ -52,15 +53,25 @@ pub(crate) fn choose_written<'a, T: AsRef<Signature>>(
         return Err(Error::new(SqlState::TOO_MANY_ARGUMENTS, message));
     }
     let names = if let Notation::Function(names) = notation { names } else { &[] };
+    let mut knows_names = false;
     let candidate = |overload: &'a T| {
         let signature = overload.as_ref();
+        knows_names |= signature.parameters.iter().any(|parameter| parameter.name.is_some());
         let positions = signature.positions(given.len(), names)?;
         let patterns: Vec<_> = positions.iter().map(|&p| signature.parameters[p].pattern).collect();
         accepts(&patterns, given).then_some(Candidate { overload, positions, patterns })
     };
     let mut candidates: Vec<_> = overloads.into_iter().filter_map(candidate).collect();
     if candidates.is_empty() {
-        return Err(notation.undefined(name, given));
+        let is_built_in = match names {
+            [] => absent::includes_call(name, given),
+            _ => !knows_names && absent::includes_function(name),
+        };
+        return Err(if is_built_in {
+            notation.unsupported(name, given)
+        } else {
+            notation.undefined(name, given)
+        });
     }
     narrow(&mut candidates, notation, given);
     let Ok([Candidate { overload, positions, patterns }]) = <[_; 1]>::try_from(candidates) else {
@@ -73,7 +84,7 @@ pub(crate) fn choose_written<'a, T: AsRef<Signature>>(
     Ok(Choice { overload, arguments, result, positions })
 }
 
-fn accepts(patterns: &[Pattern], given: &[Type]) -> bool {
+pub(crate) fn accepts(patterns: &[Pattern], given: &[Type]) -> bool {
     let castable = |(pattern, &given): (&Pattern, &Type)| match *pattern {
         Pattern::Exactly(ty) => casts_implicitly(given, ty),
         _ => true,
@@ -90,7 +101,7 @@ fn element_type(patterns: &[Pattern], given: &[Type]) -> Option<Type> {
     let mut elements = Vec::new();
     for (pattern, &ty) in patterns.iter().zip(given).filter(|pair| *pair.1 != Type::Unknown) {
         match pattern {
-            Pattern::Exactly(_) | Pattern::Any => {}
+            Pattern::Exactly(_) | Pattern::Any | Pattern::AsGiven => {}
             Pattern::NonArray if ty.element().is_some() => return None,
             Pattern::Enum if ty.category() != Category::Enum => return None,
             Pattern::Element | Pattern::Enum | Pattern::NonArray | Pattern::Compatible => {
@@ -112,6 +123,7 @@ fn instantiate(pattern: Pattern, given: Type, element: Type) -> Result<Type> {
     match pattern {
         Pattern::Exactly(ty) => Ok(ty),
         Pattern::Any => Ok(if given == Type::Unknown { Type::Text } else { given }),
+        Pattern::AsGiven => Ok(given),
         _ if element == Type::Unknown => Err(Error::new(
             SqlState::DATATYPE_MISMATCH,
             "could not determine polymorphic type because input has type unknown",
@@ -192,6 +204,11 @@ impl Notation<'_> {
         let (noun, message) = self.complain(name, given, "does not exist");
         Error::new(SqlState::UNDEFINED_FUNCTION, message)
             .with_hint(format!("No {noun} matches the given name and argument types. {CAST_HINT}"))
+    }
+
+    fn unsupported(self, name: &str, given: &[Type]) -> Error {
+        let (_, message) = self.complain(name, given, "is not supported");
+        Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
     }
 
     fn ambiguous(self, name: &str, given: &[Type]) -> Error {

@@ -32,6 +32,8 @@ pub(crate) enum Pattern {
     Exactly(Type),
     /// Any type, whatever the other arguments are.
     Any,
+    /// The same, but a literal stays of unknown type.
+    AsGiven,
     /// These four agree exactly on one element type.
     Element,
     Enum,
@@ -50,7 +52,7 @@ impl Signature {
         let variadic = list.ends_with("...");
         let parameters = Parameter::parse_list(list.trim_end_matches("..."));
         let Some(columns) = result.strip_prefix('(') else {
-            let result = Pattern::parse(result);
+            let result = Pattern::named(result).expect(line);
             return Signature { name, parameters, variadic, result, columns: Vec::new() };
         };
         let column = |text: &'static str| {
@@ -109,7 +111,7 @@ impl Parameter {
     fn parse(item: &'static str) -> Parameter {
         let (item, default) = item.split_once(" = ").map_or((item, None), |(a, b)| (a, Some(b)));
         let (name, ty) = item.split_once(' ').map_or((None, item), |(a, b)| (Some(a), b));
-        let pattern = Pattern::parse(ty);
+        let pattern = Pattern::named(ty).expect(item);
         let default = default.map(|default| match (default, pattern) {
             ("null", _) => Value::Null,
             (_, Pattern::Exactly(ty)) => {
@@ -122,19 +124,17 @@ impl Parameter {
 }
 
 impl Pattern {
-    fn parse(name: &str) -> Pattern {
-        match name {
+    pub fn named(name: &str) -> Option<Pattern> {
+        Some(match name {
             "any" => Pattern::Any,
+            "asgiven" => Pattern::AsGiven,
             "anyelement" => Pattern::Element,
             "anyenum" => Pattern::Enum,
             "anynonarray" => Pattern::NonArray,
             "anyarray" => Pattern::Array,
             "anycompatible" => Pattern::Compatible,
             "anycompatiblearray" => Pattern::CompatibleArray,
-            _ => {
-                let ty = Type::from_name(name).or_else(|| Type::from_sql_name(name));
-                Pattern::Exactly(ty.expect(name))
-            }
-        }
+            _ => Pattern::Exactly(Type::from_name(name).or_else(|| Type::from_sql_name(name))?),
+        })
     }
 }

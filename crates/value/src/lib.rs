@@ -26,13 +26,13 @@ mod value;
 
 pub use datetime::{
     DAYS_PER_MONTH, Date, Interval, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE,
-    MICROS_PER_SECOND, Time, TimeZone, Timestamp,
+    MICROS_PER_SECOND, Time, TimeZone, Timestamp, ZonedTime,
 };
 pub use error::{Error, Notice, Report, Result, Severity};
 pub use json::Json;
 pub use network::Network;
 pub use numeric::Numeric;
-pub use settings::Settings;
+pub use settings::{IntervalStyle, Settings};
 pub use sqlstate::SqlState;
 pub use types::{Category, Element, Type};
 pub use typmod::Typmod;

@@ -4,7 +4,7 @@
 //! length of its prefix, and then the whole address. So it needs no order, key or cell of its own.
 
 use std::fmt;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use crate::{Error, Result, SqlState, Type, Value};
 
@@ -54,10 +54,13 @@ impl Network {
         let read = || {
             let (address, prefix) =
                 text.split_once('/').map_or((text, None), |(a, b)| (a, Some(b)));
-            let host = Network { address: address.parse().ok()?, prefix_bits: 0 };
+            let prefix_bits = prefix.map_or(Some(None), |bits| decimal(bits).map(Some))?;
+            if !address.contains(':') {
+                return Network::parse_v4(address, prefix_bits, ty);
+            }
             Some(Network {
-                prefix_bits: prefix.map_or(Some(host.bits()), |bits| bits.parse().ok())?,
-                ..host
+                address: IpAddr::V6(address.parse().ok()?),
+                prefix_bits: prefix_bits.unwrap_or(128),
             })
         };
         let fitting = read().filter(|network| network.fits(ty));
@@ -66,10 +69,40 @@ impl Network {
             .ok_or_else(|| Error::syntax(SqlState::INVALID_TEXT_REPRESENTATION, ty, text))
     }
 
+    /// Zeros may be left off the end of a network. One without a prefix has that of its class.
+    fn parse_v4(address: &str, prefix_bits: Option<u8>, ty: Type) -> Option<Network> {
+        let (mut octets, mut written_bits) = ([0; 4], 0);
+        for (at, digits) in address.split('.').enumerate() {
+            *octets.get_mut(at)? = decimal(digits)?;
+            written_bits += 8;
+        }
+        let prefix_bits = match (prefix_bits, ty, octets[0]) {
+            (Some(bits), Type::Inet, _) if bits / 8 * 8 > written_bits => return None,
+            (Some(bits), ..) => bits,
+            (None, Type::Inet, _) if written_bits < 32 => return None,
+            (None, _, 224) if written_bits == 8 => 4,
+            (None, _, 240..) => 32,
+            (None, _, 192..224) => written_bits.max(24),
+            (None, _, 128..192) => written_bits.max(16),
+            (None, ..) => written_bits,
+        };
+        Some(Network { address: octets.into(), prefix_bits })
+    }
+
+    /// The address alone. An IPv6 one that would fit IPv4 ends in IPv4's notation.
+    pub fn host(self) -> String {
+        match self.address {
+            IpAddr::V6(own) if (1 << 16..1 << 32).contains(&own.to_bits()) => {
+                format!("::{}", Ipv4Addr::from_bits(own.to_bits() as u32))
+            }
+            address => address.to_string(),
+        }
+    }
+
     /// A lone host is shown without its prefix.
-    pub(crate) fn show(self, ty: Type) -> String {
+    pub fn show(self, ty: Type) -> String {
         if ty == Type::Inet && self.prefix_bits == self.bits() {
-            self.address.to_string()
+            self.host()
         } else {
             self.to_string()
         }
@@ -103,6 +136,10 @@ impl Network {
     }
 }
 
+fn decimal(digits: &str) -> Option<u8> {
+    digits.parse().ok().filter(|_| !digits.starts_with('+'))
+}
+
 fn address(octets: &[u8]) -> Option<IpAddr> {
     let v4 = <[u8; 4]>::try_from(octets).map(IpAddr::from);
     v4.or(<[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()
@@ -118,6 +155,6 @@ impl From<Network> for Value {
 
 impl fmt::Display for Network {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}", self.address, self.prefix_bits)
+        write!(f, "{}/{}", self.host(), self.prefix_bits)
     }
 }

@@ -1,5 +1,5 @@
-//! What a session's text formats and casts depend on. DateStyle is always `ISO, MDY`,
-//! IntervalStyle `postgres` and bytea_output `hex`.
+//! What a session's text formats and casts depend on. DateStyle is always `ISO, MDY`, and
+//! bytea_output `hex`.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,10 +12,36 @@ pub struct Settings {
     pub now: Timestamp,
     /// If positive, floats are written in the fewest digits that read back exactly.
     pub extra_float_digits: i32,
+    pub interval_style: IntervalStyle,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { zone: TimeZone::UTC, now: Timestamp(0), extra_float_digits: 1 }
+        Settings {
+            zone: TimeZone::UTC,
+            now: Timestamp(0),
+            extra_float_digits: 1,
+            interval_style: IntervalStyle::Postgres,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IntervalStyle {
+    Postgres,
+    PostgresVerbose,
+    /// It also changes how intervals are read: a leading minus, if it is the only sign, covers all.
+    SqlStandard,
+    Iso8601,
+}
+
+impl IntervalStyle {
+    /// As `SET IntervalStyle` spells them.
+    pub const NAMES: [&str; 4] = ["postgres", "postgres_verbose", "sql_standard", "iso_8601"];
+
+    pub fn named(name: &str) -> Option<IntervalStyle> {
+        use IntervalStyle::*;
+        let at = IntervalStyle::NAMES.iter().position(|&known| known == name)?;
+        Some([Postgres, PostgresVerbose, SqlStandard, Iso8601][at])
     }
 }

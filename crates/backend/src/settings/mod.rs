@@ -10,10 +10,11 @@ mod table;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_value::{Error, Result, SqlState, TimeZone, Timestamp};
+use rookery_value::{Error, IntervalStyle, Result, SqlState, TimeZone, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use kind::Kind;
+pub use rookery_function::absent::setting as unrecognized;
 pub use table::REPORTED;
 
 pub const IDEMPOTENCY_KEY: &str = "rookery.idempotency_key";
@@ -86,6 +87,9 @@ impl<T: AsRef<str>> Settings<T> {
             match name {
                 "timezone" if value != "UTC" => settings.zone = TimeZone::named(value)?,
                 "extra_float_digits" => settings.extra_float_digits = value.parse().unwrap_or(1),
+                "intervalstyle" if let Some(style) = IntervalStyle::named(value) => {
+                    settings.interval_style = style
+                }
                 _ => {}
             }
         }
@@ -139,14 +143,6 @@ pub fn join(name: &str, values: &[String]) -> Result<String> {
             Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
         }
     }
-}
-
-pub fn unrecognized(name: &str) -> Error {
-    if table::is_absent(name) {
-        return Error::unsupported(format!("the setting {name}"));
-    }
-    let message = format!("unrecognized configuration parameter \"{name}\"");
-    Error::new(SqlState::UNDEFINED_OBJECT, message)
 }
 
 /// A key that outlived its transaction would make the next one fail as a repeat.

@@ -1,5 +1,7 @@
 //! Every setting, and the values that it takes. A new setting is one line here.
 
+use rookery_value::IntervalStyle;
+
 use super::IDEMPOTENCY_KEY;
 use super::kind::Kind::{self, *};
 
@@ -48,6 +50,7 @@ pub const TABLE: &[Definition] = &[
     setting("extra_float_digits", "1", Integer(-15, 3)),
     setting("idle_in_transaction_session_timeout", "0", Milliseconds),
     setting("idle_session_timeout", "0", Milliseconds),
+    setting("IntervalStyle", "postgres", OneOf(&IntervalStyle::NAMES)),
     setting("lock_timeout", "0", Milliseconds),
     setting(IDEMPOTENCY_KEY, "", Text),
     setting("search_path", "\"$user\", public", Names),
@@ -73,7 +76,6 @@ pub const TABLE: &[Definition] = &[
     setting("default_table_access_method", "heap", Only(&["heap"])),
     setting("default_tablespace", "", Only(&["", "pg_default"])),
     setting("default_with_oids", "off", Always),
-    setting("IntervalStyle", "postgres", Only(&["postgres"])),
     setting("lc_messages", "C", PLAIN_LOCALE),
     setting("lc_monetary", "C", PLAIN_LOCALE),
     setting("lc_numeric", "C", PLAIN_LOCALE),
@@ -162,28 +164,4 @@ pub const TABLE: &[Definition] = &[
 
 pub fn find(name: &str) -> Option<&'static Definition> {
     TABLE.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
-}
-
-/// PostgreSQL has these settings too. A star stands for any ending.
-const ABSENT: &str = "\
-    allow_* archive_* authentication_timeout autovacuum* backend_flush_after backtrace_functions \
-    bgwriter_* bonjour* checkpoint_* client_connection_check_interval cluster_name commit_* \
-    compute_query_id config_file data_* db_user_namespace debug_* default_text_search_config \
-    dynamic_* event_source exit_on_error external_pid_file fsync full_page_writes geqo_* gin_* \
-    hba_file hot_standby* huge_page* ident_file ignore_* jit_* krb_* listen_addresses \
-    lo_compat_privileges local_preload_libraries log_* logging_collector logical_decoding_work_mem \
-    maintenance_io_concurrency max_* min_* old_snapshot_threshold port post_auth_delay \
-    pre_auth_delay primary_* promote_trigger_file recovery_* recursive_worktable_factor \
-    remove_temp_files_after_crash restart_after_crash restore_command \
-    restrict_nonsystem_relation_kind segment_size session_preload_libraries shared_* ssl* \
-    stats_fetch_consistency superuser_reserved_connections synchronous_standby_names syslog_* \
-    tcp_* temp_* timezone_abbreviations trace_* track_* unix_socket_* update_process_title \
-    vacuum_* wal_* xmlbinary zero_damaged_pages";
-
-/// Whether a name that is not in the table is unsupported, and not misspelt.
-pub fn is_absent(name: &str) -> bool {
-    let is_meant = |entry: &str| {
-        entry.strip_suffix('*').map_or(name == entry, |start| name.starts_with(start))
-    };
-    !name.contains('.') && ABSENT.split(' ').any(is_meant)
 }

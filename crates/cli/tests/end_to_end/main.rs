@@ -3,6 +3,7 @@
 mod altering;
 mod anchors;
 mod backups;
+mod built_in;
 mod catalog;
 mod cells;
 mod clients;

@@ -47,7 +47,7 @@ impl Postgres {
         self.url("tenant", name)
     }
 
-    fn url(&self, user: &str, database: &str) -> String {
+    pub fn url(&self, user: &str, database: &str) -> String {
         format!("postgres://{user}@127.0.0.1:{}/{database}", self.ports.first)
     }
 }

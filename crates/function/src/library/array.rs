@@ -113,19 +113,27 @@ fn register_building(r: &mut Registry) {
             build(a.element, None, a.items.iter().take(kept))?
         }),
     );
-    r.function(
-        "array_fill(anyelement, int4[]) -> anyarray",
-        with!(call, _, |item: &Value, lengths: Option<&Array>| {
-            let length = fill_length(lengths)?;
-            limit::check_bytes(length.saturating_mul(item.memory_bytes()))?;
-            Value::array(call.arguments[0], vec![item.clone(); length])
-        }),
-    )
-    .takes_nulls();
+    for dimensions in ["int4[]", "int4[], int4[]"] {
+        r.function(
+            format!("array_fill(anyelement, {dimensions}) -> anyarray"),
+            |call, values, _| fill(&values[0], call.arguments[0], &values[1..]),
+        )
+        .takes_nulls();
+    }
 }
 
 /// These take NULL to equal NULL.
 fn register_searching(r: &mut Registry) {
+    r.function(
+        format!("width_bucket(anycompatible, {ARRAY}) -> int4"),
+        pure!(|item: &Value, thresholds: &Array| {
+            comparable(thresholds)?;
+            if thresholds.items.iter().any(Value::is_null) {
+                return Err(null_error("thresholds array must not contain NULLs"));
+            }
+            thresholds.items.partition_point(|threshold| threshold <= item) as i64
+        }),
+    );
     r.function(
         format!("array_position({ARRAY}, anycompatible, int4 = -2147483648) -> int4"),
         pure!(|a: Option<&Array>, item: &Value, from: Option<i64>| {
@@ -193,13 +201,25 @@ fn build<'a>(
     Ok(Value::array_from(lower_bound, element, items))
 }
 
-fn fill_length(lengths: Option<&Array>) -> Result<usize> {
-    match lengths.map(|lengths| &lengths.items[..]) {
-        Some([]) => Ok(0),
-        Some(&[Value::Int(length)]) => Ok(usize::try_from(length).unwrap_or(usize::MAX)),
-        Some([_]) | None => Err(null_error("dimension values cannot be null")),
-        Some(_) => Err(Error::unsupported("an array of more than one dimension")),
+/// `dimensions` holds an array of lengths, and perhaps one of lower bounds.
+fn fill(item: &Value, element: Type, dimensions: &[Value]) -> Result<Value> {
+    let lists: Option<Vec<_>> =
+        dimensions.iter().map(|list| Some(&list.as_array()?.items[..])).collect();
+    let lists =
+        lists.ok_or_else(|| null_error("dimension array or low bound array cannot be null"))?;
+    if lists.iter().any(|list| list.len() != lists[0].len()) {
+        return Err(subscript_error("wrong number of array subscripts".into()));
     }
+    let (length, lower_bound) = match lists[..] {
+        [[], ..] => (0, 1),
+        [&[Value::Int(length)]] => (length, 1),
+        [&[Value::Int(length)], &[Value::Int(lower_bound)]] => (length, lower_bound),
+        [[_], ..] => return Err(null_error("dimension values cannot be null")),
+        _ => return Err(Error::unsupported("an array of more than one dimension")),
+    };
+    let length = usize::try_from(length).unwrap_or(usize::MAX);
+    limit::check_bytes(length.saturating_mul(item.memory_bytes()))?;
+    Array::gather(lower_bound as i32, element, std::iter::repeat_n(Ok(item.clone()), length))
 }
 
 fn comparable(array: &Array) -> Result<Type> {

@@ -18,7 +18,7 @@ const OPERATORS: [(&str, Comparison); 6] = [
 
 /// The other types compare as one of these: varchar as text, regclass as oid.
 const TYPES: &str = "bool numeric text bpchar name char oid xid8 bytea uuid inet date time timetz timestamp \
-                     timestamptz interval jsonb record anyarray anyenum";
+                     timestamptz interval jsonb oidvector record anyarray anyenum";
 
 pub fn register(r: &mut Registry) {
     // Widths mix without a cast, so that an index on the narrower side stays usable.
@@ -32,6 +32,7 @@ pub fn register(r: &mut Registry) {
         }
     }
     r.function("booleq(bool, bool) -> bool", pure!(|a: bool, b: bool| a == b));
+    r.function("boolne(bool, bool) -> bool", pure!(|a: bool, b: bool| a != b));
     r.function("num_nulls(any...) -> int4", |_, values, _| Ok(count(values, true))).takes_nulls();
     r.function("num_nonnulls(any...) -> int4", |_, values, _| Ok(count(values, false)))
         .takes_nulls();

@@ -42,7 +42,8 @@ fn numerics(first: &Numeric, last: &Numeric, step: &Numeric) -> Result<Rows> {
         }
     }
     let (direction, step) = (step.cmp(&Numeric::ZERO), step.clone());
-    series(first.clone(), last.clone(), direction, move |at| Some(at.add(&step)))
+    // A sum that overflows is past the end.
+    series(first.clone(), last.clone(), direction, move |at| at.add(&step).ok().map(Ok))
 }
 
 fn series<T: Ord + Into<Value> + Send + Sync + 'static>(

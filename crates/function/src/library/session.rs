@@ -2,9 +2,9 @@
 
 use rookery_value::{Error, Numeric, Result, SqlState, Value};
 
-use crate::Context;
 use crate::argument::{pure, with};
 use crate::registry::Registry;
+use crate::{Context, absent};
 
 pub fn register(r: &mut Registry) {
     r.function("version() -> text", |_, _, context| Ok(version(context).into())).stable();
@@ -35,7 +35,7 @@ pub fn register(r: &mut Registry) {
     )
     .takes_nulls()
     .volatile();
-    r.function("pg_typeof(any) -> regtype", |call, _, _| {
+    r.function("pg_typeof(asgiven) -> regtype", |call, _, _| {
         Ok(call.arguments.first().map(|ty| ty.oid()).into())
     })
     .takes_nulls()
@@ -55,10 +55,8 @@ fn version(context: &dyn Context) -> String {
 
 fn setting(context: &dyn Context, name: &str, missing_ok: bool) -> Result<Option<String>> {
     match context.setting(&name.to_ascii_lowercase()) {
-        None if !missing_ok => Err(Error::new(
-            SqlState::UNDEFINED_OBJECT,
-            format!("unrecognized configuration parameter \"{name}\""),
-        )),
+        // NULL would say that PostgreSQL has no such setting either.
+        None if !missing_ok || absent::includes_setting(name) => Err(absent::setting(name)),
         value => Ok(value),
     }
 }

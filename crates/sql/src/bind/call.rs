@@ -20,6 +20,9 @@ impl Binder<'_> {
         if node.func_variadic {
             return self.call(&spread(node)?);
         }
+        if let [schema, _] = tree::names(&node.funcname)[..] {
+            self.names().require_schema(schema)?;
+        }
         if let Some(cast) = self.cast_to_enum(node)? {
             return Ok(cast);
         }
@@ -79,9 +82,11 @@ impl Binder<'_> {
         }
         let function = match (resolve_named(name, &types, names), Type::from_name(name), &types[..])
         {
-            (Err(_), Some(to), &[from])
-                if from != Type::Record && cast::allowed(from, to, CastContext::Explicit) =>
-            {
+            // `name(row)` is another way to write `row.name`.
+            (Err(error), _, [Type::Record]) if error.state == SqlState::UNDEFINED_FUNCTION => {
+                return self.field(arguments.remove(0), name).map_err(|_| error);
+            }
+            (Err(_), Some(to), &[from]) if cast::allowed(from, to, CastContext::Explicit) => {
                 return self.coerce(arguments.remove(0), to, CastContext::Explicit);
             }
             (function, ..) => function?,

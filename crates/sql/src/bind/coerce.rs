@@ -1,10 +1,11 @@
 //! Casts, written and implied. It is here that a literal or a parameter gets its type.
 
-use rookery_function::Call;
+use rookery_function::{Call, absent};
 use rookery_syntax::ast::{self, NodeEnum, TypeCast, TypeName, a_const};
 use rookery_value::cast::{self, CastContext};
 use rookery_value::{
-    Error, Interval, Result, Settings, SqlState, TimeZone, Timestamp, Type, Typmod, Value, text,
+    Error, Interval, IntervalStyle, Result, Settings, SqlState, TimeZone, Timestamp, Type, Typmod,
+    Value, text,
 };
 
 use super::{Binder, Located, fault};
@@ -12,12 +13,6 @@ use crate::catalog::{Column, Oid};
 use crate::expr::{Expr, Kind, Op};
 use crate::system::{self, Names, is_named};
 use crate::tree;
-
-/// PostgreSQL has these types, and we do not.
-const MISSING_TYPES: &str = "money bit varbit macaddr macaddr8 xml point line \
-    lseg box path polygon circle tsvector tsquery jsonpath pg_lsn tid xid int4range int8range \
-    numrange tsrange tstzrange daterange regoper regoperator regconfig regdictionary \
-    regcollation aclitem pg_node_tree";
 
 impl Binder<'_> {
     pub fn type_name(&mut self, name: &TypeName) -> Result<(Type, Typmod)> {
@@ -27,17 +22,7 @@ impl Binder<'_> {
             _ if name.setof || name.pct_type => return Err(Error::unsupported("SETOF or %TYPE")),
             Some(ty) if name.array_bounds.is_empty() || ty.is_array() => ty,
             Some(ty) => array_of(ty).at(name.location)?,
-            None if MISSING_TYPES.split(' ').any(|missing| missing == own) => {
-                return Err(Error::unsupported(format!("the type {own}"))).at(name.location);
-            }
-            None if self.is_relation(&names) => {
-                let feature = format!("using the relation {} as a type", names.join("."));
-                return Err(Error::unsupported(feature)).at(name.location);
-            }
-            None => {
-                let message = format!("type \"{}\" does not exist", names.join("."));
-                return fault(SqlState::UNDEFINED_OBJECT, name.location, message);
-            }
+            None => return Err(self.no_such_type(&names)).at(name.location),
         };
         let argument = |node: &ast::Node| match &node.node {
             Some(NodeEnum::AConst(ast::AConst { val: Some(a_const::Val::Ival(int)), .. })) => {
@@ -49,9 +34,28 @@ impl Binder<'_> {
         Ok((ty, Typmod::new(ty, &arguments).at(name.location)?))
     }
 
-    fn is_relation(&self, path: &[&str]) -> bool {
-        tree::range_var(path)
-            .is_ok_and(|name| self.names().resolve(&name.schemaname, &name.relname).is_ok())
+    pub(super) fn no_such_type(&mut self, path: &[&str]) -> Error {
+        let name = path.strip_prefix(&["pg_catalog"]).unwrap_or(path).join(".");
+        if absent::includes_type(&name) {
+            return Error::unsupported(format!("the type {name}"));
+        }
+        let names = Names { catalog: self.catalog, ..self.names() };
+        let (schema, last) = match *path {
+            [.., schema, last] => (schema, last),
+            _ => ("", &*name),
+        };
+        match names.resolve(schema, last) {
+            Ok(_) => Error::unsupported(format!("using the rows of {name} as a type")),
+            _ if !schema.is_empty()
+                && let Err(error) = names.require_schema(schema) =>
+            {
+                error
+            }
+            _ => Error::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("type \"{}\" does not exist", path.join(".")),
+            ),
+        }
     }
 
     /// An enum, or an array of one.
@@ -76,6 +80,9 @@ impl Binder<'_> {
         let (ty, typmod) = self.type_name(tree::given(cast.type_name.as_ref())?)?;
         let node = tree::given(cast.arg.as_deref())?;
         let expr = match (&node.node, ty.element()) {
+            (Some(NodeEnum::AArrayExpr(_)), Some(_)) if !ty.is_array() => {
+                return Err(Error::unsupported(format!("casting ARRAY[...] to {ty}")));
+            }
             (Some(NodeEnum::AArrayExpr(array)), Some(element)) => {
                 self.array(array, Some(element))?
             }
@@ -87,12 +94,28 @@ impl Binder<'_> {
             Kind::Constant(Value::Text(text))
                 if (expr.ty, ty) == (Type::Unknown, Type::Interval) =>
             {
-                Expr::constant(Interval::parse(text, typmod).at(location)?.into(), ty)
+                self.interval_literal(text, typmod, location)?
             }
             _ if cast::allowed(expr.ty, ty, CastContext::Explicit) => self.convert(expr, ty)?,
             _ => return cannot_cast(expr.ty, ty, cast.location),
         };
         Ok(fit(expr, typmod, CastContext::Explicit).at(location))
+    }
+
+    /// It is read now, unless its value depends on the session's IntervalStyle.
+    fn interval_literal(&mut self, text: &str, typmod: Typmod, location: i32) -> Result<Expr> {
+        let read = |style| Interval::parse(text, typmod, style);
+        let interval = read(IntervalStyle::Postgres).at(location)?;
+        if !text.contains('-') || read(IntervalStyle::SqlStandard) == Ok(interval) {
+            return Ok(Expr::constant(interval.into(), Type::Interval));
+        }
+        let arguments = vec![
+            Expr::constant(text.into(), Type::Text),
+            Expr::constant(typmod.0.into(), Type::Int4),
+        ];
+        let literal = self.function("_pg_interval", arguments, &[])?;
+        self.note_relative(location, literal.clone());
+        Ok(literal)
     }
 
     pub fn coerce(&mut self, expr: Expr, ty: Type, context: CastContext) -> Result<Expr> {
@@ -200,7 +223,7 @@ impl Binder<'_> {
         Ok(converted.at(location))
     }
 
-    /// Reads a quoted literal now, unless its value depends on the time or the time zone.
+    /// Reads a quoted literal now, unless its value depends on the time or on a setting.
     fn literal(&mut self, literal: &str, to: Type) -> Result<Expr> {
         if is_named(to) {
             return self.named_literal(literal, to);
@@ -212,8 +235,12 @@ impl Binder<'_> {
         }
         if !cast::is_immutable(Type::Unknown, to) {
             let (zone, now) = (TimeZone::fixed(3600), Timestamp(1_234_567_890_123_456));
-            let elsewhere =
-                text::parse(literal, to, &Settings { zone, now, ..Settings::default() });
+            let interval_style = IntervalStyle::SqlStandard;
+            let elsewhere = text::parse(
+                literal,
+                to,
+                &Settings { zone, now, interval_style, ..Settings::default() },
+            );
             if elsewhere.ok().as_ref() != Some(&value) {
                 let literal = Expr::constant(Value::text(literal), Type::Unknown);
                 return Ok(Expr::apply(Op::Cast { from: Type::Unknown, to }, vec![literal], to));
@@ -307,7 +334,7 @@ pub(super) fn fit(expr: Expr, typmod: Typmod, context: CastContext) -> Expr {
 }
 
 pub(super) fn array_of(element: Type) -> Result<Type> {
-    if element.is_array() {
+    if element.element().is_some() {
         return Err(Error::unsupported("an array of several dimensions"));
     }
     element.array().ok_or_else(|| {

@@ -3,7 +3,7 @@
 use rookery_function::resolve_operator;
 use rookery_syntax::ast::{AExpr, AExprKind, Node, NodeEnum, SubLinkType};
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, SqlState, Type, Value};
+use rookery_value::{Category, Error, MICROS_PER_DAY, Result, SqlState, Type, Value};
 
 use super::coerce::array_of;
 use super::{Binder, Located, fault};
@@ -54,6 +54,25 @@ impl Binder<'_> {
         let types: Vec<_> =
             operands.iter().map(|operand| self.learnt(operand.clone()).ty).collect();
         let mut call = resolve_operator(symbol, &types).at(location)?;
+        // As casts, the operands are no more volatile than their own types make them.
+        if (symbol, call.result) == ("||", Type::Text) && call.arguments != [Type::Text; 2] {
+            call = resolve_operator(symbol, &[Type::Text; 2])?;
+        }
+        if let [left, right] = &operands[..] {
+            refuse_dissimilar_rows(left, right).at(location)?;
+            if call.comparison().is_some()
+                && call.arguments[0].category() == Category::DateTime
+                && types[0] != types[1]
+                && !types.contains(&Type::Unknown)
+                && operands.iter().any(is_beyond_timestamps)
+            {
+                let seconds = operands
+                    .into_iter()
+                    .map(|operand| self.local_epoch(operand))
+                    .collect::<Result<_>>()?;
+                return self.operator(symbol, seconds, location);
+            }
+        }
         let (operands, ty) = (self.convert_for(&mut call, operands)?, call.result);
         // Text joined to a value is as immutable as that value's cast to text.
         if symbol == "||" && ty == Type::Text && call.arguments != [Type::Text; 2] {
@@ -62,6 +81,16 @@ impl Binder<'_> {
         }
 
         Ok(Expr::apply(call.into(), operands, ty))
+    }
+
+    /// The seconds from 1970 to a date or a local time, a scale on which all of them fit.
+    fn local_epoch(&mut self, moment: Expr) -> Result<Expr> {
+        let local = if moment.ty == Type::Date {
+            moment
+        } else {
+            self.coerce(moment, Type::Timestamp, CastContext::Assignment)?
+        };
+        self.function("extract", vec![Expr::constant("epoch".into(), Type::Text), local], &[])
     }
 
     /// An operator that gives a boolean, apart from its operands.
@@ -217,13 +246,50 @@ impl Binder<'_> {
                 );
             }
         };
-        let (test, [left, item]) = self.test(symbol, left, Expr::null(element))?;
+        let (test, [left, item]) =
+            self.test(symbol, left, Expr::null(element)).map_err(|mut error| {
+                if error.state == SqlState::DATATYPE_MISMATCH {
+                    error.state = SqlState::WRONG_OBJECT_TYPE;
+                }
+                error
+            })?;
         let array = match element != Type::Unknown && cast::is_relabel(element, item.ty) {
             true => array,
             false => self.coerce(array, array_of(item.ty)?, CastContext::Implicit)?,
         };
         Ok(Expr::apply(Op::Quantified { test: Box::new(test), all }, vec![left, array], Type::Bool))
     }
+}
+
+/// Whether it is a constant that a cast to a timestamp, in some time zone, would not fit.
+fn is_beyond_timestamps(moment: &Expr) -> bool {
+    let instant = match moment.kind {
+        Kind::Constant(Value::Date(date)) => date.midnight(),
+        Kind::Constant(Value::Timestamp(local)) if moment.ty == Type::Timestamp => Ok(local),
+        _ => return false,
+    };
+    instant.and_then(|it| it.plus_micros(-MICROS_PER_DAY)?.plus_micros(2 * MICROS_PER_DAY)).is_err()
+}
+
+/// Whole rows are compared as they are, with no casts of their fields.
+fn refuse_dissimilar_rows(left: &Expr, right: &Expr) -> Result<()> {
+    let (Some((Op::Row { types: left, .. }, _)), Some((Op::Row { types: right, .. }, _))) =
+        (left.as_apply(), right.as_apply())
+    else {
+        return Ok(());
+    };
+    let Some(at) = left.iter().zip(right).position(|(left, right)| left != right) else {
+        return Ok(());
+    };
+    // PostgreSQL fails only if the fields before are equal, which is not known yet.
+    let state = if at == 0 { SqlState::DATATYPE_MISMATCH } else { SqlState::FEATURE_NOT_SUPPORTED };
+    let (left, right, column) = (left[at], right[at], at + 1);
+    Err(Error::new(
+        state,
+        format!(
+            "cannot compare dissimilar column types {left} and {right} at record column {column}"
+        ),
+    ))
 }
 
 fn is_row(node: &Node) -> bool {

@@ -3,7 +3,7 @@
 use rookery_syntax::ast::{
     self, BoolExprType, BoolTestType, MinMaxOp, Node, NodeEnum, NullTestType, a_const,
 };
-use rookery_value::cast::CastContext;
+use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::coerce::array_of;
@@ -285,7 +285,7 @@ impl Binder<'_> {
         Ok(expr)
     }
 
-    fn field(&self, row: Expr, name: &str) -> Result<Expr> {
+    pub(super) fn field(&self, row: Expr, name: &str) -> Result<Expr> {
         let found = self.fields_of(&row, name)?.into_iter().find(|field| field.name == name);
         let message = format!("could not identify column \"{name}\" in record data type");
         found.map_or_else(
@@ -333,8 +333,7 @@ impl Binder<'_> {
         let (ty, typmod, location) = (container.ty, container.typmod, container.location);
         let Some(element) = ty.element() else {
             if ty == Type::Jsonb && !indices.is_slice {
-                let key = self.typed(tree::given(indices.uidx.as_deref())?)?;
-                return self.operator("->", vec![container, key], location);
+                return self.json_subscript(container, indices);
             }
             // A name is also its characters, counted from zero.
             if ty == Type::Name && !indices.is_slice {
@@ -373,6 +372,20 @@ impl Binder<'_> {
             Expr::apply(Op::Subscript, vec![container, bound(&indices.uidx, 0)?], element)
         };
         Ok(expr.with_typmod(typmod))
+    }
+
+    /// It is a step of a path, so whether it is a key or a position depends on the document.
+    fn json_subscript(&mut self, document: Expr, indices: &ast::AIndices) -> Result<Expr> {
+        let step = self.typed(tree::given(indices.uidx.as_deref())?)?;
+        if ![Type::Int4, Type::Text]
+            .iter()
+            .any(|&ty| cast::allowed(step.ty, ty, CastContext::Implicit))
+        {
+            let message = format!("subscript type {} is not supported", step.ty);
+            return fault(SqlState::DATATYPE_MISMATCH, step.location, message);
+        }
+        let step = self.coerce(step, Type::Text, CastContext::Explicit)?;
+        self.function("jsonb_extract_path", vec![document, step], &[])
     }
 
     /// Text is always compared by its bytes.

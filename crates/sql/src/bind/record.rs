@@ -103,7 +103,8 @@ impl Binder<'_> {
                     && matches!(tree::inner(&cast.arg), Some(NodeEnum::AConst(null)) if null.isnull) =>
             {
                 let path = tree::names(&tree::given(cast.type_name.as_ref())?.names);
-                let table = self.table(&tree::range_var(&path)?)?;
+                let table =
+                    self.table(&tree::range_var(&path)?).map_err(|_| self.no_such_type(&path))?;
                 Ok(table
                     .columns
                     .iter()

@@ -34,6 +34,9 @@ impl Editor<'_, '_> {
 
     pub async fn alter_enum(&mut self, alter: &ast::AlterEnumStmt) -> Result<()> {
         let mut own = self.names().require_enumeration(&tree::names(&alter.type_name))?.clone();
+        if !alter.old_val.is_empty() {
+            require_label(&own, &alter.old_val)?;
+        }
         if let Err(error) = admit_label(&own, &alter.new_val) {
             self.sources.push(own.oid);
             return self.skip_if(

@@ -28,7 +28,7 @@ const OTHER_CLASSES: [(u32, &str, Type); 4] = [
     (4218, "varchar_pattern_ops", Type::Text),
     (4219, "bpchar_pattern_ops", Type::Bpchar),
 ];
-const ANY: u32 = 2276;
+
 const FIRST_PROCEDURE: u32 = 7000;
 const FIRST_OPERATOR_CLASS: u32 = 10000;
 const CODECS: [&str; 4] = ["in", "out", "recv", "send"];
@@ -322,27 +322,64 @@ fn pg_opclass(_: &Context<'_>, sheet: &mut Sheet) {
 pub struct Procedure {
     pub oid: Oid,
     pub name: String,
-    /// `None` is polymorphic.
-    pub parameters: Vec<Option<Type>>,
-    pub result: Option<Type>,
+    pub parameters: Vec<Declared>,
+    pub result: Declared,
+}
+
+/// A type in a function's signature, which may be one that no value has.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Declared {
+    Type(Type),
+    /// With its oid.
+    Pseudo(u32, &'static str),
+}
+
+impl Declared {
+    const ANY: Declared = Declared::Pseudo(2276, "\"any\"");
+    const ARRAY: Declared = Declared::Pseudo(2277, "anyarray");
+    const ENUM: Declared = Declared::Pseudo(3500, "anyenum");
+    const CSTRING: Declared = Declared::Pseudo(2275, "cstring");
+    const INTERNAL: Declared = Declared::Pseudo(2281, "internal");
+    pub const PSEUDO_TYPES: [Declared; 5] =
+        [Self::ANY, Self::ARRAY, Self::ENUM, Self::CSTRING, Self::INTERNAL];
+
+    pub fn pseudo(oid: Oid) -> Option<Declared> {
+        Declared::PSEUDO_TYPES.into_iter().find(|ty| ty.oid() == oid.0)
+    }
+
+    pub fn oid(self) -> u32 {
+        match self {
+            Declared::Type(ty) => ty.oid(),
+            Declared::Pseudo(oid, _) => oid,
+        }
+    }
+
+    pub fn name(self) -> String {
+        match self {
+            Declared::Type(ty) => ty.to_string(),
+            Declared::Pseudo(_, name) => name.into(),
+        }
+    }
 }
 
 /// By oid, which differs from PostgreSQL's.
 pub static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
-    let mut codecs: Vec<_> = Type::all()
-        .chain([Type::Enum(0)])
-        .flat_map(|ty| CODECS.map(|codec| codec_name(ty, codec)))
-        .collect();
-    codecs.push("array_subscript_handler".into());
-    codecs.sort();
+    let mut codecs: Vec<_> = Type::all().chain([Type::Enum(0)]).flat_map(codecs_of).collect();
+    codecs.push(("array_subscript_handler".into(), vec![Declared::INTERNAL], Declared::INTERNAL));
+    codecs.sort_by(|a, b| a.0.cmp(&b.0));
     codecs.dedup();
+    let declared = |ty: Option<Type>| ty.map_or(Declared::ANY, Declared::Type);
     let callable = signatures().chain(Effect::all().map(AsRef::as_ref));
     let callable =
         callable.filter(|one| one.name.starts_with(|first: char| first.is_ascii_lowercase()));
-    let callable = callable
-        .map(|one| (one.name.to_owned(), one.parameter_types().collect(), one.result_type()));
-    let all = codecs.into_iter().map(|name| (name, vec![None], None)).chain(callable);
-    let numbered = all.zip(FIRST_PROCEDURE..);
+    let callable = callable.map(|one| {
+        (
+            one.name.to_owned(),
+            one.parameter_types().map(declared).collect(),
+            declared(one.result_type()),
+        )
+    });
+    let numbered = codecs.into_iter().chain(callable).zip(FIRST_PROCEDURE..);
     numbered
         .map(|((name, parameters, result), oid)| Procedure {
             oid: Oid(oid),
@@ -353,32 +390,47 @@ pub static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         .collect()
 });
 
+/// The name, parameters and result of each of a type's [`CODECS`].
+fn codecs_of(ty: Type) -> [(String, Vec<Declared>, Declared); 4] {
+    use Type::*;
+    let (own, details): (_, &[Type]) = match ty {
+        Array(_) => (Declared::ARRAY, &[Oid, Int4]),
+        Enum(_) => (Declared::ENUM, &[Oid]),
+        Numeric | Varchar | Bpchar | Time | Timetz | Timestamp | Timestamptz | Interval
+        | Record => (Declared::Type(ty), &[Oid, Int4]),
+        _ => (Declared::Type(ty), &[]),
+    };
+    let reading =
+        |source| [source].into_iter().chain(details.iter().copied().map(Declared::Type)).collect();
+    let [input, output, receive, send] = CODECS.map(|codec| codec_name(ty, codec));
+    [
+        (input, reading(Declared::CSTRING), own),
+        (output, vec![own], Declared::CSTRING),
+        (receive, reading(Declared::INTERNAL), own),
+        (send, vec![own], Declared::Type(Bytea)),
+    ]
+}
+
 pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
     PROCEDURES.get(oid.0.checked_sub(FIRST_PROCEDURE)? as usize)
 }
 
 impl Procedure {
     pub fn arguments(&self, separator: &str) -> String {
-        self.parameters.iter().copied().map(type_name).collect::<Vec<_>>().join(separator)
+        self.parameters.iter().map(|ty| ty.name()).collect::<Vec<_>>().join(separator)
     }
 }
 
-pub fn type_name(ty: Option<Type>) -> String {
-    ty.map_or("\"any\"".into(), |ty| ty.to_string())
-}
-
 fn pg_proc(_: &Context<'_>, sheet: &mut Sheet) {
-    let oid_of = |ty: &Option<Type>| ty.map_or(ANY, Type::oid);
     for Procedure { oid, name, parameters, result } in PROCEDURES.iter() {
-        let types =
-            Value::vector(Type::Oid, parameters.iter().map(|ty| oid_of(ty).into()).collect());
+        let types = Value::vector(Type::Oid, parameters.iter().map(|ty| ty.oid().into()).collect());
         sheet.push(values![
             *oid,
             &**name,
             if is_aggregate(name) { "a" } else { "f" },
             is_set_returning(name),
             parameters.len() as i64,
-            oid_of(result),
+            result.oid(),
             types,
             &**name,
         ]);

@@ -2,7 +2,7 @@
 
 use rookery_value::{Result, SqlState, Type, Typmod, Value};
 
-use super::builtin::{self, Procedure};
+use super::builtin::{self, Declared, Procedure};
 use super::class::Class;
 use super::dependency::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE, PG_TYPE};
 use super::{definition, information_schema, privilege, relation, spelling, types};
@@ -74,6 +74,11 @@ fn of_names() -> Vec<Effect> {
         }),
         Effect::of_catalog("format_type(oid, int4) -> text", |a, c| Ok(format_type(a, c).into()))
             .taking_nulls(),
+        Effect::of_catalog("oidvectortypes(oidvector) -> text", |a, c| {
+            let types = a[0].as_array().into_iter().flat_map(|vector| &vector.items);
+            let names = types.filter_map(|ty| format_type(&[ty.clone(), Value::Null], c));
+            Ok(names.collect::<Vec<_>>().join(", ").into())
+        }),
         Effect::of_catalog("pg_type_is_visible(oid) -> bool", |a, c| {
             Ok(c.names().type_of(oid(&a[0])).map(|ty| c.names().is_type_visible(ty)).into())
         }),
@@ -171,7 +176,7 @@ fn of_what_is_built_in() -> Vec<Effect> {
             Ok(procedure(a).map(|found| found.arguments(", ")).into())
         }),
         Effect::lookup("pg_get_function_result(oid) -> text", |a, _| {
-            Ok(procedure(a).map(|found| builtin::type_name(found.result)).into())
+            Ok(procedure(a).map(|found| found.result.name()).into())
         }),
         Effect::lookup("pg_get_userbyid(oid) -> name", |a, c| {
             let role = oid(&a[0]);
@@ -226,11 +231,15 @@ fn procedure(arguments: &[Value]) -> Option<&'static Procedure> {
 }
 
 fn if_named(arguments: &[Value], context: &Context<'_>, ty: Type) -> Result<Value> {
+    const NOT_A_MISS: [SqlState; 4] = [
+        SqlState::INVALID_NAME,
+        SqlState::SYNTAX_ERROR,
+        SqlState::INVALID_TEXT_REPRESENTATION,
+        SqlState::FEATURE_NOT_SUPPORTED,
+    ];
     let name = text(&arguments[0]);
     match context.oid_named(name, ty) {
-        Err(error) if [SqlState::INVALID_NAME, SqlState::SYNTAX_ERROR].contains(&error.state) => {
-            Err(error)
-        }
+        Err(error) if NOT_A_MISS.contains(&error.state) => Err(error),
         found => Ok(found.ok().filter(|_| name.parse::<u32>().is_err()).into()),
     }
 }
@@ -290,7 +299,8 @@ fn format_type(arguments: &[Value], context: &Context<'_>) -> Option<String> {
     Some(names.with_type_names(&match (names.type_of(oid), arguments[1].as_int()) {
         (Some(ty), Some(typmod)) => ty.format(Typmod(typmod as i32)),
         (Some(ty), None) => ty.to_string(),
-        (None, _) => if oid == Oid(0) { "-" } else { "???" }.into(),
+        (None, _) if oid == Oid(0) => "-".into(),
+        (None, _) => Declared::pseudo(oid).map_or("???".into(), Declared::name),
     }))
 }
 

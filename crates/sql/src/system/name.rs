@@ -1,10 +1,10 @@
 //! `regclass` and its kin: oids that are read and written as the names of what they stand for.
 
-use rookery_function::quote_identifier;
+use rookery_function::{absent, quote_identifier};
 use rookery_syntax::ast::NodeEnum;
-use rookery_value::{Error, Result, SqlState, Type, Typmod, Value, cast, text};
+use rookery_value::{Error, Result, SqlState, Type, Value, cast, text};
 
-use super::builtin::{self, PROCEDURES};
+use super::builtin::{self, Declared, PROCEDURES};
 use super::class::{Class, Names, split_name};
 use crate::Context;
 use crate::bind::Binder;
@@ -96,6 +96,7 @@ impl Context<'_> {
             Type::Regclass => names.shortest(names.class(oid)?),
             Type::Regnamespace => quote_identifier(names.schema_name(oid)?).into(),
             Type::Regrole => quote_identifier(builtin::role_name(self, oid)?).into(),
+            Type::Regtype if let Some(pseudo) = Declared::pseudo(oid) => pseudo.name(),
             Type::Regtype => names.with_type_names(&names.type_of(oid)?.to_string()),
             Type::Regproc => builtin::procedure(oid)?.name.clone(),
             _ => builtin::procedure(oid)
@@ -118,12 +119,16 @@ impl Names<'_, '_> {
             (Some(oid), _) => Ok(oid),
             (None, Type::Regclass) => self.written(text).map(Class::oid),
             (None, Type::Regnamespace) => self.require_schema(&lone_name(text)?),
-            (None, Type::Regtype) => self.type_named(text).map(|(ty, _)| Oid(ty.oid())),
+            (None, Type::Regtype) => self.type_named(text).map(|ty| Oid(ty.oid())),
             (None, _) => self.procedure_named(text, ty),
         }
     }
 
-    fn type_named(self, text: &str) -> Result<(Type, Typmod)> {
+    fn type_named(self, text: &str) -> Result<Declared> {
+        let is_named = |ty: &Declared| ty.name().eq_ignore_ascii_case(text.trim());
+        if let Some(pseudo) = Declared::PSEUDO_TYPES.into_iter().find(is_named) {
+            return Ok(pseudo);
+        }
         let statement = rookery_syntax::parse(&format!("SELECT CAST(NULL AS {text})"));
         let tree = statement.as_ref().ok().and_then(|statement| statement.tree.as_ref());
         if let Some(NodeEnum::SelectStmt(select)) = tree
@@ -131,7 +136,8 @@ impl Names<'_, '_> {
             && let Some(NodeEnum::TypeCast(cast)) = tree::inner(&target.val)
         {
             let mut binder = Binder::new(self.catalog, self.search_path, &[]);
-            return binder.type_name(tree::given(cast.type_name.as_ref())?).map_err(|mut error| {
+            let found = binder.type_name(tree::given(cast.type_name.as_ref())?);
+            return found.map(|(ty, _)| Declared::Type(ty)).map_err(|mut error| {
                 error.position = None;
                 error
             });
@@ -144,18 +150,29 @@ impl Names<'_, '_> {
             match text.trim().strip_suffix(')').and_then(|rest| rest.split_once('(')) {
                 Some((name, list)) if ty == Type::Regprocedure => {
                     let written = list.split(',').filter(|item| !item.trim().is_empty());
-                    let types = written.map(|item| self.type_named(item).map(|(ty, _)| Some(ty)));
+                    let types = written.map(|item| self.type_named(item));
                     (name, Some(types.collect::<Result<Vec<_>>>()?))
+                }
+                None if ty == Type::Regprocedure => {
+                    let message =
+                        format!("expected a name and types in parentheses, not \"{text}\"");
+                    return Err(Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message));
                 }
                 _ => (text, None),
             };
         let path = split_name(name)?;
+        if let [schema, _] = &path[..] {
+            self.require_schema(schema)?;
+        }
         let name = path.strip_prefix(&["pg_catalog".to_owned()]).unwrap_or(&path);
         let mut found = PROCEDURES.iter().filter(|one| {
             name == [&*one.name] && wanted.as_ref().is_none_or(|wanted| *wanted == one.parameters)
         });
         match (found.next(), found.next()) {
             (Some(only), None) => Ok(only.oid),
+            (None, _) if matches!(name, [name] if absent::includes_function(name)) => {
+                Err(Error::unsupported(format!("the function {text}")))
+            }
             (None, _) => Err(Error::new(
                 SqlState::UNDEFINED_FUNCTION,
                 format!("function \"{text}\" does not exist"),

@@ -42,6 +42,7 @@ pub fn context(from: Type, to: Type) -> Option<CastContext> {
         (Unknown, _) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if is_oid(to) => Implicit,
         (_, Oid) if is_oid(from) => Implicit,
+        (Regproc, Regprocedure) | (Regprocedure, Regproc) => Implicit,
         (_, Int4 | Int8) if is_oid(from) => Assignment,
         (Text | Varchar, Regclass) | (Char, Text) => Implicit,
         (Name, Varchar | Bpchar) | (Text | Varchar | Bpchar, Char) => Assignment,
@@ -85,7 +86,7 @@ pub fn is_immutable(from: Type, to: Type) -> bool {
     let is_text = |ty: Type| ty.is_string() || ty == Unknown;
     let has_varying_text = |ty: Type| {
         let ty = ty.element().unwrap_or(ty);
-        ty.category() == Category::DateTime
+        matches!(ty.category(), Category::DateTime | Category::Timespan)
             || ty.is_oid_alias()
             || ty == Record
             || ty.enumeration().is_some()

@@ -1,6 +1,7 @@
 //! Dates and times as PostgreSQL's own integers, counted from 2000-01-01 in the proleptic
 //! Gregorian calendar. The extremes of each integer are the infinities, so they sort as they are.
 
+mod abbreviation;
 mod zone;
 mod zoned_time;
 
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result, SqlState};
 
 pub use zone::TimeZone;
-pub(crate) use zoned_time::ZonedTime;
+pub use zoned_time::ZonedTime;
 
 pub const MICROS_PER_SECOND: i64 = 1_000_000;
 pub const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
@@ -54,6 +55,8 @@ pub(crate) fn out_of_range(what: &str) -> Error {
 impl Date {
     pub const INFINITY: Date = Date(i32::MAX);
     pub const NEG_INFINITY: Date = Date(i32::MIN);
+    /// The Julian day number of 2000-01-01.
+    pub const JULIAN_EPOCH: i64 = 2_451_545;
     /// From 4714-11-24 BC to 5874897-12-31.
     const RANGE: std::ops::Range<i64> = -2_451_545..2_145_031_949;
 
@@ -147,6 +150,14 @@ impl Timestamp {
     /// Infinite if the date is.
     pub fn new(date: Date, time: Time) -> Result<Timestamp> {
         date.midnight()?.plus_micros(time.0)
+    }
+
+    /// A local time, which may lie just out of range although the instant that it names does not.
+    pub(crate) fn local(date: Date, time: Time) -> Result<Timestamp> {
+        let micros = i64::from(date.0)
+            .checked_mul(MICROS_PER_DAY)
+            .and_then(|midnight| midnight.checked_add(time.0));
+        micros.map_or_else(|| Timestamp::new(date, time), |micros| Ok(Timestamp(micros)))
     }
 
     pub fn from_unix_micros(micros: i64) -> Timestamp {

@@ -3,24 +3,18 @@
 use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
 use serde::{Deserialize, Serialize};
 
+use super::abbreviation::{self, Meaning};
 use super::{DAYS_PER_ERA, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp};
 use crate::scan::Scanner;
 use crate::{Error, Result, SqlState, Text};
 
 const NAME_BYTES_MAX: usize = 255;
 
-/// The abbreviations in common use, with their minutes east of Greenwich.
-#[rustfmt::skip]
-const ABBREVIATIONS: &[(&str, i32)] = &[
-    ("Z", 0), ("ZULU", 0), ("UT", 0), ("UTC", 0), ("GMT", 0), ("WET", 0), ("WETDST", 60),
-    ("BST", 60), ("CET", 60), ("MET", 60), ("WAT", 60), ("CEST", 120), ("MEST", 120), ("EET", 120),
-    ("IST", 120), ("SAST", 120), ("EEST", 180), ("EAT", 180), ("MSK", 180), ("PKT", 300),
-    ("ICT", 420), ("HKT", 480), ("SGT", 480), ("AWST", 480), ("JST", 540), ("KST", 540),
-    ("ACST", 570), ("AEST", 600), ("ACDT", 630), ("AEDT", 660), ("NZST", 720), ("NZDT", 780),
-    ("NDT", -150), ("BRT", -180), ("ADT", -180), ("NST", -210), ("AST", -240), ("EDT", -240),
-    ("EST", -300), ("CDT", -300), ("CST", -360), ("MDT", -360), ("MST", -420), ("PDT", -420),
-    ("PST", -480), ("AKDT", -480), ("AKST", -540), ("HST", -600),
-];
+/// The one abbreviation that follows a place whose clocks have also gone by other names. It then
+/// keeps its usual offset. The time zone database no longer uses any of the others.
+const MOSCOW_STANDARD_TIME: (&str, i32) = ("MSK", 3 * 3600);
+/// When a POSIX rule that does not say has summer time: as in the United States.
+const DEFAULT_SUMMER: &str = ",M3.2.0,M11.1.0";
 
 /// Serialized as its name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +34,8 @@ impl TimeZone {
         hours_east
             .map(|hours| TimeZone::fixed((hours * 3600.0) as i32))
             .or_else(|| TimeZone::listed(name))
-            .map_or_else(|| TimeZone::in_expression(name), Ok)
+            .or_else(|| TimeZone::posix(name))
+            .ok_or_else(|| unrecognized(name))
     }
 
     /// As `AT TIME ZONE` and timestamp literals read a name. Abbreviations come first, so `CET` has
@@ -49,10 +44,7 @@ impl TimeZone {
         TimeZone::abbreviated(name)
             .or_else(|| TimeZone::listed(name))
             .or_else(|| TimeZone::posix(name))
-            .ok_or_else(|| {
-                let message = format!("time zone \"{name}\" not recognized");
-                Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
-            })
+            .ok_or_else(|| unrecognized(name))
     }
 
     /// Offsets of more than a day are cut to a day.
@@ -75,8 +67,11 @@ impl TimeZone {
     }
 
     fn abbreviated(name: &str) -> Option<TimeZone> {
-        let (name, minutes) = ABBREVIATIONS.iter().find(|row| row.0.eq_ignore_ascii_case(name))?;
-        TimeZone::offset(name, minutes * 60)
+        let upper = smol_str::StrExt::to_ascii_uppercase_smolstr(name);
+        match abbreviation::meaning(name)? {
+            Meaning::EastMinutes(minutes) => TimeZone::offset(&upper, minutes * 60),
+            Meaning::Place(place) => Some(TimeZone { name: upper, ..TimeZone::listed(place)? }),
+        }
     }
 
     fn listed(name: &str) -> Option<TimeZone> {
@@ -103,7 +98,9 @@ impl TimeZone {
         if scanner.is_done() {
             return TimeZone::offset(&name, if east { seconds } else { -seconds });
         }
-        Some(TimeZone { rules: jiff::tz::TimeZone::posix(&name).ok()?, name: name.into() })
+        let rule =
+            if name.contains(',') { name.clone() } else { format!("{name}{DEFAULT_SUMMER}") };
+        Some(TimeZone { rules: jiff::tz::TimeZone::posix(&rule).ok()?, name: name.into() })
     }
 
     /// As `SHOW TimeZone` gives it, and [`TimeZone::named`] takes it.
@@ -113,7 +110,17 @@ impl TimeZone {
 
     /// Seconds east of Greenwich.
     pub fn offset_at(&self, utc: Timestamp) -> i32 {
+        let (name, usual_seconds) = MOSCOW_STANDARD_TIME;
+        if self.name == name && self.abbreviation_at(utc) != name {
+            return usual_seconds;
+        }
         self.rules.to_offset(instant(utc)).seconds()
+    }
+
+    /// Whether it is a place whose clocks have changed, so that a time alone has no offset there.
+    pub(crate) fn needs_date(&self) -> bool {
+        self.rules.preceding(instant(Timestamp::INFINITY)).next().is_some()
+            && abbreviation::meaning(&self.name).is_none()
     }
 
     pub fn abbreviation_at(&self, utc: Timestamp) -> String {
@@ -131,8 +138,14 @@ impl TimeZone {
         | AmbiguousOffset::Gap { before: offset, .. }
         | AmbiguousOffset::Fold { after: offset, .. }) =
             self.rules.to_ambiguous_timestamp(civil).offset();
-        local.plus_micros(-i64::from(offset.seconds()) * MICROS_PER_SECOND)
+        let behind = |seconds: i32| local.plus_micros(-i64::from(seconds) * MICROS_PER_SECOND);
+        let utc = behind(offset.seconds())?;
+        if self.name == MOSCOW_STANDARD_TIME.0 { behind(self.offset_at(utc)) } else { Ok(utc) }
     }
+}
+
+fn unrecognized(name: &str) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("time zone \"{name}\" not recognized"))
 }
 
 /// The library stops at the year 9999, so later times go back by whole turns of the calendar.

@@ -1,13 +1,13 @@
 //! `time with time zone`, held as one integer that sorts as it does: by UTC, and then by offset.
 
-use super::{Date, MICROS_PER_SECOND, Time, Timestamp};
+use super::{MICROS_PER_SECOND, Time, Timestamp};
 use crate::{Result, Settings, Type, Value, text};
 
 /// No offset is as much as half of this many seconds.
 const OFFSETS: i64 = 1 << 17;
 
 #[derive(Clone, Copy)]
-pub(crate) struct ZonedTime {
+pub struct ZonedTime {
     pub time: Time,
     pub seconds_west: i64,
 }
@@ -27,29 +27,12 @@ impl ZonedTime {
     }
 
     /// `time`, with the offset that the session's zone has at `instant`.
-    pub fn at(time: Time, instant: Timestamp, settings: &Settings) -> Result<Value> {
+    pub(crate) fn at(time: Time, instant: Timestamp, settings: &Settings) -> Result<Value> {
         let seconds_west = (instant.0 - settings.zone.to_local(instant)?.0) / MICROS_PER_SECOND;
         Ok(ZonedTime { time, seconds_west }.pack().into())
     }
 
-    /// The offset is the one that the same text would have as a timestamp of today.
-    pub fn parse(written: &str, settings: &Settings) -> Result<Value> {
-        let time = text::parse(written, Type::Time, settings)?;
-        let today: Date = settings.zone.to_local(settings.now)?.split().0;
-        let dated = format!("{} {written}", text::to_string(&today.into(), Type::Date, settings));
-        let read =
-            |ty| text::parse(&dated, ty, settings).or_else(|_| text::parse(written, ty, settings));
-        Ok(match (time, read(Type::Timestamp)?, read(Type::Timestamptz)?) {
-            (Value::Time(time), Value::Timestamp(local), Value::Timestamp(utc)) => {
-                ZonedTime { time, seconds_west: utc.0.saturating_sub(local.0) / MICROS_PER_SECOND }
-                    .pack()
-                    .into()
-            }
-            _ => Value::Null,
-        })
-    }
-
-    pub fn write(self, settings: &Settings, out: &mut Vec<u8>) {
+    pub(crate) fn write(self, settings: &Settings, out: &mut Vec<u8>) {
         text::write(&self.time.into(), Type::Time, settings, out);
         let (sign, seconds) =
             (if self.seconds_west > 0 { '-' } else { '+' }, self.seconds_west.abs());

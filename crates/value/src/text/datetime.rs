@@ -1,9 +1,8 @@
-//! Writing dates and times in the ISO style, and intervals in the postgres style.
+//! Writing dates and times in the ISO style.
 
 use std::iter::repeat_n;
 
-use super::write_integer;
-use crate::{Date, Interval, MICROS_PER_SECOND, TimeZone, Timestamp};
+use crate::{Date, MICROS_PER_SECOND, TimeZone, Timestamp};
 
 fn write_padded(number: u64, width: usize, out: &mut Vec<u8>) {
     let mut buffer = itoa::Buffer::new();
@@ -65,26 +64,4 @@ pub(super) fn write_timestamp(timestamp: Timestamp, zone: Option<&TimeZone>, out
             write_field(b':', seconds % 60, out);
         }
     });
-}
-
-pub(super) fn write_interval(Interval { months, days, micros }: Interval, out: &mut Vec<u8>) {
-    let start = out.len();
-    let mut after_negative = false;
-    // A field that follows a negative one spells out its plus, lest the minus seem to cover it.
-    let mut begin_field = |negative: bool, out: &mut Vec<u8>| {
-        out.extend((out.len() > start).then_some(b' '));
-        out.extend(if negative { Some(b'-') } else { after_negative.then_some(b'+') });
-        after_negative = negative;
-    };
-    for (count, unit) in [(months / 12, " year"), (months % 12, " mon"), (days, " day")] {
-        if count != 0 {
-            begin_field(count < 0, out);
-            write_integer(count.unsigned_abs(), out);
-            out.extend(unit.bytes().chain((count != 1).then_some(b's')));
-        }
-    }
-    if micros != 0 || out.len() == start {
-        begin_field(micros < 0, out);
-        write_clock(micros.unsigned_abs(), out);
-    }
 }

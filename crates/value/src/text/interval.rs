@@ -4,7 +4,7 @@ use super::moment::{Fault, take_clock, take_fraction};
 use crate::datetime::out_of_range;
 use crate::scan::{Scanner, is_space, trim};
 use crate::typmod::field;
-use crate::{DAYS_PER_MONTH, Error, Interval, Result, SqlState, Type, Typmod};
+use crate::{DAYS_PER_MONTH, Error, Interval, IntervalStyle, Result, SqlState, Type, Typmod};
 use crate::{MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -22,6 +22,8 @@ const HOUR: Unit = Unit::Micros(MICROS_PER_HOUR);
 const MINUTE: Unit = Unit::Micros(MICROS_PER_MINUTE);
 const SECOND: Unit = Unit::Micros(MICROS_PER_SECOND);
 
+/// No more than this much of a unit's name counts.
+const NAME_BYTES_MAX: usize = 10;
 const UNITS: [(Unit, &str); 12] = [
     (DAY, "day days d"),
     (HOUR, "hour hours h hr hrs"),
@@ -30,14 +32,14 @@ const UNITS: [(Unit, &str); 12] = [
     (Unit::Month, "month months mon mons"),
     (YEAR, "year years y yr yrs"),
     (WEEK, "week weeks w"),
-    (Unit::Micros(1000), "millisecond milliseconds ms msec msecs msecond mseconds"),
-    (Unit::Micros(1), "microsecond microseconds us usec usecs usecond useconds"),
+    (Unit::Micros(1000), "millisecon ms msec msecs msecond mseconds"),
+    (Unit::Micros(1), "microsecon us usec usecs usecond useconds"),
     (Unit::Years(10), "decade decades dec decs"),
     (Unit::Years(100), "century centuries c cent"),
     (Unit::Years(1000), "millennium millennia mil mils"),
 ];
 
-/// Each unit may be given once, so these wide sums cannot overflow.
+/// These sums are too wide for any text to overflow.
 #[derive(Default)]
 struct Sum {
     years: i128,
@@ -49,7 +51,7 @@ struct Sum {
 
 impl Interval {
     /// The modifier gives a bare number its unit, as in `INTERVAL '2' DAY`. It is not applied.
-    pub fn parse(text: &str, typmod: Typmod) -> Result<Interval> {
+    pub fn parse(text: &str, typmod: Typmod, style: IntervalStyle) -> Result<Interval> {
         let refuse = |fault| match fault {
             Fault::Syntax => Error::syntax(SqlState::INVALID_DATETIME_FORMAT, Type::Interval, text),
             Fault::Range => out_of_range("interval"),
@@ -61,7 +63,7 @@ impl Interval {
         let mut sum = Sum::default();
         let scanned = match text.strip_prefix('P') {
             Some(iso) => sum.scan_iso(iso),
-            None => sum.scan_words(trim(text), typmod.interval_fields()),
+            None => sum.scan_words(trim(text), typmod.interval_fields(), style),
         };
         scanned.and_then(|()| sum.total()).map_err(refuse)
     }
@@ -79,49 +81,74 @@ fn take_amount(scanner: &mut Scanner, negative: bool, digits: &str) -> Result<(i
     Ok((whole, if negative { -fraction } else { fraction }))
 }
 
+/// The same, from a float, which may have an exponent.
+fn take_iso_amount(scanner: &mut Scanner) -> Result<(i64, f64), Fault> {
+    let start = scanner.rest();
+    scanner.eat(b'-');
+    scanner.take_while(|byte| byte.is_ascii_digit() || byte == b'.');
+    if scanner.eat(b'e') || scanner.eat(b'E') {
+        scanner.sign();
+        scanner.digits();
+    }
+    let amount: f64 = start[..start.len() - scanner.rest().len()].parse().or(Err(Fault::Syntax))?;
+    if amount.abs() > 1e15 { Err(Fault::Field) } else { Ok((amount as i64, amount.fract())) }
+}
+
+/// The hyphen between years and months is no sign.
+fn has_one_leading_minus(text: &str) -> bool {
+    let is_sign = |pair: &[u8]| pair[1] == b'+' || pair[1] == b'-' && !pair[0].is_ascii_digit();
+    let text = text.trim_start_matches(['@', ' ']);
+    text.starts_with('-') && !text.as_bytes().windows(2).any(is_sign)
+}
+
 /// The unit of a number that names none: days before a time, and otherwise the type's last field.
 fn implied_unit(rest: &str, fields: i32) -> Unit {
     let units = [YEAR, Unit::Month, DAY, HOUR, MINUTE, SECOND];
     let last_field = field::NAMES.iter().rposition(|(bit, _)| fields & bit != 0);
-    if rest.is_empty() { last_field.map_or(SECOND, |at| units[at]) } else { DAY }
+    if !rest.contains(|c: char| c.is_ascii_digit()) {
+        last_field.map_or(SECOND, |at| units[at])
+    } else {
+        DAY
+    }
 }
 
 impl Sum {
-    fn scan_words(&mut self, text: &str, fields: i32) -> Result<(), Fault> {
+    fn scan_words(&mut self, text: &str, fields: i32, style: IntervalStyle) -> Result<(), Fault> {
         let ago_at = text.len().saturating_sub(3);
         let ago = text.get(ago_at..).is_some_and(|end| end.eq_ignore_ascii_case("ago"));
         let mut scanner = Scanner::new(if ago { &text[..ago_at] } else { text });
+        let all_negative = style == IntervalStyle::SqlStandard && has_one_leading_minus(text);
         let mut awaiting_hours = false;
         loop {
             scanner.take_while(|byte| is_space(byte) || byte == b',' || byte == b'@');
             if scanner.is_done() {
                 break;
             }
-            let negative = scanner.sign();
+            let negative = scanner.sign() || all_negative;
             scanner.skip_spaces();
             let digits = scanner.digits();
-            let named = self.scan_field(&mut scanner, negative, digits, fields)?;
-            if awaiting_hours && named != Some(HOUR) {
+            let (unit, is_bare) = self.scan_field(&mut scanner, negative, digits, fields)?;
+            if awaiting_hours && unit != HOUR {
                 return Err(Fault::Syntax);
             }
-            awaiting_hours = named.is_none();
+            awaiting_hours = is_bare;
         }
         if ago {
             for count in [&mut self.years, &mut self.months, &mut self.days, &mut self.micros] {
                 *count = -*count;
             }
         }
-        Ok(())
+        if self.given.contains(&true) { Ok(()) } else { Err(Fault::Syntax) }
     }
 
-    /// Adds one field, and says which unit it began with, unless it was a bare number.
+    /// Adds one field, and says which unit it began with, and whether it was a bare number.
     fn scan_field(
         &mut self,
         scanner: &mut Scanner,
         negative: bool,
         digits: &str,
         fields: i32,
-    ) -> Result<Option<Unit>, Fault> {
+    ) -> Result<(Unit, bool), Fault> {
         let sign = if negative { -1 } else { 1 };
         if !digits.is_empty() && scanner.eat(b':') {
             let start = scanner.rest();
@@ -135,7 +162,7 @@ impl Sum {
             self.add(MINUTE, (sign * i64::from(minutes), 0.0))?;
             self.add(SECOND, (sign * i64::from(seconds), 0.0))?;
             self.add(Unit::Micros(1), (sign * i64::from(micros), 0.0))?;
-            return Ok(Some(HOUR));
+            return Ok((HOUR, false));
         }
         let amount = take_amount(scanner, negative, digits)?;
         if amount.1 == 0.0 && scanner.eat(b'-') {
@@ -147,62 +174,85 @@ impl Sum {
                 Unit::Month,
                 (amount.0.saturating_mul(12).saturating_add(sign * months), 0.0),
             )?;
-            return Ok(Some(Unit::Month));
+            return Ok((Unit::Month, false));
         }
         scanner.skip_spaces();
         let word = scanner.letters();
         if word.is_empty() {
-            return self.add(implied_unit(scanner.rest(), fields), amount).map(|()| None);
+            let unit = implied_unit(scanner.rest(), fields);
+            return self.add(unit, amount).map(|()| (unit, true));
         }
+        let word = &word[..word.len().min(NAME_BYTES_MAX)];
         let is_named = |names: &str| names.split(' ').any(|name| name.eq_ignore_ascii_case(word));
         let (unit, _) = UNITS.iter().find(|(_, names)| is_named(names)).ok_or(Fault::Syntax)?;
-        self.add(*unit, amount).map(|()| Some(*unit))
+        self.add(*unit, amount).map(|()| (*unit, false))
     }
 
-    /// Numbers name their units (`P1Y2M`), or else take them by position (`P0001-02-03T04:05`).
+    /// Numbers name their units (`P1Y2M`), or else take them by position: `P0001-02-03T04:05`, or
+    /// run together, `P00010203T040506`.
     fn scan_iso(&mut self, text: &str) -> Result<(), Fault> {
         let (date, time) = text.split_once('T').unwrap_or((text, ""));
         let date_units = [(b'Y', YEAR), (b'M', Unit::Month), (b'D', DAY), (b'W', WEEK)];
-        self.scan_iso_part(date, b'-', &date_units)?;
-        self.scan_iso_part(time, b':', &[(b'H', HOUR), (b'M', MINUTE), (b'S', SECOND)])
+        self.scan_iso_part(date, b'-', 8, &date_units)?;
+        self.scan_iso_part(time, b':', 6, &[(b'H', HOUR), (b'M', MINUTE), (b'S', SECOND)])?;
+        if text.is_empty() { Err(Fault::Syntax) } else { Ok(()) }
     }
 
     fn scan_iso_part(
         &mut self,
         text: &str,
         separator: u8,
+        run_together_digits: usize,
         units: &[(u8, Unit)],
     ) -> Result<(), Fault> {
         let mut scanner = Scanner::new(text);
-        let is_positional = !text.bytes().any(|byte| byte.is_ascii_alphabetic());
+        let is_positional = !text.bytes().any(|byte| units.iter().any(|unit| unit.0 == byte));
+        let digits = text.trim_start_matches('-').bytes().take_while(u8::is_ascii_digit).count();
         let mut positions = units[..3].iter();
         while !scanner.is_done() {
-            let (negative, digits) = (scanner.eat(b'-'), scanner.digits());
-            let amount = take_amount(&mut scanner, negative, digits)?;
-            let unit = if is_positional {
-                // Run-together forms such as `P00010203` would be mistaken for one large number.
-                positions
+            let (whole, fraction) = take_iso_amount(&mut scanner)?;
+            if is_positional
+                && positions.len() == 3
+                && digits == run_together_digits
+                && scanner.is_done()
+            {
+                self.include(units[0].1, (whole / 10_000, 0.0));
+                self.include(units[1].1, (whole / 100 % 100, 0.0));
+                // PostgreSQL takes the fraction of a run-together time for one of a microsecond.
+                self.include(
+                    units[2].1,
+                    (whole % 100, if units[2].1 == DAY { fraction } else { fraction / 1e6 }),
+                );
+                break;
+            }
+            let unit = match is_positional {
+                true => positions
                     .next()
-                    .filter(|_| digits.len() <= 4 && (scanner.is_done() || scanner.eat(separator)))
-            } else {
-                units.iter().find(|(letter, _)| scanner.eat(*letter))
+                    .filter(|_| scanner.is_done() || scanner.eat(separator) && !scanner.is_done()),
+                false => units.iter().find(|(letter, _)| scanner.eat(*letter)),
             };
-            self.add(unit.ok_or(Fault::Syntax)?.1, amount)?;
+            self.include(unit.ok_or(Fault::Syntax)?.1, (whole, fraction));
         }
         Ok(())
     }
 
-    /// A fraction spills into the smaller units, except that years stop at months.
-    fn add(&mut self, unit: Unit, (whole, fraction): (i64, f64)) -> Result<(), Fault> {
+    /// Outside ISO's forms, each unit may be given once.
+    fn add(&mut self, unit: Unit, amount: (i64, f64)) -> Result<(), Fault> {
         let at = UNITS.iter().position(|row| row.0 == unit).expect("every unit is listed");
         if std::mem::replace(&mut self.given[at], true) {
             return Err(Fault::Syntax);
         }
-        if unit == SECOND && fraction != 0.0 {
+        if unit == SECOND && amount.1 != 0.0 {
             // The fraction has spoken for the smaller units.
             self.add(Unit::Micros(1000), (0, 0.0))?;
             self.add(Unit::Micros(1), (0, 0.0))?;
         }
+        self.include(unit, amount);
+        Ok(())
+    }
+
+    /// A fraction spills into the smaller units, except that years stop at months.
+    fn include(&mut self, unit: Unit, (whole, fraction): (i64, f64)) {
         let whole = i128::from(whole);
         match unit {
             Unit::Years(years) => {
@@ -222,7 +272,6 @@ impl Sum {
                 self.add_micros(fraction * micros as f64);
             }
         }
-        Ok(())
     }
 
     fn add_days(&mut self, days: f64) {
@@ -236,9 +285,6 @@ impl Sum {
     }
 
     fn total(&self) -> Result<Interval, Fault> {
-        if !self.given.contains(&true) {
-            return Err(Fault::Syntax);
-        }
         let narrow = |count: i128| i32::try_from(count).map_err(|_| Fault::Field);
         let months = i64::from(narrow(self.years)?) * 12 + i64::from(narrow(self.months)?);
         Ok(Interval {

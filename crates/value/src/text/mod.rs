@@ -5,6 +5,7 @@ mod composite;
 mod datetime;
 mod float;
 mod interval;
+mod interval_style;
 mod moment;
 
 use crate::datetime::ZonedTime;
@@ -46,17 +47,17 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
             let wrapped = i32::try_from(int).map(i32::cast_unsigned);
             wrapped.or(u32::try_from(int)).ok().map(Value::from)
         })?,
-        Type::Xid8 => parse_integer(text, ty, |int| int.try_into().ok().map(Value::Xid8))?,
+        Type::Xid8 => Value::Xid8(parse_xid8(text)),
         Type::Float4 | Type::Float8 => Value::Float(float::parse(text, ty)?),
         Type::Numeric => Value::Numeric(text.parse()?),
         Type::Inet | Type::Cidr => Network::parse(text, ty)?,
         Type::Bytea => bytes::parse_bytea(text)?.into(),
         Type::Uuid => Value::Uuid(bytes::parse_uuid(text).ok_or_else(|| invalid(ty, text))?),
-        Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz => {
+        Type::Date | Type::Time | Type::Timetz | Type::Timestamp | Type::Timestamptz => {
             moment::parse(text, ty, settings)?
         }
-        Type::Timetz => ZonedTime::parse(text, settings)?,
-        Type::Interval => Interval::parse(text, Typmod::NONE)?.into(),
+
+        Type::Interval => Interval::parse(text, Typmod::NONE, settings.interval_style)?.into(),
         Type::Json => Json::check(text).map(|()| Value::text(text))?,
         Type::Jsonb => Value::Jsonb(Json::parse(text)?.into()),
         Type::Void => Value::Void,
@@ -96,7 +97,7 @@ pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
             let zone = (ty == Type::Timestamptz).then_some(&settings.zone);
             datetime::write_timestamp(*timestamp, zone, out);
         }
-        Value::Interval(interval) => datetime::write_interval(*interval, out),
+        Value::Interval(interval) => interval_style::write(*interval, settings.interval_style, out),
         Value::Jsonb(json) => json.write(out),
         Value::Array(array) if matches!(ty, Type::Int2Vector | Type::OidVector) => {
             composite::write_vector(array, settings, out);
@@ -135,6 +136,22 @@ fn parse_integer(text: &str, ty: Type, fit: impl Fn(i128) -> Option<Value>) -> R
             format!("value \"{text}\" is out of range for type {ty}"),
         )),
         _ => Err(invalid(ty, text)),
+    }
+}
+
+/// PostgreSQL 15 never refuses one: it reads as much as is a number in C, in any of C's bases.
+fn parse_xid8(text: &str) -> u64 {
+    let mut scanner = Scanner::new(trim(text));
+    let negative = scanner.sign();
+    let radix = match scanner.eat(b'0') {
+        true if scanner.eat(b'x') || scanner.eat(b'X') => 16,
+        true => 8,
+        false => 10,
+    };
+    match scanner.take_while(|byte| char::from(byte).is_digit(radix)) {
+        "" => 0,
+        digits => u64::from_str_radix(digits, radix)
+            .map_or(u64::MAX, |id| if negative { id.wrapping_neg() } else { id }),
     }
 }
 

@@ -2,11 +2,11 @@
 //!
 //! The text is scanned into [`Fields`] in whatever order they come, and only then are they given a
 //! meaning. An all-numeric date is year first if it starts with three digits, and otherwise month
-//! first. Julian day numbers are left out.
+//! first. Labelled fields, as in `Y2001M12D27`, are left out.
 
 use crate::scan::{Scanner, is_space};
 use crate::{Date, Error, MICROS_PER_SECOND, Result, Settings, SqlState, Time, TimeZone};
-use crate::{Timestamp, Type, Value};
+use crate::{MICROS_PER_DAY, Timestamp, Type, Value, ZonedTime};
 
 const MONTHS: &str =
     "january february march april may june july august september october november december";
@@ -41,7 +41,11 @@ struct Fields<'a> {
 }
 
 pub(super) fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
-    let name = if ty == Type::Timestamptz { "timestamp with time zone" } else { ty.name() };
+    let name = match ty {
+        Type::Timestamptz => "timestamp with time zone",
+        Type::Timetz => "time with time zone",
+        _ => ty.name(),
+    };
     let overflow = |what: &str| {
         Error::new(SqlState::DATETIME_FIELD_OVERFLOW, format!("{what} out of range: \"{text}\""))
     };
@@ -63,7 +67,7 @@ fn read(text: &str, ty: Type, settings: &Settings) -> Result<Value, Fault> {
     let mut fields = Fields::default();
     let mut scanner = Scanner::new(text);
     loop {
-        scanner.take_while(|byte| is_space(byte) || byte == b',');
+        scanner.take_while(|byte| is_space(byte) || b",()".contains(&byte));
         match scanner.peek() {
             None => break,
             Some(b'0'..=b'9') => fields.scan_number(&mut scanner, ty)?,
@@ -72,19 +76,27 @@ fn read(text: &str, ty: Type, settings: &Settings) -> Result<Value, Fault> {
         }
     }
     let time = fields.time()?;
-    if ty == Type::Time {
-        if fields.number_count > 0 {
-            fields.date()?;
-        }
-        return time.map(Value::Time).ok_or(Fault::Syntax);
+    if matches!(ty, Type::Time | Type::Timetz) {
+        let time = time.ok_or(Fault::Syntax)?;
+        let seconds_west = fields.seconds_west(time, settings)?;
+        return Ok(if ty == Type::Time {
+            time.into()
+        } else {
+            ZonedTime { time, seconds_west }.pack().into()
+        });
     }
     let date = fields.date()?;
     if ty == Type::Date {
-        return Ok(date.into());
+        return Ok(if date.is_finite() {
+            Date::checked(date.0.into()).or(Err(Fault::Range))?
+        } else {
+            date
+        }
+        .into());
     }
-    let local = Timestamp::new(date, time.unwrap_or(Time(0))).map_err(|_| Fault::Range)?;
+    let local = Timestamp::local(date, time.unwrap_or(Time(0))).map_err(|_| Fault::Range)?;
     let timestamp = match (ty, fields.east_seconds) {
-        (Type::Timestamp, _) => Ok(local),
+        (Type::Timestamp, _) => local.plus_micros(0),
         (_, Some(east)) => local.plus_micros(-i64::from(east) * MICROS_PER_SECOND),
         (_, None) => fields.zone.as_ref().unwrap_or(&settings.zone).to_utc(local),
     };
@@ -138,7 +150,11 @@ pub(super) fn take_clock(first: &str, scanner: &mut Scanner) -> Result<(i64, [u3
 
 impl<'a> Fields<'a> {
     fn has_date(&self) -> bool {
-        self.date.is_some() || self.number_count + usize::from(self.month_name.is_some()) >= 3
+        let has_day_of_year =
+            self.month_name.is_none() && matches!(self.numbers.map(str::len), [(3..), 3, 0]);
+        self.date.is_some()
+            || has_day_of_year
+            || self.number_count + usize::from(self.month_name.is_some()) >= 3
     }
 
     fn push_number(&mut self, digits: &'a str) -> Result<(), Fault> {
@@ -158,7 +174,7 @@ impl<'a> Fields<'a> {
             return set(&mut self.clock, [hour, minute, second, micro]);
         }
         let starts_date = matches!(scanner.peek(), Some(b'-' | b'/'));
-        let is_clock = self.has_date() || ty == Type::Time && !starts_date;
+        let is_clock = self.has_date() || matches!(ty, Type::Time | Type::Timetz) && !starts_date;
         match digits.len() {
             4 | 6 if is_clock => {
                 let pair = |at: usize| digits.get(at..at + 2).map_or(Ok(0), number);
@@ -182,6 +198,7 @@ impl<'a> Fields<'a> {
         while !self.has_date() && (scanner.eat(b'-') || scanner.eat(b'/') || scanner.eat(b'.')) {
             match scanner.letters() {
                 "" => self.push_number(scanner.digits())?,
+                _ if self.number_count > 1 => return Err(Fault::Syntax),
                 word => set(&mut self.month_name, month_named(word).ok_or(Fault::Syntax)?)?,
             }
         }
@@ -227,13 +244,20 @@ impl<'a> Fields<'a> {
         match word.as_str() {
             "" => Err(Fault::Syntax),
             "t" => Ok(()),
+            "j" | "jd" | "julian" => self.scan_julian_day(scanner),
+            "y" if self.clock.is_none() && !self.has_date() => {
+                Err(Fault::Other(Error::unsupported("a date with labelled fields")))
+            }
+            "d" | "h" | "m" | "mm" | "s" | "y" => Err(Fault::Syntax),
             "z" => self.set_offset(0),
+            "dst" => Err(Fault::Other(Error::unsupported("DST after a time zone"))),
             "am" | "pm" => set(&mut self.afternoon, word == "pm"),
             "ad" | "bc" => set(&mut self.before_christ, word == "bc"),
             "infinity" => set(&mut self.date, Date::INFINITY),
             "allballs" => set(&mut self.clock, [0; 4]).and(self.set_offset(0)),
             "epoch" => {
                 set(&mut self.date, Timestamp::from_unix_micros(0).split().0)?;
+                set(&mut self.clock, [0; 4])?;
                 self.set_offset(0)
             }
             "yesterday" => set(&mut self.date, Date(now()?.0.0.saturating_sub(1))),
@@ -247,6 +271,7 @@ impl<'a> Fields<'a> {
             }
             word if FILLERS.split(' ').any(|filler| filler == word) => Ok(()),
             word => match month_named(word) {
+                Some(_) if !self.admits_month_name() => Err(Fault::Syntax),
                 Some(month) => {
                     set(&mut self.month_name, month).and(self.scan_rest_of_date(scanner))
                 }
@@ -256,6 +281,42 @@ impl<'a> Fields<'a> {
                 }
             },
         }
+    }
+
+    /// A short number that came first was taken for the month, and must now do for the day.
+    fn admits_month_name(&self) -> bool {
+        match self.numbers[..self.number_count] {
+            [day] if day.len() <= 2 => matches!(number(day), Ok(1..=31)),
+            [month, _] => month.len() > 2,
+            _ => true,
+        }
+    }
+
+    fn scan_julian_day(&mut self, scanner: &mut Scanner) -> Result<(), Fault> {
+        scanner.skip_spaces();
+        let date = Date::checked(i64::from(number(scanner.digits())?) - Date::JULIAN_EPOCH);
+        set(&mut self.date, date.or(Err(Fault::Range))?)?;
+        if scanner.peek() != Some(b'.') {
+            return Ok(());
+        }
+        let time = Time((take_fraction(scanner) * MICROS_PER_DAY as f64) as i64);
+        set(&mut self.clock, time.clock().into())
+    }
+
+    /// The offset of a time of day. Without a date it is today's, but a place must come with a date.
+    fn seconds_west(&self, time: Time, settings: &Settings) -> Result<i64, Fault> {
+        let date = match &self.zone {
+            _ if self.number_count > 0 || self.date.is_some() => self.date()?,
+            Some(zone) if zone.needs_date() => return Err(Fault::Syntax),
+            _ => settings.zone.to_local(settings.now).map_err(Fault::Other)?.split().0,
+        };
+        if let Some(east) = self.east_seconds {
+            return Ok(-i64::from(east));
+        }
+        let local = Timestamp::new(date, time).map_err(Fault::Other)?;
+        let utc =
+            self.zone.as_ref().unwrap_or(&settings.zone).to_utc(local).map_err(Fault::Other)?;
+        Ok((utc.0 - local.0) / MICROS_PER_SECOND)
     }
 
     fn scan_zone(&mut self, scanner: &mut Scanner) -> Result<(), Fault> {
@@ -302,7 +363,10 @@ impl<'a> Fields<'a> {
         if day > Date::days_in_month(year, month) {
             return Err(Fault::Field);
         }
-        Date::from_civil(year, month, day).ok_or(Fault::Range)
+        // The evening before the first date may be within range in UTC.
+        let eve =
+            ((year, month, day) == (-4713, 11, 23)).then_some(Date(-Date::JULIAN_EPOCH as i32 - 1));
+        Date::from_civil(year, month, day).or(eve).ok_or(Fault::Range)
     }
 
     fn year(&self, digits: &str) -> Result<i32, Fault> {

@@ -9,8 +9,9 @@ use crate::library::time::{add_intervals, divide};
 use crate::registry::Registry;
 use crate::{Accumulator, Call};
 
+/// PostgreSQL 15 lacks those of bytea. They are here for `min(ctid)`.
 const ORDERED: &str = "int2 int4 int8 float4 float8 numeric oid xid8 text bpchar date time \
-                       timetz timestamp timestamptz interval inet anyarray anyenum";
+                       timetz timestamp timestamptz interval inet bytea anyarray anyenum";
 
 pub fn register(r: &mut Registry) {
     r.aggregate("count() -> int8", |_| Box::new(Count(0)));

@@ -16,16 +16,19 @@ pub fn register(r: &mut Registry) {
         for (arrow, suffix, result) in [(">", "", t), (">>", "_text", "text")] {
             r.function(
                 format!("-{arrow}({t}, text) -> {result}"),
-                with!(call, _, |node: Node, key: &str| part(node.member(key)?, call.result)?),
+                with!(call, _, |node: Node, key: &str| part(
+                    node.decodable()?.member(key)?,
+                    call.result
+                )?),
             );
             r.function(
                 format!("-{arrow}({t}, int4) -> {result}"),
-                with!(call, _, |node: Node, n: i64| part(node.item(n), call.result)?),
+                with!(call, _, |node: Node, n: i64| part(node.decodable()?.item(n), call.result)?),
             );
             r.function(
                 format!("#{arrow}({t}, text[]) -> {result}"),
                 with!(call, _, |node: Node, path: &Array| {
-                    part(node.follow(&path.items)?, call.result)?
+                    part(node.decodable()?.follow(&path.items)?, call.result)?
                 }),
             );
             r.function(format!("{t}_extract_path{suffix}({t}, text...) -> {result}"), extract_path);
@@ -45,14 +48,22 @@ pub fn register(r: &mut Registry) {
             pure!(|node: Node| items(node, "get array length of")?.count() as i64),
         );
     }
-    r.function(
-        "@>(jsonb, jsonb) -> bool",
-        with!(_, cx, |a: &Json, b: &Json| document_contains(a, b, cx.effort())?),
-    );
-    r.function(
-        "<@(jsonb, jsonb) -> bool",
-        with!(_, cx, |a: &Json, b: &Json| document_contains(b, a, cx.effort())?),
-    );
+    register_containment(r);
+}
+
+fn register_containment(r: &mut Registry) {
+    for name in ["@>", "jsonb_contains"] {
+        r.function(
+            format!("{name}(jsonb, jsonb) -> bool"),
+            with!(_, cx, |a: &Json, b: &Json| document_contains(a, b, cx.effort())?),
+        );
+    }
+    for name in ["<@", "jsonb_contained"] {
+        r.function(
+            format!("{name}(jsonb, jsonb) -> bool"),
+            with!(_, cx, |a: &Json, b: &Json| document_contains(b, a, cx.effort())?),
+        );
+    }
     // The functions are for drivers that take a question mark for a parameter.
     for name in ["?", "jsonb_exists"] {
         r.function(
@@ -86,7 +97,7 @@ fn part(node: Option<Node>, ty: Type) -> Result<Value> {
 }
 
 fn extract_path(call: &Call, values: &[Value], _: &mut dyn Context) -> Result<Value> {
-    part(take::<Node>(values.first())?.follow(&values[1..])?, call.result)
+    part(take::<Node>(values.first())?.decodable()?.follow(&values[1..])?, call.result)
 }
 
 fn items<'a>(node: Node<'a>, action: &str) -> Result<impl Iterator<Item = Node<'a>>> {

@@ -27,8 +27,10 @@ pub fn register(r: &mut Registry) {
             document(strip_nulls(take(values.first())?)?, call.result)
         });
     }
-    r.function("array_to_json(anyarray) -> json", convert).stable();
-    r.function("row_to_json(record) -> json", convert).stable();
+    for flag in ["", ", bool"] {
+        r.function(format!("array_to_json(anyarray{flag}) -> json"), convert).stable();
+        r.function(format!("row_to_json(record{flag}) -> json"), convert).stable();
+    }
     r.function(
         "jsonb_pretty(jsonb) -> text",
         pure!(|json: &Json| {
@@ -50,6 +52,11 @@ fn quote(text: &str) -> String {
 
 /// A record's fields are called f1, f2 and so on, unless they have names.
 fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
+    to_text_with(",", value, ty, settings)
+}
+
+/// `comma` goes between the outermost items or fields.
+fn to_text_with(comma: &str, value: &Value, ty: Type, settings: &Settings) -> Result<String> {
     let shown = || text::to_string(value, ty, settings);
     Ok(match value {
         Value::Null => "null".to_owned(),
@@ -60,7 +67,7 @@ fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
         Value::Timestamp(instant) if instant.is_finite() => quote(&iso_8601(&shown(), ty)),
         Value::Array(array) => {
             let items = array.items.iter().map(|item| to_text(item, array.element, settings));
-            format!("[{}]", limit::join(items, ",")?)
+            format!("[{}]", limit::join(items, comma)?)
         }
         Value::Record(fields, names) => {
             let pair = |(index, (ty, field)): (usize, &(Type, Value))| {
@@ -70,7 +77,7 @@ fn to_text(value: &Value, ty: Type, settings: &Settings) -> Result<String> {
                     .map_or_else(|| format!("f{}", index + 1), Text::to_string);
                 Ok(format!("{}:{}", quote(&name), to_text(field, *ty, settings)?))
             };
-            format!("{{{}}}", limit::join(fields.iter().enumerate().map(pair), ",")?)
+            format!("{{{}}}", limit::join(fields.iter().enumerate().map(pair), comma)?)
         }
         _ if matches!(ty, Type::Json | Type::Jsonb) => shown(),
         _ => quote(&shown()),
@@ -88,7 +95,7 @@ fn key_text(key: &Value, ty: Type, settings: &Settings) -> Result<String> {
     if key.is_null() {
         return Err(invalid_parameter("null value not allowed for object key"));
     }
-    if ty.is_array() || matches!(ty, Type::Json | Type::Jsonb | Type::Record) {
+    if ty.element().is_some() || matches!(ty, Type::Json | Type::Jsonb | Type::Record) {
         return Err(invalid_parameter("key value must be scalar, not array, composite, or json"));
     }
     let text = to_text(key, ty, settings)?;
@@ -117,7 +124,9 @@ pub fn pair_text(
 }
 
 fn convert(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
-    document(argument_text(call, values, 0, context.settings())?, call.result)
+    let comma = if take::<Option<bool>>(values.get(1))? == Some(true) { ",\n " } else { "," };
+    let text = to_text_with(comma, take(values.first())?, call.arguments[0], context.settings())?;
+    document(text, call.result)
 }
 
 fn array(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
@@ -134,7 +143,7 @@ fn object(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Va
     document(format!("{{{}}}", limit::join(pairs, ", ")?), call.result)
 }
 
-fn object_of_arrays(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<Value> {
+fn object_of_arrays(call: &Call, values: &[Value], _: &mut dyn Context) -> Result<Value> {
     let first = &take::<&Array>(values.first())?.items;
     let pairs: Vec<_> = match (take::<Option<&Array>>(values.get(1))?, first.as_chunks()) {
         (None, (pairs, [])) => pairs.iter().map(|[key, value]| (key, value)).collect(),
@@ -146,7 +155,10 @@ fn object_of_arrays(call: &Call, values: &[Value], context: &mut dyn Context) ->
         }
     };
     let pairs = pairs.into_iter().map(|(key, value)| {
-        let key = key_text(key, Type::Text, context.settings())?;
+        let null = || {
+            Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key")
+        };
+        let key = quote(key.as_str().ok_or_else(null)?);
         Ok(format!("{key} : {}", value.as_str().map_or("null".to_owned(), quote)))
     });
     document(format!("{{{}}}", limit::join(pairs, ", ")?), call.result)

@@ -21,11 +21,22 @@ pub fn register(r: &mut Registry) {
         )
         .takes_nulls();
     }
-    r.function("||(jsonb, jsonb) -> jsonb", pure!(|a: &Json, b: &Json| finish(concatenate(a, b))?));
-    r.function(
-        "-(jsonb, text) -> jsonb",
-        pure!(|a: &Json, key: &str| finish(without(a, |k| k == key)?)?),
-    );
+    for name in ["||", "jsonb_concat"] {
+        r.function(
+            format!("{name}(jsonb, jsonb) -> jsonb"),
+            pure!(|a: &Json, b: &Json| finish(concatenate(a, b))?),
+        );
+    }
+    for name in ["-", "jsonb_delete"] {
+        r.function(
+            format!("{name}(jsonb, text) -> jsonb"),
+            pure!(|a: &Json, key: &str| finish(without(a, |k| k == key)?)?),
+        );
+        r.function(
+            format!("{name}(jsonb, int4) -> jsonb"),
+            pure!(|a: &Json, n: i64| finish(without_item(a, n)?)?),
+        );
+    }
     r.function(
         "-(jsonb, text[]) -> jsonb",
         pure!(|a: &Json, keys: &Array| {
@@ -33,11 +44,12 @@ pub fn register(r: &mut Registry) {
             finish(without(a, |key| keys.contains(key))?)?
         }),
     );
-    r.function("-(jsonb, int4) -> jsonb", pure!(|a: &Json, n: i64| finish(without_item(a, n)?)?));
-    r.function(
-        "#-(jsonb, text[]) -> jsonb",
-        pure!(|a: &Json, path: &Array| edit(a, path, Edit::Delete)?),
-    );
+    for name in ["#-", "jsonb_delete_path"] {
+        r.function(
+            format!("{name}(jsonb, text[]) -> jsonb"),
+            pure!(|a: &Json, path: &Array| edit(a, path, Edit::Delete)?),
+        );
+    }
     r.function(
         "jsonb_set(jsonb_in jsonb, path text[], replacement jsonb, create_if_missing bool = true) \
          -> jsonb",
@@ -103,6 +115,10 @@ fn edit(json: &Json, path: &Array, edit: Edit) -> Result<Value> {
     if !matches!(json, Json::Array(_) | Json::Object(_)) {
         let verb = if matches!(edit, Edit::Delete) { "delete" } else { "set" };
         return Err(invalid_parameter(format!("cannot {verb} path in scalar")));
+    }
+    let is_empty = [Json::Array(Vec::new()), Json::Object(Vec::new())].contains(json);
+    if is_empty && matches!(edit, Edit::Delete | Edit::Set { create: false, .. }) {
+        return finish(json.clone());
     }
     let mut root = json.clone();
     let mut place = Some(&mut root);

@@ -1,6 +1,6 @@
 //! One view of a part of either kind of document, so that each way to read them is written once.
 
-use rookery_value::{Json, Result, Text, Value};
+use rookery_value::{Json, Result, SqlState, Text, Value};
 
 use super::{index, subscript};
 use crate::argument::Argument;
@@ -35,6 +35,20 @@ impl<'a> Node<'a> {
                 Some(b'n') => "null",
                 _ => "number",
             },
+        }
+    }
+
+    /// json holds any `\u` escape, but one that is no character makes the whole of it unreadable.
+    pub fn decodable(self) -> Result<Node<'a>> {
+        match self {
+            Node::Text(text)
+                if text.contains("\\u")
+                    && let Err(error) = Json::parse(text)
+                    && error.state != SqlState::NUMERIC_VALUE_OUT_OF_RANGE =>
+            {
+                Err(error)
+            }
+            _ => Ok(self),
         }
     }
 

@@ -1,7 +1,7 @@
 //! What `jsonb_to_recordset` and its kin are made of. The binder knows the columns, and reads each
 //! from the text that `_pg_json_column` gives.
 
-use rookery_value::{Result, Settings, Text, Type, Value, text};
+use rookery_value::{Error, Result, Settings, Text, Type, Value, text};
 
 use super::node::Node;
 use crate::argument::pure;
@@ -36,7 +36,10 @@ fn literal(node: Node, ty: Type) -> Result<Option<Text>> {
     match (node, node.items(), ty.element()) {
         _ if node.kind() == "null" => Ok(None),
         (_, Some(items), Some(element)) => {
-            let items = items.map(|item| literal(item, element).map(Value::from));
+            let items = items.map(|item| match item.kind() {
+                "array" => Err(Error::unsupported("an array of more than one dimension")),
+                _ => literal(item, element).map(Value::from),
+            });
             let array = Value::array(Type::Text, items.collect::<Result<_>>()?);
             Ok(Some(text::to_string(&array, ty, &Settings::default()).into()))
         }

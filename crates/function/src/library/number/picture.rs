@@ -1,4 +1,6 @@
 //! `to_char` for numbers, in the C locale: a template is a picture of the digits and signs.
+//!
+//! Roman numerals (`RN`) and exponents (`EEEE`) are left out.
 
 use rookery_value::{Error, Numeric, Result, SqlState};
 
@@ -9,49 +11,60 @@ const TEMPLATE_BYTES_MAX: usize = 1000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Mark {
-    /// Whether it is shown even if it is a leading or trailing zero.
-    Digit(bool),
+    Nine,
+    /// A digit that is shown even if it is a leading or trailing zero.
+    Zero,
     Point,
+    /// The digits after it are of the number times a power of ten.
+    Shift,
     Comma,
     Sign,
     Minus,
     Plus,
     PlusOrMinus,
     Brackets,
-    Ordinal(bool),
+    Ordinal {
+        upper: bool,
+    },
     Compact,
+    Ignored,
     Literal(char),
 }
 
-const MARKS: [(&str, Option<Mark>); 17] = [
-    ("9", Some(Mark::Digit(false))),
-    ("0", Some(Mark::Digit(true))),
+const MARKS: [(&str, Option<Mark>); 20] = [
+    ("9", Some(Mark::Nine)),
+    ("0", Some(Mark::Zero)),
     (".", Some(Mark::Point)),
     ("D", Some(Mark::Point)),
+    ("V", Some(Mark::Shift)),
     (",", Some(Mark::Comma)),
     ("G", Some(Mark::Comma)),
     ("SG", Some(Mark::PlusOrMinus)),
+    ("SP", Some(Mark::Ignored)),
     ("S", Some(Mark::Sign)),
     ("MI", Some(Mark::Minus)),
     ("PL", Some(Mark::Plus)),
     ("PR", Some(Mark::Brackets)),
-    ("TH", Some(Mark::Ordinal(true))),
+    ("TH", Some(Mark::Ordinal { upper: true })),
     ("FM", Some(Mark::Compact)),
     ("L", Some(Mark::Literal(' '))),
+    ("B", Some(Mark::Ignored)),
+    ("C", Some(Mark::Ignored)),
     ("RN", None),
     ("EEEE", None),
-    ("V", None),
 ];
 
 pub fn register(r: &mut Registry) {
-    r.function("to_char(numeric, text) -> text", pure!(|n: &Numeric, t: &str| write(n, t)?))
+    r.function("to_char(numeric, text) -> text", pure!(|n: &Numeric, t: &str| exact(n, t)?))
         .stable();
-    r.function("to_char(float8, text) -> text", pure!(|n: f64, t: &str| write_float(n, t)?))
+    r.function("to_char(float8, text) -> text", pure!(|n: f64, t: &str| float(n, f64::DIGITS, t)?))
+        .stable();
+    r.function("to_char(float4, text) -> text", pure!(|n: f64, t: &str| float(n, f32::DIGITS, t)?))
         .stable();
     for t in ["int4", "int8"] {
         r.function(
             format!("to_char({t}, text) -> text"),
-            pure!(|n: i64, t: &str| write(&n.into(), t)?),
+            pure!(|n: i64, t: &str| exact(&n.into(), t)?),
         )
         .stable();
     }
@@ -68,107 +81,169 @@ pub fn ordinal_suffix(digits: &str) -> &'static str {
     }
 }
 
-fn parse(mut rest: &str) -> Result<Vec<Mark>> {
-    if rest.len() > TEMPLATE_BYTES_MAX {
-        let message = format!("a number format may have at most {TEMPLATE_BYTES_MAX} bytes");
-        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-    }
-    let (mut marks, mut quoted) = (Vec::new(), false);
-    while let Some(c) = rest.chars().next() {
-        let comes_next =
-            |name: &str| rest.get(..name.len()).is_some_and(|s| s.eq_ignore_ascii_case(name));
-        let found = MARKS.iter().find(|(name, _)| !quoted && comes_next(name));
-        match found {
-            Some((name, None)) => {
-                return Err(Error::unsupported(format!("the number format {name}")));
-            }
-            Some((_, Some(Mark::Ordinal(_)))) => marks.push(Mark::Ordinal(c == 'T')),
-            Some((_, Some(mark))) => marks.push(*mark),
-            None if c == '"' => quoted = !quoted,
-            None => marks.push(Mark::Literal(c)),
+fn exact(number: &Numeric, template: &str) -> Result<String> {
+    let picture = Picture::parse(template)?;
+    let shifted = number.mul(&Numeric::from_parts(1.into(), -(picture.shift as i64))?)?;
+    Ok(picture.write(&shifted.round(picture.decimals as i32)?.to_string()))
+}
+
+/// A float is rounded as the binary fraction that it is, so 0.125 goes to the even 0.12. It gets no
+/// more decimals than its `exact_digits` leave room for.
+fn float(float: f64, exact_digits: u32, template: &str) -> Result<String> {
+    let mut picture = Picture::parse(template)?;
+    let float = float * 10f64.powi(picture.shift as i32);
+    let show = |decimals: usize| format!("{float:.decimals$}").replace("inf", "Infinity");
+    let room = (exact_digits as usize).saturating_sub(show(0).trim_start_matches('-').len());
+    picture.decimals = picture.decimals.min(room);
+    Ok(picture.write(&show(picture.decimals)))
+}
+
+#[derive(Default)]
+struct Picture {
+    marks: Vec<Mark>,
+    /// The places before the point, those that are shifted in among them.
+    whole_places: usize,
+    decimals: usize,
+    shift: usize,
+}
+
+impl Picture {
+    fn parse(mut rest: &str) -> Result<Picture> {
+        if rest.len() > TEMPLATE_BYTES_MAX {
+            let message = format!("a number format may have at most {TEMPLATE_BYTES_MAX} bytes");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        rest = &rest[found.map_or(c.len_utf8(), |(name, _)| name.len())..];
-    }
-    if marks.iter().filter(|&&mark| mark == Mark::Point).count() > 1 {
-        return Err(Error::new(SqlState::SYNTAX_ERROR, "multiple decimal points"));
-    }
-    Ok(marks)
-}
-
-/// For each place before the point, and each after it, whether a zero must be shown there.
-fn places(marks: &[Mark]) -> [Vec<bool>; 2] {
-    let mut sides = marks.split(|&mark| mark == Mark::Point);
-    [(); 2].map(|()| {
-        let place = |mark: &Mark| if let Mark::Digit(zero) = mark { Some(*zero) } else { None };
-        sides.next().unwrap_or_default().iter().filter_map(place).collect()
-    })
-}
-
-/// A float is rounded as the binary fraction that it is, so 0.125 goes to the even 0.12.
-fn write_float(float: f64, template: &str) -> Result<String> {
-    let decimals = places(&parse(template)?)[1].len();
-    write(&format!("{float:.decimals$}").parse()?, template)
-}
-
-fn write(number: &Numeric, template: &str) -> Result<String> {
-    if !number.is_finite() {
-        return Err(Error::unsupported(format!("to_char of {number}")));
-    }
-    let marks = parse(template)?;
-    let has = |mark| marks.contains(&mark);
-    let [before, after] = places(&marks);
-    let number = number.round(after.len() as i32)?;
-    let compact = has(Mark::Compact);
-    let mut digits = digits(&number, &before, &after, compact).into_iter();
-    let blank = if compact { "" } else { " " };
-    let pick = |minus, plus| if number.is_negative() { minus } else { plus };
-    let is_digit = |mark: &Mark| matches!(mark, Mark::Digit(_) | Mark::Point);
-    let signs_first = marks.iter().take_while(|m| !is_digit(m)).any(|&m| m == Mark::Sign);
-    // These cling to the number, wherever they stand in the template.
-    let (mut opening, closing) = match () {
-        () if signs_first => (Some(pick("-", "+")), ""),
-        () if has(Mark::Sign) => (Some(""), pick("-", "+")),
-        () if has(Mark::Brackets) => (Some(pick("<", blank)), pick(">", blank)),
-        () if has(Mark::Minus) || has(Mark::PlusOrMinus) => (Some(""), ""),
-        () => (Some(pick("-", blank)), ""),
-    };
-    let last = marks.iter().rposition(is_digit);
-    let mut text = String::new();
-    for (index, &mark) in marks.iter().enumerate() {
-        match mark {
-            Mark::Digit(_) | Mark::Point => {
-                match if mark == Mark::Point { Some('.') } else { digits.next().flatten() } {
-                    Some(c) => text += &format!("{}{c}", opening.take().unwrap_or_default()),
-                    None => text += blank,
+        let (mut picture, mut quoted) = (Picture::default(), false);
+        while let Some(c) = rest.chars().next() {
+            let comes_next =
+                |name: &str| rest.starts_with(name) || rest.starts_with(&name.to_ascii_lowercase());
+            let found = MARKS.iter().find(|(name, _)| !quoted && comes_next(name));
+            rest = &rest[found.map_or(c.len_utf8(), |(name, _)| name.len())..];
+            match (found, c, rest.chars().next()) {
+                (Some((name, None)), ..) => {
+                    return Err(Error::unsupported(format!("the number format {name}")));
                 }
+                (Some((_, Some(Mark::Ordinal { .. }))), ..) => {
+                    picture.push(Mark::Ordinal { upper: c == 'T' })?;
+                }
+                (Some((_, Some(mark))), ..) => picture.push(*mark)?,
+                (None, '"', _) => quoted = !quoted,
+                (None, '\\', Some(escaped)) if quoted || escaped == '"' => {
+                    rest = &rest[escaped.len_utf8()..];
+                    picture.push(Mark::Literal(escaped))?;
+                }
+                (None, ..) => picture.push(Mark::Literal(c))?,
             }
-            Mark::Comma => text += if opening.is_none() { "," } else { blank },
-            Mark::Minus => text += pick("-", blank),
-            Mark::Plus => text += pick(blank, "+"),
-            Mark::PlusOrMinus => text += pick("-", "+"),
-            Mark::Ordinal(upper) if !number.is_negative() && !has(Mark::Point) => {
-                let suffix = ordinal_suffix(&text);
-                text += &if upper { suffix.to_ascii_uppercase() } else { suffix.to_owned() };
-            }
-            Mark::Literal(c) => text.push(c),
-            Mark::Ordinal(_) | Mark::Sign | Mark::Brackets | Mark::Compact => {}
         }
-        text += if Some(index) == last { closing } else { "" };
+        Ok(picture)
     }
-    Ok(text)
+
+    fn push(&mut self, mark: Mark) -> Result<()> {
+        use Mark::*;
+        let (excluded, complaint): (&[Mark], _) = match mark {
+            Nine | Zero => (&[Brackets], "digits must be ahead of \"PR\""),
+            Point => (&[Point, Shift], "multiple decimal points"),
+            Shift => (&[Point], "multiple decimal points"),
+            Sign => (&[Sign, Plus, Minus, PlusOrMinus, Brackets], "multiple signs"),
+            Brackets => (&[Sign, Plus, Minus, PlusOrMinus], "multiple signs"),
+            Plus | Minus | PlusOrMinus => (&[Sign], "multiple signs"),
+            _ => (&[], ""),
+        };
+        if excluded.iter().any(|&other| self.has(other)) {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, complaint));
+        }
+        match mark {
+            Nine | Zero if self.has(Point) => self.decimals += 1,
+            Nine | Zero => self.whole_places += 1,
+            _ => {}
+        }
+        self.shift += usize::from(mark == Nine && self.has(Shift));
+        self.marks.push(mark);
+        Ok(())
+    }
+
+    fn has(&self, mark: Mark) -> bool {
+        self.marks.contains(&mark)
+    }
+
+    /// `number` has just the picture's decimals, or is a word such as `NaN`.
+    fn write(&self, number: &str) -> String {
+        let (digits, negative) = (number.trim_start_matches('-'), number.starts_with('-'));
+        let blank = if self.has(Mark::Compact) { "" } else { " " };
+        let pick = |minus, plus| if negative { minus } else { plus };
+        let (opening, closing) = self.signs(negative, blank);
+        let (mut opening, mut after_digit) = (Some(opening), false);
+        let mut places = self.places(digits).into_iter();
+        let has_ordinal = !negative && !self.has(Mark::Point) && digits.len() <= self.whole_places;
+        let mut text = String::new();
+        for (index, &mark) in self.marks.iter().enumerate() {
+            match mark {
+                Mark::Nine | Mark::Zero | Mark::Point => {
+                    // PostgreSQL's text ends where the digits do.
+                    let Some(place) = places.next() else { break };
+                    match place {
+                        Some(c) => text += &format!("{}{c}", opening.take().unwrap_or_default()),
+                        None => text += blank,
+                    }
+                    after_digit = place.is_some_and(|c| c != '.');
+                    if !self.marks[index + 1..].iter().any(|mark| mark.is_place()) {
+                        text += closing;
+                    }
+                }
+                Mark::Comma => text += if after_digit { "," } else { blank },
+                Mark::Minus => text += pick("-", blank),
+                Mark::Plus => text += pick(blank, "+"),
+                Mark::PlusOrMinus => text += pick("-", "+"),
+                Mark::Ordinal { upper: true } if has_ordinal => {
+                    text += &ordinal_suffix(digits).to_ascii_uppercase();
+                }
+                Mark::Ordinal { .. } if has_ordinal => text += ordinal_suffix(digits),
+                Mark::Literal(c) => text.push(c),
+                _ => {}
+            }
+        }
+        text
+    }
+
+    /// What clings to the number's two ends, wherever its mark stands in the template.
+    fn signs(&self, negative: bool, blank: &'static str) -> (&'static str, &'static str) {
+        let pick = |minus, plus| if negative { minus } else { plus };
+        let mut whole = self.marks.iter().take_while(|&&mark| mark != Mark::Point);
+        let sign_leads = whole.any(|&mark| mark == Mark::Sign) && whole.any(|mark| mark.is_place());
+        match () {
+            () if sign_leads => (pick("-", "+"), ""),
+            () if self.has(Mark::Sign) => ("", pick("-", "+")),
+            () if self.has(Mark::Minus) || self.has(Mark::PlusOrMinus) => ("", ""),
+            () if self.has(Mark::Brackets) => (pick("<", blank), pick(">", blank)),
+            () => (pick("-", blank), ""),
+        }
+    }
+
+    /// What to show in each place: a digit, the point, `#` if the number does not fit, or nothing.
+    fn places(&self, digits: &str) -> Vec<Option<char>> {
+        let (whole, fraction) = digits.split_at(digits.find('.').unwrap_or(digits.len()));
+        let Some(spare) = self.whole_places.checked_sub(whole.len()) else {
+            let overflow =
+                format!("{}.{}", "#".repeat(self.whole_places), "#".repeat(self.decimals));
+            return overflow.chars().map(Some).collect();
+        };
+        let marks: Vec<_> = self.marks.iter().copied().filter(|mark| mark.is_place()).collect();
+        let (before, after) = marks.split_at(self.whole_places);
+        let leading = (1..=spare).map(|count| before[..count].contains(&Mark::Zero).then_some('0'));
+        let mut trailing: Vec<_> = fraction.chars().map(Some).collect();
+        if self.has(Mark::Compact) && !fraction.is_empty() {
+            let forced = after.iter().rposition(|&mark| mark == Mark::Zero).map_or(0, |at| at + 1);
+            trailing.truncate(forced.max(fraction.trim_end_matches('0').len()));
+            trailing.resize(after.len(), None);
+        }
+        let shows_decimals = trailing.get(1).is_some_and(Option::is_some);
+        let hides_zero = whole == "0" && shows_decimals && !before.contains(&Mark::Zero);
+        leading.chain(whole.chars().map(|c| (!hides_zero).then_some(c))).chain(trailing).collect()
+    }
 }
 
-/// What to show in each place: a digit, `#` if the number does not fit, or nothing.
-fn digits(number: &Numeric, before: &[bool], after: &[bool], compact: bool) -> Vec<Option<char>> {
-    let text = number.abs().to_string();
-    let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
-    let shown = fraction.trim_end_matches('0').len();
-    let shown = after.iter().rposition(|&zero| zero).map_or(shown, |place| shown.max(place + 1));
-    let shown = if compact { shown } else { after.len() };
-    let whole = if whole == "0" && shown > 0 && !before.is_empty() { "" } else { whole };
-    let Some(spare) = before.len().checked_sub(whole.len()) else {
-        return vec![Some('#'); before.len() + after.len()];
-    };
-    let leading = (1..=spare).map(|count| before[..count].contains(&true).then_some('0'));
-    leading.chain(whole.chars().chain(fraction.chars().take(shown)).map(Some)).collect()
+impl Mark {
+    fn is_place(self) -> bool {
+        matches!(self, Mark::Nine | Mark::Zero | Mark::Point)
+    }
 }

@@ -224,7 +224,7 @@ impl Pattern {
             return Err(too_complex());
         }
         let (rest, flags) = split_embedded_flags(source, given)?;
-        let mut translator = Translator { rest, flags, output: String::new(), shortest: None };
+        let mut translator = Translator { rest, flags, ..Translator::default() };
         translator.translate()?;
         let syntax = syntax::Config::new()
             .case_insensitive(flags.ignore_case)
@@ -250,7 +250,7 @@ impl Pattern {
         if first.memory_usage() * first.captures_len() > AUTOMATON_BYTES_TIMES_GROUPS_MAX {
             return Err(too_complex());
         }
-        let longest = (translator.shortest != Some(true)).then(|| build(MatchKind::All));
+        let longest = (!translator.prefers_shortest()).then(|| build(MatchKind::All));
         Ok(Pattern {
             source: source.to_owned(),
             flags: given,
@@ -286,12 +286,24 @@ fn too_complex() -> Error {
     malformed("regular expression is too complex")
 }
 
+#[derive(Default)]
 struct Translator<'a> {
     rest: &'a str,
     flags: Flags,
     output: String,
-    /// The first quantifier decides whether the whole match is to be the shortest or the longest.
-    shortest: Option<bool>,
+    quantifiers: Vec<Quantifier>,
+    /// For each group that is open, how many quantifiers came before it.
+    open_groups: Vec<usize>,
+    /// The same of the group that closed last, and where in the output it ends.
+    closed_group: Option<(usize, usize)>,
+}
+
+struct Quantifier {
+    /// Where in the output it ends, before the `?` that it gets at last if it is lazy.
+    end: usize,
+    lazy: bool,
+    /// An exact count has none.
+    has_preference: bool,
 }
 
 impl Translator<'_> {
@@ -304,18 +316,37 @@ impl Translator<'_> {
                 '\\' => self.escape()?,
                 '[' => self.brackets()?,
                 '(' if self.eat("?#") => _ = self.until(")"),
-                '(' if self.eat("?:") => self.output += "(?:",
+                '(' if self.eat("?:") => self.open_group("(?:"),
                 '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|form| self.eat(form)) => {
                     return Err(Error::unsupported("lookaround in a regular expression"));
                 }
                 '(' if self.eat("?") => return Err(malformed("quantifier operand invalid")),
                 '{' if self.rest.starts_with(|c: char| c.is_ascii_digit()) => self.bound()?,
                 '*' | '+' | '?' => self.quantifier(&c.to_string(), true)?,
-                '(' | ')' | '|' | '.' | '^' | '$' => self.output.push(c),
+                '(' => self.open_group("("),
+                ')' => {
+                    self.output.push(c);
+                    self.closed_group =
+                        self.open_groups.pop().map(|first| (first, self.output.len()));
+                }
+                '|' | '.' | '^' | '$' => self.output.push(c),
                 _ => self.literal(c),
             }
         }
+        for quantifier in self.quantifiers.iter().rev().filter(|quantifier| quantifier.lazy) {
+            self.output.insert(quantifier.end, '?');
+        }
         Ok(())
+    }
+
+    fn open_group(&mut self, opening: &str) {
+        self.open_groups.push(self.quantifiers.len());
+        self.output += opening;
+    }
+
+    /// The first quantifier decides whether the whole match is to be the shortest or the longest.
+    fn prefers_shortest(&self) -> bool {
+        self.quantifiers.iter().find(|it| it.has_preference).is_some_and(|first| first.lazy)
     }
 
     fn bound(&mut self) -> Result<()> {
@@ -331,15 +362,15 @@ impl Translator<'_> {
         if self.rest.starts_with(['*', '+', '?']) {
             return Err(malformed("quantifier operand invalid"));
         }
-        // `{1,1}?` makes all that it follows lazy, which SUBSTRING ... SIMILAR relies on.
-        if lazy && quantifier == "{1,1}" {
-            self.output = self.output.replace(".*?", ".*").replace(".*", ".*?");
-        }
-        if has_preference {
-            self.shortest.get_or_insert(lazy);
+        // `{1,1}` forces its preference on a whole group, which SUBSTRING ... SIMILAR relies on.
+        if quantifier == "{1,1}"
+            && let Some((first, end)) = self.closed_group
+            && end == self.output.len()
+        {
+            self.quantifiers[first..].iter_mut().for_each(|within| within.lazy = lazy);
         }
         self.output += quantifier;
-        self.output += if lazy { "?" } else { "" };
+        self.quantifiers.push(Quantifier { end: self.output.len(), lazy, has_preference });
         Ok(())
     }
 

@@ -14,7 +14,12 @@ pub fn register(r: &mut Registry) {
     r.function("+(int4, date) -> date", pure!(|n: i64, d: Date| add_days(d, n)?));
     r.function("-(date, int4) -> date", pure!(|d: Date, n: i64| add_days(d, -n)?));
     r.function("-(date, date) -> int4", pure!(|a: Date, b: Date| days_between(a, b)?));
-    r.function("+(date, time) -> timestamp", pure!(|d: Date, t: Time| Timestamp::new(d, t)?));
+    for name in ["+", "timestamp"] {
+        r.function(
+            format!("{name}(date, time) -> timestamp"),
+            pure!(|d: Date, t: Time| Timestamp::new(d, t)?),
+        );
+    }
     r.function("+(time, date) -> timestamp", pure!(|t: Time, d: Date| Timestamp::new(d, t)?));
     r.function("+(date, interval) -> timestamp", pure!(|d: Date, i: Interval| shift_date(d, i)?));
     r.function("+(interval, date) -> timestamp", pure!(|i: Interval, d: Date| shift_date(d, i)?));
@@ -56,15 +61,21 @@ pub fn register(r: &mut Registry) {
     }
     r.function("isfinite(date) -> bool", pure!(|d: Date| d.is_finite()));
     timestamps(r, "age(T, T) -> interval", age);
+    register_overlaps(r);
+    register_intervals(r);
+}
+
+fn register_overlaps(r: &mut Registry) {
     for line in ["T, T, T, T", "T, interval, T, interval", "T, T, T, interval", "T, interval, T, T"]
     {
-        for (t, stable) in [("timestamp", false), ("timestamptz", line.contains("interval"))] {
+        for (t, stable) in
+            [("time", false), ("timestamp", false), ("timestamptz", line.contains("interval"))]
+        {
             let entry = r.function(format!("overlaps({}) -> bool", line.replace('T', t)), overlaps);
             if stable { entry.stable() } else { entry }.takes_nulls();
         }
     }
-    r.function("overlaps(time, time, time, time) -> bool", overlaps).takes_nulls();
-    register_intervals(r);
+    r.function("overlaps(timetz, timetz, timetz, timetz) -> bool", overlaps).takes_nulls();
 }
 
 fn register_intervals(r: &mut Registry) {
@@ -158,7 +169,7 @@ fn days_between(a: Date, b: Date) -> Result<i64> {
     Ok(i64::from(a.0) - i64::from(b.0))
 }
 
-fn turn(time: Time, micros: i64, direction: i64) -> Time {
+pub fn turn(time: Time, micros: i64, direction: i64) -> Time {
     Time((time.0 + micros % MICROS_PER_DAY * direction).rem_euclid(MICROS_PER_DAY))
 }
 
@@ -178,9 +189,9 @@ pub fn shift(mut instant: Timestamp, by: Interval, zone: &TimeZone) -> Result<Ti
         instant = zone.to_utc(local.ok_or_else(|| out_of_range("timestamp"))?)?;
     }
     if by.days != 0 {
-        let micros = i64::from(by.days).checked_mul(MICROS_PER_DAY);
-        let micros = micros.ok_or_else(|| out_of_range("timestamp"))?;
-        instant = zone.to_utc(zone.to_local(instant)?.plus_micros(micros)?)?;
+        let (date, time) = zone.to_local(instant)?.split();
+        let local = add_days(date, by.days.into()).and_then(|date| Timestamp::new(date, time));
+        instant = zone.to_utc(local.map_err(|_| out_of_range("timestamp"))?)?;
     }
     instant.plus_micros(by.micros)
 }
@@ -223,6 +234,7 @@ fn overlaps(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<
             (&Value::Timestamp(start), &Value::Interval(length)) => {
                 shift(start, length, zone(call, context))?.into()
             }
+            (&Value::Time(start), Value::Interval(length)) => turn(start, length.micros, 1).into(),
             (_, Value::Interval(_)) => Value::Null,
             (_, end) => end.clone(),
         };

@@ -2,12 +2,13 @@
 
 use rookery_value::{
     Date, Error, Interval, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND,
-    Numeric, Result, SqlState, Time, TimeZone, Timestamp, Type, Value,
+    Numeric, Result, SqlState, Time, TimeZone, Timestamp, Type, Value, ZonedTime,
 };
 
+use super::zoned::utc_micros;
 use super::{
-    JULIAN_EPOCH, common_era, day_of_year, era_number, iso_week, iso_weekday, out_of_range,
-    overflow, timestamps, zone,
+    common_era, day_of_year, era_number, iso_week, iso_weekday, out_of_range, overflow, timestamps,
+    zone,
 };
 use crate::argument::{mistyped, pure, take, with};
 use crate::library::invalid_parameter;
@@ -44,7 +45,7 @@ use Field::*;
 
 pub fn register(r: &mut Registry) {
     for (name, result) in [("extract", "numeric"), ("date_part", "float8")] {
-        for t in ["date", "time", "interval"] {
+        for t in ["date", "time", "timetz", "interval"] {
             r.function(format!("{name}(text, {t}) -> {result}"), extract);
         }
         timestamps(r, &format!("{name}(text, T) -> {result}"), extract);
@@ -85,9 +86,10 @@ struct Unit<'a> {
 
 impl Unit<'_> {
     fn parse(name: &str, ty: Type) -> Result<Unit<'_>> {
-        let field = match name.to_ascii_lowercase().as_str() {
-            "microsecond" | "microseconds" | "us" | "usec" | "usecs" => Microsecond,
-            "millisecond" | "milliseconds" | "ms" | "msec" | "msecs" => Millisecond,
+        // Only the first ten letters count.
+        let field = match name[..name.floor_char_boundary(10)].to_ascii_lowercase().as_str() {
+            "microsecon" | "us" | "usec" | "usecs" | "usecond" | "useconds" => Microsecond,
+            "millisecon" | "ms" | "msec" | "msecs" | "msecond" | "mseconds" => Millisecond,
             "second" | "seconds" | "s" | "sec" | "secs" => Second,
             "minute" | "minutes" | "m" | "min" | "mins" => Minute,
             "hour" | "hours" | "h" | "hr" | "hrs" => Hour,
@@ -106,8 +108,8 @@ impl Unit<'_> {
             "julian" | "j" => Julian,
             "epoch" => Epoch,
             "timezone" => Offset,
-            "timezone_hour" => OffsetHour,
-            "timezone_minute" => OffsetMinute,
+            "timezone_h" => OffsetHour,
+            "timezone_m" => OffsetMinute,
             _ => return Err(Unit::unrecognized(name, ty)),
         };
         Ok(Unit { field, name, ty })
@@ -151,6 +153,7 @@ fn extract(call: &Call, values: &[Value], context: &mut dyn Context) -> Result<V
         Value::Timestamp(instant) => of_timestamp(unit, instant, zone)?,
         Value::Time(time) if unit.field == Epoch => Some(decimal(time.0.into(), 6)?),
         Value::Time(time) => Some(of_clock(unit, time.0)?),
+        Value::Int(packed) => Some(of_zoned_time(unit, ZonedTime::unpack(packed))?),
         Value::Interval(interval) => Some(of_interval(unit, interval)?),
         _ => return Err(mistyped()),
     };
@@ -173,6 +176,16 @@ fn of_clock(unit: Unit, micros: i64) -> Result<Numeric> {
     }
 }
 
+fn of_zoned_time(unit: Unit, zoned: ZonedTime) -> Result<Numeric> {
+    match unit.field {
+        Epoch => decimal(utc_micros(zoned).into(), 6),
+        Offset => Ok((-zoned.seconds_west).into()),
+        OffsetHour => Ok((-zoned.seconds_west / 3600).into()),
+        OffsetMinute => Ok((-zoned.seconds_west / 60 % 60).into()),
+        _ => of_clock(unit, zoned.time.0),
+    }
+}
+
 fn of_date(unit: Unit, date: Date) -> Result<Option<Numeric>> {
     if !date.is_finite() {
         of_date(unit, Date(0))?;
@@ -192,7 +205,7 @@ fn of_date(unit: Unit, date: Date) -> Result<Option<Numeric>> {
         IsoWeekday => iso_weekday(date).into(),
         DayOfYear => day_of_year(date).into(),
         IsoYear => common_era(iso_week(date).0),
-        Julian => i64::from(date.0) + JULIAN_EPOCH,
+        Julian => i64::from(date.0) + Date::JULIAN_EPOCH,
         Epoch => i64::from(date.0) * 86_400 + Timestamp(0).unix_micros() / MICROS_PER_SECOND,
         _ => return Err(unit.unsupported()),
     };
@@ -218,7 +231,7 @@ fn of_timestamp(unit: Unit, instant: Timestamp, zone: &TimeZone) -> Result<Optio
         Epoch => decimal(i128::from(instant.0) + i128::from(Timestamp(0).unix_micros()), 6)?,
         Julian => Numeric::from(time.0)
             .div(&MICROS_PER_DAY.into())?
-            .add(&(i64::from(date.0) + JULIAN_EPOCH).into())?,
+            .add(&(i64::from(date.0) + Date::JULIAN_EPOCH).into())?,
         Offset => offset()?.into(),
         OffsetHour => (offset()? / 3600).into(),
         OffsetMinute => (offset()? / 60 % 60).into(),
@@ -302,6 +315,8 @@ fn bin(stride: Interval, instant: Timestamp, origin: Timestamp) -> Result<Timest
     if stride.span_micros() <= 0 {
         return Err(overflow("stride must be greater than zero"));
     }
-    let excess = (i128::from(instant.0) - i128::from(origin.0)).rem_euclid(stride.span_micros());
-    instant.plus_micros(i64::try_from(-excess).map_err(|_| out_of_range("interval"))?)
+    let stride = i64::try_from(stride.span_micros()).ok();
+    let (stride, since) =
+        stride.zip(instant.0.checked_sub(origin.0)).ok_or_else(|| out_of_range("interval"))?;
+    instant.plus_micros(-since.rem_euclid(stride))
 }

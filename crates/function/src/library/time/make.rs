@@ -2,7 +2,7 @@
 
 use rookery_value::{
     Date, Interval, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, Result, Time, TimeZone,
-    Timestamp, Value,
+    Timestamp, Typmod, Value,
 };
 
 use super::arithmetic::interval;
@@ -49,6 +49,28 @@ pub fn register(r: &mut Registry) {
             interval(years * 12 + months, weeks * 7 + days, i128::from(whole) + i128::from(micros))?
         }),
     );
+    register_conversions(r);
+}
+
+fn register_conversions(r: &mut Registry) {
+    // The binder makes this of `INTERVAL '-1 2' DAY TO HOUR`, whose meaning depends on the style.
+    r.function(
+        "_pg_interval(text, int4) -> interval",
+        with!(_, context, |text: &str, typmod: i32| Interval::parse(
+            text,
+            Typmod(typmod),
+            context.settings().interval_style
+        )?),
+    )
+    .stable();
+    r.function(
+        "timestamptz(date, time) -> timestamptz",
+        with!(_, context, |d: Date, t: Time| context
+            .settings()
+            .zone
+            .to_utc(Timestamp::new(d, t)?)?),
+    )
+    .stable();
     r.function("to_timestamp(float8) -> timestamptz", pure!(|seconds: f64| from_epoch(seconds)?));
     r.function(
         "timezone(text, timestamptz) -> timestamp",
@@ -99,11 +121,26 @@ fn timestamp(values: &[Value]) -> Result<Timestamp> {
 
 /// Here, unlike in AT TIME ZONE, a bare offset counts eastward.
 fn iso_zone(name: &str) -> Result<TimeZone> {
-    match name.split_at_checked(1) {
-        Some(("+", amount)) => TimeZone::in_expression(&format!("-{amount}")),
-        Some(("-", amount)) => TimeZone::in_expression(&format!("+{amount}")),
-        _ => TimeZone::in_expression(name),
-    }
+    let invalid = || invalid_parameter(format!("invalid numeric time zone: \"{name}\""));
+    let (sign, amount) = match name.split_at_checked(1) {
+        Some(("+", amount)) => (1, amount),
+        Some(("-", amount)) => (-1, amount),
+        _ if name.starts_with(|first: char| first.is_ascii_digit()) => return Err(invalid()),
+        _ => return TimeZone::in_expression(name),
+    };
+    let part = |digits: &str| if digits.is_empty() { Ok(0) } else { digits.parse::<u16>() };
+    let parts: Vec<_> =
+        amount.split(':').map(part).collect::<Result<_, _>>().map_err(|_| invalid())?;
+    let parts = match parts[..] {
+        [joined] if amount.len() > 2 => [joined / 100, joined % 100, 0],
+        [hours] => [hours, 0, 0],
+        [hours, minutes] => [hours, minutes, 0],
+        _ => parts.try_into().map_err(|_| invalid())?,
+    };
+    let [hours @ ..16, minutes @ ..60, seconds @ ..60] = parts.map(i32::from) else {
+        return Err(invalid());
+    };
+    Ok(TimeZone::fixed(sign * (hours * 3600 + minutes * 60 + seconds)))
 }
 
 fn from_epoch(seconds: f64) -> Result<Timestamp> {
@@ -114,7 +151,7 @@ fn from_epoch(seconds: f64) -> Result<Timestamp> {
     Timestamp::checked(micros(since_2000).ok_or_else(|| out_of_range("timestamp"))?)
 }
 
-fn offset(east: Interval) -> Result<i64> {
+pub fn offset(east: Interval) -> Result<i64> {
     if east.months != 0 || east.days != 0 {
         return Err(invalid_parameter("interval time zone must not include months or days"));
     }

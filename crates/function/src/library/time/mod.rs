@@ -8,6 +8,7 @@ mod make;
 mod read;
 mod template;
 mod write;
+mod zoned;
 
 use rookery_value::{Date, Error, SqlState, TimeZone, Type};
 
@@ -29,6 +30,7 @@ pub fn register(r: &mut Registry) {
     make::register(r);
     read::register(r);
     write::register(r);
+    zoned::register(r);
 }
 
 /// Enters `line` with `T` as timestamp, and again as timestamptz, which depends on the session.
@@ -50,9 +52,6 @@ fn overflow(message: impl Into<String>) -> Error {
 fn out_of_range(what: &str) -> Error {
     overflow(format!("{what} out of range"))
 }
-
-/// The Julian day number of 2000-01-01.
-const JULIAN_EPOCH: i64 = 2_451_545;
 
 fn day_of_year(date: Date) -> u32 {
     let (year, month, day) = date.civil();

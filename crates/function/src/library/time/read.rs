@@ -1,10 +1,11 @@
 //! `to_date` and `to_timestamp`. Like PostgreSQL's, they are loose about blanks and separators,
 //! and strict about the range of each field.
 
-use rookery_value::{Date, Error, Result, SqlState, Time, TimeZone, Timestamp};
+use rookery_value::cast::{CastContext, apply_typmod};
+use rookery_value::{Date, Error, Result, SqlState, Time, TimeZone, Timestamp, Type, Typmod};
 
 use super::template::{Keyword, MONTHS, ROMAN_MONTHS, Token, WEEKDAYS, tokens};
-use super::{JULIAN_EPOCH, iso_weekday, overflow};
+use super::{iso_weekday, overflow};
 use crate::argument::{pure, with};
 use crate::registry::Registry;
 
@@ -20,7 +21,9 @@ pub fn register(r: &mut Registry) {
             let fields = Fields::read(text, template)?;
             let (date, time) = fields.resolve(text)?;
             let zone = fields.zone().unwrap_or_else(|| context.settings().zone.clone());
-            zone.to_utc(Timestamp::new(date, time)?)?
+            let instant = zone.to_utc(Timestamp::new(date, time)?)?.into();
+            let precision = fields.second_digits.map_or(Typmod::NONE, Typmod);
+            apply_typmod(instant, Type::Timestamptz, precision, CastContext::Explicit)?
         }),
     )
     .stable();
@@ -29,170 +32,280 @@ pub fn register(r: &mut Registry) {
 /// A field that the template lacks is zero.
 #[derive(Default)]
 struct Fields {
+    calendar: Option<Calendar>,
+    century: i32,
     year: i32,
+    /// It was written as `YY` or `Y`, so a century completes it.
+    year_is_short: bool,
     month: i32,
     day: i32,
     day_of_year: i32,
     julian_day: i32,
-    iso_week: i32,
-    iso_weekday: i32,
+    week_of_year: i32,
+    week_of_month: i32,
+    /// Sunday is 1.
+    weekday: i32,
     hour: i32,
     minute: i32,
     second: i32,
     second_of_day: i32,
+    milli: i32,
     micro: i32,
-    before_christ: bool,
+    second_digits: Option<i32>,
+    before_christ: i32,
     twelve_hour_clock: bool,
-    afternoon: bool,
+    afternoon: i32,
     /// One for east and minus one for west.
     zone_sign: i32,
     zone_hour: i32,
     zone_minute: i32,
 }
 
-struct Reader<'a> {
-    rest: &'a str,
-    /// The last character skipped was a minus, which a zone may claim as its sign.
-    skipped_minus: bool,
+/// A template may use the fields of only one.
+#[derive(Clone, Copy, PartialEq)]
+enum Calendar {
+    Gregorian,
+    IsoWeeks,
 }
 
-fn invalid(message: String) -> Error {
+struct Reader<'a> {
+    text: &'a str,
+    rest: &'a str,
+    /// After `FX`, blanks are not skipped, and each character of the template takes exactly one.
+    exact: bool,
+    /// How many more characters have been skipped since the last field than the template has.
+    surplus: isize,
+}
+
+fn invalid(message: impl Into<String>) -> Error {
     Error::new(SqlState::INVALID_DATETIME_FORMAT, message)
+}
+
+/// A field may be given twice, if both agree.
+fn agree(field: &mut i32, number: i32, name: &str) -> Result<()> {
+    if ![0, number].contains(field) {
+        return Err(invalid(format!(
+            "conflicting values for \"{name}\" field in formatting string"
+        )));
+    }
+    *field = number;
+    Ok(())
 }
 
 impl Fields {
     fn read(text: &str, template: &str) -> Result<Fields> {
         let mut fields = Fields::default();
-        let mut reader = Reader { rest: text.trim_start(), skipped_minus: false };
+        let mut reader = Reader { text, rest: text, exact: false, surplus: 0 };
         let mut tokens = tokens(template).peekable();
+        if matches!(tokens.peek(), Some(Token::Literal(_) | Token::Separator(_))) {
+            reader.skip_blanks();
+        }
         while let Some(token) = tokens.next().filter(|_| !reader.rest.is_empty()) {
             match token {
-                Token::Literal(c) => reader.skip(c),
+                Token::Separator(_) => reader.skip_separator(),
+                Token::Literal(_) => reader.skip_literal(),
+                Token::Keyword(Keyword { name: "FX", .. }) => reader.exact = true,
                 Token::Keyword(keyword) => {
                     let adjoins = match tokens.peek() {
-                        Some(Token::Keyword(next)) => digits(next.name).is_some(),
+                        Some(Token::Keyword(next)) => {
+                            next.name != "TZH" && digits(next.name).is_some()
+                        }
                         Some(Token::Literal(next)) => next.is_ascii_digit(),
-                        None => false,
+                        _ => false,
                     };
-                    reader.rest = reader.rest.trim_start();
+                    reader.skip_blanks();
+                    fields.keep_to_calendar(keyword.name)?;
                     fields.read_field(&mut reader, keyword, adjoins)?;
-                    reader.rest = reader.rest.trim_start();
-                    reader.skipped_minus = false;
+                    reader.surplus = 0;
+                    reader.skip_blanks();
                 }
             }
         }
         Ok(fields)
     }
 
+    fn keep_to_calendar(&mut self, name: &str) -> Result<()> {
+        let calendar = match name {
+            "D" | "DD" | "DDD" | "MM" | "MON" | "MONTH" | "RM" | "W" | "WW" => Calendar::Gregorian,
+            _ if name.starts_with('Y') => Calendar::Gregorian,
+            _ if name.starts_with('I') => Calendar::IsoWeeks,
+            _ => return Ok(()),
+        };
+        if *self.calendar.get_or_insert(calendar) != calendar {
+            return Err(invalid("invalid combination of date conventions")
+                .with_hint("Use either the ISO week's fields or the ordinary ones."));
+        }
+        Ok(())
+    }
+
     /// If another number `adjoins` this one, it ends after its usual count of digits.
     fn read_field(&mut self, reader: &mut Reader, keyword: Keyword, adjoins: bool) -> Result<()> {
         let name = keyword.name;
         let Some(width) = digits(name) else { return self.read_word(reader, name) };
-        if name == "TZH" {
-            let west = reader.rest.starts_with('-') || reader.skipped_minus;
-            self.zone_sign = if west { -1 } else { 1 };
+        match name {
+            "TZH" => self.zone_sign = reader.zone_sign(),
+            "TZM" if self.zone_sign == 0 => self.zone_sign = 1,
+            "HH" | "HH12" => self.twelve_hour_clock = true,
+            _ if name.starts_with("FF") => self.second_digits = Some(width as i32),
+            _ if name.ends_with('Y') || name == "I" => self.year_is_short = width <= 2,
+            _ => {}
         }
         let fixed = adjoins && keyword.padded && keyword.ordinal.is_none();
-        let (number, length) = reader.number(name, fixed.then_some(width))?;
+        let (number, length) = match name {
+            "Y,YYY" => (reader.year_with_comma()?, width),
+            _ => reader.number(name, fixed.then_some(width))?,
+        };
         if keyword.ordinal.is_some() {
-            "th".chars().for_each(|c| reader.skip(c));
+            (0.."th".len()).for_each(|_| reader.advance());
         }
-        self.twelve_hour_clock |= matches!(name, "HH" | "HH12");
         let scaled = |to: usize| number.saturating_mul(10i32.pow(to.saturating_sub(length) as u32));
         let (field, number) = match name {
-            "YYYY" | "IYYY" => (&mut self.year, number),
-            "YYY" | "YY" | "Y" if length < 4 => (&mut self.year, year_near_2020(number)),
-            "YYY" | "YY" | "Y" => (&mut self.year, number),
+            "CC" => (&mut self.century, number),
+            "YYY" | "YY" | "Y" | "IYY" | "IY" | "I" if length < 4 => {
+                (&mut self.year, year_near_2020(number))
+            }
             "MM" => (&mut self.month, number),
             "DD" => (&mut self.day, number),
-            "DDD" => (&mut self.day_of_year, number),
+            "DDD" | "IDDD" => (&mut self.day_of_year, number),
             "J" => (&mut self.julian_day, number),
-            "IW" => (&mut self.iso_week, number),
-            "ID" => (&mut self.iso_weekday, number),
+            "WW" | "IW" => (&mut self.week_of_year, number),
+            "W" => (&mut self.week_of_month, number),
+            "D" => (&mut self.weekday, number),
+            "ID" => (&mut self.weekday, if number < 7 { number + 1 } else { 1 }),
             "HH24" | "HH12" | "HH" => (&mut self.hour, number),
             "MI" => (&mut self.minute, number),
             "SS" => (&mut self.second, number),
             "SSSS" | "SSSSS" => (&mut self.second_of_day, number),
-            "MS" => (&mut self.micro, scaled(3).saturating_mul(1000)),
-            "US" | "FF6" => (&mut self.micro, scaled(6)),
-            "TZH" => (&mut self.zone_hour, number.saturating_abs()),
+            "MS" => (&mut self.milli, scaled(3)),
+            "TZH" => (&mut self.zone_hour, number),
             "TZM" => (&mut self.zone_minute, number),
-            // The other fields settle these.
-            _ => return Ok(()),
+            // A quarter says too little, and is ignored.
+            "Q" => return Ok(()),
+            _ if name == "US" || name.starts_with("FF") => (&mut self.micro, scaled(6)),
+            _ => (&mut self.year, number),
         };
-        if *field != 0 && *field != number {
-            return Err(invalid(format!(
-                "conflicting values for \"{name}\" field in formatting string"
-            )));
-        }
-        *field = number;
-        Ok(())
+        agree(field, number, name)
     }
 
     fn read_word(&mut self, reader: &mut Reader, name: &str) -> Result<()> {
         let short = |word: &'static str| &word[..3];
-        match name {
-            "MONTH" => self.month = reader.word(name, &MONTHS)? + 1,
-            "MON" => self.month = reader.word(name, &MONTHS.map(short))? + 1,
-            "RM" => self.month = reader.word(name, &ROMAN_MONTHS)? + 1,
-            "DAY" => _ = reader.word(name, &WEEKDAYS)?,
-            "DY" => _ = reader.word(name, &WEEKDAYS.map(short))?,
-            "AM" | "PM" | "A.M." | "P.M." => {
-                self.twelve_hour_clock = true;
-                self.afternoon = reader.word(name, &["AM", "A.M.", "PM", "P.M."])? >= 2;
-            }
-            "AD" | "BC" | "A.D." | "B.C." => {
-                self.before_christ = reader.word(name, &["AD", "A.D.", "BC", "B.C."])? >= 2;
-            }
+        self.twelve_hour_clock |= matches!(name, "AM" | "PM" | "A.M." | "P.M.");
+        let (field, first, words): (_, _, &[&str]) = match name {
+            "MONTH" => (&mut self.month, 1, &MONTHS),
+            "MON" => (&mut self.month, 1, &MONTHS.map(short)),
+            "RM" => (&mut self.month, 1, &ROMAN_MONTHS),
+            "DAY" => (&mut self.weekday, 1, &WEEKDAYS),
+            "DY" => (&mut self.weekday, 1, &WEEKDAYS.map(short)),
+            "AM" | "PM" => (&mut self.afternoon, 0, &["AM", "PM"]),
+            "A.M." | "P.M." => (&mut self.afternoon, 0, &["A.M.", "P.M."]),
+            "AD" | "BC" => (&mut self.before_christ, 0, &["AD", "BC"]),
+            "A.D." | "B.C." => (&mut self.before_christ, 0, &["A.D.", "B.C."]),
             _ => {
                 return Err(Error::unsupported(format!("reading the formatting field \"{name}\"")));
             }
-        }
-        Ok(())
+        };
+        agree(field, first + reader.word(name, words)?, name)
     }
 
     fn resolve(&self, text: &str) -> Result<(Date, Time)> {
-        if self.twelve_hour_clock && !(1..=12).contains(&self.hour) && self.hour != 0 {
-            return Err(invalid(format!(
-                "hour \"{}\" is invalid for the 12-hour clock",
-                self.hour
-            ))
-            .with_hint("Use the 24-hour clock, or give an hour between 1 and 12."));
+        let [hour, ..] = self.clock();
+        if self.twelve_hour_clock && !(1..=12).contains(&hour) {
+            return Err(invalid(format!("hour \"{hour}\" is invalid for the 12-hour clock"))
+                .with_hint("Use the 24-hour clock, or give an hour between 1 and 12."));
         }
-        let zone_fits = self.zone_hour < 16 && (0..60).contains(&self.zone_minute);
-        let resolved = self.date().zip(self.time()).filter(|_| zone_fits);
-        resolved.ok_or_else(|| overflow(format!("date/time field value out of range: \"{text}\"")))
+        let counts_from_new_year = self.day_of_year != 0
+            || self.week_of_year != 0 && self.calendar == Some(Calendar::Gregorian);
+        if counts_from_new_year
+            && [self.year, self.century, self.julian_day, self.before_christ] == [0; 4]
+            && (self.month <= 1 || self.day <= 1)
+        {
+            return Err(invalid("cannot calculate day of year without year information"));
+        }
+        let resolved = self.date().zip(self.time());
+        let resolved = resolved
+            .ok_or_else(|| overflow(format!("date/time field value out of range: \"{text}\"")))?;
+        if !(0..16).contains(&self.zone_hour) || !(0..60).contains(&self.zone_minute) {
+            let message = format!("time zone displacement out of range: \"{text}\"");
+            return Err(Error::new(SqlState::INVALID_TIME_ZONE_DISPLACEMENT_VALUE, message));
+        }
+        Ok(resolved)
     }
 
+    /// Year 0 is 1 BC.
+    fn civil_year(&self) -> Option<i32> {
+        let era = if self.before_christ == 0 { 1 } else { -1 };
+        let (century, year) = (era * i64::from(self.century), i64::from(self.year));
+        let year = if century == 0 || year != 0 && !self.year_is_short {
+            era * year
+        } else {
+            let within = match year % 100 {
+                _ if year == 0 && century > 0 => 1,
+                0 => 100,
+                within => within,
+            };
+            century.signum() * ((century.abs() - 1) * 100 + within)
+        };
+        (year + i64::from(year < 0)).try_into().ok()
+    }
+
+    /// Where fields overlap, the month and the day count for most.
     fn date(&self) -> Option<Date> {
-        let year = if self.before_christ { self.year.checked_neg()? } else { self.year };
-        let year = year + i32::from(year < 0);
         let after = |date: Date, days: i64| Date::checked(i64::from(date.0) + days).ok();
-        if self.julian_day != 0 {
-            return after(Date(0), i64::from(self.julian_day) - JULIAN_EPOCH);
-        }
-        if self.iso_week != 0 {
+        let in_iso_year = |year, days: i64| {
             let in_first_week = Date::from_civil(year, 1, 4)?;
-            let days = (i64::from(self.iso_week) - 1) * 7 + i64::from(self.iso_weekday.max(1));
-            return after(in_first_week, days - i64::from(iso_weekday(in_first_week)));
+            after(in_first_week, days - i64::from(iso_weekday(in_first_week))).map(Date::civil)
+        };
+        let first_day = |week: i32| (i64::from(week) - 1) * 7 + 1;
+        let is_iso = self.calendar == Some(Calendar::IsoWeeks);
+        let (mut year, mut month, mut day) = match self.julian_day {
+            0 => (self.civil_year()?, 1, 1),
+            julian_day => after(Date(0), i64::from(julian_day) - Date::JULIAN_EPOCH)?.civil(),
+        };
+        let mut day_of_year = i64::from(self.day_of_year);
+        if self.week_of_year != 0 && is_iso {
+            let since_monday =
+                if self.weekday == 0 { 0 } else { (i64::from(self.weekday) + 5) % 7 };
+            (year, month, day) = in_iso_year(year, first_day(self.week_of_year) + since_monday)?;
+        } else if self.week_of_year != 0 {
+            day_of_year = first_day(self.week_of_year);
         }
-        if self.day_of_year != 0 && self.month == 0 {
-            let date = after(Date::from_civil(year, 1, 1)?, i64::from(self.day_of_year) - 1);
-            return date.filter(|date| date.civil().0 == year);
+        if self.week_of_month != 0 {
+            day = first_day(self.week_of_month).try_into().ok()?;
+        } else if self.day != 0 {
+            day = self.day.try_into().ok()?;
         }
-        Date::from_civil(year, (self.month as u32).max(1), (self.day as u32).max(1))
+        if self.month != 0 {
+            month = self.month.try_into().ok()?;
+        }
+        if day_of_year != 0 && is_iso && (month == 1 || day == 1) {
+            (year, month, day) = in_iso_year(year, day_of_year)?;
+        } else if day_of_year != 0 && (month == 1 || day == 1) {
+            let counted = after(Date::from_civil(year, 1, 1)?, day_of_year - 1)?.civil();
+            let (_, its_month, its_day) = Some(counted).filter(|counted| counted.0 == year)?;
+            month = if month == 1 { its_month } else { month };
+            day = if day == 1 { its_day } else { day };
+        }
+        Date::from_civil(year, month, day)
+    }
+
+    /// Hour, minute and second, as they were written.
+    fn clock(&self) -> [i32; 3] {
+        let seconds = self.second_of_day;
+        let fields = [
+            (self.hour, seconds / 3600),
+            (self.minute, seconds / 60 % 60),
+            (self.second, seconds % 60),
+        ];
+        fields.map(|(own, implied)| if own == 0 { implied } else { own })
     }
 
     fn time(&self) -> Option<Time> {
-        let [hour, minute, second] = match self.second_of_day {
-            0 => [self.hour, self.minute, self.second],
-            seconds => [seconds / 3600, seconds / 60 % 60, seconds % 60],
-        }
-        .map(|field| field as u32);
-        let hour = if self.twelve_hour_clock { hour % 12 } else { hour };
-        let hour = if self.afternoon { hour + 12 } else { hour };
-        Time::from_clock(hour, minute, second, self.micro as u32)
-            .filter(|_| hour < 24 && second < 60)
+        let [hour, minute, second] = self.clock().map(i32::cast_unsigned);
+        let hour =
+            if self.twelve_hour_clock { hour % 12 + 12 * self.afternoon as u32 } else { hour };
+        let micro = u32::try_from(i64::from(self.milli) * 1000 + i64::from(self.micro)).ok()?;
+        Time::from_clock(hour, minute, second, micro)
+            .filter(|_| hour < 24 && second < 60 && micro < 1_000_000)
     }
 
     fn zone(&self) -> Option<TimeZone> {
@@ -204,13 +317,13 @@ impl Fields {
 /// The usual count of digits of a field that is read as a number.
 fn digits(name: &str) -> Option<usize> {
     Some(match name {
-        "Y" | "D" | "ID" | "Q" => 1,
-        "YY" | "MM" | "DD" | "IW" | "HH24" | "HH12" | "HH" | "MI" | "SS" | "TZH" | "TZM" => 2,
-        "YYY" | "DDD" | "MS" => 3,
-        "YYYY" | "IYYY" => 4,
-        "SSSS" | "SSSSS" => 5,
+        "Y" | "I" | "D" | "ID" | "Q" | "W" | "J" | "FF1" => 1,
+        "YY" | "IY" | "CC" | "MM" | "DD" | "WW" | "IW" | "FF2" => 2,
+        "HH24" | "HH12" | "HH" | "MI" | "SS" | "TZH" | "TZM" => 2,
+        "YYY" | "IYY" | "DDD" | "IDDD" | "MS" | "FF3" => 3,
+        "YYYY" | "IYYY" | "Y,YYY" | "SSSS" | "FF4" => 4,
+        "SSSSS" | "FF5" => 5,
         "US" | "FF6" => 6,
-        "J" => 7,
         _ => return None,
     })
 }
@@ -224,29 +337,69 @@ fn year_near_2020(year: i32) -> i32 {
 }
 
 impl Reader<'_> {
-    /// A separator in the template takes a separator if there is one; anything else takes anything.
-    fn skip(&mut self, literal: char) {
+    fn advance(&mut self) {
         let mut chars = self.rest.chars();
-        let Some(c) = chars.next() else { return };
-        if literal.is_alphanumeric() || !c.is_alphanumeric() {
-            self.rest = chars.as_str();
-            self.skipped_minus = c == '-';
+        chars.next();
+        self.rest = chars.as_str();
+    }
+
+    fn skip_blanks(&mut self) {
+        if !self.exact {
+            let rest = self.rest.trim_ascii_start();
+            self.surplus += (self.rest.len() - rest.len()) as isize;
+            self.rest = rest;
         }
     }
 
-    /// The number, and its count of digits.
+    /// A separator in the template takes any separator, if one is there.
+    fn skip_separator(&mut self) {
+        if self.exact || self.rest.starts_with(Token::is_separator) {
+            self.advance();
+        } else {
+            self.surplus -= 1;
+        }
+    }
+
+    /// Other text takes any character, unless a blank that was skipped has stood for it.
+    fn skip_literal(&mut self) {
+        if !self.exact && self.surplus > 0 {
+            self.surplus -= 1;
+        } else {
+            self.advance();
+        }
+    }
+
+    /// A minus that was skipped as a separator is the sign after all, if there was one to spare.
+    fn zone_sign(&mut self) -> i32 {
+        let is_written = self.rest.starts_with(['+', '-', ' ']);
+        if is_written {
+            self.advance();
+        }
+        let read = &self.text[..self.text.len() - self.rest.len()];
+        if read.ends_with('-') && (is_written || self.surplus > 0) { -1 } else { 1 }
+    }
+
+    /// The number, and how many characters it took.
     fn number(&mut self, name: &str, width: Option<usize>) -> Result<(i32, usize)> {
-        let sign = usize::from(self.rest.starts_with(['+', '-']));
-        let digits = self.rest.bytes().skip(sign).take(width.unwrap_or(usize::MAX));
-        let length = digits.take_while(u8::is_ascii_digit).count();
-        if length == 0 || width.is_some_and(|width| length < width) {
+        let start = self.rest.trim_ascii_start();
+        let sign = usize::from(start.starts_with(['+', '-']));
+        let digits = start.bytes().take(width.unwrap_or(usize::MAX)).skip(sign);
+        let length = sign + digits.take_while(u8::is_ascii_digit).count();
+        if length == sign || width.is_some_and(|width| length < width) {
             return Err(self.unexpected(name).with_detail("Value must be an integer."));
         }
-        let (number, rest) = self.rest.split_at(sign + length);
-        self.rest = rest;
+        let (number, rest) = start.split_at(length);
+        let taken = std::mem::replace(&mut self.rest, rest).len() - rest.len();
         let too_large =
             |_| overflow(format!("value for \"{name}\" in source string is out of range"));
-        Ok((number.parse().map_err(too_large)?, length))
+        Ok((number.parse().map_err(too_large)?, taken))
+    }
+
+    fn year_with_comma(&mut self) -> Result<i32> {
+        let (thousands, _) = self.number("Y,YYY", None)?;
+        self.rest = self.rest.strip_prefix(',').ok_or_else(|| self.unexpected("Y,YYY"))?;
+        let width = self.rest.bytes().take(3).take_while(u8::is_ascii_digit).count();
+        Ok(thousands.saturating_mul(1000).saturating_add(self.number("Y,YYY", Some(width))?.0))
     }
 
     /// The index of the longest of `words` that comes next.

@@ -57,7 +57,15 @@ pub struct Keyword {
 #[derive(Clone, Copy)]
 pub enum Token {
     Keyword(Keyword),
+    /// A blank or a punctuation mark, outside quotes.
+    Separator(char),
     Literal(char),
+}
+
+impl Token {
+    pub fn is_separator(c: char) -> bool {
+        c.is_ascii_punctuation() || c.is_ascii_whitespace()
+    }
 }
 
 pub fn tokens(mut rest: &str) -> impl Iterator<Item = Token> {
@@ -76,6 +84,7 @@ pub fn tokens(mut rest: &str) -> impl Iterator<Item = Token> {
             };
             rest = chars.as_str();
             match literal {
+                Some(c) if !quoted && Token::is_separator(c) => return Some(Token::Separator(c)),
                 Some(c) => return Some(Token::Literal(c)),
                 None => quoted = !quoted,
             }

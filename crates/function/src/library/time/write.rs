@@ -6,7 +6,7 @@ use rookery_value::{
 };
 
 use super::template::{Keyword, MONTHS, ROMAN_MONTHS, Token, WEEKDAYS, tokens};
-use super::{JULIAN_EPOCH, common_era, day_of_year, era_number, iso_week, iso_weekday, zone};
+use super::{common_era, day_of_year, era_number, iso_week, iso_weekday, zone};
 use crate::argument::{pure, with};
 use crate::library::number::ordinal_suffix;
 use crate::limit;
@@ -67,7 +67,7 @@ impl Fields {
         let mut text = String::new();
         for token in tokens(template) {
             match token {
-                Token::Literal(c) => text.push(c),
+                Token::Literal(c) | Token::Separator(c) => text.push(c),
                 Token::Keyword(keyword) => limit::push(&mut text, &self.render(keyword)?)?,
             }
         }
@@ -116,7 +116,11 @@ impl Fields {
         Ok(Some(match name {
             "MONTH" => (MONTHS[month()?], 9),
             "MON" => (&MONTHS[month()?][..3], 0),
-            "RM" => (ROMAN_MONTHS[month()?], 4),
+            "RM" if (self.year, self.month) == (0, 0) => ("", 0),
+            // An interval's negative months count back from the end of a year.
+            "RM" if self.month < 0 => (ROMAN_MONTHS[(self.month + 12) as usize], 4),
+            "RM" if self.month == 0 => (if self.year < 0 { "I" } else { "XII" }, 4),
+            "RM" => (ROMAN_MONTHS[self.month as usize - 1], 4),
             "DAY" => (weekday()?, 9),
             "DY" => (&weekday()?[..3], 0),
             "AM" | "PM" => (if afternoon { "PM" } else { "AM" }, 0),
@@ -148,13 +152,18 @@ impl Fields {
             "MS" => first_digits(3),
             "US" => first_digits(6),
             _ if name.starts_with("FF") => first_digits(usize::from(name.as_bytes()[2] - b'0')),
+            "Q" | "WW" | "DDD" | "CC" | "J" | "IW" | "IDDD" | "IYYY" | "IYY" | "IY" | "I"
+                if self.date.is_none() =>
+            {
+                return Err(Error::unsupported(format!("the format {name} for an interval")));
+            }
             "Q" => ((self.date()?.civil().1.div_ceil(3)).into(), 1),
             "W" => ((self.day - 1) / 7 + 1, 1),
             "WW" => (day_of_year(self.date()?).div_ceil(7).into(), 2),
             "DDD" => (day_of_year(self.date()?).into(), 3),
             "D" => ((self.date()?.weekday() + 1).into(), 1),
             "CC" => (era_number(self.date()?.civil().0, 100), 2),
-            "J" => (i64::from(self.date()?.0) + JULIAN_EPOCH, 0),
+            "J" => (i64::from(self.date()?.0) + Date::JULIAN_EPOCH, 0),
             "ID" => (iso_weekday(self.date()?).into(), 1),
             "IW" => (iso_week(self.date()?).1.into(), 2),
             "IDDD" => (((iso_week(self.date()?).1 - 1) * 7 + iso_weekday(self.date()?)).into(), 3),

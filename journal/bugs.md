@@ -425,7 +425,7 @@ About one `cells` seed in 700 fails in one of two ways. Neither gives a wrong an
 to encode their own. Followers' cost was too low by that much. `a_plan_empties_nodes_on_paper_only_and_spares_what_an_operator_placed` now waits to see them.
 
 ## A newcomer was shown the door
-**Found** by `a_tenant_s_sorts_and_connections_end_at_its_share_and_leave_room_for_others`, once, on a busy machine. Each connection entered the lobby on
+**Found** by `a_tenant_s_memory_and_connections_end_at_its_share_and_leave_room_for_others`, once, on a busy machine. Each connection entered the lobby on
 its own task, and an idle worker can run a late task ahead of hundreds that wait at a busy one. The real client then counted as the oldest stranger
 (inferred, not traced). One task now ushers them in, in order.
 

@@ -1,10 +1,6 @@
 //! Rows on their way out: a batch at a time, and up to the client's limit.
 
-use std::collections::VecDeque;
-
 use bytes::BufMut;
-use rookery_memory::Holding;
-use rookery_runtime::format;
 use rookery_sql::{self as sql};
 use rookery_value::{self as value, Error, Result, SqlState, Value};
 use smol_str::ToSmolStr;
@@ -17,8 +13,6 @@ use crate::work::{Worker, done};
 const BATCH_BYTES: usize = 256 << 10;
 /// One row, as the client reads it. A whole batch must fit a message between nodes.
 const ROW_BYTES_MAX: usize = rookery_runtime::MESSAGE_BYTES_MAX * 3 / 4;
-/// What one transaction's suspended portals may hold, once they have had to be finished early.
-const FINISHED_BYTES_MAX: usize = 256 << 20;
 
 /// A statement that takes more than one step.
 pub(crate) enum Stream {
@@ -31,20 +25,17 @@ pub(crate) enum Stream {
 pub(crate) struct Portal {
     rows: sql::Portal,
     /// All that remains of `rows`, if it was finished early.
-    finished: Option<VecDeque<Vec<u8>>>,
-    finished_bytes: usize,
-    holding: Option<Holding>,
+    finished: Option<sql::SpillQueue>,
 }
 
 impl Portal {
     pub fn new(rows: sql::Portal) -> Box<Portal> {
-        Box::new(Portal { rows, finished: None, finished_bytes: 0, holding: None })
+        Box::new(Portal { rows, finished: None })
     }
 
     async fn next(&mut self, sql: &mut sql::Context<'_>) -> Result<Option<Vec<Value>>> {
         let Some(finished) = &mut self.finished else { return self.rows.next(sql).await };
-        let row = finished.pop_front().map(|row| format::decode(&row));
-        row.transpose().map_err(|error| Error::internal(error.to_string()))
+        finished.pop().await
     }
 }
 
@@ -122,31 +113,15 @@ impl Worker<'_, '_, '_> {
     /// read before its own transaction writes again.
     pub async fn finish_portals(&mut self) -> Result<()> {
         let ids: Vec<_> = self.open.portals.keys().copied().collect();
-        let mut held_bytes = 0;
         for id in ids {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
             if portal.finished.is_none() {
-                let mut finished = VecDeque::new();
-                portal.holding = self.open.state.allowance.as_ref().map(|it| it.holding());
+                let mut finished = sql::SpillQueue::default();
                 while let Some(row) = portal.rows.next(&mut self.sql().0).await? {
-                    let row = format::encode(&row);
-                    portal.finished_bytes += row.capacity();
-                    finished.push_back(row);
-                    if let Some(holding) = &mut portal.holding {
-                        holding.resize(portal.finished_bytes).map_err(sql::memory_error)?;
-                    }
-                    if held_bytes + portal.finished_bytes > FINISHED_BYTES_MAX {
-                        let message =
-                            "too many rows wait in open cursors for this statement to write";
-                        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-                            .with_hint(
-                                "Close the cursors first, or write on another connection.",
-                            ));
-                    }
+                    finished.push(&row, &mut self.sql().0).await?;
                 }
                 portal.finished = Some(finished);
             }
-            held_bytes += portal.finished_bytes;
             self.open.portals.insert(id, portal);
         }
         Ok(())

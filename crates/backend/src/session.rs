@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rookery_function::Effort;
-use rookery_kv::Wait;
+use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_runtime::Env;
 use rookery_sql::{AdvisoryLock, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
@@ -124,6 +124,10 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn offload(&self, job: Box<dyn FnOnce() + Send>) {
         self.env.offload_boxed(job);
+    }
+
+    fn spill(&self, bytes: Vec<u8>) -> BoxFuture<'static, kv::Result<Arc<dyn Spilled>>> {
+        Box::pin(self.keeper.leader.spill(self.keeper.account, bytes))
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

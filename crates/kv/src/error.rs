@@ -36,6 +36,10 @@ pub enum Error {
     Disk(String),
     #[error("the leader was lost during the commit, so its outcome is not yet known")]
     OutcomeUnknown,
+    #[error("{0}")]
+    NoRoomToSpill(String),
+    #[error("snapshot too old: this database has too many transactions that read old snapshots")]
+    SnapshotTooOld,
 }
 
 impl Error {

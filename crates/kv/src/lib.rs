@@ -12,6 +12,7 @@ mod columns;
 mod error;
 mod packed;
 mod range;
+mod spill;
 mod spread;
 mod transaction;
 
@@ -21,6 +22,7 @@ pub use columns::{Access, ColumnId, ColumnSet};
 pub use error::{Error, Result};
 pub use packed::PackedRows;
 pub use range::{Direction, KeyRange};
+pub use spill::Spilled;
 pub use spread::{Evaluator, Read, Spread, Stretch};
 pub use transaction::{
     IndexSize, Pair, Savepoint, Scan, Sees, SequenceId, SequenceRule, SequenceState, Transaction,

@@ -24,6 +24,8 @@ pub const STEP_BYTES: usize = 32 << 10;
 const HELD_PER_FREE: usize = 3;
 /// M2.
 const SMALL_BYTES_MAX: usize = 1 << 20;
+/// Whatever can spill to disk does so once its tenant holds this part of its share.
+const TIGHT_PERCENT: usize = 25;
 
 pub struct Pool {
     capacity_bytes: usize,
@@ -49,6 +51,7 @@ pub struct Allowance {
 pub struct Holding {
     allowance: Arc<Allowance>,
     bytes: usize,
+    is_tight: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +89,7 @@ fn tenant_bytes_max(available_bytes: usize) -> usize {
 
 impl Allowance {
     pub fn holding(self: &Arc<Self>) -> Holding {
-        Holding { allowance: self.clone(), bytes: 0 }
+        Holding { allowance: self.clone(), bytes: 0, is_tight: false }
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -135,7 +138,14 @@ impl Holding {
             held_bytes => state.held_bytes.insert(*tenant, held_bytes),
         };
         self.bytes = bytes;
+        self.is_tight =
+            others_bytes + bytes > tenant_bytes_max(available_bytes) / 100 * TIGHT_PERCENT;
         Ok(())
+    }
+
+    /// Whether its tenant was running short when it last changed.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
     }
 
     pub fn shrink_to(&mut self, bytes: usize) {

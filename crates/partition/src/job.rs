@@ -147,9 +147,8 @@ fn apply(
     }
     store.write(batch)?;
     let snapshot = store.snapshot();
-    let view = |(partition, state, commands)| {
-        (View { partition, state, snapshot: snapshot.clone() }, commands)
-    };
+    let view =
+        |(partition, state, commands)| (View::new(partition, state, snapshot.clone()), commands);
     Ok(applied.into_iter().map(view).collect())
 }
 
@@ -187,11 +186,16 @@ fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {
     let prefix = Prefix::rows(view.partition, view.state.generation);
     let (first, end) = (prefix.clone().then(&start), prefix.end());
     let (mut rows, mut bytes) = (Vec::new(), 0);
-    view.snapshot.scan(first.bytes()..&end, Order::Ascending, Reach::Disk, &mut |key, value| {
-        rows.push((ByteBuf::from(&key[prefix.bytes().len()..]), ByteBuf::from(value)));
-        bytes += key.len() + value.len();
-        if bytes < CHUNK_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    })?;
+    view.snapshot().scan(
+        first.bytes()..&end,
+        Order::Ascending,
+        Reach::Disk,
+        &mut |key, value| {
+            rows.push((ByteBuf::from(&key[prefix.bytes().len()..]), ByteBuf::from(value)));
+            bytes += key.len() + value.len();
+            if bytes < CHUNK_BYTES_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        },
+    )?;
     let state = (bytes < CHUNK_BYTES_MAX).then(|| State::clone(&view.state));
     Ok(Chunk { index: view.state.applied.index, start, rows, state })
 }

@@ -1,8 +1,9 @@
 //! A partition's rows at one place in its log.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use rookery_kv::{Direction, IndexId, KeyRange, Pair};
 use rookery_layout::PartitionId;
 use rookery_storage::{self as storage, Order, Reach, Snapshot};
@@ -14,11 +15,11 @@ use crate::{Change, RunId, State};
 const SCAN_BYTES_MAX: usize = 256 << 10;
 
 /// A consistent, durable state: it holds the commits up to `state.applied`, whole, and no others.
-#[derive(Clone)]
 pub struct View {
     pub partition: PartitionId,
     pub state: Arc<State>,
-    pub snapshot: Arc<dyn Snapshot>,
+    /// Its readers never queue behind a writer, which may be waiting for a read from disk.
+    snapshot: RwLock<Arc<dyn Snapshot>>,
 }
 
 /// One ordered map within a view.
@@ -29,9 +30,35 @@ pub enum Space {
     Staged(RunId, IndexId),
 }
 
+impl Clone for View {
+    fn clone(&self) -> View {
+        View::new(self.partition, self.state.clone(), self.snapshot())
+    }
+}
+
 impl View {
+    pub fn new(partition: PartitionId, state: Arc<State>, snapshot: Arc<dyn Snapshot>) -> View {
+        View { partition, state, snapshot: RwLock::new(snapshot) }
+    }
+
+    pub fn snapshot(&self) -> Arc<dyn Snapshot> {
+        self.snapshot.read_recursive().clone()
+    }
+
+    /// Blocks. `snapshot` must hold the same under [`View::keys`], or fail every read.
+    pub fn replace_snapshot(&self, mut snapshot: Arc<dyn Snapshot>) {
+        std::mem::swap(&mut *self.snapshot.write(), &mut snapshot);
+    }
+
+    /// All that it may read of the store.
+    pub fn keys(&self) -> Range<Vec<u8>> {
+        let rows = Prefix::rows(self.partition, self.state.generation);
+        rows.bytes().to_vec()..rows.end()
+    }
+
     pub fn get(&self, space: Space, key: &[u8], reach: Reach) -> storage::Result<Option<Vec<u8>>> {
-        let value = self.snapshot.get(self.prefix(space).then(key).bytes(), reach)?;
+        let value =
+            self.snapshot.read_recursive().get(self.prefix(space).then(key).bytes(), reach)?;
         Ok(if self.is_adopted(space) {
             value.and_then(|it| unmark(&it).map(Vec::from))
         } else {
@@ -57,7 +84,8 @@ impl View {
             Direction::Backward => Order::Descending,
         };
         let (mut rows, mut bytes, mut complete) = (Vec::new(), 0, true);
-        self.snapshot.scan(start.bytes()..&end, order, reach, &mut |key, value| {
+        let snapshot = self.snapshot.read_recursive();
+        snapshot.scan(start.bytes()..&end, order, reach, &mut |key, value| {
             let Some(value) = (if adopted { unmark(value) } else { Some(value) }) else {
                 return ControlFlow::Continue(());
             };

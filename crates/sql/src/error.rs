@@ -19,6 +19,14 @@ pub fn kv_error(error: kv::Error) -> Error {
         | kv::Error::Overloaded(_) => SqlState::SERIALIZATION_FAILURE,
         kv::Error::LockTimeout => SqlState::LOCK_NOT_AVAILABLE,
         kv::Error::Full { .. } => SqlState::DISK_FULL,
+        kv::Error::NoRoomToSpill(_) => {
+            return Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, error.to_string())
+                .with_hint("Sort, group or join fewer rows at a time, or resize the database.");
+        }
+        kv::Error::SnapshotTooOld => {
+            return Error::new(SqlState::INSUFFICIENT_RESOURCES, error.to_string())
+                .with_hint("End the transactions that are idle, and begin this one again.");
+        }
         kv::Error::TooLarge(_) => SqlState::PROGRAM_LIMIT_EXCEEDED,
         kv::Error::AlreadyCommitted => SqlState::ALREADY_COMMITTED,
         kv::Error::ReadOnly => SqlState::READ_ONLY_SQL_TRANSACTION,

@@ -37,7 +37,7 @@ pub use context::{Context, Savepoint, TransactionState};
 pub use copy::{CopyIn, CopyOut};
 pub use ddl::Sequel;
 pub use error::{kv_error, memory_error};
-pub use execute::evaluate_fragment;
+pub use execute::{SpillQueue, evaluate_fragment};
 pub use outcome::{Outcome, Portal, Tag};
 pub use prepared::{OutputColumn, Prepared};
 pub use scheme::resolve_layout;

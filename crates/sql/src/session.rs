@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use rookery_kv::Wait;
+use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_value::{Notice, Result};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub trait Session: rookery_function::Context + Send + Sync {
 
     /// Starts a job on another thread.
     fn offload(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Puts a block on disk, within the tenant's limit.
+    fn spill(&self, bytes: Vec<u8>) -> BoxFuture<'static, kv::Result<Arc<dyn Spilled>>>;
 
     /// Takes an advisory lock that outlasts the transaction. False only under [`Wait::No`].
     fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>>;

@@ -16,6 +16,7 @@ mod rows;
 mod scrub;
 mod seal;
 mod store;
+mod temporary;
 
 use std::fs::{self, File};
 use std::io;

@@ -9,6 +9,7 @@ mod durable;
 mod gauge;
 mod log;
 mod memory;
+mod spill;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ pub use durable::{Scrubber, Storage, StorageOptions};
 pub use gauge::{DiskActivity, DiskGauge, DiskProbe};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};
+pub use spill::{SpillBlock, SpillSpace, TemporaryFile};
 pub use store::{Merge, Order, Reach, Snapshot, Store, StoreBatch, StoreWrite, Visit};
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -33,6 +35,10 @@ pub enum Error {
     Newer(String),
     #[error("the disk failed: {0}")]
     Io(String),
+    #[error("temporary files have reached their limit: {0}")]
+    NoRoom(String),
+    #[error("the snapshot was released, because it kept too many old rows on disk")]
+    SnapshotReleased,
 }
 
 impl From<std::io::Error> for Error {

@@ -7,7 +7,7 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use crate::Result;
+use crate::{Result, TemporaryFile};
 
 /// Lays a patch over a value or over an earlier patch. It must be associative.
 pub type Merge = fn(base: &[u8], patch: &[u8]) -> Vec<u8>;
@@ -24,6 +24,12 @@ pub trait Store: Send + Sync + 'static {
 
     /// Makes every batch written so far durable.
     fn flush(&self) -> Result<()>;
+
+    /// The size of all batches since it was opened. A snapshot pins no more than is written after it.
+    fn written_bytes(&self) -> u64;
+
+    /// A file on the same disk, which is no part of the store. It blocks.
+    fn temporary_file(&self) -> Result<Box<dyn TemporaryFile>>;
 
     /// Whether a bulk write should wait. If it went on, every writer would soon have to.
     fn is_behind(&self) -> bool {

@@ -14,13 +14,14 @@ use rookery_layout::{Account, Layout, LayoutVersion, PartitionId};
 use rookery_memory::Allowance;
 use rookery_partition::{Command, Commit, Event, State, Tally, View};
 use rookery_runtime::{Moment, NodeId, SharedEnv, format};
-use rookery_storage::Store;
+use rookery_storage::{SpillSpace, Store};
 use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
 
 use crate::anchorage::Harbour;
 use crate::bulletin::Bulletin;
 use crate::loan::Lender;
 use crate::locks::{Claim, LockTable, Verdict};
+use crate::old_views::OldViews;
 use crate::prepared::Prepared;
 use crate::sequence::Sequences;
 use crate::{Anchorage, LocalTransaction, Meter, Owner, Wait};
@@ -59,6 +60,8 @@ pub struct Leader {
     deposing: Notify,
     pub(crate) sequences: Sequences,
     meter: Meter,
+    old_views: Arc<OldViews>,
+    pub(crate) spill_space: Arc<SpillSpace>,
     /// Set once a tenant has worked here. Rookery's own work is bounded in other ways.
     pub allowance: OnceLock<Arc<Allowance>>,
 }
@@ -172,6 +175,8 @@ impl Leader {
         Arc::new(Leader {
             partition,
             term,
+            old_views: OldViews::new(env.clone(), store.clone()),
+            spill_space: Arc::default(),
             env,
             store,
             host,
@@ -407,8 +412,7 @@ impl Leader {
     pub(crate) fn view(&self, shared: &mut Shared) -> Arc<View> {
         let Shared { view, state, .. } = shared;
         let partition = self.partition;
-        let take =
-            || Arc::new(View { partition, state: state.clone(), snapshot: self.store.snapshot() });
+        let take = || Arc::new(View::new(partition, state.clone(), self.store.snapshot()));
         view.get_or_insert_with(take).clone()
     }
 
@@ -552,7 +556,7 @@ impl Leader {
         }
         self.bulletin.post(&shared);
         drop(shared);
-        drop(stale);
+        self.old_views.retire(stale.1);
         // One at a time, so that a large batch does not keep every statement waiting for the mutex.
         for (sequel, waiter) in applied {
             if let Sequel::Committed(holds, mut anchorage) = sequel {
@@ -581,7 +585,8 @@ impl Leader {
 
     pub fn on_deposed(&self) {
         let mut shared = self.shared();
-        (shared.deposed, shared.view, shared.attachment) = (true, None, None);
+        (shared.deposed, shared.attachment) = (true, None);
+        self.old_views.retire(shared.view.take());
         shared.open.clear();
         shared.errands.clear();
         shared.waiting.clear();
@@ -599,7 +604,7 @@ impl Leader {
     pub fn tend(self: &Arc<Self>, now: Moment) {
         let Ok(mut shared) = self.lock() else { return };
         if shared.in_flight.is_empty() {
-            shared.view = None;
+            self.old_views.retire(shared.view.take());
         }
         self.flush_forgotten(&mut shared);
         if std::mem::take(&mut shared.used) || !shared.open.is_empty() {

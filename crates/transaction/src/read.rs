@@ -312,6 +312,8 @@ pub(crate) fn disk_error(error: storage::Error) -> kv::Error {
     match error {
         // The store has raised the alarm, and the node is about to start over.
         storage::Error::Damaged(_) => kv::Error::LeaderLost,
+        storage::Error::NoRoom(_) => kv::Error::NoRoomToSpill(error.to_string()),
+        storage::Error::SnapshotReleased => kv::Error::SnapshotTooOld,
         _ => kv::Error::Disk(error.to_string()),
     }
 }

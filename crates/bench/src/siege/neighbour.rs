@@ -113,15 +113,15 @@ async fn pay(client: &Client, number: usize) -> Result<()> {
     Ok(())
 }
 
-/// Overwrites 8 MB of rows that do not compress, at up to 16 MB a second, until it is dropped.
+/// Overwrites 24 MB of rows that do not compress, at up to 16 MB a second, until it is dropped.
 pub async fn churn(database: Database) -> Result<()> {
     let client = database.connect().await?;
     let schema = "create table page (id int primary key, body text);
-        insert into page select n, '' from generate_series(0, 999) n";
+        insert into page select n, '' from generate_series(0, 2999) n";
     client.batch_execute(schema).await?;
     let noise: String = (0..80_000).map(|_| rand::random_range('0'..='z')).collect();
     let update = "update page set body = $2::int || substr($1, id % 10 * 8000 + 1, 8000)
-        where id between $2 % 100 * 10 and $2 % 100 * 10 + 9";
+        where id between $2 % 300 * 10 and $2 % 300 * 10 + 9";
     let update = client.prepare(update).await?;
     let mut ticks = interval(CHURN_PAUSE);
     for round in 0_i32.. {

@@ -19,7 +19,7 @@ use super::watch::Watch;
 use crate::latency::{Latencies, Percentiles};
 
 const P99_MS_MAX: f64 = 50.0;
-/// Beside a tenant that overwrites 8 MB of rows again and again.
+/// Beside a tenant that overwrites 24 MB of rows again and again.
 const STORE_BYTES_MAX: u64 = 400 << 20;
 const QUIET_PERIOD: Duration = Duration::from_secs(2);
 const CLEANING_PATIENCE: Duration = Duration::from_secs(30);
@@ -143,8 +143,8 @@ fn latency(payments: &[Payment], period: Range<Instant>) -> Percentiles {
 }
 
 impl Outcome {
-    pub const HEADING: &str = "                                      the neighbour's p99 and max, ms\n\
-        trial                                 quiet  attacked      max  node MiB  seconds  the offender got";
+    pub const HEADING: &str = "                                          the neighbour's p99 and max, ms\n\
+        trial                                     quiet  attacked      max  node MiB  store MiB  seconds  the offender got";
 
     fn judge_churn(&mut self, churned: Result<()>) {
         self.harms.extend(churned.err().map(|error| format!("the busy tenant got {error:#}")));
@@ -176,10 +176,10 @@ impl Outcome {
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Outcome { name, quiet, attacked, seconds, .. } = self;
+        let Outcome { name, quiet, attacked, seconds, store_bytes_max, .. } = self;
         let (p99, max, mebibytes) = (attacked.p99_ms, attacked.max_ms, self.memory_bytes_max >> 20);
-        write!(f, "{name:<36}{:>7.1}{p99:>10.1}{max:>9.0}", quiet.p99_ms)?;
-        write!(f, "{mebibytes:>10}{seconds:>9.1} ")?;
+        write!(f, "{name:<40}{:>7.1}{p99:>10.1}{max:>9.0}", quiet.p99_ms)?;
+        write!(f, "{mebibytes:>10}{:>11}{seconds:>9.1} ", store_bytes_max >> 20)?;
         self.answers.iter().try_for_each(|(answer, count)| write!(f, " {count}×{answer}"))?;
         if self.attacks.len() > 1 {
             write!(f, "\n    of {}", self.attacks.join(", "))?;

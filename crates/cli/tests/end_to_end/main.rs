@@ -28,6 +28,7 @@ mod security;
 mod sessions;
 mod shares;
 mod spanning;
+mod spilling;
 mod splits;
 mod spread;
 mod surrogates;

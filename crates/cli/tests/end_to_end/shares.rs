@@ -92,27 +92,28 @@ fn past_its_size_a_tenant_cannot_grow_but_reads_and_deletes_whole_or_split() {
 }
 
 #[test]
-fn a_tenant_s_sorts_and_connections_end_at_its_share_and_leave_room_for_others() {
+fn a_tenant_s_memory_and_connections_end_at_its_share_and_leave_room_for_others() {
     let cluster = Cluster::start_with("--node-memory 64MiB");
     let [hog, other] = ["hog", "other"].map(|name| {
         let url = cluster.create(name);
         cluster.run(&format!("db move {name} --partition {} --to 0 --wait", home(&cluster, name)));
         cluster.url_at(&url, 0)
     });
-    let sort = |mebibytes: usize| {
+    // A window's partition cannot spill.
+    let window = |mebibytes: usize| {
         let rows = mebibytes * 1750;
-        format!("SELECT repeat('x', 400) || n FROM generate_series(1, {rows}) n ORDER BY 1")
+        format!("SELECT max(repeat('x', 400) || n) OVER () FROM generate_series(1, {rows}) n")
     };
     let [mut first, mut second] = [(); 2].map(|()| connect(&hog).unwrap());
-    assert_eq!(state(&mut first, &sort(20)), "53200");
-    let hold = format!("BEGIN; DECLARE held CURSOR FOR {}; FETCH 1 FROM held", sort(7));
+    assert_eq!(state(&mut first, &window(20)), "53200");
+    let hold = format!("BEGIN; DECLARE held CURSOR FOR {}; FETCH 1 FROM held", window(7));
     assert_eq!(state(&mut first, &hold), "ok");
-    let refusal = failure(&mut second, &format!("BEGIN; SELECT 1; {}", sort(4))).unwrap();
+    let refusal = failure(&mut second, &format!("BEGIN; SELECT 1; {}", window(4))).unwrap();
     assert_eq!(refusal.code().code(), "40001");
     assert!(refusal.message().contains("its share of the node's memory"), "{refusal}");
-    assert_eq!(state(&mut connect(&other).unwrap(), &sort(2)), "ok");
+    assert_eq!(state(&mut connect(&other).unwrap(), &window(2)), "ok");
     assert_eq!(state(&mut first, "COMMIT"), "ok");
-    assert_eq!(state(&mut second, &format!("ROLLBACK; {}", sort(7))), "ok");
+    assert_eq!(state(&mut second, &format!("ROLLBACK; {}", window(7))), "ok");
 
     let mut held = Vec::new();
     let refusal = loop {

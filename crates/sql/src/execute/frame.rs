@@ -18,6 +18,8 @@ use crate::write::Write;
 
 /// What all the sorts, hash tables and groups of one statement may hold together.
 const STATEMENT_MEMORY_BYTES_MAX: usize = 512 << 20;
+/// Spilling less than this would gain too little.
+const SPILLED_BYTES_MIN: usize = 1 << 20;
 /// What the allocator and a container add to each row that is held.
 const ROW_OVERHEAD_BYTES: usize = 48;
 /// The least that a row counts for, at each step of a plan. A large statement's count for more.
@@ -205,6 +207,11 @@ impl IndexMut<Slot> for Frame {
 }
 
 impl Held {
+    fn is_tight(&self) -> bool {
+        self.bytes > STATEMENT_MEMORY_BYTES_MAX / 2
+            || self.holding.as_ref().is_some_and(Holding::is_tight)
+    }
+
     fn grow(&mut self, more_bytes: usize) -> Result<()> {
         let bytes = self.bytes + more_bytes;
         if bytes > STATEMENT_MEMORY_BYTES_MAX {
@@ -217,6 +224,12 @@ impl Held {
 }
 
 impl Charge {
+    /// Whether what it stands for should stop growing, and go on on disk.
+    #[inline]
+    pub fn should_spill(&self) -> bool {
+        self.bytes >= SPILLED_BYTES_MIN && self.held.as_ref().is_some_and(|it| it.lock().is_tight())
+    }
+
     pub fn add(&mut self, frame: &mut Frame, bytes: usize) -> Result<()> {
         self.held.get_or_insert_with(|| frame.held().clone()).lock().grow(bytes)?;
         self.bytes += bytes;

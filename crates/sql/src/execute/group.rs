@@ -1,4 +1,7 @@
 //! Grouping by a hash table. Groups come out in the order that they were first seen in.
+//!
+//! Once memory runs short the table takes no new groups. Their rows are sorted by key instead, and
+//! are then gathered one group at a time.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,7 +20,7 @@ use super::sort::Sorter;
 use super::{Appetite, Frame, Operator};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::expr::Expr;
+use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{AggregateCall, Grouping, Over, Scan, Step};
 
 pub(super) struct Grouper {
@@ -27,6 +30,14 @@ pub(super) struct Grouper {
     positions: FxHashMap<Vec<Value>, usize>,
     scratch: Vec<Value>,
     charge: Charge,
+    rest: Option<Box<Rest>>,
+}
+
+/// The rows whose groups are not in the table.
+struct Rest {
+    /// A row is these slots, followed by the states of its aggregates if a partition has made it.
+    slots: Vec<Slot>,
+    sorter: Sorter,
 }
 
 struct Group {
@@ -44,14 +55,17 @@ struct Tally {
 
 #[derive(Default)]
 struct Held {
+    /// For DISTINCT alone, these are moved to the sorter when memory runs short.
     distinct: BTreeSet<Vec<Value>>,
+    distinct_charge: Charge,
+    is_sorting_distinct: bool,
     sorter: Sorter,
 }
 
 impl Grouper {
     pub fn new(plan: &Arc<Over<Grouping>>) -> Grouper {
-        let (groups, positions, scratch, charge) = Default::default();
-        Grouper { plan: plan.clone(), is_gathered: false, groups, positions, scratch, charge }
+        let (groups, positions, scratch, charge, rest) = Default::default();
+        Grouper { plan: plan.clone(), is_gathered: false, groups, positions, scratch, charge, rest }
     }
 
     async fn gather(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
@@ -67,14 +81,7 @@ impl Grouper {
             _ => plan.input.open(),
         };
         while input.next(context, frame).await? {
-            let position = self.position(context, frame).await?;
-            for (tally, (_, call)) in self.groups[position].tallies.iter_mut().zip(&plan.task.calls)
-            {
-                if super::all_hold(call.filter.as_slice(), context, frame).await? {
-                    refill(&mut self.scratch, &call.arguments, context, frame).await?;
-                    tally.add(call, &self.scratch, &mut self.charge, context, frame).await?;
-                }
-            }
+            self.add(&[], context, frame).await?;
         }
         Ok(())
     }
@@ -106,7 +113,8 @@ impl Grouper {
                         .map_err(|error| Error::internal(error.to_string()))?;
                     for Partial { row, states } in partials? {
                         frame.fill(&columns, row);
-                        self.merge(&states, context, frame).await?;
+                        frame.take_turns(context).await;
+                        self.add(&states, context, frame).await?;
                     }
                 }
             }
@@ -114,35 +122,96 @@ impl Grouper {
         Ok(scanning)
     }
 
-    /// Adds what a partition found to the group of the frame's present row.
-    async fn merge(
+    /// Adds the frame's present row to its group, or if there are any, the `states` that a
+    /// partition has found for that group.
+    async fn add(
         &mut self,
         states: &[Value],
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<()> {
-        frame.take_turns(context).await;
-        let position = self.position(context, frame).await?;
-        for (tally, state) in self.groups[position].tallies.iter_mut().zip(states) {
-            tally.accumulator.merge(state)?;
-            tally.charge_growth(&mut self.charge, frame)?;
+        match self.position(context, frame).await? {
+            Some(position) => self.add_at(position, states, context, frame).await,
+            None => Box::pin(self.add_to_rest(states, context, frame)).await,
+        }
+    }
+
+    async fn add_at(
+        &mut self,
+        position: usize,
+        states: &[Value],
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
+        let tallies = self.groups[position].tallies.iter_mut();
+        for (index, (tally, (_, call))) in tallies.zip(&self.plan.task.calls).enumerate() {
+            if let Some(state) = states.get(index) {
+                tally.accumulator.merge(state)?;
+                tally.charge_growth(&mut self.charge, frame)?;
+            } else if super::all_hold(call.filter.as_slice(), context, frame).await? {
+                refill(&mut self.scratch, &call.arguments, context, frame).await?;
+                tally.add(call, &self.scratch, &mut self.charge, context, frame).await?;
+            }
         }
         Ok(())
     }
 
-    /// Finds or adds the group of the frame's present row.
-    async fn position(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<usize> {
+    /// Finds or adds the group of the frame's present row. If it does neither, the key is in `scratch`.
+    async fn position(
+        &mut self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Option<usize>> {
         if self.plan.task.keys.is_empty() {
-            return Ok(0);
+            return Ok(Some(0));
         }
         refill(&mut self.scratch, &self.plan.task.keys, context, frame).await?;
-        if let Some(&position) = self.positions.get(&self.scratch) {
-            return Ok(position);
+        let found = self.positions.get(&self.scratch).copied();
+        if found.is_some() || self.rest.is_some() || self.charge.should_spill() {
+            return Ok(found);
         }
         self.charge.add_row(frame, &self.scratch)?;
         self.positions.insert(self.scratch.clone(), self.groups.len());
         self.add_group(frame)?;
-        Ok(self.groups.len() - 1)
+        Ok(Some(self.groups.len() - 1))
+    }
+
+    async fn add_to_rest(
+        &mut self,
+        states: &[Value],
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
+        let rest = self.rest.get_or_insert_with(|| {
+            let mut slots = SlotSet::from_iter(self.plan.carried.iter().copied());
+            let exprs = self.plan.task.calls.iter().flat_map(|(_, call)| call.exprs());
+            exprs.for_each(|expr| expr.add_slots(&mut slots));
+            Box::new(Rest { slots: slots.into_iter().collect(), sorter: Sorter::default() })
+        });
+        let mut row = frame.save(&rest.slots);
+        row.extend_from_slice(states);
+        rest.sorter.push_under(std::mem::take(&mut self.scratch), row, context, frame).await
+    }
+
+    /// Puts the next group of the rest in the table, which must be empty.
+    async fn gather_one(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        (self.positions, self.charge) = Default::default();
+        while let Some(rest) = &mut self.rest
+            && let Some(mut entry) = rest.sorter.pop().await?
+        {
+            let is_last = !rest.sorter.is_next(&entry.key);
+            let states = entry.row.split_off(rest.slots.len());
+            frame.fill(&rest.slots, entry.row);
+            if self.groups.is_empty() {
+                self.add_group(frame)?;
+            }
+            self.add_at(0, &states, context, frame).await?;
+            if is_last {
+                break;
+            }
+            frame.take_turns(context).await;
+        }
+        Ok(())
     }
 
     fn add_group(&mut self, frame: &mut Frame) -> Result<()> {
@@ -161,6 +230,9 @@ impl Operator for Grouper {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
         if !std::mem::replace(&mut self.is_gathered, true) {
             self.gather(context, frame).await?;
+        }
+        if self.groups.is_empty() && self.rest.is_some() {
+            Box::pin(self.gather_one(context, frame)).await?;
         }
         let Some(group) = self.groups.pop_front() else { return Ok(false) };
         frame.fill(&self.plan.carried, group.first_row);
@@ -192,7 +264,10 @@ impl Tally {
             if held.distinct.contains(arguments) {
                 return Ok(());
             }
-            charge.add_row(frame, arguments)?;
+            if call.order.is_empty() && held.distinct_charge.should_spill() {
+                Box::pin(held.sort_distinct(context, frame)).await?;
+            }
+            held.distinct_charge.add_row(frame, arguments)?;
             held.distinct.insert(arguments.to_vec());
         }
         if !call.order.is_empty() {
@@ -226,15 +301,40 @@ impl Tally {
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<Value> {
-        let mut held = self.held.take();
-        while let Some(arguments) = held.as_mut().and_then(|held| match call.order.is_empty() {
-            true => held.distinct.pop_first(),
-            false => held.sorter.pop(),
-        }) {
+        let Some(mut held) = self.held.take() else { return self.accumulator.finish() };
+        if held.is_sorting_distinct {
+            Box::pin(held.sort_distinct(context, frame)).await?;
+        }
+        while let Some(arguments) = held.pop(call).await? {
             self.accumulate(&arguments, charge, context, frame)?;
             frame.take_turns(context).await;
         }
         self.accumulator.finish()
+    }
+}
+
+impl Held {
+    async fn sort_distinct(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        (self.is_sorting_distinct, self.distinct_charge) = (true, Charge::default());
+        while let Some(arguments) = self.distinct.pop_first() {
+            self.sorter.push_under(arguments, Vec::new(), context, frame).await?;
+            frame.take_turns(context).await;
+        }
+        Ok(())
+    }
+
+    async fn pop(&mut self, call: &AggregateCall) -> Result<Option<Vec<Value>>> {
+        if call.order.is_empty() && !self.is_sorting_distinct {
+            return Ok(self.distinct.pop_first());
+        }
+        let Some(entry) = self.sorter.pop().await? else { return Ok(None) };
+        if !self.is_sorting_distinct {
+            return Ok(Some(entry.row));
+        }
+        while self.sorter.is_next(&entry.key) {
+            self.sorter.pop().await?;
+        }
+        Ok(Some(entry.into_key()))
     }
 }
 

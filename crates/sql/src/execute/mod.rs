@@ -5,7 +5,8 @@
 //! portal can be suspended between any two rows, and many can be open at once.
 //!
 //! Steps stream unless they must hold rows back. Those that do charge the frame for the memory,
-//! and fail with 53200 at its limit: nothing spills to disk. Every step counts its rows towards
+//! and most of them `spill` to disk when it runs short. Hash joins, a window's partition and
+//! subqueries' sets do not, and fail with 53200 at the limit. Every step counts its rows towards
 //! giving other tenants a turn. In a split tenant a scan sends its filter, and the sort or the
 //! grouping just above it, to the partitions that have the rows (`pushdown`, `fragment`).
 
@@ -21,6 +22,7 @@ mod scan;
 mod set;
 mod sort;
 mod source;
+mod spill;
 mod stream;
 mod subquery;
 mod window;
@@ -31,6 +33,7 @@ use rookery_value::{Result, Value};
 pub use explain::describe;
 pub use fragment::evaluate_fragment;
 pub use frame::{Frame, Shape};
+pub use spill::SpillQueue;
 
 use crate::context::Context;
 use crate::expr::{Expr, bounded};

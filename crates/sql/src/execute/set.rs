@@ -7,6 +7,7 @@ use rookery_value::{Result, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::frame::Charge;
+use super::sort::Sorter;
 use super::source::Kept;
 use super::{Appetite, Cursor, Frame, Operator};
 use crate::context::Context;
@@ -40,6 +41,7 @@ impl Operator for Appending {
     }
 }
 
+/// Once memory runs short it learns no more rows. The others, of both sides, are sorted and counted.
 pub(super) struct Combining {
     plan: Arc<Combine>,
     left: Cursor,
@@ -47,45 +49,90 @@ pub(super) struct Combining {
     /// How often each row came on the right and has not yet been paired with one on the left.
     unpaired: FxHashMap<Vec<Value>, usize>,
     charge: Charge,
+    /// Each with whether it is from the left. Of equal rows, those from the right come out first.
+    rest: Option<Box<Sorter>>,
+    /// The same as in `unpaired`, for the rows that are coming out of `rest`.
+    rest_unpaired: usize,
 }
 
 impl Combining {
     pub fn new(plan: &Arc<Combine>) -> Combining {
         let (left, right) = (plan.left.plan.open(), plan.right.plan.open());
-        let (unpaired, charge) = Default::default();
-        Combining { plan: plan.clone(), left, right, unpaired, charge }
+        let (unpaired, charge, rest, rest_unpaired) = Default::default();
+        Combining { plan: plan.clone(), left, right, unpaired, charge, rest, rest_unpaired }
+    }
+
+    /// Makes room for a row that is not in `unpaired`, or returns the sorter that must take it.
+    fn admit(&mut self, row: &[Value], frame: &mut Frame) -> Result<Option<&mut Sorter>> {
+        if self.rest.is_some() || self.charge.should_spill() {
+            return Ok(Some(self.rest.get_or_insert_default()));
+        }
+        self.charge.add_row(frame, row).map(|()| None)
+    }
+
+    async fn next_of_rest(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        let Some(rest) = &mut self.rest else { return Ok(false) };
+        while let Some(entry) = rest.pop().await? {
+            let is_left = entry.row == [true.into()];
+            self.rest_unpaired += usize::from(!is_left);
+            let is_wanted = is_left && self.plan.pair(&mut self.rest_unpaired);
+            if !rest.is_next(&entry.key) {
+                self.rest_unpaired = 0;
+            }
+            if is_wanted {
+                frame.fill(&self.plan.slots, entry.into_key());
+                return Ok(true);
+            }
+            frame.take_turns(context).await;
+        }
+        Ok(false)
+    }
+}
+
+impl Combine {
+    /// Whether a row from the left is given, when so many like it are `unpaired` on the right.
+    fn pair(&self, unpaired: &mut usize) -> bool {
+        let is_wanted = (*unpaired > 0) == self.intersect;
+        *unpaired = match (self.all, self.intersect) {
+            (true, _) => unpaired.saturating_sub(1),
+            (false, true) => 0,
+            // Its duplicates are now excepted too.
+            (false, false) => 1,
+        };
+        is_wanted
     }
 }
 
 #[async_trait]
 impl Operator for Combining {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
-        let plan = &*self.plan;
+        let plan = self.plan.clone();
         while let Some(row) = plan.right.next_row(&mut self.right, context, frame).await? {
-            if !self.unpaired.contains_key(&row) {
-                self.charge.add_row(frame, &row)?;
+            if let Some(count) = self.unpaired.get_mut(&row) {
+                *count += 1;
+            } else if let Some(rest) = self.admit(&row, frame)? {
+                Box::pin(rest.push_under(row, vec![false.into()], context, frame)).await?;
+            } else {
+                self.unpaired.insert(row, 1);
             }
-            *self.unpaired.entry(row).or_default() += 1;
         }
         while let Some(row) = plan.left.next_row(&mut self.left, context, frame).await? {
-            let partner = self.unpaired.get_mut(&row).filter(|count| **count > 0);
-            let wanted = partner.is_some() == plan.intersect;
-            match (partner, plan.all, plan.intersect) {
-                (Some(count), true, _) => *count -= 1,
-                (Some(count), false, true) => *count = 0,
-                // Its duplicates are now excepted too.
-                (None, false, false) => {
-                    self.charge.add_row(frame, &row)?;
-                    self.unpaired.insert(row.clone(), 1);
-                }
-                _ => {}
-            }
-            if wanted {
+            let is_wanted = if let Some(count) = self.unpaired.get_mut(&row) {
+                plan.pair(count)
+            } else if self.rest.is_none() && (plan.all || plan.intersect) {
+                !plan.intersect
+            } else if let Some(rest) = self.admit(&row, frame)? {
+                Box::pin(rest.push_under(row, vec![true.into()], context, frame)).await?;
+                continue;
+            } else {
+                plan.pair(self.unpaired.entry(row.clone()).or_default())
+            };
+            if is_wanted {
                 frame.fill(&plan.slots, row);
                 return Ok(true);
             }
         }
-        Ok(false)
+        self.next_of_rest(context, frame).await
     }
 }
 
@@ -94,8 +141,7 @@ pub(super) struct Recursing {
     cursor: Cursor,
     is_initial: bool,
     /// The rows of this round, which the next one reads.
-    found: Vec<Vec<Value>>,
-    found_charge: Charge,
+    found: Kept,
     seen: FxHashSet<Vec<Value>>,
     seen_charge: Charge,
 }
@@ -103,9 +149,9 @@ pub(super) struct Recursing {
 impl Recursing {
     pub fn new(plan: &Arc<Recursion>) -> Recursing {
         let cursor = plan.initial.plan.open();
-        let (found, found_charge, seen, seen_charge) = Default::default();
+        let (found, seen, seen_charge) = Default::default();
         let plan = plan.clone();
-        Recursing { plan, cursor, is_initial: true, found, found_charge, seen, seen_charge }
+        Recursing { plan, cursor, is_initial: true, found, seen, seen_charge }
     }
 }
 
@@ -121,16 +167,13 @@ impl Operator for Recursing {
                     if plan.distinct {
                         self.seen_charge.add_row(frame, &row)?;
                     }
-                    self.found_charge.add_row(frame, &row)?;
                     frame.fill(&plan.slots, row.iter().cloned());
-                    self.found.push(row);
+                    self.found.push(row, context, frame).await?;
                     return Ok(true);
                 }
-                None if self.found.is_empty() => return Ok(false),
+                None if self.found.count() == 0 => return Ok(false),
                 None => {
-                    self.found_charge = Charge::default();
-                    let work = Kept::complete(std::mem::take(&mut self.found), frame)?;
-                    frame.keep(plan.work, &[], work);
+                    frame.keep(plan.work, &[], std::mem::take(&mut self.found));
                     frame[plan.round] = frame.new_round();
                     (self.cursor, self.is_initial) = (plan.step.plan.open(), false);
                 }

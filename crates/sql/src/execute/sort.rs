@@ -1,5 +1,9 @@
-//! Sorting in memory. Rows are sorted in short runs as they come and merged as they go, so that no
-//! one call keeps the thread for long.
+//! An external merge sort. Rows are sorted in short runs as they come and merged as they go, so
+//! that no one call keeps the thread for long.
+//!
+//! When memory runs short, the runs in memory are merged into one on disk. A merge needs a block
+//! of memory for each run, so once [`FAN_IN`] runs on disk have been through equally many merges,
+//! they are merged into one.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
@@ -8,17 +12,19 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use rookery_value::key::Order;
 use rookery_value::{Result, Value};
+use serde::{Deserialize, Serialize};
 
 use super::frame::Charge;
 use super::scan::Scanning;
-use super::{Appetite, Cursor, Frame, Operator};
+use super::{Appetite, Cursor, Frame, Operator, SpillQueue};
 use crate::context::Context;
 use crate::plan::{Over, SortKey, Step};
 
 const RUN_ROWS: usize = 8192;
+const FAN_IN: usize = 32;
 
 /// A value that compares as its sort key says.
-#[derive(PartialEq, Eq)]
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Ranked(pub Value, pub Order);
 
 impl Ord for Ranked {
@@ -40,11 +46,11 @@ pub(super) fn compare(a: &Value, b: &Value, order: Order) -> Ordering {
 }
 
 /// Rows with equal keys stay in the order that they came in.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Entry {
-    key: Vec<Ranked>,
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub key: Vec<Ranked>,
     arrival: usize,
-    row: Vec<Value>,
+    pub row: Vec<Value>,
 }
 
 /// Rows go in by `push`, and then come out in order by `pop`.
@@ -54,10 +60,23 @@ pub(super) struct Sorter {
     wanted: Option<usize>,
     arrivals: usize,
     unsorted: Vec<Entry>,
-    runs: Vec<std::vec::IntoIter<Entry>>,
+    /// The runs in memory, and once rows come out, those on disk too.
+    merge: Merge,
+    /// The runs on disk, each with the number of merges that it has been through, the most first.
+    spilled: Vec<(usize, SpillQueue)>,
+    charge: Charge,
+}
+
+#[derive(Default)]
+struct Merge {
+    runs: Vec<Run>,
     /// The first entry of each run.
     heads: BinaryHeap<Reverse<(Entry, usize)>>,
-    charge: Charge,
+}
+
+enum Run {
+    InMemory(std::vec::IntoIter<Entry>),
+    OnDisk(SpillQueue),
 }
 
 impl Sorter {
@@ -73,44 +92,120 @@ impl Sorter {
         for SortKey { expr, order } in keys {
             key.push(Ranked(expr.value(context, frame).await?, *order));
         }
+        self.insert(key, row, context, frame).await
+    }
+
+    /// Takes `row` under `key`, for a step that only needs equal keys to come out together.
+    pub async fn push_under(
+        &mut self,
+        key: Vec<Value>,
+        row: Vec<Value>,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
+        let key = key.into_iter().map(|value| Ranked(value, Order::ASCENDING)).collect();
+        self.insert(key, row, context, frame).await
+    }
+
+    async fn insert(
+        &mut self,
+        key: Vec<Ranked>,
+        row: Vec<Value>,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
         let entry = Entry { key, arrival: self.arrivals, row };
         self.arrivals += 1;
         entry.charge(&mut self.charge, frame)?;
         self.unsorted.push(entry);
+        let should_spill = self.charge.should_spill();
         match self.wanted {
-            _ if self.unsorted.len() < RUN_ROWS => {}
-            Some(wanted) if wanted <= RUN_ROWS / 2 => {
+            _ if self.unsorted.len() < RUN_ROWS && !should_spill => {}
+            Some(wanted) if wanted <= self.unsorted.len() / 2 && self.merge.runs.is_empty() => {
                 self.unsorted.select_nth_unstable(wanted);
                 self.unsorted.truncate(wanted);
                 self.charge = Charge::default();
                 self.unsorted.iter().try_for_each(|entry| entry.charge(&mut self.charge, frame))?;
             }
-            _ => self.close_run(),
+            _ if should_spill => Box::pin(self.spill(context, frame)).await?,
+            _ => self.close_run().await?,
         }
         Ok(())
     }
 
-    pub fn pop(&mut self) -> Option<Vec<Value>> {
-        if !self.unsorted.is_empty() {
-            self.close_run();
+    async fn spill(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        self.close_run().await?;
+        for merges in 0.. {
+            let (mut merge, mut run) = (std::mem::take(&mut self.merge), SpillQueue::default());
+            for _ in 0..self.wanted.unwrap_or(usize::MAX) {
+                let Some(entry) = merge.pop().await? else { break };
+                run.push(&entry, context).await?;
+                frame.take_turns(context).await;
+            }
+            run.flush(context).await?;
+            self.spilled.push((merges, run));
+            self.charge = Charge::default();
+            let first = self.spilled.partition_point(|(more, _)| *more > merges);
+            if self.spilled.len() - first < FAN_IN {
+                break;
+            }
+            self.merge_spilled_from(first).await?;
         }
-        let Reverse((entry, run)) = self.heads.pop()?;
-        self.advance(run);
-        Some(entry.row)
+        Ok(())
     }
 
-    fn close_run(&mut self) {
+    pub async fn pop(&mut self) -> Result<Option<Entry>> {
+        if !self.unsorted.is_empty() || !self.spilled.is_empty() {
+            self.close_run().await?;
+            self.merge_spilled_from(0).await?;
+        }
+        self.merge.pop().await
+    }
+
+    /// Whether the next entry has this key. Only after a `pop`.
+    pub fn is_next(&self, key: &[Ranked]) -> bool {
+        self.merge.heads.peek().is_some_and(|Reverse((next, _))| next.key == key)
+    }
+
+    async fn close_run(&mut self) -> Result<()> {
         self.unsorted.sort_unstable();
-        self.runs.push(std::mem::take(&mut self.unsorted).into_iter());
-        self.advance(self.runs.len() - 1);
+        self.merge.add(Run::InMemory(std::mem::take(&mut self.unsorted).into_iter())).await
     }
 
-    fn advance(&mut self, run: usize) {
-        self.heads.extend(self.runs[run].next().map(|entry| Reverse((entry, run))));
+    async fn merge_spilled_from(&mut self, first: usize) -> Result<()> {
+        for (_, run) in self.spilled.split_off(first) {
+            self.merge.add(Run::OnDisk(run)).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Merge {
+    async fn add(&mut self, run: Run) -> Result<()> {
+        self.runs.push(run);
+        self.advance(self.runs.len() - 1).await
+    }
+
+    async fn pop(&mut self) -> Result<Option<Entry>> {
+        let Some(Reverse((entry, run))) = self.heads.pop() else { return Ok(None) };
+        self.advance(run).await.map(|()| Some(entry))
+    }
+
+    async fn advance(&mut self, run: usize) -> Result<()> {
+        let next = match &mut self.runs[run] {
+            Run::InMemory(entries) => entries.next(),
+            Run::OnDisk(entries) => entries.pop().await?,
+        };
+        self.heads.extend(next.map(|entry| Reverse((entry, run))));
+        Ok(())
     }
 }
 
 impl Entry {
+    pub fn into_key(self) -> Vec<Value> {
+        self.key.into_iter().map(|ranked| ranked.0).collect()
+    }
+
     fn charge(&self, charge: &mut Charge, frame: &mut Frame) -> Result<()> {
         charge.add(frame, size_of::<Entry>())?;
         charge.add_row(frame, self.key.iter().map(|ranked| &ranked.0).chain(&self.row))
@@ -146,8 +241,8 @@ impl Operator for Sorting {
         while self.input.next(context, frame).await? {
             self.sorter.push(keys, frame.save(carried), context, frame).await?;
         }
-        let Some(row) = self.sorter.pop() else { return Ok(false) };
-        frame.fill(carried, row);
+        let Some(entry) = self.sorter.pop().await? else { return Ok(false) };
+        frame.fill(carried, entry.row);
         Ok(true)
     }
 }

@@ -1,5 +1,6 @@
 //! Rows that come from neither a table nor another step.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -7,7 +8,7 @@ use parking_lot::Mutex;
 use rookery_value::{Error, Result, Value};
 
 use super::frame::Charge;
-use super::{Cursor, Frame, Operator};
+use super::{Cursor, Frame, Operator, SpillQueue};
 use crate::context::Context;
 use crate::plan::{Computed, Replay, Values};
 
@@ -65,6 +66,8 @@ impl Operator for Computing {
 /// The rows of a WITH query that have been read so far.
 #[derive(Default)]
 pub(super) struct Kept {
+    /// The first of them, if memory has run short: in batches, each with the count up to its end.
+    spilled: Vec<(usize, SpillQueue)>,
     rows: Vec<Vec<Value>>,
     /// Where the rest come from. The mutex is never locked: it only lets a frame be `Sync`.
     rest: Mutex<Option<Cursor>>,
@@ -75,36 +78,88 @@ impl Kept {
     pub fn complete(rows: Vec<Vec<Value>>, frame: &mut Frame) -> Result<Kept> {
         let mut charge = Charge::default();
         rows.iter().try_for_each(|row| charge.add_row(frame, row))?;
-        Ok(Kept { rows, rest: Mutex::new(None), charge })
+        Ok(Kept { rows, charge, ..Kept::default() })
+    }
+
+    pub fn count(&self) -> usize {
+        self.spilled_count() + self.rows.len()
+    }
+
+    fn spilled_count(&self) -> usize {
+        self.spilled.last().map_or(0, |(end, _)| *end)
+    }
+
+    pub async fn push(
+        &mut self,
+        row: Vec<Value>,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<()> {
+        if self.charge.should_spill() {
+            Box::pin(self.spill(context)).await?;
+        }
+        self.charge.add_row(frame, &row)?;
+        self.rows.push(row);
+        Ok(())
+    }
+
+    async fn spill(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let (end, mut batch) = (self.count(), SpillQueue::default());
+        for row in std::mem::take(&mut self.rows) {
+            batch.push(&row, context).await?;
+        }
+        batch.flush(context).await?;
+        self.spilled.push((end, batch));
+        self.charge = Charge::default();
+        Ok(())
     }
 }
 
 pub(super) struct Replaying {
     plan: Arc<Replay>,
     position: usize,
+    /// What it has yet to read of a spilled batch, and the positions of those rows.
+    batch: (Range<usize>, SpillQueue),
 }
 
 impl Replaying {
     pub fn new(plan: &Arc<Replay>) -> Replaying {
-        Replaying { plan: plan.clone(), position: 0 }
+        Replaying { plan: plan.clone(), position: 0, batch: Default::default() }
     }
 
     /// Makes sure that the next row is kept, if there is one.
     async fn advance(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
         let Replay { cache, shared: Some(shared), .. } = &*self.plan else { return Ok(()) };
         let mut kept = match frame.recall::<Kept>(*cache, &shared.free) {
-            Some(kept) if self.position < kept.rows.len() => return Ok(()),
+            Some(kept) if self.position < kept.count() => return Ok(()),
             Some(kept) => std::mem::take(kept),
             None => Kept { rest: Mutex::new(Some(shared.query.plan.open())), ..Kept::default() },
         };
         if let Some(cursor) = kept.rest.get_mut()
             && let Some(row) = shared.query.next_row(cursor, context, frame).await?
         {
-            kept.charge.add_row(frame, &row)?;
-            kept.rows.push(row);
+            kept.push(row, context, frame).await?;
         }
         frame.keep(*cache, &shared.free, kept);
         Ok(())
+    }
+
+    async fn read_spilled(
+        &mut self,
+        spilled: &[(usize, SpillQueue)],
+    ) -> Result<Option<Vec<Value>>> {
+        if !self.batch.0.contains(&self.position) {
+            let (before, rest) =
+                spilled.split_at(spilled.partition_point(|it| it.0 <= self.position));
+            let (start, (end, batch)) = (before.last().map_or(0, |it| it.0), &rest[0]);
+            self.batch = (start..*end, batch.clone());
+        }
+        // It has read the first of them already, if they were still in memory then.
+        let (positions, rows) = &mut self.batch;
+        while positions.next().is_some_and(|position| position < self.position) {
+            rows.pop::<Vec<Value>>().await?;
+        }
+        rows.pop().await
     }
 }
 
@@ -114,7 +169,11 @@ impl Operator for Replaying {
         self.advance(context, frame).await?;
         let kept = frame.recall::<Kept>(self.plan.cache, &[]);
         let kept = kept.ok_or_else(|| Error::internal("a WITH query was read before it ran"))?;
-        let Some(row) = kept.rows.get(self.position).cloned() else { return Ok(false) };
+        let row = match self.position.checked_sub(kept.spilled_count()) {
+            Some(index) => kept.rows.get(index).cloned(),
+            None => self.read_spilled(&kept.spilled).await?,
+        };
+        let Some(row) = row else { return Ok(false) };
         self.position += 1;
         frame.fill(&self.plan.slots, row);
         Ok(true)

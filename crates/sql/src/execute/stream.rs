@@ -8,6 +8,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 use rustc_hash::FxHashSet;
 
 use super::frame::Charge;
+use super::sort::Sorter;
 use super::{Appetite, Cursor, Frame, Operator, all_hold, values};
 use crate::context::Context;
 use crate::expr::{Expr, Slot};
@@ -115,24 +116,59 @@ impl Operator for Expanding {
     }
 }
 
+/// Once memory runs short it learns no more keys. Rows with other keys are then sorted to find the
+/// first of each, and sorted back into the order that they came in.
 pub(super) struct Deduplicating {
     plan: Arc<Over<Vec<Expr>>>,
     input: Cursor,
     seen: FxHashSet<Vec<Value>>,
     charge: Charge,
+    /// All the remaining rows, once memory has run short.
+    rest: Option<Box<Sorter>>,
 }
 
 impl Deduplicating {
     pub fn new(plan: &Arc<Over<Vec<Expr>>>, appetite: Appetite) -> Deduplicating {
-        let (seen, charge) = Default::default();
+        let (seen, charge, rest) = Default::default();
         let input = plan.input.open_for(appetite.loosened());
-        Deduplicating { plan: plan.clone(), input, seen, charge }
+        Deduplicating { plan: plan.clone(), input, seen, charge, rest }
+    }
+
+    async fn sort_rest(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<()> {
+        let (mut by_key, mut by_place, mut place) = (Sorter::default(), Sorter::default(), 0);
+        while self.input.next(context, frame).await? {
+            let key = values(&self.plan.task, context, frame).await?;
+            if !self.seen.contains(&key) {
+                let mut row = frame.save(&self.plan.carried);
+                place += 1;
+                row.push(Value::Int(place));
+                by_key.push_under(key, row, context, frame).await?;
+            }
+        }
+        (self.seen, self.charge) = Default::default();
+        let mut is_first = true;
+        while let Some(mut entry) = by_key.pop().await? {
+            if std::mem::replace(&mut is_first, !by_key.is_next(&entry.key)) {
+                let place = Vec::from_iter(entry.row.pop());
+                by_place.push_under(place, entry.row, context, frame).await?;
+            }
+            frame.take_turns(context).await;
+        }
+        self.rest = Some(Box::new(by_place));
+        Ok(())
     }
 }
 
 #[async_trait]
 impl Operator for Deduplicating {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        if self.charge.should_spill() {
+            Box::pin(self.sort_rest(context, frame)).await?;
+        }
+        if let Some(rest) = &mut self.rest {
+            let entry = rest.pop().await?;
+            return Ok(entry.map(|entry| frame.fill(&self.plan.carried, entry.row)).is_some());
+        }
         while self.input.next(context, frame).await? {
             let key = values(&self.plan.task, context, frame).await?;
             if !self.seen.contains(&key) {

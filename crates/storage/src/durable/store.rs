@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -23,9 +23,13 @@ use rocksdb::{
 
 use super::reclaim::{self, Reclaimer};
 use super::rows::{Advice, RowCache, WriteNumber};
+use super::temporary::TemporaryFiles;
 use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
-use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, Visit};
+use crate::{
+    Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, TemporaryFile,
+    Visit,
+};
 
 const STAMP_KEY: &[u8] = &[0xff; 16];
 
@@ -58,6 +62,8 @@ pub struct DurableStore {
     progress: Arc<Progress>,
     /// Held for the whole of a write (K1).
     stamp: Mutex<u64>,
+    written_bytes: AtomicU64,
+    temporary_files: Arc<TemporaryFiles>,
 }
 
 struct Shared {
@@ -131,6 +137,8 @@ impl DurableStore {
             unlogged,
             progress,
             stamp,
+            written_bytes: AtomicU64::new(0),
+            temporary_files: TemporaryFiles::new(directory),
         })
     }
 
@@ -289,6 +297,7 @@ impl Store for DurableStore {
         self.renew_stamp(&mut stamp)?;
         self.shared.db.write_opt(writes, &self.unlogged)?;
         self.shared.rows.finish_write();
+        self.written_bytes.fetch_add(batch.size_bytes() as u64, Ordering::Relaxed);
         drop(stamp);
         hot.into_iter().try_for_each(|key| self.snapshot().get(key, Reach::Disk).map(drop))
     }
@@ -308,6 +317,14 @@ impl Store for DurableStore {
         flushed.inspect_err(|error| _ = self.shared.damage.try_send(error.clone()))?;
         self.progress.store_flushed.fetch_max(stamp, Ordering::AcqRel);
         Ok(())
+    }
+
+    fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+
+    fn temporary_file(&self) -> Result<Box<dyn TemporaryFile>> {
+        self.temporary_files.create()
     }
 
     fn is_behind(&self) -> bool {

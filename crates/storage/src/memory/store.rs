@@ -6,7 +6,10 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
-use crate::{Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, Visit};
+use crate::{
+    Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, TemporaryFile,
+    Visit,
+};
 
 type Rows = OrdMap<Arc<[u8]>, Arc<[u8]>>;
 
@@ -21,6 +24,7 @@ struct State {
     flushed: Rows,
     unflushed: Vec<StoreBatch>,
     cold: bool,
+    written_bytes: u64,
 }
 
 impl MemoryStore {
@@ -85,6 +89,7 @@ impl Store for MemoryStore {
     fn write(&self, batch: StoreBatch) -> Result<()> {
         let mut state = self.state.lock();
         apply(&mut state.current, &batch, self.merge);
+        state.written_bytes += batch.size_bytes() as u64;
         state.unflushed.push(batch);
         Ok(())
     }
@@ -98,6 +103,32 @@ impl Store for MemoryStore {
         let mut state = self.state.lock();
         state.flushed = state.current.clone();
         state.unflushed.clear();
+        Ok(())
+    }
+
+    fn written_bytes(&self) -> u64 {
+        self.state.lock().written_bytes
+    }
+
+    fn temporary_file(&self) -> Result<Box<dyn TemporaryFile>> {
+        Ok(Box::<MemoryFile>::default())
+    }
+}
+
+#[derive(Default)]
+struct MemoryFile(Mutex<Vec<u8>>);
+
+impl TemporaryFile for MemoryFile {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let (mut file, start) = (self.0.lock(), offset as usize);
+        let length = file.len().max(start + bytes.len());
+        file.resize(length, 0);
+        file[start..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> Result<()> {
+        bytes.copy_from_slice(&self.0.lock()[offset as usize..][..bytes.len()]);
         Ok(())
     }
 }

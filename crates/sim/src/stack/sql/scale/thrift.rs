@@ -68,6 +68,14 @@ impl Store for Thrifty<Arc<dyn Store>> {
         Arc::new(Thrifty { own: own.snapshot(), thrift, network })
     }
 
+    fn written_bytes(&self) -> u64 {
+        self.own.written_bytes()
+    }
+
+    fn temporary_file(&self) -> Result<Box<dyn rookery_storage::TemporaryFile>> {
+        self.own.temporary_file()
+    }
+
     fn flush(&self) -> Result<()> {
         self.own.flush()
     }

@@ -401,6 +401,10 @@ forgets on its disk, and believed them when it started. **Now** it believes only
 **Found** from outside. The two that remained waited for the third disk for ever. **Now** they bar it when another answers to its name.
 `power_cut_takes_a_disk`, `a_power_cut_that_takes_one_disk_needs_no_command_and_the_disk_may_turn_up`.
 
+## An old disk brought back retired passwords and revoked tokens
+**Found** by listing [what a node believes from its disk](what-a-disk-is-believed-on.md). **Now** a restarted node lets nobody in until it has checked its mirror.
+`an_old_disk_brings_back_no_retired_password_and_no_revoked_token`.
+
 ## A cancelled change of anchor
 **Found** by reading, and never seen. If a transaction was sent elsewhere twice while changing its anchor, and was cancelled just then,
 `ROLLBACK TO` would have carried on without the locks of its first reads. It now counts as lost. This has no test.

@@ -24,3 +24,9 @@ and nine more a pulse once there has been a bar.
 **An empty disk is safe to pass over if the other two are sound,** since that is plain Raft. So the question is only whether one of them may be
 old. Each node notes the inodes and times of its files, and says in its reports if they are no longer the same. It keeps saying so until it has been up,
 or a second restart would make a copy look sound. A snapshot of a volume shows nothing, and beside an empty disk it is a second loss.
+
+**Two disks of three** leave no majority, so `fleet forget` used to end the wait for word and nothing else: the partition stayed down for good, though we told
+people to run it. Now the last voter is *salvaged* (`partition/src/host/salvage.rs`). We thought of letting forgotten voters vote and acknowledge by proxy, which
+would keep every change in the log. But they may return, with other committed entries at the same indexes, before they have been removed. So the survivor leaps to a position
+that they cannot have reached, as the only member. That leap would also make the true members of a partition erase themselves, if the survivor had merely missed its own removal,
+so every node of the cell is asked first. Left out: a partition with two voters left and no majority, which takes two losses in the midst of a swap.

@@ -159,6 +159,26 @@ impl Cluster {
         self.ask(move |host| host.durable_bar(node)).await
     }
 
+    /// The replicas whose other voters were all forgotten, and the index that made each one's members.
+    pub async fn salvageable(&self) -> Vec<(PartitionId, u64)> {
+        self.ask(|host| host.salvageable()).await
+    }
+
+    /// That index, for the latest members that this node knows of each partition.
+    pub async fn members_since(&self, partitions: Vec<PartitionId>) -> Vec<u64> {
+        self.ask(|host| partitions.into_iter().map(|it| host.members_since(it)).collect()).await
+    }
+
+    /// Tries once to have those replicas go on alone. No node may know later members for them.
+    pub fn salvage(&self, partitions: Vec<PartitionId>) {
+        self.tell(Event::Salvage { partitions });
+    }
+
+    /// The partitions of which this node is the only voter.
+    pub async fn held_alone(&self) -> Vec<PartitionId> {
+        self.ask(|host| host.held_alone().collect()).await
+    }
+
     /// What the node found when it started.
     pub fn disk_origin(&self) -> DiskOrigin {
         self.origin

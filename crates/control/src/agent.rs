@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_cluster::{Bar, Cluster, DiskOrigin, Status};
+use rookery_layout::PartitionId;
 use rookery_runtime::format::Format;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
@@ -56,6 +57,8 @@ pub enum Request {
     Audited(AuditQuery),
     /// `Formats`, once this node requires that one.
     Require(Format),
+    /// `Vec<u64>`: for each, the index that made the latest members that this node knows.
+    MembersSince(Vec<PartitionId>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,6 +95,8 @@ pub struct Agent {
     pub last_reading: Mutex<LastReading>,
     /// Its files began as copies, and it has not been up since.
     pub is_on_copy: AtomicBool,
+    /// It may have salvaged a partition, in this run or the last, and not told the directory.
+    pub may_hold_alone: AtomicBool,
     /// Only for placing replicas. It comes from this node's disk, so it must end no wait (R6).
     forgotten: Mutex<BTreeSet<NodeId>>,
     /// Held while `forgotten` is changed and written, so that the disk gets the changes in order.
@@ -110,6 +115,7 @@ impl Service for Agent {
             }
             Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
             Ok(Request::Forget(nodes)) => reply(self.forget(&nodes).await),
+            Ok(Request::MembersSince(ids)) => reply(Ok(self.cluster.members_since(ids).await)),
             Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
             Ok(Request::Sweep) => reply(self.sweep().await),
             Ok(Request::Found) => reply(self.found().await),
@@ -150,6 +156,7 @@ impl Agent {
             machine,
             last_reading,
             is_on_copy,
+            may_hold_alone: true.into(),
             forgotten,
             forgetting,
         }))
@@ -279,7 +286,7 @@ impl Agent {
         for &node in nodes {
             self.await_bar(node, Bar::Forgotten).await?;
         }
-        Ok(())
+        self.salvage().await
     }
 
     /// A node that is back after all may be given replicas again.

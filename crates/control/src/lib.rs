@@ -27,6 +27,7 @@ mod machine;
 mod mirror;
 mod placement;
 mod record;
+mod salvage;
 mod shelf;
 mod tenants;
 mod upkeep;

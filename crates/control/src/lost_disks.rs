@@ -62,27 +62,32 @@ impl Agent {
 
     /// The audit log comes first, since the bar spreads at once, and then no other node would write it.
     async fn bar_former_disk(&self, NodeInfo { id, name, .. }: NodeInfo) {
+        let details = format!(
+            "node {name} is back with an empty disk or another, so its former identity {id} is \
+             barred. Each of its partitions goes on from the more up-to-date of the other two \
+             logs, in a higher term, unless one of those is lost too or may be old"
+        );
+        self.note_in_audit_log("BAR", &name, details).await;
+        self.cluster.note_replaced(id);
+        if let Err(error) = self.await_bar(id, Bar::Replaced).await {
+            tracing::warn!(%error, "a former disk is not barred yet");
+        }
+    }
+
+    pub async fn note_in_audit_log(&self, action: &str, about: &str, details: String) {
         let entry = AuditEntry {
             unix_micros: self.cluster.env().wall_clock().0,
             node: self.me().name,
             address: "-".into(),
             token: Some(AUTHOR.into()),
             customer: None,
-            method: "BAR".into(),
-            path: format!("/v1/fleet/{name}"),
-            details: format!(
-                "node {name} is back with an empty disk or another, so its former identity {id} is \
-                 barred. Each of its partitions goes on from the more up-to-date of the other two \
-                 logs, in a higher term, unless one of those is lost too or may be old"
-            ),
+            method: action.into(),
+            path: format!("/v1/fleet/{about}"),
+            details,
             status: Some(200),
         };
         let machine = self.machine.clone();
         self.cluster.env().offload(move || machine.audit(&entry)).await;
-        self.cluster.note_replaced(id);
-        if let Err(error) = self.await_bar(id, Bar::Replaced).await {
-            tracing::warn!(%error, "a former disk is not barred yet");
-        }
     }
 
     pub async fn await_bar(&self, node: NodeId, bar: Bar) -> Result<()> {

@@ -4,6 +4,9 @@
 //! seconds. Another fetches changes, and it alone writes here. Whoever needs the present truth
 //! asks that task to catch up and then reads the mirror; concurrent askers share one round.
 //! While the directory is down, a mirror that is behind copies one that is further on.
+//!
+//! What is on the disk may be old, with passwords and tokens that have been withdrawn since. So nobody is
+//! let in by it until this run has heard from the directory, or else from the mirrors of its peers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +43,8 @@ pub struct Mirror {
     state: RwLock<State>,
     generation: AtomicU64,
     has_caught_up: AtomicBool,
+    /// Whether it may still be just what this run found on the disk.
+    is_unchecked: AtomicBool,
     waiters: mpsc::Sender<oneshot::Sender<Result<()>>>,
     unflushed: Notify,
 }
@@ -154,6 +159,7 @@ impl Mirror {
             state: RwLock::new(state),
             generation: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
+            is_unchecked: AtomicBool::new(cursor != Version::default()),
             waiters,
             unflushed: Notify::new(),
         });
@@ -213,6 +219,25 @@ impl Mirror {
         self.has_caught_up.load(Ordering::Acquire)
     }
 
+    /// Returns once the mirror is as recent as the directory, or as those of the peers that answer.
+    pub async fn await_checked(&self, patience: Duration) -> Result<()> {
+        let (env, is_unchecked) =
+            (self.cluster.env(), || self.is_unchecked.load(Ordering::Acquire));
+        if !is_unchecked() {
+            return Ok(());
+        }
+        let checked = async {
+            while is_unchecked() {
+                env.sleep(FOLLOW_PAUSE).await;
+            }
+        };
+        env.timeout(patience, checked).await.map_err(|_| {
+            Error::Unavailable(
+                "this node has restarted, and has heard from no other yet; see `rookery fleet status`".into(),
+            )
+        })
+    }
+
     /// Returns once the mirror holds every change that was committed before the call.
     pub async fn catch_up(&self, patience: Duration) -> Result<()> {
         let env = self.cluster.env();
@@ -251,7 +276,10 @@ impl Mirror {
         while queue.recv_many(&mut waiters, WAITERS_MAX).await > 0 {
             let outcome = self.fetch().await;
             match outcome {
-                Ok(()) => self.has_caught_up.store(true, Ordering::Release),
+                Ok(()) => {
+                    self.has_caught_up.store(true, Ordering::Release);
+                    self.is_unchecked.store(false, Ordering::Release);
+                }
                 Err(_) => self.copy_from_peers().await,
             }
             waiters.drain(..).for_each(|waiter| drop(waiter.send(outcome.clone())));
@@ -291,15 +319,19 @@ impl Mirror {
         let network = self.cluster.network();
         let is_mate =
             |peer: &rookery_runtime::NodeInfo| peer.cell.is_some() && peer.cell == network.cell();
+        let mut has_compared = false;
         for peer in network.linked().into_iter().filter(is_mate) {
             let request = agent::Request::Mirror { beyond: self.read().cursor };
             let copy = agent::ask(&self.cluster, &peer, &request, FETCH_PATIENCE).await;
+            has_compared |= copy.is_ok() && peer.id != network.me();
             if let Ok(Some((all, cursor))) = copy
                 && let Err(error) = self.take(all, cursor, Base::Discarded).await
             {
                 tracing::warn!(name = peer.name, %error, "could not copy a node's mirror");
+                return;
             }
         }
+        self.is_unchecked.fetch_and(!has_compared, Ordering::Release);
     }
 
     async fn page(&self, after: Version) -> Result<Page> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
@@ -35,6 +36,11 @@ pub async fn run(agent: Arc<Agent>) {
             tracing::warn!(%error, "could not record that a forgotten node is back");
         }
         agent.follow_format().await;
+        if agent.may_hold_alone.swap(false, Ordering::Relaxed)
+            && agent.report_salvaged().await.is_err()
+        {
+            agent.may_hold_alone.store(true, Ordering::Relaxed);
+        }
         let (generation, now) = (agent.mirror.generation(), env.now());
         let is_recent = |(then, at)| then == generation && now - at < AUDIT_PAUSE_MAX;
         if agent.mirror.has_caught_up() && !last_clean.is_some_and(is_recent) {

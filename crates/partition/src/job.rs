@@ -16,7 +16,7 @@ use crate::apply::Applier;
 use crate::message::Chunk;
 use crate::record::Record;
 use crate::state::{Generation, Prefix};
-use crate::{State, View};
+use crate::{Members, State, View};
 
 /// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
@@ -42,6 +42,8 @@ pub(crate) enum Work {
         purpose: Purpose,
     },
     Install(Box<Installation>),
+    /// Replicas as they are, and the members that each is to go on with.
+    Salvage(Vec<(PartitionId, Record, Members)>),
 }
 
 pub(crate) enum Outcome {
@@ -51,6 +53,7 @@ pub(crate) enum Outcome {
     Applied(Vec<(View, usize)>),
     Loaded(PartitionId, Box<(State, Vec<Entry>)>),
     Erased(PartitionId),
+    Salvaged(Vec<(PartitionId, Members)>),
     EntriesRead(PartitionId, Vec<Entry>),
     ChunkRead {
         partition: PartitionId,
@@ -125,6 +128,7 @@ impl Job {
                 let chunk = Box::new(read_chunk(&view, start)?);
                 Outcome::ChunkRead { partition: view.partition, chunk, to }
             }
+            Work::Salvage(replicas) => salvage(replicas, log, store)?,
             Work::Install(installation) => install(*installation, store)?,
         }))
     }
@@ -180,6 +184,33 @@ fn load(
         entries.extend(read_held(log, partition, next..record.last_index + 1)?);
     }
     Ok((state.unwrap_or_else(|| State::initial(record)), entries))
+}
+
+/// SALVAGE-3, SALVAGE-4.
+fn salvage(
+    replicas: Vec<(PartitionId, Record, Members)>,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Outcome> {
+    let mut lists = Vec::new();
+    for (partition, record, members) in replicas {
+        let state = State::read(partition, &*store.snapshot())?;
+        let (mut state, mut batch) =
+            (state.unwrap_or_else(|| State::initial(&record)), StoreBatch::default());
+        while state.applied.index < record.last_index {
+            store.write(std::mem::take(&mut batch))?;
+            let entries =
+                read_held(log, partition, state.applied.index + 1..record.last_index + 1)?;
+            let mut applier = Applier { partition, state, store, batch: &mut batch };
+            applier.apply(&entries)?;
+            state = applier.state;
+        }
+        (state.applied, state.members) = (members.made_at(), members.clone());
+        state.write(partition, &mut batch);
+        store.write(batch)?;
+        lists.push((partition, members));
+    }
+    store.flush().map(|()| Outcome::Salvaged(lists))
 }
 
 fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {

@@ -170,6 +170,11 @@ impl Recall {
         self.open.contains_key(&partition)
     }
 
+    /// The index that made the latest list of members that has been reported, or zero.
+    pub fn members_since(&self, partition: PartitionId) -> u64 {
+        self.open.get(&partition).map_or(0, |recollection| recollection.members.since)
+    }
+
     pub fn is_done(&self) -> bool {
         self.open.is_empty() && self.inventories.is_empty()
     }

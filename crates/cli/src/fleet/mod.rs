@@ -33,7 +33,7 @@ pub enum Command {
     ///
     /// A node that restarts cannot tell whether its disk is an old copy, so it waits to hear from
     /// all its peers. This ends the wait. If a disk was indeed old, commits that only the forgotten
-    /// node still had are lost.
+    /// node still had are lost. A partition that is left with one replica goes on from that alone.
     Forget { node: String },
     /// Switch splitting and packing by measured load on or off, or show its latest decisions
     Autopilot { switch: Option<Switch> },

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::faults::{rows, shop};
-use crate::harness::{Cluster, copy_dir, sql, try_sql};
+use crate::harness::{Cluster, connect, copy_dir, eventually, sql, text, try_sql};
 
 fn copy_disk(cluster: &Cluster, node: usize) -> std::path::PathBuf {
     let (disk, copy) = (cluster.data_dir(node), cluster.dir.path().join("copy"));
@@ -105,4 +105,62 @@ fn an_empty_disk_beside_a_copy_waits_for_a_person_who_is_told_what_to_run() {
     fs::remove_dir_all(cluster.data_dir(1)).unwrap();
     cluster.run("local up");
     assert_eq!(rows(&url), "1");
+}
+
+#[test]
+fn two_empty_disks_wait_until_both_are_forgotten_and_then_the_third_is_enough() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    cluster.run("local down");
+    let (disk, former) = (cluster.data_dir(2), cluster.dir.path().join("former"));
+    fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    fs::rename(&disk, &former).unwrap();
+    (0..3).for_each(|node| cluster.restart(node));
+    let told = refusal(&cluster, &url, 0);
+    assert!(told.ends_with("run `rookery fleet forget 1` and `rookery fleet forget 2`"), "{told}");
+
+    cluster.run("fleet forget 1");
+    cluster.run("fleet forget 2");
+    sql(&url, "INSERT INTO t VALUES (2)");
+    assert!(cluster.run("fleet audit SALVAGE").contains("2 partitions have lost all their other"));
+    eventually("repair", || (cluster.loads() == [2; 3]).then_some(()));
+    await_all_up(&cluster);
+
+    cluster.kill(2);
+    copy_dir(&former, &disk);
+    cluster.restart(2);
+    await_all_up(&cluster);
+    cluster.kill(0);
+    assert_eq!(rows(&url), "1 2");
+}
+
+#[test]
+fn an_old_disk_brings_back_no_retired_password_and_no_revoked_token() {
+    let cluster = Cluster::start();
+    let old = cluster.url_at(&shop(&cluster, "shop"), 0);
+    let token = cluster.json("token create --operator");
+    let read = || cluster.get(0, "/v1/fleet", Some(&text(&token["token"]))).0;
+    // A node that is told to stop flushes its mirror.
+    cluster.run("local down");
+    let (disk, copy) = (cluster.data_dir(0), cluster.dir.path().join("copy"));
+    copy_dir(&disk, &copy);
+    cluster.run("local up");
+    let new = cluster.url_at(&cluster.run("db password shop"), 0);
+    cluster.run("db password shop --retire");
+    cluster.run(&format!("token revoke {}", text(&token["id"])));
+
+    cluster.run("local down");
+    copy_dir(&copy, &disk);
+    cluster.restart(0);
+    let login = |url| connect(url).err().map(|error| error.code().unwrap().code().to_owned());
+    let alone = std::thread::scope(|scope| {
+        let status = scope.spawn(read);
+        (login(&old), status.join().unwrap())
+    });
+    assert_eq!(alone, (Some("57P03".into()), 503));
+
+    // One peer is enough, with no directory.
+    cluster.restart(1);
+    eventually("a login", || login(&new).is_none().then_some(()));
+    assert_eq!((login(&old), read()), (Some("28P01".into()), 401));
 }

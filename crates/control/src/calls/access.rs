@@ -16,6 +16,7 @@ use crate::directory::Request;
 use crate::record::{TenantRecord, TokenRecord};
 use crate::{Control, Error, Result};
 
+const CHECK_PATIENCE: Duration = Duration::from_secs(5);
 const LABEL_BYTES_MAX: usize = 100;
 /// A customer may make a call this often at each node, and save up for a burst.
 const CALL_INTERVAL: Duration = Duration::from_millis(10);
@@ -100,6 +101,14 @@ impl Control {
             *until = *until + CALL_INTERVAL;
         }
         is_too_eager
+    }
+
+    /// Keeps a revoked token from reading through a node that has come back on an old disk.
+    pub(crate) async fn may_read(&self, bearer: &Bearer) -> Result<bool> {
+        if bearer.is_revocable {
+            self.mirror.await_checked(CHECK_PATIENCE).await?;
+        }
+        Ok(self.token_hash(bearer.token).is_some())
     }
 
     /// Keeps a revoked token from changing anything through a node that has not heard of that yet.

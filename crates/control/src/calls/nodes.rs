@@ -19,7 +19,8 @@ const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 const CELL_PATIENCE: Duration = Duration::from_secs(3);
 
 const RISK: &str = "if a node that remains came back with an old disk, commits that only the \
-                    forgotten node still had are lost";
+                    forgotten node still had are lost. A partition that is left with one \
+                    replica goes on from that, and loses the commits that it lacks";
 
 /// One disk, as its cell sees it.
 #[derive(Debug, Serialize, Deserialize)]

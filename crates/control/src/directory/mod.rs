@@ -83,6 +83,8 @@ pub enum Request {
     Move { name: String, partition: PartitionId, leader: NodeId, to: String },
     /// `Vec<PartitionId>`: those of these that belong to no tenant, and never will.
     Orphans(Vec<PartitionId>),
+    /// `()`, once the record says that the partition has no other replica.
+    Salvaged { name: String, partition: PartitionId, survivor: NodeId },
     /// `()`
     Register(NodeInfo),
     /// `()`
@@ -284,6 +286,9 @@ impl LeaderService for Service {
             Ok(Request::Root(request)) => office.answer_as_root(request).await,
             Ok(Request::Liaise) => reply(office.report_to_root().await),
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
+            Ok(Request::Salvaged { name, partition, survivor }) => {
+                reply(office.note_survivor(&name, partition, survivor).await)
+            }
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),
         }

@@ -188,6 +188,21 @@ impl Office {
         }
     }
 
+    /// The steward then gives the partition more replicas. A move that was under way starts afresh.
+    pub(super) async fn note_survivor(
+        &self,
+        name: &str,
+        id: PartitionId,
+        survivor: NodeId,
+    ) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let Some(mut record) = rows.tenant(name).await? else { return Ok(()) };
+        let Some(partition) = record.partition_mut(id) else { return Ok(()) };
+        (partition.replicas, partition.moving) = (vec![survivor], None);
+        partition.abandoned.clear();
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
     pub(super) async fn orphans(&self, partitions: Vec<PartitionId>) -> Result<Vec<PartitionId>> {
         let mut rows = Rows::locking(&self.leader).await?;
         let mut orphans = Vec::new();

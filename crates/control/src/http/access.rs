@@ -51,6 +51,8 @@ const AUDITED_FIELDS: [&str; 13] = [
     "every_seconds",
     "keep",
 ];
+/// They name no tenant, and are needed most from a node that is alone.
+const METRICS: &str = "/metrics";
 const AUDITED_CHARACTERS_MAX: usize = 200;
 const NEEDS_TLS: &str = "this API needs TLS: use https:// on the same port, or the `rookery` command. \
                          The token that you sent was not looked at, but others may have seen it";
@@ -118,6 +120,8 @@ async fn serve(
         // The caller may hang up, or this node die, with the change made and no answer to record.
         record(control, entry.clone()).await;
         request = Request::from_parts(head, Body::from(body));
+    } else if route != METRICS && !control.may_read(bearer).await? {
+        return Ok(unauthorized());
     }
     request.extensions_mut().insert(bearer.scope.clone());
     Ok(next.run(request).await)

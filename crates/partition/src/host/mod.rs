@@ -2,6 +2,7 @@
 
 mod barring;
 mod inbox;
+mod salvage;
 mod slots;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -90,6 +91,10 @@ pub enum Event {
     /// Another disk answers to the name of this one's node.
     Replaced {
         node: NodeId,
+    },
+    /// Makes this node the only member of partitions whose other voters were all forgotten.
+    Salvage {
+        partitions: Vec<PartitionId>,
     },
     /// The node has all that it should, so it no longer matters that its files began as copies.
     CaughtUp,
@@ -261,6 +266,7 @@ impl Host {
                 self.finish_recalls();
             }
             Event::Replaced { node } => self.bar(node, Bar::Replaced),
+            Event::Salvage { partitions } => self.salvage(partitions),
             Event::CaughtUp => self.recall.note_origin(self.out.me, false),
             Event::Retire => self.retiring = true,
         }
@@ -397,6 +403,9 @@ impl Host {
                 }
             }
             Outcome::Loaded(partition, loaded) => self.loaded(partition, loaded.0, loaded.1),
+            Outcome::Salvaged(lists) => {
+                lists.into_iter().for_each(|(partition, members)| self.salvaged(partition, members))
+            }
             Outcome::Erased(partition) => self.erased(partition),
             Outcome::EntriesRead(partition, entries) => {
                 self.with(partition, |replica, _| replica.entries_read(entries));

@@ -266,7 +266,11 @@ impl Host {
         });
     }
 
-    fn resume(&mut self, partition: PartitionId, slot: impl FnOnce(Box<Record>, &Host) -> Slot) {
+    pub(super) fn resume(
+        &mut self,
+        partition: PartitionId,
+        slot: impl FnOnce(Box<Record>, &Host) -> Slot,
+    ) {
         let Some(Slot::Waiting(record, inputs)) = self.slots.remove(&partition) else {
             unreachable!("a slot waits until its job is done");
         };

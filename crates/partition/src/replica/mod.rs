@@ -458,6 +458,11 @@ impl Replica {
         self.store_busy || self.reading_entries || !self.unwritten.is_empty()
     }
 
+    /// Whether its record says all that its log and its store hold.
+    pub fn is_quiet(&self) -> bool {
+        !self.has_jobs() && !self.is_switching()
+    }
+
     pub fn is_evictable(&self, now: Moment) -> bool {
         now - self.used_at >= IDLE_MAX && !self.has_jobs() && !self.owes()
     }

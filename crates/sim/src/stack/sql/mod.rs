@@ -7,6 +7,8 @@ mod cells;
 mod machine;
 #[cfg(test)]
 mod packing;
+#[cfg(test)]
+mod salvage;
 pub mod scale;
 mod schema;
 mod session;

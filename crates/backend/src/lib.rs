@@ -9,6 +9,7 @@
 //! B2. A commit that writes leaves a receipt that holds the step's whole reply.
 //! B3. A transaction ends when its gateway's link breaks or its leader is deposed.
 //! B4. A panic in a statement ends that transaction and nothing else.
+//! B5. A step runs on its transaction's budget, and can be interrupted until it commits (R14).
 //!
 //! This crate knows nothing of connections, and between transactions keeps nothing of a session but
 //! its `advisory` locks.
@@ -17,9 +18,9 @@ mod advisory;
 mod cutting;
 mod declared;
 pub mod hint;
-pub mod parsing;
 pub mod prelude;
 pub mod protocol;
+mod resend;
 mod rows;
 mod session;
 pub mod settings;
@@ -98,6 +99,10 @@ impl LeaderService for Backend {
         match format::decode::<Request<Action<Step>>>(&request) {
             Ok(Request { account, action }) => match action {
                 Action::Step(step) => {
+                    let _request = match self.charge_request(&caller, account, &step, &request) {
+                        Ok(reservation) => reservation,
+                        Err(reply) => return reply,
+                    };
                     let began = self.env.now();
                     let reply = self.step(&leader, &caller, account, step).await;
                     self.pace.observe(self.env.now() - began);
@@ -105,7 +110,7 @@ impl LeaderService for Backend {
                 }
                 Action::Cancel(step) => self.shelf.cancel(step),
                 Action::Unlock { session } => drop(self.shelf.take_locks(session)),
-                Action::Rollback(transaction) => drop(self.shelf.take(transaction)),
+                Action::Rollback(transaction) => self.roll_back(transaction),
                 Action::ResolveLayout(declaration, partitions) => {
                     let scheme = declared::answer(&leader, account, &declaration, partitions);
                     reply = format::encode(&scheme.await);

@@ -14,6 +14,7 @@ use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 
 use futures::FutureExt;
+use rookery_budget::interruptible_polls;
 use rookery_kv as kv;
 use rookery_runtime::{Env, format};
 use rookery_sql::kv_error;
@@ -55,11 +56,14 @@ impl Backend {
     ) -> Result<()> {
         let mut tab = open.tab.take().expect("the transaction has just begun");
         let agrees = {
+            let budget = open.budget.clone();
             let work = pin!(agrees(&step.prelude, open, &*self.env, keeper));
+            let work = pin!(interruptible_polls(work).map(|agrees| agrees.unwrap_or(None)));
+            let work = pin!(budget.charge_polls(work));
             tokio::select! {
                 biased;
+                _ = self.shelf.stopped(step.id, &budget) => None,
                 agrees = AssertUnwindSafe(tab.pace(work)).catch_unwind() => agrees.unwrap_or(None),
-                () = self.shelf.cancelled(step.id) => None,
             }
         };
         open.tab = Some(tab);
@@ -76,14 +80,15 @@ async fn agrees(
     for (earlier, number) in prelude.iter().zip(0..) {
         let step: Step<'_> = format::decode(&earlier.step).ok()?;
         let (mut session, mut wire) = (Session::new(env, step.session, keeper).ok()?, Vec::new());
-        let worker = Worker {
+        let mut worker = Worker {
             open,
             session: &mut session,
             wire: &mut wire,
             begins: number == 0,
             known_layout: step.layout,
         };
-        let progress = worker.work(step.backlog, step.work, Then::Stay).await;
+        worker.catch_up(step.backlog);
+        let progress = worker.work(step.work, Then::Stay).await;
         (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
     }
     Some(())

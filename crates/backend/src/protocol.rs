@@ -71,6 +71,8 @@ pub struct Step<'a> {
     pub layout: Option<LayoutVersion>,
     /// The latest term that the gateway's own replica had seen when it sent a first step.
     pub witness: Option<u64>,
+    /// It was running at a leader that was lost, and may have been the cause.
+    pub is_resent: bool,
     /// For a transaction that began elsewhere and was adrift: see [`crate::prelude`].
     pub prelude: Vec<Earlier>,
     #[serde(borrow)]

@@ -12,7 +12,7 @@ use crate::work::{Worker, done};
 /// A batch ends with the row that takes it past this.
 const BATCH_BYTES: usize = 256 << 10;
 /// One row, as the client reads it. A whole batch must fit a message between nodes.
-const ROW_BYTES_MAX: usize = rookery_runtime::MESSAGE_BYTES_MAX * 3 / 4;
+const ROW_BYTES_MAX: usize = rookery_runtime::MESSAGE_BYTES_MAX / 32 * 31;
 
 /// A statement that takes more than one step.
 pub(crate) enum Stream {
@@ -142,6 +142,7 @@ fn write_row(
     for (index, (value, column)) in row.iter().zip(columns).enumerate() {
         out.put_i32(-1);
         let start = out.len();
+        make_room(out, value, formats.is_binary(index))?;
         match value {
             Value::Null => continue,
             _ if formats.is_binary(index) => value::binary::write(value, column.ty, out),
@@ -152,6 +153,20 @@ fn write_row(
         out[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
     wire::close_frame(out, frame);
+    Ok(())
+}
+
+/// Sizes the buffer for a large value at once. Doubled, it would be charged for twice as much.
+fn make_room(out: &mut Vec<u8>, value: &Value, is_binary: bool) -> Result<()> {
+    let bytes = match value {
+        Value::Text(text) => text.len(),
+        Value::Bytea(bytes) => bytes.len() * if is_binary { 1 } else { 2 },
+        _ => 0,
+    };
+    if bytes > BATCH_BYTES && bytes > out.len() {
+        rookery_budget::reserve(bytes)?;
+        out.reserve_exact(bytes + BATCH_BYTES);
+    }
     Ok(())
 }
 

@@ -3,15 +3,16 @@
 //! A waiting transaction has no task or timer of its own. One sweeper, which runs only while the
 //! shelf holds something, drops those that nobody will come back for.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rookery_runtime::SharedEnv;
+use rookery_budget::{Budget, Stop};
+use rookery_runtime::{Link, SharedEnv};
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
 
 use crate::advisory::Holdings;
 use crate::protocol::StepId;
@@ -34,8 +35,9 @@ struct Shard {
     open: FxHashMap<StepId, Box<Open>>,
     /// By session.
     locks: FxHashMap<u64, Box<Holdings>>,
-    /// Dropping a sender cancels its step.
-    running: FxHashMap<StepId, oneshot::Sender<()>>,
+    /// Transactions that were dropped for their memory, until their gateways have been told.
+    evicted: FxHashMap<StepId, Link>,
+    running: FxHashMap<StepId, Budget>,
 }
 
 impl Shelf {
@@ -58,6 +60,11 @@ impl Shelf {
 
     pub fn take(&self, transaction: StepId) -> Option<Box<Open>> {
         self.shard(transaction.session).lock().open.remove(&transaction)
+    }
+
+    /// Says so only once.
+    pub fn was_evicted(&self, transaction: StepId) -> bool {
+        self.shard(transaction.session).lock().evicted.remove(&transaction).is_some()
     }
 
     pub fn is_full(&self, transaction: StepId) -> bool {
@@ -89,9 +96,13 @@ impl Shelf {
                 };
                 let orphans: Vec<_> = shard.open.extract_if(|_, open| is_orphan(open)).collect();
                 let locks: Vec<_> = shard.locks.extract_if(|_, locks| locks.is_orphan()).collect();
-                remaining += shard.open.len() + shard.locks.len();
+                let evicted: Vec<_> =
+                    shard.open.extract_if(|_, open| open.budget.is_evicted()).collect();
+                shard.evicted.extend(evicted.iter().map(|(id, open)| (*id, open.link.clone())));
+                shard.evicted.retain(|_, link| !link.is_broken());
+                remaining += shard.open.len() + shard.locks.len() + shard.evicted.len();
                 drop(shard);
-                drop((orphans, locks));
+                drop((orphans, locks, evicted));
             }
             if remaining == 0 || self.sweeping.swap(true, Ordering::SeqCst) {
                 return;
@@ -99,21 +110,20 @@ impl Shelf {
         }
     }
 
-    /// Resolves once the step is cancelled. A step that never waits need never call this.
-    pub async fn cancelled(&self, step: StepId) {
+    /// Resolves once the step is cancelled or evicted. It can be cancelled from the first poll on.
+    pub async fn stopped(&self, step: StepId, budget: &Budget) -> Stop {
         struct Listed<'a>(&'a Shelf, StepId);
         impl Drop for Listed<'_> {
             fn drop(&mut self) {
-                self.0.cancel(self.1);
+                self.0.shard(self.1.session).lock().running.remove(&self.1);
             }
         }
-        let (sender, receiver) = oneshot::channel();
-        self.shard(step.session).lock().running.insert(step, sender);
+        self.shard(step.session).lock().running.insert(step, budget.clone());
         let _listed = Listed(self, step);
-        let _ = receiver.await;
+        poll_fn(|context| budget.poll_stop(context)).await
     }
 
     pub fn cancel(&self, step: StepId) {
-        self.shard(step.session).lock().running.remove(&step);
+        self.shard(step.session).lock().running.get(&step).inspect(|budget| budget.cancel());
     }
 }

@@ -1,13 +1,14 @@
-//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B4 are kept here.
+//! One step of a transaction, from finding it to deciding its fate. Rules B1 to B5 are kept here.
 
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use rookery_budget::{Budget, Reservation, Stop, interruptible_polls, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
@@ -20,7 +21,8 @@ use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
 use crate::advisory::{Holder, Keeper};
-use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, Then, Work};
+use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, StepId, Then, Work};
+use crate::resend::{self, Resent};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
 use crate::trace::Traced;
@@ -28,6 +30,8 @@ use crate::work::Worker;
 
 /// Enough for most replies, so that they are allocated once.
 const REPLY_BYTES: usize = 256;
+/// A larger request is charged to its tenant, though the link that it came over allocated it.
+const UNCHARGED_REQUEST_BYTES_MAX: usize = 32 << 10;
 const MEMORY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Open {
@@ -37,6 +41,8 @@ pub(crate) struct Open {
     pub kv: Traced,
     /// `None` while a step runs.
     pub tab: Option<Tab>,
+    pub budget: Budget,
+    resent: Option<Resent>,
     pub cache: Arc<sql::Cache>,
     pub state: sql::TransactionState,
     pub savepoints: Vec<sql::Savepoint>,
@@ -61,6 +67,30 @@ impl Open {
 }
 
 impl Backend {
+    pub(crate) fn roll_back(&self, transaction: StepId) {
+        if self.shelf.take(transaction).is_none() {
+            self.shelf.was_evicted(transaction);
+        }
+    }
+
+    /// The error is the reply to a step for which there is no room, and which ends its transaction.
+    pub(crate) fn charge_request(
+        &self,
+        caller: &Caller,
+        account: Account,
+        step: &Step<'_>,
+        request: &[u8],
+    ) -> Result<Option<Reservation>, Bytes> {
+        if request.len() <= UNCHARGED_REQUEST_BYTES_MAX || caller.node == self.network.me() {
+            return Ok(None);
+        }
+        let budget = self.shares.budget(account.tenant);
+        budget.charge(|| reserve(request.len())).map(Some).map_err(|stop| {
+            step.transaction.inspect(|&transaction| self.roll_back(transaction));
+            encoded(&Reply::failure(stop.into())).into()
+        })
+    }
+
     pub(crate) async fn step(
         &self,
         leader: &Arc<Leader>,
@@ -104,7 +134,10 @@ impl Backend {
             reply.append_to(&mut wire);
             if !open.kv.has_writes() || wire.len() <= NOTE_BYTES_MAX {
                 // Boxed, since it would otherwise be most of the future of every step.
-                return Box::pin(self.commit(open, ticket, wire)).await;
+                let budget = open.budget.clone();
+                return budget
+                    .charge_polls(Box::pin(self.commit(open, ticket, wire)).as_mut())
+                    .await;
             }
             wire.truncate(wire_bytes);
         }
@@ -139,7 +172,7 @@ impl Backend {
         let lost = || kv_error(kv::Error::LeaderLost);
         let begins = step.transaction.is_none();
         let mut open = match step.transaction {
-            Some(transaction) => self.shelf.take(transaction).ok_or_else(lost)?,
+            Some(transaction) => self.take(transaction, &step.work)?,
             None => self.begin(keeper, &step).await?,
         };
         let owner = open.kv.owner();
@@ -147,27 +180,28 @@ impl Backend {
         let mut session = Session::new(&*self.env, step.session, keeper)?;
         // A step that only ends the transaction is never held up (R10).
         let mut tab = open.tab.take_if(|_| !matches!(step.work, Work::Nothing));
-        let worker = Worker {
+        let (budget, mut resent) = (open.budget.clone(), open.resent.take());
+        let mut worker = Worker {
             open: &mut open,
             session: &mut session,
             wire,
             begins,
             known_layout: step.layout,
         };
+        budget.charge(|| worker.catch_up(step.backlog));
         let work = AssertUnwindSafe(async {
-            let work = pin!(worker.work(step.backlog, step.work, step.then));
-            match &mut tab {
-                Some(tab) => tab.pace(work).await,
-                None => work.await,
-            }
+            let work = pin!(worker.work(step.work, step.then));
+            self.supervise(work, &budget, tab.as_mut(), resent.as_mut()).await
         });
         let result = tokio::select! {
             biased;
+            stop = self.shelf.stopped(step.id, &budget) => Err(stop),
             result = work.catch_unwind() => result.map_err(|_| panicked())?,
-            () = self.shelf.cancelled(step.id) => Err(cancelled()),
             () = caller.link.broken() => return Err(lost().into()),
             () = leader.loses(owner) => return Err(lost().into()),
         };
+        let result = settle(result, resent.is_some(), wire).map_err(|it| failure(it, true))?;
+        open.resent = resent;
         open.tab = open.tab.take().or(tab);
         if let Some(partition) = open.moor(&result, &mut session.effects.is_adrift) {
             let effects = Effects { hint: session.into_effects().hint, ..Effects::default() };
@@ -187,10 +221,6 @@ impl Backend {
                 Err(failure(error, holds_locks))
             }
             result => {
-                if matches!(&result, Err(error) if error.state == SqlState::QUERY_CANCELED) {
-                    // The last message may be half written.
-                    wire.clear();
-                }
                 if result.is_err() {
                     open.kv.abandon_statement();
                 }
@@ -203,6 +233,38 @@ impl Backend {
                 effects.lingers = open.kv.is_split();
                 Ok((open, Reply { wire: Default::default(), result, fate, effects }))
             }
+        }
+    }
+
+    fn take(&self, transaction: StepId, work: &Work<'_>) -> Result<Box<Open>> {
+        let mut open = self.shelf.take(transaction).ok_or_else(|| {
+            let was_evicted = self.shelf.was_evicted(transaction);
+            if was_evicted { Stop::Evicted.into() } else { kv_error(kv::Error::LeaderLost) }
+        })?;
+        open.budget.resume();
+        open.resent.take_if(|_| !matches!(work, Work::Continue));
+        Ok(open)
+    }
+
+    /// B5.
+    async fn supervise<T>(
+        &self,
+        work: Pin<&mut impl Future<Output = T>>,
+        budget: &Budget,
+        tab: Option<&mut Tab>,
+        resent: Option<&mut Resent>,
+    ) -> Result<T, Stop> {
+        let work = pin!(interruptible_polls(work));
+        let work = pin!(budget.charge_polls(work));
+        let work = pin!(async {
+            match resent {
+                Some(resent) => resent.limit(&*self.env, budget, work).await,
+                None => work.await,
+            }
+        });
+        match tab {
+            Some(tab) => tab.pace(work).await,
+            None => work.await,
         }
     }
 
@@ -226,6 +288,8 @@ impl Backend {
             link: caller.link.clone(),
             began,
             state: sql::TransactionState::counted_against(tab.allowance().clone()),
+            budget: tab.budget().clone(),
+            resent: step.is_resent.then(Resent::new),
             tab: Some(tab),
             savepoints: Vec::new(),
             portals: BTreeMap::new(),
@@ -259,7 +323,7 @@ impl Backend {
                 let refused = matches!(error, kv::Error::Overloaded(_));
                 failure(kv_error(error), refused)
             })?,
-            () = self.shelf.cancelled(step.id) => return Err(cancelled().into()),
+            stop = self.shelf.stopped(step.id, tab.budget()) => return Err(Error::from(stop).into()),
         }
         Ok(tab)
     }
@@ -284,6 +348,28 @@ impl Backend {
     }
 }
 
+/// What becomes of a step that may have been interrupted. The outer error ends its transaction.
+fn settle(
+    outcome: Result<Result<Progress>, Stop>,
+    is_resent: bool,
+    wire: &mut Vec<u8>,
+) -> Result<Result<Progress>> {
+    let is_beyond_limit = match &outcome {
+        Ok(result) => result.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY),
+        Err(stop) => matches!(stop, Stop::OutOfMemory { .. } | Stop::TooLong),
+    };
+    match outcome {
+        _ if is_resent && is_beyond_limit => Err(resend::too_large()),
+        Ok(result) => Ok(result),
+        Err(Stop::Evicted) => Err(Stop::Evicted.into()),
+        Err(stop) => {
+            // The last message may be half written.
+            *wire = Vec::new();
+            Ok(Err(stop.into()))
+        }
+    }
+}
+
 fn failure(error: Error, refused: bool) -> Reply {
     Reply { effects: Effects { refused, ..Effects::default() }, ..error.into() }
 }
@@ -296,10 +382,6 @@ fn encoded(reply: &Reply) -> Vec<u8> {
 
 fn is_short_of_memory(error: &Error) -> bool {
     error.message == sql::memory_error(Shortage::ForNow).message
-}
-
-fn cancelled() -> Error {
-    Error::new(SqlState::QUERY_CANCELED, "canceling statement")
 }
 
 fn panicked() -> Error {

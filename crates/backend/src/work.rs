@@ -7,7 +7,6 @@ use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
 use crate::hint::{Hint, Recipe};
-use crate::parsing;
 use crate::protocol::{
     self, Arguments, Backlog, Description, Encoded, Output, Progress, Query, Then, Work,
 };
@@ -31,10 +30,9 @@ impl Worker<'_, '_, '_> {
         (sql::Context { kv: kv.kv(), cache, state, session: self.session }, self.wire)
     }
 
-    pub async fn work(mut self, backlog: Backlog, work: Work<'_>, then: Then) -> Result<Progress> {
+    pub async fn work(mut self, work: Work<'_>, then: Then) -> Result<Progress> {
         let commits = matches!(then, Then::Commit(_));
         self.open.kv.set_lock_timeout(self.session.settings().timeout("lock_timeout"));
-        self.catch_up(backlog);
         self.open.kv.open_statement().await.map_err(kv_error)?;
         // Under a savepoint, READ ONLY could still be undone.
         if self.begins && self.open.savepoints.is_empty() && self.session.settings().is_read_only()
@@ -85,7 +83,8 @@ impl Worker<'_, '_, '_> {
         Ok(progress)
     }
 
-    fn catch_up(&mut self, backlog: Backlog) {
+    /// Call it before anything that could stop the step: the gateway sends a backlog only once.
+    pub fn catch_up(&mut self, backlog: Backlog) {
         for portal in backlog.closed {
             self.open.portals.remove(&portal);
         }
@@ -107,7 +106,7 @@ impl Worker<'_, '_, '_> {
         if let Some(prepared) = self.sql().0.recall(text, declared).await? {
             return Ok(prepared);
         }
-        let statement = parsing::statement(self.session.env, text).await?;
+        let statement = rookery_syntax::parse(text)?;
         let prepared = Box::pin(self.sql().0.prepare_afresh(&statement, declared)).await;
         self.session.effects.rejected = prepared.is_err();
         prepared

@@ -27,6 +27,9 @@ use serde_json::json;
 use crate::client::Endpoint;
 use crate::output::Output;
 
+#[global_allocator]
+static ALLOCATOR: rookery_node::Allocator = rookery_node::ALLOCATOR;
+
 const EXIT_USAGE: u8 = 2;
 
 /// A hosted, replicated SQL database that speaks PostgreSQL.

@@ -29,6 +29,7 @@ mod placement;
 mod record;
 mod salvage;
 mod shelf;
+mod strikes;
 mod tenants;
 mod upkeep;
 
@@ -47,6 +48,7 @@ pub use calls::{Bearer, Gauge, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
 pub use error::{Error, Result};
 pub use machine::{Commons, Machine};
+pub use strikes::Strikes;
 pub use tenants::{Edition, Tenant, Tenants};
 
 use crate::agent::Agent;
@@ -80,6 +82,7 @@ pub struct Control {
     /// By customer, for those that have called in the last two seconds.
     calls_paid_until: Mutex<BTreeMap<Arc<str>, Moment>>,
     gauges: Mutex<Vec<Gauge>>,
+    pub strikes: Arc<Strikes>,
     public_address: String,
     urls_require_tls: bool,
 }
@@ -112,6 +115,7 @@ impl Control {
         cells::start(&agent);
         let control = Arc::new(Control {
             tenants: Arc::new(Tenants::new(agent.clone())),
+            strikes: Arc::new(Strikes::new(cluster.env().clone())),
             cluster,
             coordinator,
             backups,

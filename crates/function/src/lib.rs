@@ -27,7 +27,7 @@ mod signature;
 pub use accumulator::Accumulator;
 pub use call::{Call, Rows, resolve_function, resolve_named, resolve_operator};
 pub use context::Context;
-pub use effort::{Effort, aside_if, step_aside_by};
+pub use effort::Effort;
 pub use library::{is_ordered_set, quote_identifier};
 pub use overload::{Choice, choose};
 pub use registry::{Comparison, Kind, Volatility, is_aggregate, is_set_returning, signatures};

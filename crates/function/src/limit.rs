@@ -3,10 +3,17 @@
 use rookery_value::{Error, Result, SqlState, Value};
 
 /// No row could store more.
-pub const RESULT_BYTES_MAX: usize = 64 << 20;
+pub const RESULT_BYTES_MAX: usize = 120 << 20;
 
 /// Call it before allocating: `bytes` may be a saturated product of a client's numbers.
 pub fn check_bytes(bytes: usize) -> Result<()> {
+    check_total(bytes)?;
+    Ok(rookery_budget::reserve(bytes).map(drop)?)
+}
+
+/// For a result that has been allocated so far, and so is counted already.
+fn check_total(bytes: usize) -> Result<()> {
+    rookery_budget::checkpoint();
     if bytes <= RESULT_BYTES_MAX {
         return Ok(());
     }
@@ -16,7 +23,7 @@ pub fn check_bytes(bytes: usize) -> Result<()> {
 
 /// Appends to a result whose final size is not known ahead.
 pub fn push(result: &mut String, more: &str) -> Result<()> {
-    check_bytes(result.len() + more.len())?;
+    check_total(result.len() + more.len())?;
     result.push_str(more);
     Ok(())
 }
@@ -27,7 +34,7 @@ pub fn collect(items: impl IntoIterator<Item = Result<Value>>) -> Result<Vec<Val
     let charge = |item: Result<Value>| {
         let item = item?;
         bytes += item.memory_bytes();
-        check_bytes(bytes).map(|()| item)
+        check_total(bytes).map(|()| item)
     };
     items.into_iter().map(charge).collect()
 }

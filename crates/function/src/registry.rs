@@ -1,15 +1,15 @@
 //! Every operator, function and aggregate, by name. An operator is a function named by symbols.
 
 use std::cmp::Ordering;
-use std::sync::LazyLock;
 
+use rookery_budget::Lazy;
 use rookery_value::{Result, Value};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Accumulator, Call, Context, Rows, Signature, library};
 
-static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+static REGISTRY: Lazy<Registry> = Lazy::new(|| {
     let mut registry = Registry::default();
     library::register(&mut registry);
     registry

@@ -3,6 +3,8 @@
 //! Replies gather in `output` until the session flushes them, so that a batch of messages costs
 //! one write. Frames that have arrived can be looked at before their turn, which is how a
 //! statement learns that it is the last of its transaction.
+//!
+//! A session waits for its client only here, so this is where one that is evicted finds out.
 
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
@@ -10,14 +12,17 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use futures::future::poll_fn;
+use rookery_budget::{Budget, Stop, reserve};
 use rookery_runtime::Env;
 use rookery_value::{Error, Result, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::message::Output;
 
-/// For a message that carries a query, parameters or COPY data: the largest row, written in hex.
+/// For a message that carries parameters or COPY data: the largest row, written in hex.
 const LARGE_BYTES_MAX: usize = 2 * rookery_kv::ROW_BYTES_MAX;
+/// A query goes to the leader along with its literals, and both must fit one request.
+const QUERY_BYTES_MAX: usize = rookery_runtime::MESSAGE_BYTES_MAX / 2 - (1 << 20);
 /// For every other message, and so for all that is sent before authentication.
 const SMALL_BYTES_MAX: usize = 10_000;
 /// How far to read ahead while a statement runs.
@@ -36,7 +41,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
 pub struct Frame {
     pub tag: u8,
-    pub body: BytesMut,
+    /// Or why there was no room for it, and it was skipped.
+    pub body: Result<BytesMut>,
 }
 
 pub struct Client {
@@ -45,13 +51,29 @@ pub struct Client {
     input_grew: bool,
     /// Nothing more will arrive.
     hung_up: bool,
+    /// The rest of a frame for which there was no room.
+    skipped_bytes: usize,
+    /// Once it has logged in.
+    budget: Option<Budget>,
     pub output: BytesMut,
 }
 
 impl Client {
     pub fn new(stream: Box<dyn Stream>) -> Client {
         let (input, output) = (BytesMut::with_capacity(INPUT_BYTES), BytesMut::new());
-        Client { stream, input, input_grew: false, hung_up: false, output }
+        Client {
+            stream,
+            input,
+            input_grew: false,
+            hung_up: false,
+            skipped_bytes: 0,
+            budget: None,
+            output,
+        }
+    }
+
+    pub fn charge_to(&mut self, budget: Budget) {
+        self.budget = Some(budget);
     }
 
     /// Gives up the stream for a TLS handshake. Bytes that came early could have been injected by
@@ -84,7 +106,7 @@ impl Client {
         if !self.input.starts_with(b"p") {
             return Err(violation("expected a SASL response"));
         }
-        Ok(poll_fn(|context| self.poll_frame(context)).await?.body)
+        poll_fn(|context| self.poll_frame(context)).await?.body
     }
 
     /// Takes the next frame. After an error the stream makes no sense, and must be closed.
@@ -93,10 +115,37 @@ impl Client {
             if let Some((tag, body)) = cut(&self.input)? {
                 let length = body.len();
                 self.input.advance(HEADER_BYTES);
-                return Poll::Ready(Ok(Frame { tag, body: self.input.split_to(length) }));
+                return Poll::Ready(Ok(Frame { tag, body: Ok(self.take(length)) }));
+            }
+            if let Some((tag, length)) = header(&self.input)?
+                && let Err(stop) = self.make_room(HEADER_BYTES + length)
+            {
+                self.skipped_bytes = HEADER_BYTES + length - self.input.len();
+                self.input = BytesMut::with_capacity(INPUT_BYTES);
+                return Poll::Ready(Ok(Frame { tag, body: Err(stop.into()) }));
             }
             ready!(self.poll_fill(context))?;
         }
+    }
+
+    /// A large frame is charged for as a whole once some of it has come, and never moved after that.
+    fn make_room(&mut self, frame_bytes: usize) -> Result<(), Stop> {
+        if self.input.len() >= IDLE_BYTES_MAX && frame_bytes > self.input.capacity() {
+            let capacity = frame_bytes + AHEAD_BYTES_MAX.min(frame_bytes);
+            reserve(capacity)?;
+            let begun = std::mem::replace(&mut self.input, BytesMut::with_capacity(capacity));
+            self.input.extend_from_slice(&begun);
+        }
+        Ok(())
+    }
+
+    /// A large body takes its buffer along, so that nothing else keeps that alive.
+    fn take(&mut self, length: usize) -> BytesMut {
+        let body = self.input.split_to(length);
+        if length > AHEAD_BYTES_MAX {
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        body
     }
 
     /// Takes all the COPY data that has arrived. Most clients send a frame for each row.
@@ -120,21 +169,28 @@ impl Client {
     }
 
     /// Reads ahead, to notice a client that leaves while its statement runs.
-    pub fn poll_hung_up(&mut self, context: &mut Context<'_>) -> Poll<()> {
+    pub fn poll_hung_up(&mut self, context: &mut Context<'_>) -> Poll<Error> {
         while self.input.len() < AHEAD_BYTES_MAX {
-            if ready!(self.poll_fill(context)).is_err() {
-                return Poll::Ready(());
+            if let Err(reason) = ready!(self.poll_fill(context)) {
+                return Poll::Ready(reason);
             }
         }
-        Poll::Pending
+        poll_evicted(&self.budget, context)
     }
 
-    /// The buffer grows with what arrives, never with what a header promises.
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
         if !self.hung_up {
-            self.input.reserve(READ_BYTES.max(self.input.len().min(AHEAD_BYTES_MAX)));
-            let read = ready!(pin!(self.stream.read_buf(&mut self.input)).poll(context));
+            if self.input.len() < IDLE_BYTES_MAX || self.input.len() == self.input.capacity() {
+                self.input.reserve(READ_BYTES.max(self.input.len().min(AHEAD_BYTES_MAX)));
+            }
+            let Poll::Ready(read) = pin!(self.stream.read_buf(&mut self.input)).poll(context)
+            else {
+                return poll_evicted(&self.budget, context).map(Err);
+            };
             self.hung_up = !matches!(read, Ok(1..));
+            let skipped_bytes = self.skipped_bytes.min(self.input.len());
+            self.input.advance(skipped_bytes);
+            self.skipped_bytes -= skipped_bytes;
             self.input_grew |= self.input.len() > IDLE_BYTES_MAX;
         }
         Poll::Ready(if self.hung_up { Err(gone()) } else { Ok(()) })
@@ -144,8 +200,15 @@ impl Client {
         if self.output.is_empty() {
             return Ok(());
         }
-        self.stream.write_all_buf(&mut self.output).await.map_err(|_| gone())?;
-        self.stream.flush().await.map_err(|_| gone())
+        let write = async {
+            self.stream.write_all_buf(&mut self.output).await?;
+            self.stream.flush().await
+        };
+        tokio::select! {
+            biased;
+            written = write => written.map_err(|_| gone()),
+            eviction = poll_fn(|context| poll_evicted(&self.budget, context)) => Err(eviction),
+        }
     }
 
     /// Gives back what a large message or result took, once the client has been answered.
@@ -160,6 +223,13 @@ impl Client {
 
     /// Ends the connection, saying why if the client did not ask for it.
     pub async fn part(&mut self, env: &dyn Env, reason: Option<Error>) {
+        self.input = BytesMut::new();
+        if self.budget.take().is_some_and(|it| it.is_evicted())
+            && self.output.len() > IDLE_BYTES_MAX
+        {
+            // It is in the middle of a reply that it does not read, and which cannot be kept.
+            return self.output = BytesMut::new();
+        }
         if let Some(reason) = reason {
             self.output.error("FATAL", &reason);
         }
@@ -172,16 +242,29 @@ impl Client {
     }
 }
 
+fn poll_evicted(budget: &Option<Budget>, context: &Context<'_>) -> Poll<Error> {
+    match budget.as_ref().map(|budget| budget.poll_stop(context)) {
+        Some(Poll::Ready(Stop::Evicted)) => Poll::Ready(Stop::Evicted.into()),
+        _ => Poll::Pending,
+    }
+}
+
 /// The first frame in `bytes`, if all of it is there.
 fn cut(bytes: &[u8]) -> Result<Option<(u8, &[u8])>> {
-    let Some((&[tag, a, b, c, d], rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    Ok(header(bytes)?.and_then(|(tag, length)| Some((tag, bytes[HEADER_BYTES..].get(..length)?))))
+}
+
+/// The first frame's tag, and the length of its body.
+fn header(bytes: &[u8]) -> Result<Option<(u8, usize)>> {
+    let Some(&[tag, a, b, c, d]) = bytes.first_chunk() else { return Ok(None) };
     let limit = match tag {
-        b'Q' | b'P' | b'B' | b'F' | b'd' => LARGE_BYTES_MAX,
+        b'B' | b'F' | b'd' => LARGE_BYTES_MAX,
+        b'Q' | b'P' => QUERY_BYTES_MAX,
         b'C' | b'D' | b'E' | b'H' | b'S' | b'X' | b'c' | b'f' | b'p' => SMALL_BYTES_MAX,
         _ => return Err(violation(format!("invalid frontend message type {tag}"))),
     };
     match (u32::from_be_bytes([a, b, c, d]) as usize).checked_sub(4) {
-        Some(length) if length <= limit => Ok(rest.get(..length).map(|body| (tag, body))),
+        Some(length) if length <= limit => Ok(Some((tag, length))),
         _ => Err(violation("invalid message length")
             .with_detail(format!("A message of this type holds at most {limit} bytes."))),
     }

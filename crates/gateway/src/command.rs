@@ -11,6 +11,7 @@ use rookery_backend::protocol::{
 };
 use rookery_backend::wire::{self, Column, Formats, Preface};
 use rookery_syntax::{Class, Discard, Piece};
+use rookery_transaction::NOTE_BYTES_MAX;
 use rookery_value::{Error, Result, SqlState, Type};
 
 use crate::client::{Frame, violation};
@@ -249,6 +250,7 @@ impl Session {
                 frame = poll_fn(|context| self.client.poll_frame(context)) => frame?,
                 error = watch.alarm() => return Err(error),
             };
+            let body = body?;
             match tag {
                 b'd' => {
                     data.extend_from_slice(&body);
@@ -297,10 +299,14 @@ impl Session {
             self.statements.remove("");
         }
         notices.iter().for_each(|notice| self.notice(notice));
-        self.client.output.extend_from_slice(&reply.wire);
         if let Some(drawn) = drawn {
             self.drawn = drawn;
         }
+        // Only a small reply can be that of a commit that wrote, which must never be refused (R4).
+        if reply.wire.len() > NOTE_BYTES_MAX {
+            rookery_budget::reserve(reply.wire.len())?;
+        }
+        self.client.output.extend_from_slice(&reply.wire);
         if reply.result.is_ok() {
             self.settings.adopt(settings);
         }

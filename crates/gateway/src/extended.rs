@@ -10,7 +10,6 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     PortalSuspended,
 };
-use rookery_backend::parsing;
 use rookery_backend::protocol::Work;
 use rookery_backend::wire::{Formats, Preface};
 use rookery_syntax::Class;
@@ -33,10 +32,11 @@ impl Session {
         if name.is_empty() {
             self.statements.remove("");
         }
-        let statement = parsing::statement(&*self.gateway.env, &query).await?;
+        let statement = self.parse_new(&query, rookery_syntax::parse).await?;
         self.block.admit(&statement.class)?;
         let declared = type_oids.into_iter().map(declared_type).collect::<Result<_>>()?;
         let prepared = Prepared::new(&statement, declared);
+        drop((statement, query));
         if name.is_empty() && is_remote(&prepared.class) && self.unnamed_runs_next() {
             self.unvouched_parse = Some(self.client.output.len());
         } else {

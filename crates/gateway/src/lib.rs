@@ -16,8 +16,10 @@ mod command;
 mod extended;
 mod held;
 mod lanes;
+mod limits;
 mod message;
 mod outcome;
+mod parsing;
 mod portal;
 mod prepared;
 mod roster;
@@ -29,12 +31,13 @@ mod temporary;
 mod watch;
 
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use rookery_cluster::Cluster;
-use rookery_control::Tenants;
+use rookery_control::{Strikes, Tenants};
 use rookery_guard::{Certificates, Lobby, Origin};
 use rookery_runtime::{ServiceId, SharedEnv};
 use rookery_share::Shares;
@@ -64,6 +67,7 @@ pub struct Gateway {
     tenants: Arc<Tenants>,
     tls: Option<Certificates>,
     shares: Arc<Shares>,
+    strikes: Arc<Strikes>,
     lobby: Arc<Lobby>,
     roster: Arc<Roster>,
     lanes: Lanes,
@@ -78,6 +82,7 @@ impl Gateway {
         cluster: Arc<Cluster>,
         tenants: Arc<Tenants>,
         shares: Arc<Shares>,
+        strikes: Arc<Strikes>,
         tls: Option<Certificates>,
     ) -> Arc<Gateway> {
         let env = cluster.env().clone();
@@ -90,6 +95,7 @@ impl Gateway {
             tls,
             lobby: Lobby::new(env.clone(), sessions_max / SESSIONS_PER_STRANGER, boot),
             shares,
+            strikes,
             lanes: Lanes::new(boot),
             boot,
             atlas: Atlas::default(),
@@ -112,7 +118,8 @@ impl Gateway {
             return;
         };
         let mut session = Session::new(self.clone(), client, admission);
-        let ending = AssertUnwindSafe(session.converse()).catch_unwind().await;
+        let share = session.share.clone();
+        let ending = share.run(pin!(AssertUnwindSafe(session.converse()).catch_unwind())).await;
         let bug = || Some(Error::internal("the session met a bug in Rookery"));
         session.end(ending.map_or_else(|_| bug(), Result::err)).await;
     }

@@ -8,6 +8,7 @@
 //! O4. A step without a ticket cannot have committed, so losing it is always a retryable error.
 //! O5. The gateway retries only a transaction's first step. The client has then seen nothing of
 //!     the transaction, so nothing that it has seen can change.
+//!     One that was lost with its leader is sent again once, marked, and gets a small budget.
 //! O6. A request is never abandoned. To stop a step, the leader is asked to, and its answer awaited.
 
 use std::convert::Infallible;
@@ -161,6 +162,7 @@ impl Remote {
             loose: !self.holds_locks(),
             layout,
             witness: None,
+            is_resent: false,
             prelude: Vec::new(),
             session,
             backlog,
@@ -296,6 +298,7 @@ impl Remote {
             // So have any locks, as the home will say.
             self.locks_at = self.locks_at.map(|_| self.tenant.home);
         }
+        let was_lost = matches!(answer, Err(RouteError::Lost));
         let (node, mut reply) = match answer {
             Ok((node, bytes)) => {
                 let reply = Reply::decode(bytes)
@@ -318,14 +321,13 @@ impl Remote {
                 Some(ticket) => Box::pin(self.resolve(ticket)).await,
                 None => failed_over(),
             };
+            reply.effects.refused |= was_lost && std::mem::replace(&mut step.is_resent, true);
         }
         if let Some(ticket) = ticket.filter(|_| reply.fate != Fate::Unknown) {
             self.gateway.lanes.settle(ticket, reply.effects.lingers);
         }
-        if let (Some(alarm), Err(error)) = (alarm, &mut reply.result)
-            && (error.state == SqlState::QUERY_CANCELED || is_retryable(error))
-        {
-            *error = alarm;
+        if let Err(error) = &mut reply.result {
+            explain(error, alarm, watch);
         }
         if let Some(holds) = reply.effects.holds_locks {
             self.locks_at = holds.then_some(self.anchor);
@@ -420,6 +422,16 @@ impl Remote {
     fn dropped(&self) -> Error {
         let message = format!("database \"{}\" has been dropped", self.tenant.name);
         Error::new(SqlState::DATABASE_DROPPED, message)
+    }
+}
+
+/// Puts the reason for stopping a step in place of the error that doing so has led to.
+fn explain(error: &mut Error, alarm: Option<Error>, watch: Watch<'_>) {
+    let is_cancelled = error.state == SqlState::QUERY_CANCELED;
+    // A step that runs on this very task is stopped before the task can see an alarm.
+    let alarm = alarm.or_else(|| is_cancelled.then(|| watch.check().err()).flatten());
+    if let Some(alarm) = alarm.filter(|_| is_cancelled || is_retryable(error)) {
+        *error = alarm;
     }
 }
 

@@ -261,9 +261,11 @@ impl Session {
                 "changing the format of a cursor with SCROLL or WITH HOLD",
             ));
         }
-        let send =
-            |row: &&Bytes| self.client.output.extend_from_slice(if skip { &[] } else { row });
-        Ok(held.fetch(direction, count).inspect(send).count() as u64)
+        held.fetch(direction, count).try_fold(0, |sent, row| {
+            rookery_budget::check()?;
+            self.client.output.extend_from_slice(if skip { &[] } else { row });
+            Ok(sent + 1)
+        })
     }
 
     /// Sends or skips up to `limit` of a portal's rows, and returns how many there were.

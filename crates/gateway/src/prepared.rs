@@ -5,7 +5,6 @@
 
 use std::sync::{Arc, OnceLock};
 
-use rookery_backend::parsing;
 use rookery_backend::protocol::{self, Arguments, Description, PortalId, Progress, Query, Work};
 use rookery_backend::wire::Column;
 use rookery_syntax::{Class, Excerpt, Statement};
@@ -169,8 +168,9 @@ impl Session {
         excerpt: &Excerpt,
         declared: Vec<Option<Type>>,
     ) -> Result<Arc<Prepared>> {
-        let statement = parsing::statement(&*self.gateway.env, &excerpt.text).await?;
+        let statement = self.parse_text(&excerpt.text, rookery_syntax::parse).await?;
         let prepared = Prepared::new(&statement, declared);
+        drop(statement);
         self.learn(&prepared).await.map_err(|error| locate(error, excerpt))?;
         Ok(prepared)
     }

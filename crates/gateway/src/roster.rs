@@ -9,6 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rookery_budget::Budget;
 use rookery_control::Tenants;
 use rookery_layout::TenantId;
 use rookery_runtime::{Caller, CellId, NodeId, Service, ServiceId, SharedNetwork, format};
@@ -63,7 +64,7 @@ impl Roster {
         Roster { network, sessions_max, state: Mutex::default(), emptying: Notify::new() }
     }
 
-    pub fn seat(self: &Arc<Self>, tenant: TenantId, secret: i32) -> Result<Seat> {
+    pub fn seat(self: &Arc<Self>, tenant: TenantId, secret: i32, budget: Budget) -> Result<Seat> {
         let mut state = self.state.lock();
         if state.closed {
             let message = "this node is shutting down; connect again";
@@ -86,7 +87,7 @@ impl Roster {
                 break pid;
             }
         };
-        let signal = Arc::<Signal>::default();
+        let signal = Arc::new(Signal::new(budget));
         state.signals.insert(pid, (secret, signal.clone()));
         Ok(Seat { pid, secret, signal, tenant, roster: self.clone() })
     }

@@ -6,11 +6,11 @@ use bytes::BytesMut;
 use futures::future::poll_fn;
 use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
-use rookery_backend::parsing;
 use rookery_backend::protocol::{Drawn, Sequel};
 use rookery_backend::wire::{Formats, Preface};
 use rookery_runtime::{Moment, UnixMicros};
-use rookery_syntax::Piece;
+use rookery_share::SessionShare;
+use rookery_syntax::{Piece, parse_script};
 use rookery_value::{Error, Notice, Result, Severity, SqlState};
 
 use crate::Gateway;
@@ -33,6 +33,7 @@ pub struct Session {
     pub gateway: Arc<Gateway>,
     pub client: Client,
     pub seat: Seat,
+    pub share: SessionShare,
     pub database: String,
     pub user: String,
     /// That of the password with which it logged in.
@@ -56,7 +57,7 @@ pub struct Session {
 
 impl Session {
     pub fn new(gateway: Arc<Gateway>, client: Client, admission: Admission) -> Session {
-        let Admission { tenant, settings, seat, verifier } = admission;
+        let Admission { tenant, settings, seat, share, verifier } = admission;
         Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
@@ -76,6 +77,7 @@ impl Session {
             gateway,
             client,
             seat,
+            share,
         }
     }
 
@@ -95,15 +97,20 @@ impl Session {
                 b'S' => self.end_implicit().await,
                 // COPY data may still be on its way when the COPY fails.
                 _ if skipping || matches!(tag, b'd' | b'c' | b'f') => continue,
-                b'Q' => self.query(body).await,
-                b'P' => self.parse(body).await,
-                b'B' => self.bind(body),
-                b'D' => self.describe(body).await,
-                b'E' => self.execute(body).await,
-                b'C' => self.close(body),
-                b'H' => self.client.flush().await,
-                b'F' => Err(Error::unsupported("the fast-path function call")),
-                _ => return Err(violation(format!("invalid frontend message type {tag}"))),
+                _ => match self.admit_message(tag, body) {
+                    Ok(body) => match tag {
+                        b'Q' => self.query(body).await,
+                        b'P' => self.parse(body).await,
+                        b'B' => self.bind(body),
+                        b'D' => self.describe(body).await,
+                        b'E' => self.execute(body).await,
+                        b'C' => self.close(body),
+                        b'H' => self.client.flush().await,
+                        b'F' => Err(Error::unsupported("the fast-path function call")),
+                        _ => return Err(violation(format!("invalid frontend message type {tag}"))),
+                    },
+                    Err(error) => Err(error),
+                },
             };
             skipping = result.is_err();
             if let Err(error) = result {
@@ -120,7 +127,18 @@ impl Session {
         }
     }
 
+    /// Whatever the session has kept of earlier messages is held against the next that may add to it.
+    fn admit_message(&self, tag: u8, body: Result<BytesMut>) -> Result<BytesMut> {
+        self.share.budget().resume();
+        if matches!(tag, b'Q' | b'P' | b'B' | b'E') {
+            rookery_budget::check()?;
+        }
+        body
+    }
+
     pub async fn end(mut self, reason: Option<Error>) {
+        reason.iter().for_each(|error| self.gateway.note_error(&self.database, error));
+        (self.statements, self.portals) = Default::default();
         self.remote.reset().await;
         self.remote.unlock().await;
         self.client.part(&*self.gateway.env, reason).await;
@@ -182,6 +200,10 @@ impl Session {
         {
             return Err(error);
         }
+        if self.share.budget().is_evicted() {
+            return Err(rookery_budget::Stop::Evicted.into());
+        }
+        self.gateway.note_error(&self.database, &error);
         self.unvouched_parse = None;
         self.client.output.error("ERROR", &error);
         self.abort().await;
@@ -201,12 +223,16 @@ impl Session {
 
     /// Starts the statement's clocks, and the transaction's if it is the first.
     pub fn start_statement(&mut self) {
-        let env = &self.gateway.env;
-        self.seat.signal.forget_cancel();
-        self.statement_start = env.wall_clock();
+        self.statement_start = self.gateway.env.wall_clock();
         self.block.start.get_or_insert(self.statement_start);
+        self.start_watch();
+    }
+
+    pub fn start_watch(&mut self) {
+        self.seat.signal.forget_cancel();
         let limit = self.settings.current().timeout("statement_timeout");
-        self.statement_deadline = limit.map(|limit| env.now() + limit);
+        self.statement_deadline = limit.map(|limit| self.gateway.env.now() + limit);
+        self.share.budget().set_deadline(self.statement_deadline.map(|deadline| deadline.0));
     }
 
     pub fn watch(&self) -> Watch<'_> {
@@ -220,7 +246,7 @@ impl Session {
         };
         self.statements.remove("");
         self.close_portal("");
-        let pieces = parsing::script(&*self.gateway.env, script).await?;
+        let pieces = self.parse_new(script, parse_script).await?;
         if pieces.is_empty() {
             self.client.output.send(EmptyQueryResponse::new());
         }

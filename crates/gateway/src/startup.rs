@@ -10,7 +10,7 @@ use pgwire::messages::startup::{
 use rookery_backend::settings::{self, Settings};
 use rookery_control::Tenant;
 use rookery_guard::{Certificate, Origin, Visit};
-use rookery_share::Errand;
+use rookery_share::{Errand, SessionShare};
 use rookery_value::{Error, Result, SqlState};
 use tokio_rustls::TlsAcceptor;
 
@@ -29,6 +29,7 @@ pub struct Admission {
     pub tenant: Tenant,
     pub settings: Settings,
     pub seat: Seat,
+    pub share: SessionShare,
     /// That of the password which it knew.
     pub verifier: String,
 }
@@ -114,13 +115,17 @@ impl Stranger<'_> {
         // Not before: a stranger must not be able to spend a tenant's share.
         let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
-        tab.admit(Errand::Login).await.map_err(too_fast)?;
+        let note = |error: &Error| gateway.note_error(&tenant.name, error);
+        tab.admit(Errand::Login).await.map_err(too_fast).inspect_err(note)?;
         let settings =
             initial_settings(parameters, &user)?.with("session_authorization", Some(&user))?;
-        let seat = gateway.roster.seat(tenant.account.tenant, gateway.env.random_u64() as i32)?;
+        let share = SessionShare::open(&gateway.shares, tenant.account);
+        let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());
+        let seat = gateway.roster.seat(tenant.account.tenant, secret, budget).inspect_err(note)?;
+        client.charge_to(share.budget().clone());
         // Only now has anyone paid for the handshake.
         self.visit.welcome();
-        Ok(Admission { tenant, settings, seat, verifier })
+        Ok(Admission { tenant, settings, seat, share, verifier })
     }
 
     async fn explain(&self, refusal: Error) -> Error {

@@ -1,4 +1,5 @@
-//! The reasons to stop a statement: a cancel request, its time limit, or a client that has left.
+//! The reasons to stop a statement: a cancel request, its time limit, its session's budget, or a
+//! client that has left.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
@@ -6,26 +7,34 @@ use std::time::Duration;
 
 use futures::future::{pending, poll_fn};
 use futures::task::AtomicWaker;
+use rookery_budget::Budget;
 use rookery_runtime::{Env, Moment};
 use rookery_value::{Error, Result, SqlState};
 
-use crate::client::{self, Client};
+use crate::client::Client;
 
 /// A client may send its last statements and leave without waiting, and still expect them to run.
 const HANG_UP_GRACE: Duration = Duration::from_millis(250);
 
 /// How other tasks reach a session.
-#[derive(Default)]
 pub struct Signal {
+    /// Reaches a session that is computing, and so is not polled.
+    budget: Budget,
     cancelled: AtomicBool,
     closed: AtomicBool,
     waker: AtomicWaker,
 }
 
 impl Signal {
+    pub fn new(budget: Budget) -> Signal {
+        let (cancelled, closed, waker) = Default::default();
+        Signal { budget, cancelled, closed, waker }
+    }
+
     /// Says whether this is the first such request since the session's last statement began.
     pub fn cancel(&self) -> bool {
         let is_first = !self.cancelled.swap(true, Ordering::AcqRel);
+        self.budget.cancel();
         self.waker.wake();
         is_first
     }
@@ -33,6 +42,7 @@ impl Signal {
     /// A cancel request that found no statement running has no effect.
     pub fn forget_cancel(&self) {
         self.cancelled.store(false, Ordering::Release);
+        self.budget.resume();
     }
 
     pub fn close(&self) {
@@ -65,7 +75,7 @@ impl Watch<'_> {
         if self.deadline.is_some_and(|deadline| self.env.now() >= deadline) {
             return Err(cancelled("statement timeout"));
         }
-        Ok(())
+        Ok(rookery_budget::check()?)
     }
 
     /// Resolves when the statement must stop, to the error that says why.
@@ -89,13 +99,14 @@ impl Watch<'_> {
     pub async fn alarm_or_hang_up(self, client: Option<&mut Client>) -> Error {
         let Some(client) = client else { return self.alarm().await };
         let left = async {
-            poll_fn(|context| client.poll_hung_up(context)).await;
+            let reason = poll_fn(|context| client.poll_hung_up(context)).await;
             self.env.sleep(HANG_UP_GRACE).await;
+            reason
         };
         tokio::select! {
             biased;
             error = self.alarm() => error,
-            () = left => client::gone(),
+            reason = left => reason,
         }
     }
 }

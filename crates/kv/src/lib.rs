@@ -31,7 +31,7 @@ pub use transaction::{
 
 /// The longest key, and the largest row, that an index takes.
 pub const KEY_BYTES_MAX: usize = 8 << 10;
-pub const ROW_BYTES_MAX: usize = 64 << 20;
+pub const ROW_BYTES_MAX: usize = 120 << 20;
 
 /// One ordered map within a tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

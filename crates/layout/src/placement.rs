@@ -1,5 +1,6 @@
 //! How one index is spread over partitions, and how a family is read out of a key or a row.
 
+use rookery_budget::uninterruptible;
 use rookery_kv::{ColumnId, IndexId, KeyRange, cells};
 use rookery_value::key::{self, Order};
 use rookery_value::{Type, Value, cell};
@@ -113,9 +114,10 @@ pub(crate) fn family_of_key(
     family: &[usize],
     key: &[u8],
 ) -> Option<(Family, usize)> {
+    // A transaction calls this, and must not be unwound (BUDGET-2).
     let mut rest = key;
     let values = fields.iter().map(|field| key::decode(&mut rest, field.ty, field.order).ok());
-    let values: smallvec::SmallVec<[Value; 4]> = values.collect::<Option<_>>()?;
+    let values: smallvec::SmallVec<[Value; 4]> = uninterruptible(|| values.collect::<Option<_>>())?;
     let mut bytes = Family::new();
     for &position in family {
         key::encode(values.get(position)?, Order::ASCENDING, &mut bytes);
@@ -138,7 +140,8 @@ pub(crate) fn key_of_row(columns: &[KeyColumn], row: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for KeyColumn { column, field } in columns {
         let stored = cells::iter(row).find(|cell| cell.0 == *column).and_then(|cell| cell.1);
-        let value = stored.and_then(|stored| cell::decode(stored, field.ty).ok());
+        let value =
+            stored.and_then(|stored| uninterruptible(|| cell::decode(stored, field.ty)).ok());
         key::encode(&value.unwrap_or(Value::Null), field.order, &mut bytes);
     }
     bytes

@@ -3,29 +3,28 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::{BoxFuture, poll_fn};
 use rand::RngCore;
+use rookery_budget::{Budget, uninterruptible};
 use rookery_runtime::{Env, Moment, UnixMicros};
 
-use crate::scheduler::{self, Scheduler};
+use crate::scheduler::Scheduler;
 
 pub struct ServerEnv {
     scheduler: &'static Scheduler,
-    started: Instant,
 }
 
 impl ServerEnv {
     pub fn start(cores: usize) -> std::io::Result<ServerEnv> {
-        rookery_function::step_aside_by(scheduler::step_aside);
-        Ok(ServerEnv { scheduler: Scheduler::start(cores)?, started: Instant::now() })
+        Ok(ServerEnv { scheduler: Scheduler::start(cores)? })
     }
 }
 
 impl Env for ServerEnv {
     fn now(&self) -> Moment {
-        Moment(self.started.elapsed())
+        Moment(self.scheduler.now())
     }
 
     fn wall_clock(&self) -> UnixMicros {
@@ -42,7 +41,11 @@ impl Env for ServerEnv {
     }
 
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>) {
-        self.scheduler.reactor().spawn_blocking(|| vital(job));
+        let budget = Budget::current();
+        self.scheduler.reactor().spawn_blocking(move || match budget {
+            Some(budget) => budget.charge(|| vital(job)),
+            None => vital(job),
+        });
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
@@ -57,5 +60,6 @@ fn vital<T>(work: impl FnOnce() -> T) -> T {
 }
 
 pub fn poll_vital<T>(task: &mut BoxFuture<'_, T>, context: &mut Context<'_>) -> Poll<T> {
-    vital(|| task.as_mut().poll(context))
+    // A call to this very node is polled from within its caller, which may be a statement.
+    vital(|| uninterruptible(|| task.as_mut().poll(context)))
 }

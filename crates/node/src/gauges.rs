@@ -9,9 +9,12 @@ pub fn add(node: &Node) {
     let (gateway, shares) = (node.gateway.clone(), node.shares.clone());
     let memory_bytes = shares.resources().memory_bytes;
     let resident = || process::resident_bytes().map_or(f64::NAN, |bytes| bytes as f64);
+    let memory = shares.memory().clone();
+    let charged = move || memory.held_bytes() as f64;
     let rationed = move || u8::from(shares.is_rationed()).into();
     add("sessions", "Its clients' connections", Box::new(move || gateway.sessions() as f64));
     add("rationed", "Whether the greediest tenants are being held back", Box::new(rationed));
     add("memory_resident_bytes", "The memory that its process holds", Box::new(resident));
+    add("memory_charged_bytes", "What of it is charged to tenants", Box::new(charged));
     add("memory_limit_bytes", "The memory that it may use", Box::new(move || memory_bytes as f64));
 }

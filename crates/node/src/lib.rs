@@ -5,6 +5,7 @@
 
 mod api;
 mod audit;
+mod backstop;
 mod config;
 mod credentials;
 mod cutter;
@@ -22,12 +23,14 @@ mod scheduler;
 mod server;
 mod shared_ports;
 mod vault;
+mod watchdog;
 
 pub use config::{CertificateFiles, Config, Plaintext, SharedPorts};
 pub use credentials::read_secret;
 pub use cutter::serve_cut;
 pub use latency::ROUND_TRIP_MAX;
 pub use node::{Node, Parts};
+pub use process::{ALLOCATOR, Allocator};
 pub use rookery_share::Resources;
 pub use rookery_storage::DiskSpec;
 pub use server::run;

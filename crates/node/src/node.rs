@@ -52,7 +52,13 @@ impl Node {
             parts.is_tracing,
         );
         let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
-        let gateway = Gateway::start(cluster.clone(), control.tenants(), shares.clone(), tls);
+        let gateway = Gateway::start(
+            cluster.clone(),
+            control.tenants(),
+            shares.clone(),
+            control.strikes.clone(),
+            tls,
+        );
         Ok(Node { cluster, coordinator, control, gateway, shares })
     }
 

@@ -6,11 +6,12 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use rustix::fs::Mode;
+use tikv_jemallocator::Jemalloc;
 
-/// It also stands in for `malloc`, so RocksDB uses it too. `.cargo/config.toml` tunes it to hand
-/// freed memory back within seconds.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+/// The global allocator of a process that runs a node. Its jemalloc also stands in for `malloc`, so
+/// RocksDB uses it too. `.cargo/config.toml` tunes it to hand freed memory back within seconds.
+pub type Allocator = rookery_budget::Allocator<Jemalloc>;
+pub const ALLOCATOR: Allocator = rookery_budget::Allocator(Jemalloc);
 
 /// Every client and every file of the store takes a descriptor.
 pub fn raise_open_file_limit() {

@@ -8,12 +8,15 @@
 //! - A round has gone on for [`ROUND_MAX`] with tasks still waiting. Its worker calls for help.
 //! - A worker is held up within one task. The *watch* notices, and calls for it.
 //!
+//! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
+//!
 //! A worker that finds nothing to do waits on the sockets if nobody else is about to look at them,
 //! and otherwise sleeps. Sockets and timers are tokio's, in a runtime that has no thread of its own.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::task::Poll;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -28,6 +31,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
 
+use crate::process::exit_at_once;
+use crate::watchdog::{Thread, Watchdog};
+
 /// Several times what it costs to wake a thread.
 const ROUND_MAX: Duration = Duration::from_micros(300);
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
@@ -37,7 +43,7 @@ const STACK_BYTES: usize = 8 << 20;
 const BLOCKING_THREADS_MAX: usize = 512;
 
 thread_local! {
-    static SEAT: RefCell<Option<Seat>> = const { RefCell::new(None) };
+    static SEAT: Cell<Option<Seat>> = const { Cell::new(None) };
 }
 
 pub struct Scheduler {
@@ -57,6 +63,11 @@ pub struct Scheduler {
 /// What the others see of a worker.
 struct Desk {
     tasks: Stealer<Runnable>,
+    /// The other end of `tasks`. It is here so that a new thread can take it over.
+    queue: Mutex<Worker<Runnable>>,
+    thread: Mutex<Option<Arc<Thread>>>,
+    /// Odd while it runs tasks. Whoever makes it even again, its thread or the watch, has the seat.
+    round: AtomicU64,
     /// When its round began, or [`RESTING`].
     round_began_nanos: AtomicU64,
     call: Condvar,
@@ -65,10 +76,12 @@ struct Desk {
 const RESTING: u64 = u64::MAX;
 
 /// What a thread needs to be a worker.
+#[derive(Clone, Copy)]
 struct Seat {
     scheduler: &'static Scheduler,
     number: usize,
-    tasks: Worker<Runnable>,
+    /// The desk's, unless another thread has taken over.
+    round: u64,
 }
 
 #[derive(Default)]
@@ -95,23 +108,24 @@ impl Scheduler {
             .on_thread_unpark(move || ringer.wake())
             .enable_all()
             .build()?;
-        let queues: Vec<_> = (0..workers).map(|_| Worker::new_fifo()).collect();
-        let desk = |tasks: &Worker<_>| {
-            let (round_began_nanos, call) = (RESTING.into(), Condvar::new());
-            CachePadded::new(Desk { tasks: tasks.stealer(), round_began_nanos, call })
+        let desk = |_| {
+            let (queue, round_began_nanos) = (Worker::new_fifo(), RESTING.into());
+            let (tasks, (thread, round, call)) = (queue.stealer(), Default::default());
+            let queue = Mutex::new(queue);
+            CachePadded::new(Desk { tasks, queue, thread, round, round_began_nanos, call })
         };
         let scheduler: &Scheduler = Box::leak(Box::new(Scheduler {
             reactor,
             looking: Mutex::default(),
             bell,
             arrivals: Injector::new(),
-            desks: queues.iter().map(desk).collect(),
+            desks: (0..workers).map(desk).collect(),
             crew: Mutex::new(Crew { awake: workers, ..Crew::default() }),
             watch: Condvar::new(),
             started: Instant::now(),
         }));
-        for (number, tasks) in queues.into_iter().enumerate() {
-            Seat { scheduler, number, tasks }.fill()?;
+        for number in 0..workers {
+            Seat { scheduler, number, round: 0 }.fill()?;
         }
 
         thread::Builder::new().name("rookery-watch".into()).spawn(|| scheduler.keep_watch())?;
@@ -122,6 +136,11 @@ impl Scheduler {
         self.reactor.handle()
     }
 
+    /// The node's steady clock.
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         let (runnable, task) = async_task::spawn(task, |ready| self.queue(ready));
         task.detach();
@@ -129,18 +148,14 @@ impl Scheduler {
     }
 
     fn queue(&self, task: Runnable) {
-        let stranger = SEAT.with_borrow(|seat| match seat {
-            Some(seat) if std::ptr::eq(seat.scheduler, self) => {
-                seat.tasks.push(task);
-                None
-            }
-            _ => Some(task),
-        });
-        if let Some(task) = stranger {
-            self.arrivals.push(task);
-            let mut crew = self.crew.lock();
-            if crew.is_one_waiting || crew.awake == 0 {
-                self.call(&mut crew);
+        match SEAT.get().filter(|seat| std::ptr::eq(seat.scheduler, self) && seat.is_held()) {
+            Some(seat) => seat.desk().queue.lock().push(task),
+            None => {
+                self.arrivals.push(task);
+                let mut crew = self.crew.lock();
+                if crew.is_one_waiting || crew.awake == 0 {
+                    self.call(&mut crew);
+                }
             }
         }
     }
@@ -165,9 +180,11 @@ impl Scheduler {
         }
     }
 
-    fn keep_watch(&self) {
+    fn keep_watch(&'static self) {
+        let mut watchdog = Watchdog::new(self.desks.len());
         loop {
             thread::sleep(WATCH_INTERVAL);
+            self.replace_overrunning(&mut watchdog);
             let mut crew = self.crew.lock();
             let is_unattended = !crew.is_one_waiting && !self.is_anyone_within(WATCH_INTERVAL);
             let holds_up = |desk: &CachePadded<Desk>| {
@@ -176,15 +193,28 @@ impl Scheduler {
             if is_unattended || self.desks.iter().any(holds_up) {
                 self.call(&mut crew);
             }
-            if !mem::take(&mut crew.has_stirred) && crew.awake == 0 {
+            if !mem::take(&mut crew.has_stirred) && crew.awake == 0 && watchdog.is_idle() {
                 crew.is_watch_asleep = true;
                 self.watch.wait(&mut crew);
             }
         }
     }
 
+    fn replace_overrunning(&'static self, watchdog: &mut Watchdog) {
+        for (number, desk) in self.desks.iter().enumerate() {
+            let seat = Seat { scheduler: self, number, round: desk.round.load(Acquire) };
+            if seat.round % 2 == 1 && !self.is_within(desk, WATCH_INTERVAL) {
+                let thread = desk.thread.lock().clone().expect("it has begun a round");
+                let fill = |seat: Seat| seat.fill().unwrap_or_else(|_| exit_at_once(1));
+                let replace = || seat.end_round().map(fill).is_some();
+                watchdog.inspect((number, seat.round), thread, self.now(), replace);
+            }
+        }
+        watchdog.attend(self.now());
+    }
+
     fn now_nanos(&self) -> u64 {
-        self.started.elapsed().as_nanos() as u64
+        self.now().as_nanos() as u64
     }
 
     /// Whether this worker began a round less than `age` ago.
@@ -218,38 +248,60 @@ impl Seat {
         thread.spawn(move || self.work()).map(drop)
     }
 
-    /// Returns only if the thread has stepped aside.
-    fn work(self) {
-        let scheduler = self.scheduler;
-        SEAT.set(Some(self));
-        while SEAT.with_borrow(|seat| seat.as_ref().map(Seat::find_tasks).is_some()) {
+    /// Returns only if another thread has taken over.
+    fn work(mut self) {
+        let (scheduler, desk, thread) = (self.scheduler, self.desk(), Thread::current());
+        *desk.thread.lock() = Some(thread.clone());
+        loop {
+            SEAT.set(Some(self));
+            self.find_tasks();
+            self.round += 1;
+            SEAT.set(Some(self));
+            desk.round.store(self.round, Release);
             let due_nanos = scheduler.now_nanos() + ROUND_MAX.as_nanos() as u64;
+            let next = || desk.queue.lock().pop();
             // Within this, tokio makes a task yield whose socket or channel is always ready.
             scheduler.reactor().block_on(async {
-                while let Some(task) = SEAT.with_borrow(|seat| seat.as_ref()?.tasks.pop()) {
+                while let Some(task) = next() {
                     task.run();
                     if scheduler.now_nanos() >= due_nanos || !has_budget_remaining() {
                         break;
                     }
                 }
             });
+            let Some(seat) = self.end_round() else { break };
+            self = seat;
         }
+        thread.end();
+        // It may have queued a task just as it lost the seat.
+        scheduler.call(&mut scheduler.crew.lock());
+    }
+
+    /// `None` if someone else has ended it.
+    fn end_round(self) -> Option<Seat> {
+        let round = self.round + 1;
+        self.desk().round.compare_exchange(self.round, round, AcqRel, Relaxed).ok()?;
+        Some(Seat { round, ..self })
+    }
+
+    fn is_held(&self) -> bool {
+        self.desk().round.load(Relaxed) == self.round
     }
 
     fn find_tasks(&self) {
         // A lone task gains nothing from another thread.
-        if self.tasks.len() > 1 && self.scheduler.call(&mut self.scheduler.crew.lock()) {
+        if self.desk().tasks.len() > 1 && self.scheduler.call(&mut self.scheduler.crew.lock()) {
             return;
         }
         self.begin_round();
-        if self.tasks.is_empty() && !self.steal() {
+        if self.desk().tasks.is_empty() && !self.steal() {
             self.rest();
         }
     }
 
     fn begin_round(&self) {
         self.note_round();
-        while !self.scheduler.arrivals.steal_batch(&self.tasks).is_empty() {}
+        while !self.scheduler.arrivals.steal_batch(&self.desk().queue.lock()).is_empty() {}
         if let Some(turn) = self.scheduler.looking.try_lock() {
             self.scheduler.look(turn, || false);
         }
@@ -261,7 +313,9 @@ impl Seat {
 
     fn steal(&self) -> bool {
         let others = self.scheduler.desks.iter().filter(|desk| !desk.tasks.is_empty());
-        others.map(|desk| desk.tasks.steal_batch(&self.tasks)).any(|it| it != Steal::Empty)
+        others
+            .map(|desk| desk.tasks.steal_batch(&self.desk().queue.lock()))
+            .any(|it| it != Steal::Empty)
     }
 
     fn rest(&self) {
@@ -285,18 +339,9 @@ impl Seat {
         scheduler.stir(&mut crew);
     }
 
-    fn desk(&self) -> &Desk {
+    fn desk(&self) -> &'static Desk {
         &self.scheduler.desks[self.number]
     }
-}
-
-/// Runs `work`, which may take seconds, while a new thread takes this one's place. This thread then
-/// ends with the task's present turn.
-pub fn step_aside(work: &mut dyn FnMut()) {
-    if let Some(seat) = SEAT.take() {
-        seat.fill().expect("a thread can be started");
-    }
-    work();
 }
 
 #[cfg(test)]
@@ -304,6 +349,7 @@ mod tests {
     use std::sync::mpsc;
 
     use futures::FutureExt;
+    use rookery_budget::{Budget, NodeMemory};
     use tokio::sync::{Semaphore, oneshot};
 
     use super::*;
@@ -335,8 +381,10 @@ mod tests {
     }
 
     #[test]
-    fn the_only_worker_can_step_aside() {
-        beside(1, |stopping| async move { step_aside(&mut || stopping.recv().unwrap()) });
+    fn the_only_worker_is_taken_from_a_tenant_that_never_pauses() {
+        let budget = Budget::open(&NodeMemory::new(1 << 30).tenant(1));
+        let spin = |stopping: mpsc::Receiver<()>| while stopping.try_recv().is_err() {};
+        beside(1, |stopping| async move { budget.charge(|| spin(stopping)) });
     }
 
     #[test]

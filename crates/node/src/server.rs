@@ -28,7 +28,7 @@ use crate::network::TcpNetwork;
 use crate::port::{self, Port};
 use crate::shared_ports::Sharing;
 use crate::vault::ObjectVault;
-use crate::{Config, Node, Parts, SharedPorts, gauges, process};
+use crate::{Config, Node, Parts, SharedPorts, backstop, gauges, process};
 
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
 const RETIREMENT_MAX: Duration = Duration::from_secs(30);
@@ -117,6 +117,7 @@ impl Server {
         let node =
             Node::assemble(parts).inspect_err(|error| start_over_if_damaged(&directory, error))?;
         gauges::add(&node);
+        backstop::start(&node.shares).context("cannot start threads")?;
         let (found, damage) = oneshot::channel();
         std::thread::spawn(|| found.send(scrubber.await_damage()));
         network.connect(node_port.open()?, directory.peers());

@@ -90,6 +90,9 @@ fn append_in<T: Serialize + ?Sized>(format: Format, bytes: &mut Vec<u8>, value: 
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("our own types serialize");
 }
 
+/// Room is made for this much after a large field, so that the rest does not double the buffer.
+const LARGE_BYTES_MIN: usize = 1 << 20;
+
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl Flavor for Appender<'_> {
@@ -106,7 +109,12 @@ impl Flavor for Appender<'_> {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+            _ => {
+                if bytes.len() > LARGE_BYTES_MIN && 2 * bytes.len() > self.0.len() {
+                    self.0.reserve_exact(bytes.len() + LARGE_BYTES_MIN);
+                }
+                self.0.extend_from_slice(bytes);
+            }
         }
         Ok(())
     }

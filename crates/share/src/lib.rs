@@ -8,7 +8,8 @@
 //! tenant. It then declares a `ration`: the greatest appetite that it will serve, which only ever
 //! binds the greediest. The ration holds for every tenant that has a replica or a connection on that
 //! node, wherever it is led, and it grows back by itself. A rationed tenant's transactions wait at
-//! its `purse` before they begin. Whatever the ration, long statements take `turns`.
+//! its `purse` before they begin. Whatever the ration, long statements take `turns`, and a
+//! tenant whose tasks hold threads without pausing meets a `throttle`.
 //!
 //! F1. A tenant within its declared rate never waits to begin.
 //! F2. A commit or a rollback never waits here (R10).
@@ -20,14 +21,16 @@
 mod purse;
 mod ration;
 mod tab;
+mod throttle;
 mod turns;
 mod watch;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use rookery_budget::{Budget, NodeMemory};
 use rookery_layout::{Account, PartitionId, TenantId};
 use rookery_memory::{Allowance, Pool};
 use rookery_runtime::{NodeId, ServiceId, SharedEnv, SharedNetwork};
@@ -37,11 +40,15 @@ use tokio::sync::Semaphore;
 use purse::Purse;
 use ration::Ration;
 pub use tab::{Errand, Tab};
+pub use throttle::SessionShare;
+use throttle::Throttles;
 use turns::Turns;
 use watch::Watch;
 
 /// The store's cache and memtables have most of the rest.
 const POOL_PERCENT_OF_MEMORY: u64 = 20;
+/// What all sessions and transactions may hold, the pool included, if the process has the room.
+const BUDGETS_PERCENT_OF_MEMORY: u64 = 70;
 
 /// What a node has to share.
 #[derive(Clone, Copy, Debug)]
@@ -52,12 +59,21 @@ pub struct Resources {
     pub is_fair: bool,
 }
 
+impl Resources {
+    pub fn budgets_bytes_max(&self) -> u64 {
+        self.memory_bytes / 100 * BUDGETS_PERCENT_OF_MEMORY
+    }
+}
+
 /// All the shares of one node.
 pub struct Shares {
     env: SharedEnv,
     network: SharedNetwork,
     resources: Resources,
     pool: Arc<Pool>,
+    memory: Arc<NodeMemory>,
+    /// Of the tenants that have a share or a session here.
+    throttles: Mutex<BTreeMap<TenantId, Weak<Throttles>>>,
     active: RwLock<BTreeMap<Place, Arc<Share>>>,
     /// By the node that declared each. Empty unless `is_rationed`.
     rations: RwLock<BTreeMap<NodeId, Ration>>,
@@ -79,6 +95,7 @@ struct Share {
     shares: Arc<Shares>,
     leader: Option<Arc<Leader>>,
     allowance: Arc<Allowance>,
+    throttles: Arc<Throttles>,
     tps: AtomicU32,
     /// In hundredths, since the watch last looked.
     credits_used: AtomicU64,
@@ -98,6 +115,8 @@ impl Shares {
             network: network.clone(),
             resources,
             pool: Pool::new(pool_bytes.try_into().unwrap_or(usize::MAX)),
+            memory: NodeMemory::new(resources.budgets_bytes_max()),
+            throttles: Mutex::default(),
             active: RwLock::default(),
             rations: RwLock::default(),
             is_rationed: AtomicBool::new(false),
@@ -117,6 +136,15 @@ impl Shares {
     /// Whether this node, or one that it has heard from, is holding its greediest tenants back.
     pub fn is_rationed(&self) -> bool {
         self.is_rationed.load(Relaxed)
+    }
+
+    pub fn memory(&self) -> &Arc<NodeMemory> {
+        &self.memory
+    }
+
+    /// For memory that is a tenant's, and belongs to none of its sessions or transactions.
+    pub fn budget(&self, tenant: TenantId) -> Budget {
+        Budget::open(&self.memory.tenant(tenant.0))
     }
 
     pub fn allowance(&self, tenant: TenantId) -> Arc<Allowance> {
@@ -153,6 +181,7 @@ impl Shares {
             shares: self.clone(),
             leader: leader.cloned(),
             allowance: leader.map_or_else(fresh, |it| it.allowance.get_or_init(fresh).clone()),
+            throttles: Throttles::of(self, account.tenant),
             tps: AtomicU32::new(account.quota.tps),
             credits_used: AtomicU64::new(0),
             purse: Mutex::new(Purse::new(self.env.now(), log_bytes(leader))),

@@ -4,16 +4,18 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::OptionFuture;
+use rookery_budget::Budget;
 use rookery_kv as kv;
 use rookery_memory::Allowance;
 use rookery_runtime::{Env, Moment, NodeId};
 
 use crate::purse::{CREDIT_CPU, CREDIT_LOG_BYTES, Purchase};
+use crate::throttle::note_time_at_leader;
 use crate::{Line, Share, log_bytes};
 
 /// How long a transaction waits to begin before it is refused.
@@ -48,6 +50,7 @@ impl Errand {
 pub struct Tab {
     share: Arc<Share>,
     caller: NodeId,
+    budget: Budget,
     /// The CPU that it has used, and how much of that is paid for.
     credits_spent: f64,
     credits_paid: f64,
@@ -55,7 +58,12 @@ pub struct Tab {
 
 impl Tab {
     pub(crate) fn new(share: Arc<Share>, caller: NodeId) -> Tab {
-        Tab { share, caller, credits_spent: 0.0, credits_paid: 1.0 }
+        let budget = Budget::open(&share.throttles.memory);
+        Tab { share, caller, budget, credits_spent: 0.0, credits_paid: 1.0 }
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.budget
     }
 
     pub fn allowance(&self) -> &Arc<Allowance> {
@@ -88,17 +96,7 @@ impl Tab {
         if self.credits_spent >= LONG_CREDITS.max(self.credits_paid + 1.0) {
             Box::pin(self.extend()).await;
         }
-        let (shares, mut busy) = (&self.share.shares, Duration::ZERO);
-        let brief = poll_fn(|context| {
-            let began = shares.env.now();
-            let progress = work.as_mut().poll(context);
-            busy += shares.env.now() - began;
-            match progress {
-                Poll::Pending if busy >= LONG_STEP && shares.resources.is_fair => Poll::Ready(None),
-                progress => progress.map(Some),
-            }
-        });
-        let outcome = brief.await;
+        let (outcome, busy) = self.pace_brief(work.as_mut()).await;
         self.credits_spent += busy.div_duration_f64(CREDIT_CPU);
         let Some(outcome) = outcome else { return Box::pin(self.pace_long(work)).await };
         if self.credits_spent > self.credits_paid && self.credits_spent < LONG_CREDITS {
@@ -112,7 +110,35 @@ impl Tab {
     /// and here it pays for the CPU that it uses, without waiting unless it goes on for long.
     pub async fn serve<T>(mut self, work: Pin<&mut impl Future<Output = T>>) -> T {
         self.credits_paid = 0.0;
-        self.pace(work).await
+        let budget = self.budget.clone();
+        self.pace(Pin::new(&mut budget.charge_polls(work))).await
+    }
+
+    /// Runs `work` until it ends or turns out to be long, and says how long it held a thread.
+    async fn pace_brief<T>(
+        &self,
+        mut work: Pin<&mut impl Future<Output = T>>,
+    ) -> (Option<T>, Duration) {
+        let (Share { shares, throttles, .. }, mut busy) = (&*self.share, Duration::ZERO);
+        loop {
+            let (mut began, mut permits) = (shares.env.now(), None);
+            if throttles.holds_steps_back(began) {
+                permits = Some(Box::pin(throttles.admit_step(&self.budget)).await);
+                began = shares.env.now();
+            }
+            let progress = futures::poll!(work.as_mut());
+            drop(permits);
+            let now = shares.env.now();
+            throttles.note_step(now, now - began);
+            busy += now - began;
+            match progress {
+                Poll::Ready(outcome) => return (Some(outcome), busy),
+                Poll::Pending if busy >= LONG_STEP && shares.resources.is_fair => {
+                    return (None, busy);
+                }
+                Poll::Pending => futures::pending!(),
+            }
+        }
     }
 
     async fn pace_long<T>(&mut self, mut work: Pin<&mut impl Future<Output = T>>) -> T {
@@ -136,11 +162,16 @@ impl Tab {
     ) -> (Option<T>, Duration) {
         let (shares, env) = (&self.share.shares, self.env());
         let (_permits, length) = match shares.pool.is_crowded() {
-            true => (shares.turns.take_in_a_crowd(&self.share.turns).await, TURN),
+            true => (shares.turns.take_in_a_crowd(&self.share.turns, &self.budget).await, TURN),
             false => (shares.turns.take_alone().await, Duration::ZERO),
         };
         let (began, mut timer) = (env.now(), None);
-        let turn = poll_fn(|context| match work.as_mut().poll(context) {
+        let mut poll = |context: &mut Context<'_>| {
+            let (began, progress) = (env.now(), work.as_mut().poll(context));
+            note_time_at_leader(env.now() - began);
+            progress
+        };
+        let turn = poll_fn(|context| match poll(context) {
             Poll::Ready(outcome) => Poll::Ready(Some(outcome)),
             Poll::Pending if env.now() - began >= length => Poll::Ready(None),
             Poll::Pending => {
@@ -207,6 +238,10 @@ impl Tab {
             self.count(purchase);
         }
         is_bought
+    }
+
+    pub(crate) fn count_time(&self, time: Duration) {
+        self.count(Purchase::Overrun(time.div_duration_f64(CREDIT_CPU)));
     }
 
     fn count(&self, purchase: Purchase) {

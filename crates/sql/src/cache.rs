@@ -93,6 +93,9 @@ impl Generation {
             return;
         }
         let mut plans = self.plans.write();
+        if rookery_budget::is_memory_tight() {
+            return *plans = Plans::default();
+        }
         if plans.count == PLANS_MAX || plans.text_bytes + text.len() > PLAN_TEXT_BYTES_MAX {
             *plans = Plans::default();
         }

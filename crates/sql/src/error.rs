@@ -33,7 +33,9 @@ pub fn kv_error(error: kv::Error) -> Error {
         kv::Error::Disk(_) => SqlState::IO_ERROR,
         kv::Error::OutcomeUnknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };
-    let reported = Error::new(state, error.to_string());
+    let mut reported = Error::new(state, error.to_string());
+    // The routine names the limit, for the operator.
+    reported.routine = matches!(error, kv::Error::Overloaded(_)).then(|| "overloaded".to_owned());
     if error.is_retryable() { retry(reported) } else { reported }
 }
 

@@ -9,9 +9,15 @@
 use std::ffi::{CStr, CString, c_char, c_int};
 
 use prost::Message;
+use prost::bytes::Buf;
+use rookery_budget::{checkpoint, reserve};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::{ast, guard};
+
+/// The parser allocates with `malloc`, and cannot be stopped, so it is charged ahead.
+const PARSER_BYTES_PER_BYTE: usize = 6;
+const PARSER_BYTES_PER_TOKEN: usize = 600;
 
 /// `PgQueryProtobufParseResult` in `pg_query.h`.
 #[repr(C)]
@@ -70,20 +76,43 @@ impl Drop for Outcome {
 }
 
 /// The trees of the statements in a text that has passed [`guard::check_text`].
-pub(crate) fn parse(text: &str) -> Result<Vec<ast::NodeEnum>> {
+pub(crate) fn parse(text: &str, tokens: usize) -> Result<Vec<ast::NodeEnum>> {
+    let working_memory =
+        reserve(text.len() * PARSER_BYTES_PER_BYTE + tokens * PARSER_BYTES_PER_TOKEN);
+    let working_memory = working_memory.unwrap_or_else(|stop| stop.unwind());
     let text = CString::new(text).map_err(|_| {
         let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
         Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
     })?;
     let outcome = Outcome::of(&text);
     let encoded = outcome.tree()?;
+    drop((working_memory, text));
+    let _encoded = reserve(encoded.len()).unwrap_or_else(|stop| stop.unwind());
     guard::check_tree(encoded)?;
     // The decoder refuses nothing but a string that escapes have made into bad UTF-8.
-    let decoded = ast::ParseResult::decode(encoded).map_err(|_| {
+    let decoded = ast::ParseResult::decode(Interruptible(encoded)).map_err(|_| {
         let message = "invalid byte sequence for encoding \"UTF8\"";
         Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
     })?;
     Ok(decoded.stmts.into_iter().filter_map(|raw| raw.stmt?.node).collect())
+}
+
+/// Gives the decoder, which is not ours and makes a tree of a hundred times its input, checkpoints.
+struct Interruptible<'a>(&'a [u8]);
+
+impl Buf for Interruptible<'_> {
+    fn remaining(&self) -> usize {
+        self.0.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.0
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        checkpoint();
+        self.0.advance(bytes);
+    }
 }
 
 /// The library does not pass on the SQLSTATE, so the few that are not 42601 are told by their text.

@@ -48,6 +48,7 @@ impl<'a> Iterator for Lexer<'a> {
     type Item = Token<'a>;
 
     fn next(&mut self) -> Option<Token<'a>> {
+        rookery_budget::checkpoint();
         loop {
             self.skip_while(is_space);
             let start = self.at;

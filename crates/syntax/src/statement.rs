@@ -1,7 +1,8 @@
 //! One parsed statement.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
+use rookery_budget::Lazy;
 use rookery_value::{Error, Result, SqlState};
 
 use crate::cache::{Cache, Footprint};
@@ -10,8 +11,7 @@ use crate::{Class, ast, grammar, guard};
 
 const CACHE_BYTES_MAX: u64 = 64 << 20;
 
-pub(crate) static STATEMENTS: LazyLock<Cache<Statement>> =
-    LazyLock::new(|| Cache::new(CACHE_BYTES_MAX));
+pub(crate) static STATEMENTS: Lazy<Cache<Statement>> = Lazy::new(|| Cache::new(CACHE_BYTES_MAX));
 
 #[derive(Debug)]
 pub struct Statement {
@@ -37,7 +37,7 @@ pub fn parse(text: &str) -> Result<Arc<Statement>> {
 impl Statement {
     pub(crate) fn parse_afresh(text: &str) -> Result<Statement> {
         let guard::Measure { tokens, parameter_count } = guard::check_text(text)?;
-        let mut trees = grammar::parse(text)?;
+        let mut trees = grammar::parse(text, tokens)?;
         if trees.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));

@@ -1,5 +1,7 @@
 //! The binary format of every type, as the extended protocol and binary COPY carry it.
 
+use rookery_budget::checkpoint;
+
 use crate::datetime::{ZonedTime, out_of_range};
 use crate::text::{self, char_byte, char_value};
 use crate::types::oid_alias;
@@ -25,6 +27,7 @@ pub fn parse(mut bytes: &[u8], ty: Type) -> Result<Value> {
 
 /// Appends the value, without the length that frames it. NULL appends nothing.
 pub fn write(value: &Value, ty: Type, out: &mut Vec<u8>) {
+    checkpoint();
     match value {
         Value::Null | Value::Void => {}
         Value::Bool(truth) => out.push(u8::from(*truth)),
@@ -120,6 +123,7 @@ pub(crate) fn take_framed(
 }
 
 fn take_value(bytes: &mut &[u8], ty: Type) -> Result<Value> {
+    checkpoint();
     let take_text = |bytes: &mut &[u8]| {
         text::parse(text::utf8(std::mem::take(bytes))?, ty, &Settings::default())
     };

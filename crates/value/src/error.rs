@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
+use rookery_budget::Stop;
 use serde::{Deserialize, Serialize};
 
 use crate::SqlState;
@@ -94,6 +95,39 @@ impl Error {
         with_column sets column,
         with_constraint sets constraint,
         with_routine sets routine,
+    }
+}
+
+/// The routine names the limit, for the operator's log and metrics.
+impl From<Stop> for Error {
+    fn from(stop: Stop) -> Error {
+        let smaller = "Work on less at a time, and close unused cursors and prepared statements.";
+        match stop {
+            Stop::Cancelled => Error::new(SqlState::QUERY_CANCELED, "canceling statement"),
+            Stop::OutOfMemory { share_bytes } => {
+                Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                    .with_detail(format!(
+                        "This database may hold {} MiB of this node's memory just now.",
+                        share_bytes >> 20
+                    ))
+                    .with_hint(smaller)
+                    .with_routine("memory_share")
+            }
+            Stop::Evicted => Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                .with_detail("The node is short of memory, and this session held the most.")
+                .with_hint(smaller)
+                .with_routine("node_memory"),
+            Stop::TooLong => {
+                let message = "the statement has computed for too long without a pause";
+                Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                    .with_hint("Split it into simpler ones.")
+                    .with_routine("computation_time")
+            }
+            Stop::TooDeep => {
+                Error::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+                    .with_routine("stack_depth")
+            }
+        }
     }
 }
 

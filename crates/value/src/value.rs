@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use rookery_budget::checkpoint;
+
 use crate::{Date, Error, Interval, Json, Numeric, Result, SqlState, Time, Timestamp, Type};
 
 pub(crate) const ARRAY_BYTES_MAX: usize = 128 << 20;
@@ -98,6 +100,7 @@ impl Array {
 
 impl Value {
     pub fn text(text: impl AsRef<str>) -> Value {
+        checkpoint();
         Value::Text(Text::new(text))
     }
 
@@ -111,6 +114,7 @@ impl Value {
     }
 
     pub fn array_from(lower_bound: i32, element: Type, items: Vec<Value>) -> Value {
+        checkpoint();
         let lower_bound = if items.is_empty() { 1 } else { lower_bound };
         Value::Array(Arc::new(Array { element, lower_bound, items }))
     }
@@ -171,6 +175,7 @@ impl Value {
 
     /// Roughly the memory that the value keeps alive, for charging sorts and hash tables.
     pub fn memory_bytes(&self) -> usize {
+        checkpoint();
         size_of::<Value>()
             + match self {
                 Value::Text(text) | Value::Bpchar(text) if text.is_heap_allocated() => text.len(),

@@ -168,7 +168,7 @@ impl Tail {
     fn change_newest(&mut self, change: impl FnOnce(&mut Vec<u8>)) {
         if let Some((_, chunk)) = self.chunks.back_mut() {
             self.bytes -= chunk.capacity();
-            change(chunk);
+            rookery_budget::uncharged(|| change(chunk));
             self.bytes += chunk.capacity();
         }
     }

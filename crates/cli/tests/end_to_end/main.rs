@@ -3,6 +3,7 @@
 mod altering;
 mod anchors;
 mod backups;
+mod budgets;
 mod built_in;
 mod catalog;
 mod cells;

@@ -1,8 +1,8 @@
 //! What Prometheus is told. It is all worked out when asked, from what is kept anyway.
 //!
 //! Every node tells of itself. The one that leads the directory also tells of the fleet, so those
-//! series exist once. No label names a tenant or a partition: there are a fixed number of series
-//! for each node, however many tenants come and go.
+//! series exist once. There are a bounded number of series for each node, however many tenants come
+//! and go: only those that have met a limit are named.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -42,6 +42,8 @@ impl Control {
         let mut page = Page(Registry::with_prefix("rookery"));
         self.measure_node(&mut page).await;
         self.gauges.lock().iter().for_each(|it| page.gauge(it.name, it.help, (it.read)()));
+        let help = "How often a database's clients at this node have met a limit";
+        page.0.register("limit_strikes", help, StrikeCounts(self.strikes.counts()));
         let leads_directory = self.agent.leads_directory();
         page.flag("leads_directory", "Whether this node leads the directory", leads_directory);
         if leads_directory && let Ok(overview) = self.overview().await {
@@ -177,6 +179,22 @@ impl<const LABELS: usize> EncodeMetric for Gauges<LABELS> {
 
     fn metric_type(&self) -> MetricType {
         MetricType::Gauge
+    }
+}
+
+#[derive(Debug)]
+struct StrikeCounts(Vec<(String, String, u64)>);
+
+impl EncodeMetric for StrikeCounts {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|(database, limit, count)| {
+            let labels = [("database", escaped(database)), ("limit", escaped(limit))];
+            encoder.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(count, None)
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Counter
     }
 }
 

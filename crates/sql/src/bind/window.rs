@@ -1,7 +1,6 @@
 //! Window functions and their frames.
 
-use std::sync::LazyLock;
-
+use rookery_budget::Lazy;
 use rookery_function::{Signature, choose, is_aggregate};
 use rookery_syntax::ast::{FuncCall, Node, WindowDef};
 use rookery_value::cast::CastContext;
@@ -32,7 +31,7 @@ mod option {
 
 struct Overload(Signature, WindowFunction);
 
-static OVERLOADS: LazyLock<Vec<Overload>> = LazyLock::new(|| {
+static OVERLOADS: Lazy<Vec<Overload>> = Lazy::new(|| {
     use WindowFunction::*;
     let lines = [
         ("row_number() -> int8", RowNumber),

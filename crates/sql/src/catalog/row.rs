@@ -15,6 +15,8 @@ use super::{Column, IndexPart, Table};
 
 /// Buffers start with this much room, so that most statements never grow them.
 const USUAL_ROW_BYTES: usize = 256;
+/// A buffer that is larger is one copy too many of a large value.
+const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// Decodes the `wanted` columns of a stored row into their places in `values`.
 pub fn decode(table: &Table, stored: &[u8], wanted: ColumnSet, values: &mut [Value]) -> Result<()> {
@@ -46,6 +48,13 @@ impl Encoder {
         self.cells(all.filter(|(column, value)| !value.is_null() || column.missing.is_some()))
     }
 
+    pub fn owned_row(&mut self, table: &Table, values: &[Value]) -> Vec<u8> {
+        match self.row(table, values) {
+            row if row.len() <= KEPT_BYTES_MAX => row.to_vec(),
+            _ => std::mem::take(&mut self.row),
+        }
+    }
+
     /// The cells of some columns, which must come in the table's order.
     pub fn cells<'a>(&mut self, cells: impl Iterator<Item = (&'a Column, &'a Value)>) -> &[u8] {
         self.row.clear();
@@ -56,8 +65,13 @@ impl Encoder {
             if !value.is_null() {
                 cell::encode(value, &mut self.cell);
             }
+            if self.cell.len() > KEPT_BYTES_MAX.max(self.row.len()) {
+                self.row.reserve_exact(self.cell.len() + KEPT_BYTES_MAX);
+            }
             cells::push(&mut self.row, (column.id, (!value.is_null()).then_some(&self.cell)));
         }
+        self.cell.clear();
+        self.cell.shrink_to(KEPT_BYTES_MAX);
         &self.row
     }
 }

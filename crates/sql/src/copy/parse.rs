@@ -60,12 +60,15 @@ impl Parser {
         bytes_max: usize,
     ) -> impl Future<Output = (Parsed, Reader)> + use<> {
         let (parser, (sender, receiver)) = (self.clone(), oneshot::channel());
-        let parse = AssertUnwindSafe(move || (parser.parse(&mut piece, false, bytes_max), piece));
+        let parse = move || (parser.parse(&mut piece, false, bytes_max), piece);
+        let parse = AssertUnwindSafe(|| rookery_budget::interruptible(parse));
         context.session.offload(Box::new(move || drop(sender.send(catch_unwind(parse)))));
         async {
             // It is dropped unrun only when the node stops.
             let Ok(outcome) = receiver.await else { return std::future::pending().await };
-            outcome.unwrap_or_else(|panic| resume_unwind(panic))
+            outcome
+                .unwrap_or_else(|panic| resume_unwind(panic))
+                .unwrap_or_else(|stop| stop.unwind())
         }
     }
 

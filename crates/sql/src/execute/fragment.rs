@@ -4,13 +4,15 @@
 //! always let a row through, and does if it meets an error. Folding is exact, and reports its errors.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 
 use futures::future::BoxFuture;
+use rookery_budget::interruptible_polls;
 use rookery_function::{Accumulator, Call};
 use rookery_kv::{self as kv, ColumnId, ColumnSet, KeyRange, Pair, Scan, Transaction, cells};
 use rookery_runtime::format;
 use rookery_value::key::Order;
-use rookery_value::{Result, Settings, Type, Value, cell};
+use rookery_value::{Error, Result, Settings, Type, Value, cell};
 use serde::{Deserialize, Serialize};
 
 use super::sort::Ranked;
@@ -60,7 +62,7 @@ pub fn evaluate_fragment<'a>(
     scan: &'a mut Scan,
     fragment: &'a [u8],
 ) -> BoxFuture<'a, kv::Result<Vec<Pair>>> {
-    Box::pin(async move {
+    let run = async move {
         // Only a newer node could have sent what this one cannot read, and this one is next to be upgraded.
         let unknown = |_| kv::Error::Overloaded("a node is being upgraded".into());
         let Fragment { columns, filter, task } = format::decode(fragment).map_err(unknown)?;
@@ -83,6 +85,11 @@ pub fn evaluate_fragment<'a>(
                 Ok(vec![(Vec::new(), format::encode(&partials))])
             }
         }
+    };
+    Box::pin(async move {
+        // The transaction's own code lies between here and its step, and must not be unwound.
+        let too_large = |stop| kv::Error::TooLarge(Error::from(stop).message.clone());
+        interruptible_polls(pin!(run)).await.map_err(too_large)?
     })
 }
 

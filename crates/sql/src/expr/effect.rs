@@ -2,10 +2,10 @@
 //! transaction. A new one is an entry in [`table`], or in `crate::system` if it describes the
 //! schema. Unless it says otherwise, it gives NULL if an argument is NULL.
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use rookery_budget::Lazy;
 use rookery_function::Signature;
 use rookery_kv::{TransactionId, TransactionStatus};
 use rookery_value::{Error, Result, SqlState, Type, Value};
@@ -19,7 +19,7 @@ use crate::{advisory, system};
 /// Timers cannot be set arbitrarily far ahead, and nobody will be there to tell the difference.
 const SLEEP_SECONDS_MAX: f64 = 1e7;
 
-static TABLE: LazyLock<Vec<Effect>> = LazyLock::new(|| {
+static TABLE: Lazy<Vec<Effect>> = Lazy::new(|| {
     [table(), advisory::functions(), system::functions()].into_iter().flatten().collect()
 });
 

@@ -1,6 +1,6 @@
 //! Computing pure expressions.
 
-use rookery_function::{Effort, aside_if};
+use rookery_function::Effort;
 use rookery_value::{Array, Date, Error, Result, SqlState, Timestamp, Type, Value, cast};
 use smallvec::SmallVec;
 
@@ -138,8 +138,7 @@ impl Op {
             _ => values.iter().map(Effort::steps_over).sum(),
         };
         spend(steps, context)?;
-        let result =
-            aside_if(steps >= Effort::LARGE_STEPS_MIN, steps, || self.outcome(values, context))?;
+        let result = self.outcome(values, context)?;
         pass_over(&result, context).map(|()| result)
     }
 

@@ -5,7 +5,8 @@
 //! are computed by a plain recursive call (`eval`). Only those with a subquery, or a function that
 //! needs the transaction, take the asynchronous path (`impure`), and only for those parts.
 //!
-//! Operands are shared, so copying an expression is cheap.
+//! Operands are shared, so copying an expression is cheap. Making, copying, comparing or looking
+//! into one is a `checkpoint`, so whatever binds, plans or computes can be interrupted.
 
 mod effect;
 mod eval;
@@ -16,6 +17,7 @@ mod portable;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use rookery_budget::checkpoint;
 pub use rookery_function::{Comparison, Volatility};
 use rookery_value::{FieldNames, Type, Typmod, Value};
 
@@ -32,7 +34,6 @@ pub struct Slot(pub u32);
 
 pub type SlotSet = BTreeSet<Slot>;
 
-#[derive(Clone)]
 pub struct Expr {
     pub kind: Kind,
     pub ty: Type,
@@ -60,6 +61,7 @@ pub struct Application {
 
 impl Expr {
     pub fn new(kind: Kind, ty: Type) -> Expr {
+        checkpoint();
         Expr { kind, ty, typmod: Typmod::NONE, location: -1 }
     }
 
@@ -159,6 +161,7 @@ impl Expr {
     }
 
     fn application(&self) -> Option<&Application> {
+        checkpoint();
         if let Kind::Apply(application) = &self.kind { Some(application) } else { None }
     }
 
@@ -231,10 +234,18 @@ impl Expr {
     }
 }
 
+impl Clone for Expr {
+    fn clone(&self) -> Expr {
+        checkpoint();
+        Expr { kind: self.kind.clone(), ..*self }
+    }
+}
+
 /// Whether two compute the same thing. Types that share a representation are not told apart, so
 /// that a `varchar` column is still that column where it is compared as `text`.
 impl PartialEq for Expr {
     fn eq(&self, other: &Expr) -> bool {
+        checkpoint();
         match (&self.kind, &other.kind) {
             (Kind::Constant(a), Kind::Constant(b)) => is_identical(a, b),
             (Kind::Parameter(a), Kind::Parameter(b)) => a == b,

@@ -1,7 +1,6 @@
 //! Expressions that can be computed at another partition, which knows nothing of the session.
 
-use std::sync::LazyLock;
-
+use rookery_budget::Lazy;
 use rookery_function::{Call, Effort, resolve_function, resolve_operator};
 use rookery_value::{Error, Result, Settings, Timestamp, Type, Value};
 use serde::{Deserialize, Serialize};
@@ -122,7 +121,7 @@ pub struct NoSession {
     pub effort: Effort,
 }
 
-static SETTINGS: LazyLock<Settings> = LazyLock::new(Settings::default);
+static SETTINGS: Lazy<Settings> = Lazy::new(Settings::default);
 
 impl Surroundings for NoSession {
     fn session(&mut self) -> &mut dyn rookery_function::Context {

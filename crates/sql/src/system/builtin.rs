@@ -1,7 +1,6 @@
 //! The tables of what a tenant cannot change: types, functions, roles and the database itself.
 
-use std::sync::LazyLock;
-
+use rookery_budget::Lazy;
 use rookery_function::{is_aggregate, is_set_returning, signatures};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
@@ -363,7 +362,7 @@ impl Declared {
 }
 
 /// By oid, which differs from PostgreSQL's.
-pub static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
+pub static PROCEDURES: Lazy<Vec<Procedure>> = Lazy::new(|| {
     let mut codecs: Vec<_> = Type::all().chain([Type::Enum(0)]).flat_map(codecs_of).collect();
     codecs.push(("array_subscript_handler".into(), vec![Declared::INTERNAL], Declared::INTERNAL));
     codecs.sort_by(|a, b| a.0.cmp(&b.0));

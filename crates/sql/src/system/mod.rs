@@ -28,9 +28,8 @@ mod relation;
 mod spelling;
 mod types;
 
-use std::sync::LazyLock;
-
 use async_trait::async_trait;
+use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
 
 pub use builtin::{collation_named, other_class_named};
@@ -56,7 +55,7 @@ const ABSENT: &str = "\
     pg_prepared_statements pg_publication_tables pg_replication_* pg_rules pg_shadow \
     pg_shmem_allocations pg_stat* pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
 
-static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
+static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
     let lists = [
         builtin::tables,
         types::tables,

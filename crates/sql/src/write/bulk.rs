@@ -69,7 +69,7 @@ impl Bulk {
                 let insert = async {
                     row::decode(table, stored, inputs, &mut values)?;
                     if !together {
-                        writer.insert_row(context, row_key, stored, &values).await?;
+                        writer.insert_row(context, row_key, stored.to_vec(), &values).await?;
                     }
                     writer.enter_row(context, row_key, &values, &mut self.buffers.key).await
                 };

@@ -176,7 +176,7 @@ impl TableWriter {
     ) -> Result<()> {
         let Buffers { encoder, row_key, key, .. } = buffers;
         self.place(context, values, row_key)?;
-        self.insert_row(context, row_key, encoder.row(&self.table, values), values).await?;
+        self.insert_row(context, row_key, encoder.owned_row(&self.table, values), values).await?;
         self.enter_row(context, row_key, values, key).await
     }
 
@@ -184,13 +184,13 @@ impl TableWriter {
         &self,
         context: &mut Context<'_>,
         row_key: &[u8],
-        row: &[u8],
+        row: Vec<u8>,
         values: &[Value],
     ) -> Result<()> {
         if let Some(clustered) = &self.clustered {
             self.claim(context, clustered, row_key, values).await?;
         }
-        context.kv.insert(self.table.rows, row_key, row.to_vec()).await.sql()
+        context.kv.insert(self.table.rows, row_key, row).await.sql()
     }
 
     /// Gives a row that was just inserted its index entries, and looks for its parents.

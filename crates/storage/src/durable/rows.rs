@@ -112,7 +112,11 @@ impl RowCache {
         let (mut shard, stripe, _) = self.place(key);
         let is_latest = shard.stripes[stripe].written_by <= held && self.is_unerased(held);
         if is_latest && key.len() + value.len() <= ROW_BYTES_MAX {
-            shard.rows.insert(key.into(), Row { value: value.into(), read_at: held, patches: 0 });
+            // The cache has a bound of its own, and a tenant a limit on how fast it fills it.
+            rookery_budget::uncharged(|| {
+                let row = Row { value: value.into(), read_at: held, patches: 0 };
+                shard.rows.insert(key.into(), row);
+            });
         }
     }
 

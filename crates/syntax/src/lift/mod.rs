@@ -9,7 +9,9 @@ mod positions;
 
 use std::borrow::Cow;
 use std::fmt::Write;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
+
+use rookery_budget::Lazy;
 
 use crate::cache::{Cache, Footprint};
 use crate::lexer::{Kind, Token};
@@ -17,9 +19,10 @@ use crate::{Statement, parse};
 
 /// A statement with more is a bulk load, and unlikely to come again in the same shape.
 pub(crate) const LITERALS_MAX: usize = 1024;
+const PARSED_STRING_BYTES_MAX: usize = 1 << 10;
 const CACHE_BYTES_MAX: u64 = 8 << 20;
 
-static SHAPES: LazyLock<Cache<Verdicts>> = LazyLock::new(|| Cache::new(CACHE_BYTES_MAX));
+static SHAPES: Lazy<Cache<Verdicts>> = Lazy::new(|| Cache::new(CACHE_BYTES_MAX));
 
 /// The value of a parameter, in text format.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,20 +111,35 @@ fn verdicts(text: &str, found: &[Token]) -> Option<Arc<Verdicts>> {
     if let Some(verdicts) = SHAPES.get(&shape) {
         return Some(verdicts);
     }
-    let liftable = positions::liftable(Statement::parse_afresh(text).ok()?.tree.as_ref()?);
-    let verdict = |token: &Token| {
+    let (abridged, starts) = abridge(text, found);
+    let liftable = positions::liftable(Statement::parse_afresh(&abridged).ok()?.tree.as_ref()?);
+    let verdict = |(token, start): (&Token, usize)| {
         let signed = token.kind == Kind::Number && text[..token.start].ends_with('-');
-        if liftable.contains(&token.start) {
+        if liftable.contains(&start) {
             Verdict::Lift
-        } else if signed && liftable.contains(&(token.start - 1)) {
+        } else if signed && liftable.contains(&(start - 1)) {
             Verdict::LiftWithSign
         } else {
             Verdict::Keep
         }
     };
-    let verdicts = Arc::new(Verdicts(found.iter().map(verdict).collect()));
+    let verdicts = Arc::new(Verdicts(found.iter().zip(starts).map(verdict).collect()));
     SHAPES.insert(shape.into(), verdicts.clone());
     Some(verdicts)
+}
+
+/// The text without its long strings, of which the parser would make six copies, and where in it
+/// the literals start.
+fn abridge(text: &str, found: &[Token]) -> (String, Vec<usize>) {
+    let (mut abridged, mut starts, mut copied) = (String::new(), Vec::new(), 0);
+    for token in found {
+        abridged.push_str(&text[copied..token.start]);
+        starts.push(abridged.len());
+        let is_long = token.kind == Kind::String && token.text.len() > PARSED_STRING_BYTES_MAX;
+        abridged.push_str(if is_long { "'x'" } else { token.text });
+        copied = token.end();
+    }
+    (abridged + &text[copied..], starts)
 }
 
 fn shape(text: &str, found: &[Token]) -> String {

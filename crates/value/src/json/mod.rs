@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use rookery_budget::checkpoint;
+
 use crate::{Error, Numeric, Result, SqlState, Text, Value};
 
 /// Everything that walks a document recurses, so this bounds the stack.
@@ -101,6 +103,7 @@ impl Json {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
+        checkpoint();
         match self {
             Json::Null => out.extend_from_slice(b"null"),
             Json::Bool(true) => out.extend_from_slice(b"true"),

@@ -1,6 +1,8 @@
 //! JSON text to a tree. It is our own because numbers must keep every digit and their scale, and
 //! because errors must read as PostgreSQL's do.
 
+use rookery_budget::checkpoint;
+
 use super::{DEPTH_MAX, Json, too_deep};
 use crate::scan::Scanner;
 use crate::{Error, Result, SqlState, Text};
@@ -69,6 +71,7 @@ impl Parser<'_> {
     }
 
     fn value(&mut self, depth: usize) -> Result<Json> {
+        checkpoint();
         self.values += 1;
         if self.values > VALUES_MAX {
             let message = format!("a JSON document can hold at most {VALUES_MAX} values");

@@ -8,6 +8,8 @@ mod interval;
 mod interval_style;
 mod moment;
 
+use rookery_budget::checkpoint;
+
 use crate::datetime::ZonedTime;
 use crate::scan::{Scanner, trim};
 use crate::types::oid_alias;
@@ -36,6 +38,7 @@ pub fn utf8(bytes: &[u8]) -> Result<&str> {
 /// The aliases of oid are read as numbers alone; whoever has the catalog resolves names first.
 /// An enum is read as the text of its label, which whoever has the catalog must then rank.
 pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
+    checkpoint();
     Ok(match ty {
         Type::Unknown | Type::Text | Type::Varchar | Type::Enum(_) => Value::text(text),
         Type::Bpchar => Value::Bpchar(text.into()),
@@ -70,6 +73,7 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
 
 /// Appends the value. NULL has no text, so it appends nothing.
 pub fn write(value: &Value, ty: Type, settings: &Settings, out: &mut Vec<u8>) {
+    checkpoint();
     match value {
         Value::Null | Value::Void => {}
         Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),

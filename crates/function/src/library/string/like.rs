@@ -3,10 +3,10 @@
 use rookery_value::{Error, Result, SqlState};
 
 use super::to_lower;
+use crate::Effort;
 use crate::argument::{pure, with};
 use crate::limit::check_bytes;
 use crate::registry::{Registry, ScalarBody};
-use crate::{Effort, aside_if};
 
 pub fn register(r: &mut Registry) {
     let operators: [(&str, ScalarBody); 4] = [
@@ -56,19 +56,9 @@ fn like(text: &str, pattern: &str, effort: &mut Effort) -> Result<bool> {
     )
 }
 
-fn matches(
-    text: &[u8],
-    pattern: &[u8],
-    width: impl Fn(u8) -> usize,
-    effort: &mut Effort,
-) -> Result<bool> {
-    let may_be_long = text.len().saturating_mul(pattern.len()) >= Effort::LONG_SEARCH_STEPS_MIN;
-    aside_if(may_be_long, 0, || search(text, pattern, &width, effort))
-}
-
 /// Only the latest `%` is ever retried, since it can absorb whatever an earlier one could. So the
 /// work is at most the product of the lengths. `width` gives a character's size by its first byte.
-fn search(
+fn matches(
     text: &[u8],
     pattern: &[u8],
     width: impl Fn(u8) -> usize,

@@ -16,8 +16,8 @@ use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::hir::{Hir, HirKind};
 use rookery_value::{Error, Result, SqlState};
 
+use crate::Effort;
 use crate::library::invalid_parameter;
-use crate::{Effort, aside_if};
 
 const SOURCE_BYTES_MAX: usize = 32 << 10;
 const AUTOMATON_BYTES_MAX: usize = 8 << 20;
@@ -29,6 +29,9 @@ const SEARCH_STEPS: usize = 64;
 const COMPILING_STEPS_PER_BYTE: usize = 4;
 /// In a shorter rest of a text, a search is taken to read to the end.
 const SCOUTED_BYTES_MIN: usize = 256;
+/// The engine cannot be interrupted, so a search that may be this long is left to the scout.
+const INTERRUPTIBLE_STEPS_MIN: usize = 1 << 22;
+const INTERRUPTIBLE_STEPS_PER_BYTE_MIN: usize = 32;
 /// For each thread.
 const CACHED_PATTERNS_MAX: usize = 32;
 const CACHED_BYTES_MAX: usize = 8 << 20;
@@ -96,19 +99,23 @@ struct Scout {
 }
 
 impl Scout {
-    /// Calls `step` for each byte. Says whether it could tell.
-    fn follow(&self, input: &Input, mut step: impl FnMut() -> Result<()>) -> Result<bool> {
+    /// Calls `step` for each byte. Says whether there is a match, if it can tell.
+    fn follow(&self, input: &Input, mut step: impl FnMut() -> Result<()>) -> Result<Option<bool>> {
         let Some((automaton, cache)) = self.automaton.get_or_init(|| self.build()) else {
-            return Ok(false);
+            return Ok(None);
         };
-        let cache = &mut cache.borrow_mut();
+        let (cache, mut has_matched) = (&mut cache.borrow_mut(), false);
         let mut state = automaton.start_state_forward(cache, input).ok();
         for &byte in &input.haystack()[input.get_range()] {
             let Some(live) = state.filter(|it| !it.is_dead() && !it.is_quit()) else { break };
             step()?;
             state = automaton.next_state(cache, live, byte).ok();
+            has_matched |= state.is_some_and(|it| it.is_match());
         }
-        Ok(state.is_some_and(|it| !it.is_quit()))
+        // A state shows a match one byte late.
+        let live = state.filter(|it| !it.is_quit());
+        let last = live.and_then(|it| automaton.next_eoi_state(cache, it).ok());
+        Ok(last.map(|it| has_matched || it.is_match()))
     }
 
     fn build(&self) -> Option<(DFA, RefCell<Cache>)> {
@@ -158,7 +165,13 @@ impl Pattern {
     pub fn is_match(&self, text: &str, effort: &mut Effort) -> Result<bool> {
         let worst = self.steps_per_byte.saturating_mul(text.len());
         effort.spend(worst)?;
-        aside_if(worst >= Effort::LONG_SEARCH_STEPS_MIN, 0, || Ok(self.first.is_match(text)))
+        if worst >= INTERRUPTIBLE_STEPS_MIN
+            && self.steps_per_byte >= INTERRUPTIBLE_STEPS_PER_BYTE_MIN
+            && let Some(found) = self.first_scout.follow(&Input::new(text), || effort.spend(0))?
+        {
+            return Ok(found);
+        }
+        Ok(self.first.is_match(text))
     }
 
     pub fn groups(&self) -> usize {
@@ -173,11 +186,7 @@ impl Pattern {
         effort: &mut Effort,
     ) -> impl Iterator<Item = Result<Captures>> {
         std::iter::from_fn(move || {
-            let worst = text.len().saturating_sub(from).saturating_mul(self.steps_per_byte);
-            let found = aside_if(worst >= Effort::LONG_SEARCH_STEPS_MIN, 0, || {
-                self.next_match(text, from, effort)
-            });
-            let found = found.transpose()?;
+            let found = self.next_match(text, from, effort).transpose()?;
             let span = found.as_ref().ok().and_then(Captures::get_match);
             from = span.map_or(usize::MAX, |span| match span.is_empty() {
                 true => span.end() + text[span.end()..].chars().next().map_or(1, char::len_utf8),
@@ -192,7 +201,9 @@ impl Pattern {
             return Ok(None);
         }
         let input = Input::new(text).range(from..);
-        self.pay_for(&self.first_scout, &input, effort)?;
+        if !self.pay_for(&self.first_scout, &input, effort)? {
+            return Ok(None);
+        }
         let Some(start) = self.first.search(&input).map(|it| it.start()) else { return Ok(None) };
         let (regex, scout) = match &self.longest {
             Some((regex, scout)) => (regex, scout),
@@ -206,13 +217,16 @@ impl Pattern {
     }
 
     /// A search may read far beyond its match, so that finding all takes quadratic time.
-    fn pay_for(&self, scout: &Scout, input: &Input, effort: &mut Effort) -> Result<()> {
+    /// Says whether there may be a match.
+    fn pay_for(&self, scout: &Scout, input: &Input, effort: &mut Effort) -> Result<bool> {
         let left = input.get_span().len();
         effort.spend(SEARCH_STEPS)?;
-        if left > SCOUTED_BYTES_MIN && scout.follow(input, || effort.spend(self.steps_per_byte))? {
-            return Ok(());
+        if left > SCOUTED_BYTES_MIN
+            && let Some(found) = scout.follow(input, || effort.spend(self.steps_per_byte))?
+        {
+            return Ok(found);
         }
-        effort.spend(left.saturating_mul(self.steps_per_byte))
+        effort.spend(left.saturating_mul(self.steps_per_byte)).map(|()| true)
     }
 
     fn memory_bytes(&self) -> usize {

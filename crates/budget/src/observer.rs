@@ -1,0 +1,110 @@
+//! How a watchdog finds out whom a thread is working for.
+//!
+//! A session whose leader is on its own node runs its steps on its own task. So a thread may be
+//! working for a transaction's budget within a session's, and the session is then its *caller*.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+use crate::slot::{CANCELLED, EVICTED, OVERDUE, Slot};
+use crate::{Budget, TenantMemory};
+
+const NOBODY: usize = usize::MAX;
+
+thread_local! {
+    static PUBLISHED: Observer =
+        Observer(Arc::new(Numbers { innermost: NOBODY.into(), outermost: NOBODY.into() }));
+}
+
+/// Sees into one thread.
+#[derive(Clone)]
+pub struct Observer(Arc<Numbers>);
+
+/// Of the slots that the thread is working for.
+#[repr(align(64))]
+struct Numbers {
+    innermost: AtomicUsize,
+    outermost: AtomicUsize,
+}
+
+/// A thread that has lost its place as a worker and is still at work, until this is dropped.
+pub struct Overrun {
+    tenant: Arc<TenantMemory>,
+    observer: Observer,
+}
+
+pub(crate) struct Published {
+    outer: usize,
+}
+
+#[inline]
+pub(crate) fn publish(slot: &Slot) -> Published {
+    PUBLISHED.with(|Observer(numbers)| {
+        let outer = numbers.innermost.load(Relaxed);
+        numbers.innermost.store(slot.number, Release);
+        if outer == NOBODY {
+            numbers.outermost.store(slot.number, Release);
+        }
+        Published { outer }
+    })
+}
+
+impl Drop for Published {
+    #[inline]
+    fn drop(&mut self) {
+        PUBLISHED.with(|Observer(numbers)| {
+            numbers.innermost.store(self.outer, Release);
+            if self.outer == NOBODY {
+                numbers.outermost.store(NOBODY, Release);
+            }
+        });
+    }
+}
+
+fn budget_in(published: &AtomicUsize) -> Option<Budget> {
+    let number = published.load(Acquire);
+    // By now the slot may have passed to someone else.
+    Budget::of(Slot::numbered(number)?).filter(|_| published.load(Acquire) == number)
+}
+
+impl Observer {
+    pub fn of_this_thread() -> Observer {
+        PUBLISHED.with(Observer::clone)
+    }
+
+    /// `None` if the thread is working for no budget.
+    pub fn overrun(&self) -> Option<Overrun> {
+        let tenant = budget_in(&self.0.innermost)?.0.tenant();
+        tenant.overruns.fetch_add(1, Relaxed);
+        Some(Overrun { tenant, observer: self.clone() })
+    }
+}
+
+impl Overrun {
+    /// Does for the thread's task what it cannot do while it is not polled. Call it often.
+    pub fn attend(&self, now: Duration, is_too_long: bool) {
+        let numbers = &self.observer.0;
+        let (Some(budget), Some(caller)) =
+            (budget_in(&numbers.innermost), budget_in(&numbers.outermost))
+        else {
+            return;
+        };
+        budget.end_lease();
+        caller.end_lease();
+        let is_late =
+            |it: &Budget| (1..=now.as_nanos() as u64).contains(&it.0.deadline_nanos.load(Relaxed));
+        if is_late(&caller) || caller.0.alerts.load(Relaxed) & (CANCELLED | EVICTED) != 0 {
+            budget.cancel();
+        } else if is_late(&budget) || is_too_long {
+            budget.alert(OVERDUE);
+        }
+    }
+}
+
+impl Drop for Overrun {
+    fn drop(&mut self) {
+        self.tenant.overruns.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,124 @@
+//! Takes a worker's place from a thread that computes for a tenant without pausing.
+//!
+//! It needs no help from that thread, which may be in C or in a library. The thread is then said
+//! to *overrun*. It finishes its poll at a low priority and ends, while a new one does its other
+//! tasks. The tenant's throttle bounds how many such threads it has.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use rookery_budget::{Observer, Overrun};
+use rustix::process::{Pid, setpriority_process};
+
+/// Of processor time, so that a busy machine takes nobody's place. A statement's turn is shorter.
+const POLL_CPU_MAX: Duration = Duration::from_millis(4);
+/// A thread may also be waiting: for memory, or for a lock that an overrunning one holds.
+const POLL_TIME_MAX: Duration = Duration::from_millis(100);
+/// Not at once, since a thread that is about to finish may take a lock that others wait for.
+const DEMOTED_AFTER_CPU: Duration = Duration::from_millis(10);
+/// A tenth of a worker's weight. At less, it would hold such a lock for too long.
+const DEMOTED_NICENESS: i32 = 10;
+/// Three more halve a thread's weight, so that many together weigh no more than a few.
+const NICENESS_PER_DOUBLING: i32 = 3;
+const OVERRUN_CPU_MAX: Duration = Duration::from_secs(10);
+/// For a whole node. Beyond it, a worker is left to its task.
+const OVERRUNS_MAX: usize = 256;
+
+/// What the watchdog knows of a worker's thread.
+pub struct Thread {
+    id: Pid,
+    observer: Observer,
+    has_ended: AtomicBool,
+}
+
+impl Thread {
+    pub fn current() -> Arc<Thread> {
+        let (id, observer) = (rustix::thread::gettid(), Observer::of_this_thread());
+        Arc::new(Thread { id, observer, has_ended: AtomicBool::new(false) })
+    }
+
+    pub fn end(&self) {
+        self.has_ended.store(true, Relaxed);
+    }
+
+    #[allow(unsafe_code)]
+    fn cpu_time(&self) -> Duration {
+        // Linux's number for the clock of one thread, as `pthread_getcpuclockid` makes it.
+        let clock = !self.id.as_raw_nonzero().get() << 3 | 6;
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: it writes to `time` alone, and for a thread that is gone it only fails.
+        unsafe { libc::clock_gettime(clock, &raw mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
+/// A round that has been seen to last, and the clocks when it first was.
+#[derive(Clone, Copy)]
+struct Sighting {
+    round: u64,
+    at: Duration,
+    cpu_time: Duration,
+}
+
+struct Overrunning {
+    thread: Arc<Thread>,
+    overrun: Overrun,
+    cpu_time_before: Duration,
+    niceness: i32,
+}
+
+pub struct Watchdog {
+    /// By worker.
+    sightings: Vec<Option<Sighting>>,
+    overrunning: Vec<Overrunning>,
+}
+
+impl Watchdog {
+    pub fn new(workers: usize) -> Watchdog {
+        Watchdog { sightings: vec![None; workers], overrunning: Vec::new() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.overrunning.is_empty()
+    }
+
+    /// Looks at a worker that is held up in `round`. If its thread overruns, it calls `replace`,
+    /// which says whether the round was still going on.
+    pub fn inspect(
+        &mut self,
+        (worker, round): (usize, u64),
+        thread: Arc<Thread>,
+        now: Duration,
+        replace: impl FnOnce() -> bool,
+    ) {
+        let (sighting, cpu_time) = (&mut self.sightings[worker], thread.cpu_time());
+        sighting.take_if(|it| it.round != round);
+        let first = sighting.get_or_insert(Sighting { round, at: now, cpu_time });
+        let is_overdue =
+            cpu_time >= first.cpu_time + POLL_CPU_MAX || now >= first.at + POLL_TIME_MAX;
+        if is_overdue
+            && self.overrunning.len() < OVERRUNS_MAX
+            && let Some(overrun) = thread.observer.overrun()
+            && replace()
+        {
+            let (cpu_time_before, niceness) = (cpu_time, 0);
+            self.overrunning.push(Overrunning { thread, overrun, cpu_time_before, niceness });
+        }
+    }
+
+    pub fn attend(&mut self, now: Duration) {
+        self.overrunning.retain(|it| !it.thread.has_ended.load(Relaxed));
+        let doublings = (self.overrunning.len() / self.sightings.len()).max(1).ilog2() as i32;
+        let demoted = DEMOTED_NICENESS + doublings * NICENESS_PER_DOUBLING;
+        for Overrunning { thread, overrun, cpu_time_before, niceness } in &mut self.overrunning {
+            let cpu_time = thread.cpu_time().saturating_sub(*cpu_time_before);
+            overrun.attend(now, cpu_time >= OVERRUN_CPU_MAX);
+            if cpu_time >= DEMOTED_AFTER_CPU && *niceness < demoted {
+                *niceness = demoted;
+                // If that is not allowed, it only competes on equal terms.
+                let _ = setpriority_process(Some(thread.id), demoted);
+            }
+        }
+    }
+}

@@ -20,11 +20,12 @@ impl Binder<'_> {
         if node.func_variadic {
             return self.call(&spread(node)?);
         }
-        if let [schema, _] = tree::names(&node.funcname)[..] {
-            self.names().require_schema(schema)?;
-        }
+
         if let Some(cast) = self.cast_to_enum(node)? {
             return Ok(cast);
+        }
+        if let [schema, _] = tree::names(&node.funcname)[..] {
+            self.names().require_schema(schema)?;
         }
         let name = function_name(node)?;
         if let Some(window) = &node.over {

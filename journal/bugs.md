@@ -228,8 +228,8 @@ The keys were compared for equality, and PostgreSQL compares their bytes. `tests
 
 **`NOWAIT` failed, and `SKIP LOCKED` skipped rows, that only the mover had locked.** 2 of 45 seeds of
 `rookery-bench compare`, on the moving tenant. Both now wait out Rookery's own short transactions, as they
-already did a commit that is under way, and get 40001 if that is itself waiting for them. Still open: `SKIP LOCKED` looks without locks, so it can miss a
-row at both ends of its move. `locking_without_waiting_is_not_refused_for_a_move`,
+already did a commit that is under way, and get 40001 if that is itself waiting for them.
+`locking_without_waiting_is_not_refused_for_a_move`,
 `nowait_is_told_to_retry_when_only_a_move_is_in_its_way`.
 
 **A leader on a very slow disk kept its tenants waiting for minutes.** Found by chaos's `slow-disk`: at 2.5 s a
@@ -413,7 +413,7 @@ forgets on its disk, and believed them when it started. **Now** it believes only
 **Found** by the simulator (`cells`, seed 63500474): `CREATE TABLE IF NOT EXISTS t; TRUNCATE t` met a `DROP TABLE`, and found that `t` both did and
 did not exist. PostgreSQL allows that, and we promise not to. **Cause:** locks were worked out from what a statement changed, and it had changed
 nothing. **Now** a statement that is let off locks the entry that it found, or the name that it missed:
-`what_a_statement_was_let_off_for_stays_true_until_its_transaction_ends`. A statement that *fails* on a name still locks nothing.
+`what_a_statement_was_let_off_for_stays_true_until_its_transaction_ends`.
 
 ## Still open, in fleets of several cells
 About one `cells` seed in 700 fails in one of two ways. Neither gives a wrong answer or loses a commit.
@@ -459,3 +459,30 @@ No run gave a wrong answer or lost a commit, but the first of these could.
   any move of several replicas within a cell. The cure is to order one replacement at a time, each within its zone.
 - **Retired partitions were not erased within three minutes** (`sql`, seed 216402598). Also inferred: they were retired by a clock that was ahead,
   and the directory's next leader, a minute later, began the two minutes afresh.
+
+## Lookups of names locked too little
+**Found** from outside: with `search_path = s, public` a transaction read `public.t`, then the `s.t` that another had created, and committed.
+**Cause:** a statement locked the entries that its plan used, and so neither the names that it had missed on the way, nor the schema, nor
+anything if it failed or was only described. **Now** every lookup is recorded where it is made: see [locking-names.md](locking-names.md).
+`what_a_statement_looked_up_stays_true_until_its_transaction_ends`.
+
+## An open transaction drew from a replaced leader
+**Found** from outside: after a move and a `setval(1000000)`, `nextval` gave 5001. **Cause:** a transaction confirms its leader once, which is
+enough for rows and not for what lies outside it. Looking for more of the kind found four others, each with its test in `sequences.rs` or
+`story/unlocked.rs`: see [what-a-leader-answers-from-memory.md](what-a-leader-answers-from-memory.md).
+
+- A transaction's advisory lock was granted by such a leader.
+- `SKIP LOCKED` looked at another partition without ever confirming its leader.
+- A reader that had given way to `ALTER SEQUENCE` drew from the counter that this had replaced, and so **repeated values**.
+- A snapshot, such as a dump's, read a sequence that had since been restarted as unused, beside rows that had used it.
+
+## SKIP LOCKED missed a row that was moving
+**Found** by reading. It looks without locks, so it could read the destination before a row arrived and the source after it had left. Where rows
+move, it now reads each partition in two rounds (`coordinator/src/merge.rs`). A row moves once in a move, since parents go first, so what had
+left by the first round has arrived by the second. Locking the mover out instead would have let a queue's workers stop a move for good.
+`skip_locked_skips_no_row_for_being_moved`.
+
+## Two answers unlike PostgreSQL's, in transactions
+**Found** by PostgreSQL's regression scripts. `READ ONLY` outlasted the release of the savepoint that it was set under (`savepoints.slt`). And
+`ON CONFLICT DO UPDATE` noticed only the rows that it had itself written, not those of a `WITH` query (`on_conflict.slt`). It tells those by their
+values, as `UPDATE` and `MERGE` do, so it still misses an update by the other part that changed nothing.

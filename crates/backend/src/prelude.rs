@@ -85,6 +85,7 @@ async fn agrees(
             session: &mut session,
             wire: &mut wire,
             begins: number == 0,
+            witness: None,
             known_layout: step.layout,
         };
         worker.catch_up(step.backlog);

@@ -69,7 +69,7 @@ pub struct Step<'a> {
     pub loose: bool,
     /// The version of the layout that the gateway has, and need not be sent.
     pub layout: Option<LayoutVersion>,
-    /// The latest term that the gateway's own replica had seen when it sent a first step.
+    /// The latest term that the gateway's own replica had seen when it sent the step.
     pub witness: Option<u64>,
     /// It was running at a leader that was lost, and may have been the cause.
     pub is_resent: bool,

@@ -181,13 +181,9 @@ impl Backend {
         // A step that only ends the transaction is never held up (R10).
         let mut tab = open.tab.take_if(|_| !matches!(step.work, Work::Nothing));
         let (budget, mut resent) = (open.budget.clone(), open.resent.take());
-        let mut worker = Worker {
-            open: &mut open,
-            session: &mut session,
-            wire,
-            begins,
-            known_layout: step.layout,
-        };
+        let (witness, known_layout) = (step.witness.map(|term| (caller.node, term)), step.layout);
+        let mut worker =
+            Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
         budget.charge(|| worker.catch_up(step.backlog));
         let work = AssertUnwindSafe(async {
             let work = pin!(worker.work(step.work, step.then));

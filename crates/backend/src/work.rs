@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rookery_layout::LayoutVersion;
+use rookery_runtime::NodeId;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
@@ -21,6 +22,8 @@ pub(crate) struct Worker<'a, 's, 'k> {
     pub wire: &'a mut Vec<u8>,
     /// This is the transaction's first step.
     pub begins: bool,
+    /// The gateway's node, and the latest term of the anchor that it had seen when it sent the step.
+    pub witness: Option<(NodeId, u64)>,
     pub known_layout: Option<LayoutVersion>,
 }
 
@@ -39,15 +42,34 @@ impl Worker<'_, '_, '_> {
         {
             self.open.kv.declare_read_only();
         }
+        let progress = self.perform(work, then).await;
+        self.sql().0.lock_lookups(progress.as_ref().err()).await?;
+        self.confirm_again(&progress).await?;
+        let progress = progress?;
+        if let Some(key) = self.session.idempotency_key.take() {
+            if self.begins && commits && !self.open.kv.has_writes() {
+                let message = "an idempotency key can only be used in transaction blocks";
+                return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+            }
+            Box::pin(self.open.kv.claim_idempotency_key(&key)).await.map_err(kv_error)?;
+        }
+        if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
+            self.sql().0.before_commit().await?;
+        }
+        self.open.kv.close_statement(commits).await.map_err(kv_error)?;
+        Ok(progress)
+    }
+
+    async fn perform(&mut self, work: Work<'_>, then: Then) -> Result<Progress> {
         let midway = self.open.stream.take();
         // Rare work is boxed, to keep the future of every step small.
-        let progress = match (work, midway) {
+        Ok(match (work, midway) {
             (Work::Nothing, _) => done(""),
             (Work::Describe { text, declared }, _) => {
-                Progress::Described(Box::pin(self.describe(text, &declared)).await?)
+                Progress::Described(Box::pin(self.describe(text, &declared, then)).await?)
             }
             (Work::Execute(query, output), _) => {
-                let progress = self.execute(&query, output, commits).await;
+                let progress = self.execute(&query, output, matches!(then, Then::Commit(_))).await;
                 if self.open.kv.has_detour() {
                     self.session.effects.hint = Box::pin(self.hint(&query)).await;
                 }
@@ -68,19 +90,22 @@ impl Worker<'_, '_, '_> {
             (Work::Continue | Work::Copy { .. }, _) => {
                 return Err(Error::internal("there is no statement to go on with"));
             }
-        };
-        if let Some(key) = self.session.idempotency_key.take() {
-            if self.begins && commits && !self.open.kv.has_writes() {
-                let message = "an idempotency key can only be used in transaction blocks";
-                return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
-            }
-            Box::pin(self.open.kv.claim_idempotency_key(&key)).await.map_err(kv_error)?;
+        })
+    }
+
+    /// R1. A transaction's first step confirms its leader, and that is enough for rows. A sequence
+    /// or an advisory lock must be right as of the statement that uses it.
+    async fn confirm_again(&mut self, progress: &Result<Progress>) -> Result<()> {
+        // A value that has only been written can wait: to commit it is to confirm the leader.
+        let is_silent =
+            matches!(progress, Ok(Progress::Done { rows: 0, .. } | Progress::AwaitsCopyData));
+        if !(is_silent && self.open.kv.has_writes()) {
+            self.open.kv.confirm_sequences(self.witness).await;
         }
-        if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
-            self.sql().0.before_commit().await?;
+        if std::mem::take(&mut self.open.state.asked_for_lock) && !self.begins && progress.is_ok() {
+            Box::pin(self.open.kv.reconfirm()).await.map_err(kv_error)?;
         }
-        self.open.kv.close_statement(commits).await.map_err(kv_error)?;
-        Ok(progress)
+        Ok(())
     }
 
     /// Call it before anything that could stop the step: the gateway sends a backlog only once.
@@ -112,8 +137,17 @@ impl Worker<'_, '_, '_> {
         prepared
     }
 
-    async fn describe(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Description> {
-        let prepared = self.prepare(text, declared).await?;
+    async fn describe(
+        &mut self,
+        text: &str,
+        declared: &[Option<Type>],
+        then: Then,
+    ) -> Result<Description> {
+        let mut prepared = self.prepare(text, declared).await?;
+        // A description is a read of the catalog, which must stay true if the transaction goes on.
+        if matches!(then, Then::Stay) {
+            prepared = self.sql().0.secure(&prepared).await?.unwrap_or(prepared);
+        }
         let columns = prepared.columns().map(<[_]>::to_vec);
         Ok(Description { parameters: prepared.parameters().to_vec(), columns })
     }

@@ -1,4 +1,8 @@
 //! One ordered scan out of the scans of several partitions.
+//!
+//! A scan without locks does not keep rows from moving, and could miss one at both ends: at its
+//! destination before it arrives, and at its source after it has left. So where rows move, each
+//! partition is read in two rounds. What had left by the first has arrived by the second.
 
 use std::collections::VecDeque;
 
@@ -14,7 +18,9 @@ pub(crate) struct Merge {
     expected: Scan,
     /// What each partition sifts its rows with.
     fragment: Option<Vec<u8>>,
+    /// One for each partition and round.
     sources: Vec<Source>,
+    rounds: usize,
 }
 
 struct Source {
@@ -24,20 +30,28 @@ struct Source {
 }
 
 impl Merge {
-    pub fn new(scan: &Scan, fragment: Option<&[u8]>, owners: &[PartitionId]) -> Merge {
+    pub fn new(
+        scan: &Scan,
+        fragment: Option<&[u8]>,
+        owners: &[PartitionId],
+        rounds: usize,
+    ) -> Merge {
         let source =
             |&partition| Source { partition, rows: VecDeque::new(), rest: scan.range.clone() };
         Merge {
             expected: scan.clone(),
             fragment: fragment.map(<[u8]>::to_vec),
-            sources: owners.iter().map(source).collect(),
+            sources: owners.repeat(rounds).iter().map(source).collect(),
+            rounds,
         }
     }
 
     pub fn continues(&self, scan: &Scan, fragment: Option<&[u8]>) -> bool {
         let Scan { index, range, direction, access, sees, .. } = &self.expected;
-        (index, range, direction, access, sees)
-            == (&scan.index, &scan.range, &scan.direction, &scan.access, &scan.sees)
+        // Every key must be read in every round, and in their order, so rounds keep nothing.
+        self.rounds == 1
+            && (index, range, direction, access, sees)
+                == (&scan.index, &scan.range, &scan.direction, &scan.access, &scan.sees)
             && self.fragment.as_deref() == fragment
     }
 
@@ -86,10 +100,11 @@ impl Merge {
     }
 
     async fn refill(&mut self, party: &mut Party, scan: &Scan) -> kv::Result<()> {
+        let owners = self.sources.len() / self.rounds;
         let dry = self.sources.iter_mut().filter(|it| it.rows.is_empty() && !it.rest.is_empty());
         let mut dry: Vec<&mut Source> = dry.collect();
         // Write locks are taken in one order everywhere, or two such scans would deadlock.
-        let at_once = if scan.access.writes().is_empty() { usize::MAX } else { 1 };
+        let at_once = if scan.access.writes().is_empty() { owners } else { 1 };
         for sources in dry.chunks_mut(at_once) {
             let op = |it: &&mut Source| {
                 let scan = Scan { range: it.rest.clone(), ..scan.clone() };

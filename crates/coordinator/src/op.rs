@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rookery_kv::{
-    self as kv, Access, IndexId, KeyRange, Pair, Savepoint, Scan, Sees, SequenceId, Transaction,
-    TransactionId, Wait,
+    self as kv, Access, IndexId, KeyRange, Pair, Savepoint, Scan, Sees, SequenceId, SequenceState,
+    Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
 use rookery_transaction::LocalTransaction;
@@ -66,6 +66,7 @@ pub(crate) enum Op {
     },
     Discard(IndexId),
     DiscardSequence(SequenceId),
+    SequenceInView(SequenceId),
     Id,
     ClaimIdempotencyKey(String),
     /// Only sends what is queued.
@@ -106,6 +107,7 @@ pub(crate) enum Answer {
     /// With what is left of the range.
     Rows(#[serde(with = "pairs")] Vec<Pair>, KeyRange),
     Id(TransactionId),
+    Sequence(Option<SequenceState>),
     /// To a request that would join: the leader has handed over, and did nothing.
     Departed,
     Inventory(Box<Inventory>),
@@ -188,7 +190,7 @@ impl Op {
     }
 
     /// Whether it picks a statement's rows without locking them, as SKIP LOCKED does.
-    fn glances(&self) -> bool {
+    pub fn glances(&self) -> bool {
         let (Op::Get(Lookup { access, sees, .. })
         | Op::Scan(Scan { access, sees, .. })
         | Op::Evaluate(Scan { access, sees, .. }, _)) = self
@@ -299,6 +301,7 @@ impl Op {
                 Ok(Answer::Done)
             }
             Op::DiscardSequence(id) => at.sequence_discard(id).await.map(done),
+            Op::SequenceInView(id) => at.sequence_in_view(id).await.map(Answer::Sequence),
             Op::Id => at.id().await.map(Answer::Id),
             Op::ClaimIdempotencyKey(key) => at.claim_idempotency_key(&key).await.map(done),
             Op::Flush => Ok(Answer::Done),

@@ -214,6 +214,14 @@ impl Coordinator {
         }
         let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
         let witnessed = witness.is_some_and(|term| transaction.is_witnessed(node, term));
+        // Such a look leaves no lock for the anchor to ask about later (R1).
+        if op.glances()
+            && !witnessed
+            && let Err(error) = transaction.confirm().await
+        {
+            site.return_guest(transaction, self.env.now());
+            return Err(error);
+        }
         let op = if witnessed && matches!(op, Op::Reconfirm) { Op::Flush } else { op };
         // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
         // the step could wait for a turn that had been given to this call, which only it can run.

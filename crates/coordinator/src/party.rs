@@ -209,6 +209,13 @@ impl Party {
         self.members.entry(self.anchor()).and_modify(|anchor| anchor.confirmed = witnessed);
     }
 
+    /// Has the next confirmation ask the anchor, unless `witness` shows that it still led.
+    pub fn confirm_anchor_again(&mut self, witness: Option<(NodeId, u64)>) {
+        let witnessed = witness
+            .is_some_and(|(node, term)| self.here().is_ok_and(|it| it.is_witnessed(node, term)));
+        self.members.entry(self.anchor()).and_modify(|anchor| anchor.confirmed &= witnessed);
+    }
+
     /// Sends one op to several partitions at once. They are in order of id, and so are the answers.
     pub async fn broadcast(
         &mut self,

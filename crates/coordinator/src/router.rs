@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Access, IndexId, Read, Sees, SequenceId, cells};
-use rookery_layout::{Destination, Layout, Owners, PartitionId};
+use rookery_layout::{Destination, Layout, Owners, PartitionId, Placement};
 use rookery_transaction::Drawn;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -139,6 +139,13 @@ impl Router {
         self.whereabouts.remove(&(index, key.into()));
         self.foresight.forget(index, key);
         self.displaced = true;
+    }
+
+    /// Whether an entry may change partitions while no client has its row locked: in a move, or
+    /// as an orphan that its parent gathers.
+    pub fn may_move(&self, index: IndexId) -> bool {
+        self.layout.leaving.is_some()
+            || matches!(self.layout.scheme.placement(index), Placement::UnderParent { .. })
     }
 
     pub fn reads_copy(&self, index: IndexId, access: Access) -> bool {

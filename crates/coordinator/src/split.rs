@@ -19,7 +19,7 @@ use crate::fresh::{self, Origin, Vouchers};
 use crate::merge::Merge;
 use crate::op::{Answer, Lookup, Mark, Op};
 use crate::participant::Request;
-use crate::party::Party;
+use crate::party::{Mode, Party};
 use crate::router::{Mooring, Router, lookup, post_each};
 use crate::sequence::Spares;
 use crate::site::Site;
@@ -41,6 +41,8 @@ pub(crate) struct SplitTransaction {
     unsent: Vec<Unsent>,
     savepoints: usize,
     spares: Spares,
+    /// It has drawn at its anchor. A home that is asked from elsewhere confirms each draw itself.
+    drew_here: bool,
     growth: Growth,
     borrowed: Option<Borrowed>,
     id: Option<TransactionId>,
@@ -93,6 +95,7 @@ impl SplitTransaction {
             unsent: Vec::new(),
             savepoints: 0,
             spares: Spares::default(),
+            drew_here: false,
             borrowed: None,
             id: None,
             wrote: false,
@@ -122,6 +125,12 @@ impl SplitTransaction {
     pub fn hear_witness(&mut self, node: NodeId, term: u64) {
         if let Ok(mut party) = self.cell.party.try_lock() {
             party.hear_witness(node, term);
+        }
+    }
+
+    pub async fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
+        if std::mem::take(&mut self.drew_here) {
+            self.cell.party.lock().await.confirm_anchor_again(witness);
         }
     }
 
@@ -248,8 +257,9 @@ impl SplitTransaction {
             (rows, scan.range) = party.call(owner, Op::Scan(scan.clone())).await?.into_rows();
             return Ok(rows);
         }
-        let mut merge = known
-            .map_or_else(|| Merge::new(scan, fragment, &owners), |at| router.merges.remove(at));
+        let rounds = if access == Access::UNLOCKED && router.may_move(index) { 2 } else { 1 };
+        let new = || Merge::new(scan, fragment, &owners, rounds);
+        let mut merge = known.map_or_else(new, |at| router.merges.remove(at));
         let rows = merge.next(&mut party, scan).await?;
         if !scan.range.is_empty() {
             router.merges.truncate(MERGES_MAX - 1);
@@ -583,6 +593,7 @@ impl Transaction for SplitTransaction {
         if self.router.drawn.is_some() {
             self.moor();
         }
+        self.drew_here |= self.router.anchor == self.router.layout.home();
         let places = (&*self.coordinator, &self.site.leader, self.router.layout.home());
         let Some(drawn) = self.spares.draw(places, id, rule).await? else { return Ok(None) };
         self.router.drawn = Some((id, drawn));
@@ -591,7 +602,15 @@ impl Transaction for SplitTransaction {
     }
 
     async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
-        self.ask_home(Request::SequenceState(id)).await
+        let state: Option<SequenceState> = self.ask_home(Request::SequenceState(id)).await?;
+        let (mut party, router) = self.enter().await?;
+        if state.is_some() || party.mode != Mode::Snapshot {
+            return Ok(state);
+        }
+        match party.call(router.layout.home(), Op::SequenceInView(id)).await? {
+            Answer::Sequence(state) => Ok(state),
+            _ => unreachable!("it was asked for"),
+        }
     }
 
     async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {

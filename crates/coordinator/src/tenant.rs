@@ -185,6 +185,13 @@ impl TenantTransaction {
         }
     }
 
+    pub async fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.confirm_sequences(witness),
+            Kind::Split(split) => split.confirm_sequences(witness).await,
+        }
+    }
+
     /// Shows that all its locks still stand, however long it has been idle.
     pub async fn reconfirm(&mut self) -> kv::Result<()> {
         match &mut self.0 {

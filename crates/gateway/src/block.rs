@@ -191,7 +191,9 @@ impl Session {
 
     fn release(&mut self, name: &str) -> Result<()> {
         self.block.require("RELEASE SAVEPOINT")?;
-        self.keep_savepoints(self.block.find(name)?);
+        let depth = self.block.find(name)?;
+        self.settings.release(&self.block.savepoints[depth].1)?;
+        self.keep_savepoints(depth);
         self.portals.release(self.block.depth());
         Ok(())
     }

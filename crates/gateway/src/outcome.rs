@@ -76,7 +76,7 @@ enum State {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Ending {
     Stay,
-    /// Stay if it was begun already, because the step only reads the catalog.
+    /// Stay if it was begun already or has a savepoint, because the step only reads the catalog.
     AsFound,
     Commit,
 }
@@ -146,9 +146,9 @@ impl Remote {
             State::Open { transaction, .. } => Some(transaction),
             _ => self.check_not_lost().map(|()| None)?,
         };
-        let leaves = ending == Ending::AsFound && transaction.is_none();
-        let then = if leaves { Then::Leave } else { Then::Stay };
         let backlog = self.backlog.clone();
+        let leaves = ending == Ending::AsFound && transaction.is_none() && backlog.savepoints == 0;
+        let then = if leaves { Then::Leave } else { Then::Stay };
         let Bearing { partition, is_guess, layout } = match &work {
             Work::Execute(query, _) if transaction.is_none() || !self.prelude.is_empty() => {
                 self.gateway.atlas.consult(self.tenant.account.tenant, query, self.anchor)
@@ -230,7 +230,7 @@ impl Remote {
         }
         if reply.result.as_ref().is_err_and(is_retryable) {
             (self.state, self.anchor) = former;
-            (step.transaction, step.witness, step.prelude) = (Some(transaction), None, Vec::new());
+            (step.transaction, step.prelude) = (Some(transaction), Vec::new());
             return Ok(None);
         }
         // Its first reads have lost their locks, so no savepoint may take it further.
@@ -275,9 +275,7 @@ impl Remote {
     ) -> Reply {
         self.last_step.number += 1;
         step.id = self.last_step;
-        if step.transaction.is_none() {
-            step.witness = self.gateway.cluster.witness(self.anchor);
-        }
+        step.witness = self.gateway.cluster.witness(self.anchor);
         let ticket =
             (ending == Ending::Commit).then(|| self.gateway.lanes.issue(watch.env.wall_clock()));
         step.then = ticket.map_or(step.then, Then::Commit);

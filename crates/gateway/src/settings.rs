@@ -51,6 +51,14 @@ impl Layers {
         self.now = snapshot.clone();
     }
 
+    /// Other changes outlast the savepoint that they were made under, but READ ONLY does not.
+    pub fn release(&mut self, snapshot: &Snapshot) -> Result<()> {
+        if self.now.current.is_read_only() == snapshot.current.is_read_only() {
+            return Ok(());
+        }
+        self.keep_modes(&snapshot.current)
+    }
+
     pub fn end_transaction(&mut self, committed: bool) {
         if self.now.current == self.committed && self.now.lasting == self.committed {
             return;

@@ -42,6 +42,9 @@ impl IndexId {
     pub const CATALOG: IndexId = IndexId(0);
     pub const IDEMPOTENCY_KEYS: IndexId = IndexId(3);
     pub const SEQUENCES: IndexId = IndexId(5);
+    /// It has no rows. Its keys are locked for the names in the catalog, so what was read under
+    /// such a lock is known to be unchanged only while the [`SchemaVersion`] is.
+    pub const NAMES: IndexId = IndexId(10);
     /// The ids between the catalog and this one hold the partition's own records, which do not
     /// count against the tenant's size.
     pub const FIRST_USER: IndexId = IndexId(16);

@@ -112,8 +112,11 @@ impl Scheme {
     }
 
     pub fn placement(&self, index: IndexId) -> &Placement {
-        let unlisted =
-            if index == IndexId::CATALOG { &Placement::Copied } else { &Placement::Hashed };
+        let unlisted = if [IndexId::CATALOG, IndexId::NAMES].contains(&index) {
+            &Placement::Copied
+        } else {
+            &Placement::Hashed
+        };
         self.placements.get(&index).unwrap_or(unlisted)
     }
 

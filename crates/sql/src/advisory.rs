@@ -93,6 +93,7 @@ impl Context<'_> {
             return Ok(answer(true, wait));
         }
         let is_taken = lock.take(self.kv, wait).await?;
+        self.state.asked_for_lock = true;
         self.state.advisory.extend(is_taken.then_some(lock));
         Ok(answer(is_taken, wait))
     }

@@ -7,6 +7,9 @@
 //!     committed one with those entries replaced. Only its commit locks the head.
 //! C3. A change to a table's indexes or foreign keys also locks the tables at the other end of
 //!     its foreign keys. So a table's own lock is enough to check its foreign keys.
+//! C4. Every lookup of a name is recorded, and locked as in C1 before a client hears what came of
+//!     it, be that an error: the entry if it found one, and otherwise the name. Whoever has locked
+//!     the head needs neither.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,14 +19,21 @@ use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, 
 use rookery_value::{Error, Result, SqlState};
 use smallvec::SmallVec;
 
+use crate::bind::Binder;
 use crate::cache::Generation;
-use crate::catalog::{Catalog, Oid, Relation, is_temporary};
+use crate::catalog::{
+    Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, Relation, UNRECORDED, is_temporary,
+};
 use crate::error::KvResult;
+use crate::system::Names;
 use crate::write::Duties;
 use crate::{AdvisoryLock, Cache, Session};
 
 /// An entry's one cell. A reader that gave way, and later writes, finds out by it what has changed.
 const DEFINITION: Access = Access::read(ColumnSet::of(ColumnId(0)));
+
+pub(crate) const OVERTAKEN: &str =
+    "could not serialize access due to a concurrent change of the schema";
 
 /// All that one request works with.
 pub struct Context<'a> {
@@ -39,12 +49,17 @@ pub struct TransactionState {
     private: Option<Private>,
     /// The entries that are locked, in order. Locks outlive a rollback to a savepoint.
     locked: SmallVec<[Oid; 16]>,
+    locked_names: BTreeSet<Name>,
+    /// Those that have yet to be locked.
+    pub(crate) lookups: Lookups,
     pub(crate) duties: Duties,
     /// The tables that the parts of the present statement have begun to write.
     pub(crate) written: SmallVec<[Oid; 4]>,
     /// Whether any statement has set out to write rows.
     pub(crate) has_written: bool,
     pub(crate) advisory: BTreeSet<AdvisoryLock>,
+    /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
+    pub asked_for_lock: bool,
     /// What the rows that its statements hold are counted against.
     pub allowance: Option<Arc<rookery_memory::Allowance>>,
 }
@@ -88,6 +103,8 @@ impl Context<'_> {
         self.kv.rollback_to(savepoint.kv);
         self.state.private.clone_from(&savepoint.private);
         self.state.duties.clone_from(&savepoint.duties);
+        // Any that are left are those of a statement that was cancelled.
+        self.state.lookups.take();
     }
 
     /// Forgets `savepoint` and those after it.
@@ -119,6 +136,11 @@ impl Context<'_> {
 
     pub(crate) fn search_path(&self) -> &[String] {
         self.session.search_path()
+    }
+
+    /// A binder for the formulas of a table that is locked. They name other entries by their oids.
+    pub(crate) fn formula_binder(&self) -> Binder<'_> {
+        Binder::new(Names { lookups: &UNRECORDED, ..self.names() }, &[])
     }
 
     pub(crate) fn functions(&mut self) -> &mut dyn rookery_function::Context {
@@ -155,13 +177,74 @@ impl Context<'_> {
 
     /// C1. Afterwards look the entries up again, or see that the catalog is the same one.
     pub(crate) async fn rely_on(&mut self, entries: &[Oid]) -> Result<()> {
+        self.rely_on_both(entries, &Reads::default()).await
+    }
+
+    /// C1 for `entries`, and C4 for `reads`.
+    pub(crate) async fn rely_on_both(&mut self, entries: &[Oid], reads: &Reads) -> Result<()> {
         for &oid in entries {
-            if let Err(place) = self.state.locked.binary_search(&oid) {
-                self.kv.lock(IndexId::CATALOG, &oid.key(), DEFINITION, Wait::Yes).await.sql()?;
-                self.state.locked.insert(place, oid);
+            self.lock_entry(oid).await?;
+        }
+        if self.state.locked_names.len() > MISSED_NAMES_MAX {
+            self.lock_entry(Oid::HEAD).await?;
+        }
+        if !self.holds_head() {
+            for &oid in &reads.entries {
+                self.lock_entry(oid).await?;
+            }
+            for name in &reads.missed {
+                if !self.state.locked_names.contains(name) {
+                    let (key, access) = (name.key(), Access::EXISTS);
+                    self.kv.lock(IndexId::NAMES, &key, access, Wait::Yes).await.sql()?;
+                    self.state.locked_names.insert(name.clone());
+                }
             }
         }
         self.refresh().await
+    }
+
+    async fn lock_entry(&mut self, oid: Oid) -> Result<()> {
+        if let Err(place) = self.state.locked.binary_search(&oid) {
+            self.kv.lock(IndexId::CATALOG, &oid.key(), DEFINITION, Wait::Yes).await.sql()?;
+            self.state.locked.insert(place, oid);
+        }
+        Ok(())
+    }
+
+    fn holds_head(&self) -> bool {
+        self.state.locked.first() == Some(&Oid::HEAD)
+    }
+
+    /// C4. Repeats `look` until what it has read is locked and unchanged.
+    pub(crate) async fn look_up<T>(
+        &mut self,
+        look: impl Fn(&Context<'_>, Names<'_, '_>) -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            let (catalog, mut lookups) = (self.catalog().clone(), Lookups::default());
+            let found = look(self, Names { lookups: &lookups, ..self.names() });
+            self.rely_on_both(&[], &lookups.take()).await?;
+            if Arc::ptr_eq(&catalog, self.catalog()) {
+                return found;
+            }
+        }
+    }
+
+    /// C4, for the lookups that nothing else has locked. Call it before a request is answered,
+    /// with its error if it failed. It is too late to look again, so a change is a 40001.
+    pub async fn lock_lookups(&mut self, failure: Option<&Error>) -> Result<()> {
+        if self.state.lookups.is_empty() {
+            return Ok(());
+        }
+        let reads = self.state.lookups.take();
+        if !failure.is_none_or(may_show_catalog) {
+            return Ok(());
+        }
+        Box::pin(self.rely_on_both(&[], &reads)).await?;
+        if !reads.are_of(self.catalog()) {
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, OVERTAKEN));
+        }
+        Ok(())
     }
 
     /// Counts some work, and lets other tasks run if the statement has had its turn. This is also
@@ -213,4 +296,11 @@ impl Context<'_> {
         }
         Ok(())
     }
+}
+
+/// False for a conflict, a timeout, a limit or a fault, after which no more locks may be asked for.
+pub(crate) fn may_show_catalog(error: &Error) -> bool {
+    let is_in_class = |class: &str| error.state.as_str().starts_with(class);
+    error.state != SqlState::LOCK_NOT_AVAILABLE
+        && !["25", "40", "53", "54", "57", "58", "XX"].into_iter().any(is_in_class)
 }

@@ -10,13 +10,13 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::bind::{Binder, Bound};
-use crate::catalog::{Catalog, Entry, Oid};
+use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads};
 use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
 use crate::plan::{Output, Query};
 use crate::statistics::Statistics;
-use crate::system::is_named;
+use crate::system::{Names, is_named};
 use crate::write::{self, Write};
 use crate::{Context, Outcome, Portal, Tag, copy, ddl, tree};
 
@@ -36,6 +36,8 @@ pub struct Prepared {
     sizes: Vec<(IndexId, i64)>,
     uses: AtomicU32,
     bound: Bound,
+    /// What its lookups read besides its relations: their schemas, and the names that were missed.
+    reads: Reads,
     columns: Option<Arc<[OutputColumn]>>,
     action: Action,
 }
@@ -132,22 +134,17 @@ impl Context<'_> {
         }
     }
 
-    /// Plans a statement. It takes no lock, and reads rows only as a sample. `declared` has the
-    /// types that the client gave its parameters, and may stop short.
+    /// Plans a statement. It takes no lock unless it fails, and reads rows only as a sample.
+    /// `declared` has the types that the client gave its parameters, and may stop short.
     pub async fn prepare_afresh(
         &mut self,
         statement: &Arc<Statement>,
         declared: &[Option<Type>],
     ) -> Result<Arc<Prepared>> {
         self.refresh().await?;
-        let plan = |context: &Self| {
-            context
-                .plan(statement, declared)
-                .map_err(|error| context.polish(error, &statement.text))
-        };
-        let mut prepared = plan(self)?;
+        let mut prepared = self.plan(statement, declared).await?;
         if !prepared.bound.unsampled.is_empty() && Box::pin(self.sample(&prepared)).await? {
-            prepared = plan(self)?;
+            prepared = self.plan(statement, declared).await?;
         }
         let prepared = Arc::new(prepared);
         if !matches!(prepared.action, Action::Utility) {
@@ -196,6 +193,13 @@ impl Context<'_> {
         self.state.written.clear();
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
+        if let Some(command) = prepared.writing_command() {
+            if let Action::Write(write) = &prepared.action {
+                self.refuse_temporary_if_read_only(write.source().0.oid)?;
+            }
+            self.refuse_if_read_only(command)?;
+            self.state.has_written = true;
+        }
         // A query of the catalog may show sizes.
         if prepared.bound.relations.contains(&Oid::HEAD)
             && prepared.is_pure_read()
@@ -240,22 +244,18 @@ impl Context<'_> {
     }
 
     /// Locks what a plan relies on, and gives another plan if that one has gone stale.
-    async fn secure(&mut self, original: &Arc<Prepared>) -> Result<Option<Arc<Prepared>>> {
+    pub async fn secure(&mut self, original: &Arc<Prepared>) -> Result<Option<Arc<Prepared>>> {
         if let Action::Utility = original.action {
             return self.refresh().await.map(|()| None);
         }
         let mut replanned: Option<Arc<Prepared>> = None;
         loop {
             let prepared = replanned.as_ref().unwrap_or(original);
-            if let Some(command) = prepared.writing_command() {
-                if let Action::Write(write) = &prepared.action {
-                    self.refuse_temporary_if_read_only(write.source().0.oid)?;
-                }
-                self.refuse_if_read_only(command)?;
+            let writes = prepared.writing_command().is_some() || prepared.bound.moves_sequences;
+            if writes && !self.session.is_read_only() {
                 self.kv.intend_to_write().await.sql()?;
-                self.state.has_written = true;
             }
-            self.rely_on(&prepared.bound.relations).await?;
+            self.rely_on_both(&prepared.bound.relations, &prepared.reads).await?;
             if Arc::ptr_eq(self.catalog(), &prepared.catalog)
                 && *self.session.search_path() == prepared.search_path
             {
@@ -278,9 +278,40 @@ impl Context<'_> {
         locate(error, text)
     }
 
-    fn plan(&self, statement: &Arc<Statement>, declared: &[Option<Type>]) -> Result<Prepared> {
+    /// An error too tells of the catalog, so it stands only once what it read is locked (C4).
+    async fn plan(
+        &mut self,
+        statement: &Arc<Statement>,
+        declared: &[Option<Type>],
+    ) -> Result<Prepared> {
+        loop {
+            let (catalog, mut lookups) = (self.catalog().clone(), Lookups::default());
+            let names = Names { lookups: &lookups, ..self.names() };
+            let (planned, mut reads) = (self.bind(names, statement, declared), lookups.take());
+            let error = match planned {
+                Ok(prepared) => {
+                    reads
+                        .entries
+                        .retain(|entry| prepared.bound.relations.binary_search(entry).is_err());
+                    return Ok(Prepared { reads, ..prepared });
+                }
+                Err(error) => error,
+            };
+            self.rely_on_both(&[], &reads).await?;
+            if Arc::ptr_eq(&catalog, self.catalog()) {
+                return Err(self.polish(error, &statement.text));
+            }
+        }
+    }
+
+    fn bind(
+        &self,
+        names: Names<'_, '_>,
+        statement: &Arc<Statement>,
+        declared: &[Option<Type>],
+    ) -> Result<Prepared> {
         let (catalog, search_path) = (self.catalog(), self.session.search_path());
-        let mut binder = Binder::new(catalog, search_path, declared).knowing(&*self.kv, self.cache);
+        let mut binder = Binder::new(names, declared).knowing(&*self.kv, self.cache);
         let action = match tree::given(statement.tree.as_ref())? {
             NodeEnum::SelectStmt(select) if ddl::destination(select).is_none() => {
                 Action::Query(Arc::new(binder.query(select, &[])?))
@@ -323,6 +354,7 @@ impl Context<'_> {
             sizes: sizes.collect(),
             uses: AtomicU32::new(0),
             bound,
+            reads: Reads::default(),
             columns,
             action,
         })

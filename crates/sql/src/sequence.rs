@@ -57,8 +57,10 @@ impl Context<'_> {
         })
     }
 
-    pub(crate) fn lastval(&mut self) -> Result<i64> {
-        let last = self.session.drawn().last.filter(|&oid| self.catalog().entry(oid).is_some());
+    pub(crate) async fn lastval(&mut self) -> Result<i64> {
+        let last = self.session.drawn().last;
+        self.rely_on(last.as_slice()).await?;
+        let last = last.filter(|&oid| self.catalog().entry(oid).is_some());
         last.and_then(|oid| self.session.drawn().values.get(&oid).copied()).ok_or_else(|| {
             let message = "lastval is not yet defined in this session";
             Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
@@ -67,9 +69,8 @@ impl Context<'_> {
 
     pub(crate) async fn open_sequence(&mut self, oid: Oid) -> Result<Arc<Sequence>> {
         // A client can give any number, and only real entries may lengthen the list of locks.
-        if self.catalog().entry(oid).is_some() {
-            self.rely_on(&[oid]).await?;
-        }
+        let entry = self.catalog().relation(oid).map_or(Oid::HEAD, Relation::entry);
+        self.rely_on(&[entry]).await?;
         match self.catalog().relation(oid) {
             Some(Relation::Sequence(sequence)) => Ok(sequence.clone()),
             Some(other) => Err(other.is_not("a sequence")),

@@ -255,6 +255,9 @@ impl<'a> Reader<'a> {
 
     /// Whether this reader and `other` find the same under `claim`.
     pub async fn agrees_with(&self, other: &Reader<'_>, claim: &Claim) -> kv::Result<bool> {
+        if claim.index == IndexId::NAMES {
+            return Ok(self.view.state.schema == other.view.state.schema);
+        }
         let mut rest = claim.to_range();
         while !rest.is_empty() {
             let ours = self.scan(claim.index, &rest, Direction::Forward, BATCH_ROWS_MAX).await?;

@@ -13,7 +13,9 @@ use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::Leader;
+use crate::outcome::decode;
+use crate::read::Reader;
+use crate::{Leader, LocalTransaction};
 
 pub(crate) const SEQUENCES: IndexId = IndexId::SEQUENCES;
 
@@ -86,6 +88,16 @@ impl Sequences {
             blocks.retain(|_, block| Arc::strong_count(block) > 1);
         }
         blocks.entry(id).or_default().clone()
+    }
+}
+
+impl LocalTransaction {
+    /// For a counter that the leader does not know. A snapshot may be older than its replacement,
+    /// and then has a value that is at least as far as any in its rows.
+    pub async fn sequence_in_view(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
+        let view = self.peek()?;
+        let row = Reader::committed(&self.leader, &view).get(SEQUENCES, &key(id)).await?;
+        row.map(|row| decode(&row)).transpose()
     }
 }
 

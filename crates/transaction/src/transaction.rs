@@ -68,6 +68,8 @@ pub struct LocalTransaction {
     confirmed: bool,
     /// Any later round of confirmation serves this transaction too.
     began_at_round: u64,
+    /// It has used a sequence since [`LocalTransaction::confirm_sequences`] was last called.
+    used_sequence: bool,
     calls: usize,
 }
 
@@ -121,6 +123,7 @@ impl LocalTransaction {
             ahead: None,
             lock_timeout: None,
             confirmed: false,
+            used_sequence: false,
             calls: 0,
         }
     }
@@ -210,6 +213,18 @@ impl LocalTransaction {
     /// it and this leader make a majority, that is all that a round of confirmation would show.
     pub fn hear_witness(&mut self, node: NodeId, term: u64) {
         self.confirmed |= self.is_witnessed(node, term);
+    }
+
+    /// Sequences are outside the transaction, so one confirmation at its start is not enough for
+    /// them. If it has used one, this has the next [`LocalTransaction::confirm`] ask again, unless
+    /// `witness` shows that this leader led when the present request was sent.
+    pub fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
+        if std::mem::take(&mut self.used_sequence)
+            && !witness.is_some_and(|(node, term)| self.is_witnessed(node, term))
+        {
+            self.confirmed = false;
+            self.began_at_round = self.leader.count.load(Ordering::SeqCst);
+        }
     }
 
     /// Whether its locks stand, and did when `node` had seen no term after `term`.
@@ -827,11 +842,16 @@ impl Transaction for LocalTransaction {
         id: SequenceId,
         rule: &SequenceRule,
     ) -> kv::Result<Option<i64>> {
+        self.used_sequence = true;
         self.leader.sequence_next(id, rule).await
     }
 
     async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
-        self.leader.sequence_state(id).await
+        self.used_sequence = true;
+        match self.leader.sequence_state(id).await? {
+            None => self.sequence_in_view(id).await,
+            state => Ok(state),
+        }
     }
 
     async fn sequence_set(&mut self, id: SequenceId, state: SequenceState) -> kv::Result<()> {

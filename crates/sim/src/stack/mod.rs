@@ -20,6 +20,8 @@ use crate::fleet::Fleet;
 use crate::scenario::{Scenario, Workload};
 
 pub use cut::{Cut, Place};
+#[cfg(test)]
+pub use sql::SqlSession;
 pub use sql::scale;
 
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
@@ -98,6 +100,10 @@ pub trait Stack: Send + Sync {
 
 #[async_trait]
 pub trait Operator: Send + Sync {
+    /// A connection through `machine`, for a story that has statements of its own.
+    #[cfg(test)]
+    fn connect(&self, fleet: &Arc<Fleet>, machine: usize) -> SqlSession;
+
     async fn run_script(&self, fleet: &Arc<Fleet>, tenant: usize, script: &str) -> Option<()>;
 
     /// Makes some change that no client's statement minds.

@@ -11,6 +11,7 @@
 mod crash_points;
 mod delays;
 mod inside;
+mod unlocked;
 
 use std::collections::BTreeMap;
 use std::error::Error;

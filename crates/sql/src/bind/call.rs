@@ -12,7 +12,6 @@ use super::select::{comparable, sort_key};
 use super::{Binder, Clause, Located, fault};
 use crate::expr::{Effect, Expr, Op, SlotSet};
 use crate::plan::{AggregateCall, Expansion, Relation, SetCall, Stage};
-use crate::system::Names;
 use crate::tree::{self, each};
 
 impl Binder<'_> {
@@ -53,7 +52,7 @@ impl Binder<'_> {
             Effect::named(name).next().is_some()
                 || rookery_function::signatures().any(|it| it.name == name)
         };
-        let names = Names { catalog: self.catalog, ..self.names() };
+        let names = self.all_names();
         if names.type_at(&path).is_none() || function_name(node).is_ok_and(is_function) {
             return Ok(None);
         }
@@ -78,6 +77,7 @@ impl Binder<'_> {
             arguments.extend(enumeration.map(|oid| Expr::constant(oid.into(), Type::Oid)));
             self.rely_on_catalog_if(choice.overload.depends_on_catalog);
             self.effects |= !choice.overload.is_pure();
+            self.moves_sequences |= choice.overload.moves_sequence;
             self.volatiles += usize::from(!choice.overload.is_pure());
             return Ok(Expr::apply(Op::Effect(choice.overload), arguments, choice.result));
         }

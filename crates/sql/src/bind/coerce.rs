@@ -11,7 +11,7 @@ use rookery_value::{
 use super::{Binder, Located, fault};
 use crate::catalog::{Column, Oid};
 use crate::expr::{Expr, Kind, Op};
-use crate::system::{self, Names, is_named};
+use crate::system::{self, is_named};
 use crate::tree;
 
 impl Binder<'_> {
@@ -39,7 +39,7 @@ impl Binder<'_> {
         if absent::includes_type(&name) {
             return Error::unsupported(format!("the type {name}"));
         }
-        let names = Names { catalog: self.catalog, ..self.names() };
+        let names = self.all_names();
         let (schema, last) = match *path {
             [.., schema, last] => (schema, last),
             _ => ("", &*name),
@@ -60,14 +60,14 @@ impl Binder<'_> {
 
     /// An enum, or an array of one.
     pub(super) fn own_type(&mut self, path: &[&str], location: i32) -> Option<Type> {
-        let ty = Names { catalog: self.catalog, ..self.names() }.type_at(path)?;
+        let ty = self.all_names().type_at(path)?;
         self.rely_on_type(ty);
         self.note_relative(location, Expr::null(ty));
         Some(ty)
     }
 
     pub(super) fn rely_on_type(&mut self, ty: Type) {
-        self.relations.extend(ty.enumeration().map(Oid));
+        self.rely_on(ty.enumeration().map(Oid));
     }
 
     fn note_relative(&mut self, location: i32, literal: Expr) {
@@ -253,14 +253,11 @@ impl Binder<'_> {
         if to.is_array() || to == Type::Regrole {
             return Ok(self.cast_names(Expr::constant(Value::text(literal), Type::Text), to));
         }
-        // A view sees only the relations that it selects from.
-        let all = Names { catalog: self.catalog, ..self.names() };
+        let all = self.all_names();
         let seen = self.names().oid_named(literal, to).ok().filter(|_| to == Type::Regclass);
         let oid = seen.map_or_else(|| all.oid_named(literal, to), Ok)?;
         match to {
-            Type::Regclass => {
-                self.relations.extend(self.catalog.relation(oid).map(|found| found.entry()))
-            }
+            Type::Regclass => self.rely_on(self.catalog.relation(oid).map(|found| found.entry())),
             _ => self.rely_on_catalog_if(system::depends_on_catalog(to)),
         }
         Ok(Expr::constant(oid.into(), to))

@@ -42,7 +42,7 @@ pub use scope::{Clause, is_star};
 pub use target::Target;
 
 use crate::Cache;
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Lookups, Oid, UNRECORDED};
 use crate::execute::Shape;
 use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{
@@ -65,6 +65,7 @@ const PARAMETERS_MAX: usize = u16::MAX as usize;
 pub struct Binder<'a> {
     catalog: &'a Catalog,
     search_path: &'a [String],
+    lookups: &'a Lookups,
     /// Within a view: the catalog and the search path that its text speaks of.
     view: Option<Arc<(Catalog, Vec<String>)>>,
     planner: Planner<'a>,
@@ -82,6 +83,7 @@ pub struct Binder<'a> {
     fields: BTreeMap<Slot, &'static [(&'static str, Type)]>,
     writes: bool,
     effects: bool,
+    moves_sequences: bool,
     /// Counts the volatile things bound, so that a caller can tell whether a part has any.
     volatiles: usize,
     depth: usize,
@@ -107,6 +109,8 @@ pub struct Bound {
     pub writes: bool,
     /// Whether it calls a function that needs the transaction.
     pub effects: bool,
+    /// Whether it calls `nextval` or `setval`.
+    pub moves_sequences: bool,
     /// The tables of which a sample might lead to a better plan.
     pub unsampled: BTreeSet<Oid>,
 }
@@ -125,14 +129,12 @@ pub struct Sources(Option<Relation>);
 
 impl<'a> Binder<'a> {
     /// `parameters` has the types that the client declared, and may stop short.
-    pub fn new(
-        catalog: &'a Catalog,
-        search_path: &'a [String],
-        parameters: &[Option<Type>],
-    ) -> Binder<'a> {
+    pub fn new(names: Names<'a, 'a>, parameters: &[Option<Type>]) -> Binder<'a> {
+        let Names { catalog, search_path, lookups } = names;
         Binder {
             catalog,
             search_path,
+            lookups,
             view: None,
             planner: Planner::new(None),
             scopes: vec![Scope::default()],
@@ -146,6 +148,7 @@ impl<'a> Binder<'a> {
             fields: BTreeMap::new(),
             writes: false,
             effects: false,
+            moves_sequences: false,
             volatiles: 0,
             depth: 0,
             deepest: 0,
@@ -161,6 +164,11 @@ impl<'a> Binder<'a> {
 
     pub fn catalog(&self) -> &'a Catalog {
         self.catalog
+    }
+
+    /// How many of the WITH queries that write have been mentioned so far.
+    pub fn writes_mentioned(&self) -> usize {
+        self.shape.writes.iter().filter(|(cache, _)| self.writes_read.contains(cache)).count()
     }
 
     /// Binds and plans a query, which does not see the tables of the present scope. An output of
@@ -251,15 +259,31 @@ impl<'a> Binder<'a> {
             relative_literals: self.relative_literals,
             writes: self.writes,
             effects: self.effects,
+            moves_sequences: self.moves_sequences,
             unsampled: self.planner.unsampled.into_inner(),
         })
     }
 
     /// The catalog and the search path that names are looked up in just now.
     fn names(&self) -> Names<'_, '_> {
-        let of_view = self.view.as_deref().map(|view| (&view.0, &*view.1));
-        let (catalog, search_path) = of_view.unwrap_or((self.catalog, self.search_path));
-        Names { catalog, search_path }
+        match self.view.as_deref() {
+            Some((catalog, search_path)) => Names { catalog, search_path, lookups: &UNRECORDED },
+            None => self.all_names(),
+        }
+    }
+
+    /// The same in the whole catalog, of which a view sees only the relations that it selects from.
+    fn all_names(&self) -> Names<'_, '_> {
+        let search_path = self.view.as_deref().map_or(self.search_path, |view| &view.1);
+        Names { catalog: self.catalog, search_path, lookups: self.lookups }
+    }
+
+    /// They count as looked up too, for if binding fails and there is no [`Bound`] to list them.
+    fn rely_on(&mut self, entries: impl IntoIterator<Item = Oid>) {
+        for entry in entries {
+            self.relations.insert(entry);
+            self.lookups.note_entry(self.catalog, entry);
+        }
     }
 
     /// Notes that the statement reads what any change of the schema might alter.

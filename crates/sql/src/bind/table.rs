@@ -127,8 +127,9 @@ impl Binder<'_> {
     }
 
     fn entry(&mut self, name: &RangeVar) -> Result<Entry> {
-        let Names { catalog, search_path } = self.names();
-        let relation = match catalog.resolve(search_path, &name.schemaname, &name.relname) {
+        let Names { catalog, search_path, lookups } = self.names();
+        let relation = match catalog.resolve(search_path, &name.schemaname, &name.relname, lookups)
+        {
             Err(missing) => {
                 Err(system::refusal(&name.schemaname, &name.relname).unwrap_or(missing))
             }
@@ -144,7 +145,7 @@ impl Binder<'_> {
                 return fault(SqlState::WRONG_OBJECT_TYPE, name.location, message);
             }
         };
-        self.relations.insert(entry.oid());
+        self.rely_on([entry.oid()]);
         Ok(entry)
     }
 

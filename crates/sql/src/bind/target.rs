@@ -112,7 +112,7 @@ impl Binder<'_> {
     }
 
     fn through(&mut self, view: &View) -> Result<Through> {
-        self.relations.insert(view.oid);
+        self.rely_on([view.oid]);
         let Select { relation, outputs: mut columns, .. } = self.view(view).map_err(unplaced)?;
         let (mut relation, mut conditions) = (&relation, Vec::new());
         loop {

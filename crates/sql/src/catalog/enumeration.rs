@@ -108,10 +108,6 @@ impl Catalog {
         })
     }
 
-    pub fn type_in(&self, schema: Oid, name: &str) -> Option<Type> {
-        self.types.get(&(schema, name.to_owned())).map(|oid| Type::Enum(oid.0))
-    }
-
     /// Finishes reading a value: a label gets its rank. One that has a rank gets its present label.
     pub fn ranked(&self, value: Value, ty: Type) -> Result<Value> {
         match ty.enumeration() {

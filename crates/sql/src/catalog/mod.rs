@@ -8,6 +8,7 @@
 //! A [`Catalog`] is all of that decoded. It is plain data: locking is in `crate::context`.
 
 mod enumeration;
+mod lookup;
 mod relation;
 pub mod row;
 mod table;
@@ -22,6 +23,8 @@ use rookery_value::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 pub use enumeration::Enumeration;
+pub use lookup::{Lookups, UNRECORDED};
+pub(crate) use lookup::{MISSED_NAMES_MAX, Name, Reads};
 pub use relation::{Entry, Relation, Schema, Sequence, View, ViewColumn, ViewSource};
 pub use table::{
     Action, Check, Column, ColumnDefault, Constraint, ForeignKey, Formula, Index, IndexPart,
@@ -189,16 +192,6 @@ impl Catalog {
         }
     }
 
-    pub fn schema_named(&self, name: &str) -> Option<Oid> {
-        self.schemas.get(name).copied()
-    }
-
-    pub fn require_schema(&self, name: &str) -> Result<Oid> {
-        self.schema_named(name).ok_or_else(|| {
-            Error::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
-        })
-    }
-
     pub fn relation(&self, oid: Oid) -> Option<Relation<'_>> {
         let entry = self.entries.get(self.holders.get(&oid).unwrap_or(&oid))?;
         entry.relations().find(|relation| relation.oid() == oid)
@@ -207,34 +200,6 @@ impl Catalog {
     pub fn constraint(&self, oid: Oid) -> Option<(&Table, Constraint<'_>)> {
         let table = self.table(*self.holders.get(&oid)?);
         Some((table, table.constraints().find(|constraint| constraint.oid() == oid)?))
-    }
-
-    pub fn relation_in(&self, schema: Oid, name: &str) -> Option<Relation<'_>> {
-        let entry = self.entries.get(self.names.get(&schema)?.get(name)?)?;
-        entry.relations().find(|relation| relation.name() == name)
-    }
-
-    /// Looks a name up in `schema`, or along the search path if `schema` is empty.
-    pub fn find(&self, search_path: &[String], schema: &str, name: &str) -> Option<Relation<'_>> {
-        let find_in = |schema: &str| self.relation_in(self.schema_named(schema)?, name);
-        match schema {
-            "" => search_path.iter().find_map(|schema| find_in(schema)),
-            _ => find_in(unaliased(search_path, schema)),
-        }
-    }
-
-    /// [`Catalog::find`], or the error for a relation that is not there.
-    pub fn resolve(
-        &self,
-        search_path: &[String],
-        schema: &str,
-        name: &str,
-    ) -> Result<Relation<'_>> {
-        self.find(search_path, schema, name).ok_or_else(|| {
-            let dot = if schema.is_empty() { "" } else { "." };
-            let message = format!("relation \"{schema}{dot}{name}\" does not exist");
-            Error::new(SqlState::UNDEFINED_TABLE, message)
-        })
     }
 
     /// The foreign keys that point at `parent`, each with its table.
@@ -248,7 +213,7 @@ impl Catalog {
     pub fn as_seen_by(&self, view: &View) -> Catalog {
         let mut seen = Catalog::empty();
         for source in &view.sources {
-            let schema = seen.schema_named(&source.schema).unwrap_or_else(|| {
+            let schema = seen.schemas.get(&source.schema).copied().unwrap_or_else(|| {
                 let oid = Oid(seen.schemas.len() as u32 + 1);
                 let schema = Schema { oid, name: source.schema.clone(), comment: None };
                 seen.put(Entry::Schema(Arc::new(schema)));

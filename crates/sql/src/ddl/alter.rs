@@ -117,7 +117,7 @@ impl Editor<'_, '_> {
 
     fn index_of(&self, table: Oid, name: &str) -> Result<(&Table, &Index)> {
         let relation = self.relation(table);
-        match self.catalog.relation_in(relation.schema(), name) {
+        match self.relation_in(relation.schema(), name) {
             Some(Relation::Index(owner, index)) if owner.oid == table => Ok((owner, index)),
             Some(other) => {
                 Err(other.is_not(&format!("an index for table \"{}\"", relation.name())))

@@ -17,7 +17,7 @@ impl Editor<'_, '_> {
         let path = tree::dotted(tree::given(statement.object.as_deref())?);
         match (statement.objtype(), &path[..]) {
             (ObjectSchema, [name]) => {
-                let schema = self.catalog.schema(self.catalog.require_schema(name)?);
+                let schema = self.catalog.schema(self.require_schema(name)?);
                 let schema = Schema { comment, ..Schema::clone(schema) };
                 self.catalog.put(Entry::Schema(Arc::new(schema)));
             }

@@ -10,8 +10,10 @@ use super::editor::Editor;
 use super::formula::mentions;
 use crate::bind::Binder;
 use crate::catalog::{
-    Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
+    Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table,
+    UNRECORDED, View,
 };
+use crate::system::Names;
 
 /// Something that can be dropped. The parts of a table come with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -172,7 +174,8 @@ fn views_grouping_by(catalog: &Catalog, table: Oid, index: Oid) -> Vec<Object> {
     let mut without = catalog.clone();
     without.put(Entry::Table(Arc::new(keyless)));
     let breaks = |view: &&Arc<View>| {
-        let bound = Binder::new(&without, &[], &[]).view_query(view);
+        let names = Names { catalog: &without, search_path: &[], lookups: &UNRECORDED };
+        let bound = Binder::new(names, &[]).view_query(view);
         bound.is_err_and(|error| error.state == SqlState::GROUPING_ERROR)
     };
     views
@@ -229,7 +232,7 @@ impl Editor<'_, '_> {
     pub fn describe_relation(&self, oid: Oid) -> String {
         let relation = self.relation(oid);
         let (kind, name) = (relation.kind(), quote_identifier(relation.name()));
-        let found = self.catalog.find(self.context.search_path(), "", relation.name());
+        let found = self.resolve("", relation.name());
         if found.is_some_and(|found| found.oid() == oid) {
             return format!("{kind} {name}");
         }

@@ -23,11 +23,6 @@ impl Editor<'_, '_> {
                 Err(error) => {
                     let is_missing = error.message.ends_with("does not exist");
                     self.skip_if(statement.missing_ok && is_missing, error)?;
-                    let missed = tree::range_var(&match &name.node {
-                        Some(NodeEnum::TypeName(name)) => tree::names(&name.names),
-                        _ => tree::dotted(name),
-                    })?;
-                    self.note_missed(&missed.schemaname, &missed.relname);
                 }
             }
         }
@@ -42,7 +37,7 @@ impl Editor<'_, '_> {
         }
         let name = tree::range_var(&tree::dotted(name))?;
         if kind == ObjectType::ObjectSchema {
-            return self.catalog.require_schema(&name.relname).map(Object::Schema);
+            return self.require_schema(&name.relname).map(Object::Schema);
         }
         let relation = self.find(&name).map_err(|mut error| {
             if error.state == SqlState::UNDEFINED_TABLE {

@@ -10,7 +10,8 @@ use rookery_value::{Error, Notice, Result, SqlState};
 use super::job::Job;
 use crate::Context;
 use crate::bind::Binder;
-use crate::catalog::{BLOCK_IDS, Catalog, Entry, OUT_OF_IDS, Oid, Relation, Table};
+use crate::catalog::{BLOCK_IDS, Catalog, Entry, Lookups, Name, OUT_OF_IDS, Oid, Relation, Table};
+use crate::context::{OVERTAKEN, may_show_catalog};
 use crate::error::KvResult;
 use crate::system::{Class, Names};
 
@@ -27,7 +28,6 @@ const ID_RULE: SequenceRule = SequenceRule {
     max: (u32::MAX - BLOCK_IDS) as i64,
     cycle: false,
 };
-const OVERTAKEN: &str = "could not serialize access due to a concurrent change of the schema";
 
 pub struct Editor<'a, 'c> {
     pub context: &'a mut Context<'c>,
@@ -36,8 +36,6 @@ pub struct Editor<'a, 'c> {
     pub catalog: Catalog,
     /// The entries that it reads, besides those that the changed ones rest on.
     pub sources: Vec<Oid>,
-    /// The names, each with its schema, that it has been let off for not finding.
-    missed: Vec<(Oid, String)>,
     /// To be done, in order, once the changes are saved.
     pub jobs: Vec<Job>,
     pub command: &'static str,
@@ -52,31 +50,32 @@ impl<'a, 'c> Editor<'a, 'c> {
         context.kv.intend_to_write().await.sql()?;
         context.refresh().await?;
         let base = context.catalog().clone();
-        let (catalog, (sources, missed, jobs, is_cosmetic, has_written)) =
+        let (catalog, (sources, jobs, is_cosmetic, has_written)) =
             (Catalog::clone(&base), Default::default());
-        let mut editor = Editor {
-            context,
-            base,
-            catalog,
-            sources,
-            missed,
-            jobs,
-            command,
-            is_cosmetic,
-            has_written,
-        };
+        let mut editor =
+            Editor { context, base, catalog, sources, jobs, command, is_cosmetic, has_written };
         editor.reserve_ids(BLOCK_IDS / 2).await.map(|()| editor)
     }
 
     /// Passes `error` on, unless the statement can do better from the start, and then prepares that.
     /// It keeps its locks, so the same change cannot overtake it twice.
-    pub async fn start_over(&mut self, error: Error, attempt: u32) -> Result<()> {
+    pub async fn start_over(&mut self, mut error: Error, attempt: u32) -> Result<()> {
+        // These say that something depends on an object, which was found by going through them all.
+        if [SqlState::DEPENDENT_OBJECTS_STILL_EXIST, SqlState::FEATURE_NOT_SUPPORTED]
+            .contains(&error.state)
+        {
+            self.lookups().note_whole(&self.base);
+        }
+        if !self.has_written && may_show_catalog(&error) {
+            error = self.secure(&BTreeSet::new()).await.err().unwrap_or(error);
+        }
         if self.has_written || ![OVERTAKEN, OUT_OF_IDS].contains(&&*error.message) {
             return Err(error);
         }
         self.context.refresh().await?;
+        self.context.state.lookups.take();
         self.rebase();
-        (self.sources, self.missed, self.jobs) = Default::default();
+        (self.sources, self.jobs) = Default::default();
         let doublings = if error.message == OUT_OF_IDS { attempt.min(16) + 1 } else { 0 };
         self.reserve_ids(BLOCK_IDS << doublings).await
     }
@@ -106,22 +105,18 @@ impl<'a, 'c> Editor<'a, 'c> {
         let entries = || changed.iter().filter_map(|&oid| edited.entry(oid));
         let had = |entry: &Entry| base.entry(entry.oid()).map(Entry::names).unwrap_or_default();
         let old_names: BTreeSet<_> = entries().flat_map(had).collect();
-        let mut names: BTreeSet<_> = entries().flat_map(Entry::names).collect();
-        for (schema, name) in names.difference(&old_names) {
-            lock(self.context, &name_key(*schema, name)).await?;
+        let names: BTreeSet<_> = entries().flat_map(Entry::names).collect();
+        let reads = self.context.state.lookups.take();
+        for &(schema, name) in names.difference(&old_names) {
+            let (key, access) = (Name::new(schema, name).key(), Access::EXCLUSIVE);
+            self.context.kv.lock(IndexId::NAMES, &key, access, Wait::Yes).await.sql()?;
         }
-        let missed = std::mem::take(&mut self.missed);
-        for (schema, name) in &missed {
-            let key = name_key(*schema, name);
-            self.context.kv.lock(IndexId::CATALOG, &key, Access::EXISTS, Wait::Yes).await.sql()?;
-            names.insert((*schema, name));
-        }
-        for oid in &held {
-            lock(self.context, &oid.key()).await?;
+        for &oid in &held {
+            lock(self.context, oid).await?;
         }
         let supports: Vec<_> =
             entries().flat_map(Entry::supports).chain(self.sources.drain(..)).collect();
-        self.context.rely_on(&supports).await?;
+        self.context.rely_on_both(&supports, &reads).await?;
         held.extend(supports);
 
         let now = self.context.catalog();
@@ -132,7 +127,9 @@ impl<'a, 'c> Editor<'a, 'c> {
         };
         let mut newer = now.entries().filter(|entry| base.entry(entry.oid()) != Some(entry));
         if !Arc::ptr_eq(now, &self.base)
-            && (held.iter().any(|&oid| base.entry(oid) != now.entry(oid)) || newer.any(interferes))
+            && (held.iter().any(|&oid| base.entry(oid) != now.entry(oid))
+                || !reads.agree(base, now)
+                || newer.any(interferes))
         {
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, OVERTAKEN));
         }
@@ -197,11 +194,32 @@ impl<'a, 'c> Editor<'a, 'c> {
     }
 
     pub fn binder(&self) -> Binder<'_> {
-        Binder::new(&self.catalog, self.context.search_path(), &[])
+        Binder::new(self.names(), &[])
     }
 
     pub fn names(&self) -> Names<'_, '_> {
-        Names { catalog: &self.catalog, search_path: self.context.search_path() }
+        Names { catalog: &self.catalog, ..self.context.names() }
+    }
+
+    pub fn lookups(&self) -> &Lookups {
+        &self.context.state.lookups
+    }
+
+    /// Unlike [`Editor::names`], these four know only the tenant's own objects.
+    pub fn schema_named(&self, name: &str) -> Option<Oid> {
+        self.catalog.schema_named(name, self.lookups())
+    }
+
+    pub fn require_schema(&self, name: &str) -> Result<Oid> {
+        self.catalog.require_schema(name, self.lookups())
+    }
+
+    pub fn relation_in(&self, schema: Oid, name: &str) -> Option<Relation<'_>> {
+        self.catalog.relation_in(schema, name, self.lookups())
+    }
+
+    pub fn resolve(&self, schema: &str, name: &str) -> Option<Relation<'_>> {
+        self.catalog.resolve(self.context.search_path(), schema, name, self.lookups()).ok()
     }
 
     pub fn table(&self, oid: Oid) -> Arc<Table> {
@@ -216,42 +234,19 @@ impl<'a, 'c> Editor<'a, 'c> {
     }
 
     pub fn find(&self, name: &ast::RangeVar) -> Result<Relation<'_>> {
-        find(self.context, &self.catalog, name)
+        find(self.context, self.names(), name)
     }
 
     /// [`Editor::find`], for a statement that can say IF EXISTS.
     pub fn find_if(&mut self, name: &ast::RangeVar, missing_ok: bool) -> Result<Option<Oid>> {
         match self.find(name).map(Relation::oid) {
-            Ok(oid) => {
-                self.note_found(oid);
-                Ok(Some(oid))
-            }
+            Ok(oid) => Ok(Some(oid)),
             Err(mut error) if missing_ok => {
-                self.note_missed(&name.schemaname, &name.relname);
                 error.message = format!("relation \"{}\" does not exist", name.relname);
                 self.skip(error).map(|()| None)
             }
             Err(error) => Err(error),
         }
-    }
-
-    /// Sees to it that a relation stays as it is, even if the statement comes to leave it alone.
-    pub fn note_found(&mut self, oid: Oid) {
-        let entry =
-            if let Relation::Index(table, _) = self.relation(oid) { table.oid } else { oid };
-        self.sources.push(entry);
-    }
-
-    /// Sees to it that nothing takes a name that was not found, wherever it was looked for.
-    pub fn note_missed(&mut self, schema: &str, name: &str) {
-        let path = self.context.search_path().iter().map(String::as_str);
-        let searched = if schema.is_empty() { path.collect() } else { vec![schema] };
-        let place = |schema: &str| match self.catalog.schema_named(schema) {
-            Some(oid) => (oid, name.to_owned()),
-            None => (Oid::HEAD, schema.to_owned()),
-        };
-        // The last is for a name that is itself a schema's.
-        self.missed.extend(searched.into_iter().map(place).chain([(Oid::HEAD, name.to_owned())]));
     }
 
     pub fn relation(&self, oid: Oid) -> Relation<'_> {
@@ -286,11 +281,10 @@ impl<'a, 'c> Editor<'a, 'c> {
 /// Looks a name up as DDL does, which unlike a query complains of a missing schema.
 pub fn find<'a>(
     context: &Context<'_>,
-    catalog: &'a Catalog,
+    names: Names<'a, '_>,
     name: &ast::RangeVar,
 ) -> Result<Relation<'a>> {
     refuse_other_database(context, name)?;
-    let names = Names { catalog, search_path: context.search_path() };
     if !matches!(&*name.schemaname, "" | "pg_toast") {
         names.require_schema(&name.schemaname)?;
     }
@@ -316,7 +310,7 @@ pub fn refuse_other_database(context: &Context<'_>, name: &ast::RangeVar) -> Res
 
 /// Shows those who read the whole catalog that it has changed. Call it last before the commit.
 pub async fn write_head(context: &mut Context<'_>) -> Result<()> {
-    lock(context, &Oid::HEAD.key()).await?;
+    lock(context, Oid::HEAD).await?;
     context.refresh().await?;
     let mut catalog = Catalog::clone(context.catalog());
     write(context, &mut catalog, Oid::HEAD).await
@@ -343,13 +337,13 @@ async fn write(context: &mut Context<'_>, catalog: &mut Catalog, oid: Oid) -> Re
     }
 }
 
-/// An entry's key, or a name's, which is longer and has no row.
-pub async fn lock(context: &mut Context<'_>, key: &[u8]) -> Result<()> {
-    context.kv.lock(IndexId::CATALOG, key, Access::EXCLUSIVE, Wait::Yes).await.sql().map(drop)
-}
-
-fn name_key(schema: Oid, name: &str) -> Vec<u8> {
-    [&schema.key(), name.as_bytes()].concat()
+pub async fn lock(context: &mut Context<'_>, entry: Oid) -> Result<()> {
+    context
+        .kv
+        .lock(IndexId::CATALOG, &entry.key(), Access::EXCLUSIVE, Wait::Yes)
+        .await
+        .sql()
+        .map(drop)
 }
 
 fn table_in(catalog: &Catalog, oid: Oid) -> Option<&Table> {

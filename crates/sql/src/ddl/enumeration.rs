@@ -38,7 +38,6 @@ impl Editor<'_, '_> {
             require_label(&own, &alter.old_val)?;
         }
         if let Err(error) = admit_label(&own, &alter.new_val) {
-            self.sources.push(own.oid);
             return self.skip_if(
                 alter.skip_if_new_val_exists && error.state == SqlState::DUPLICATE_OBJECT,
                 error,
@@ -77,8 +76,8 @@ impl Editor<'_, '_> {
 
     /// In PostgreSQL each table and view is a type too, so a dump could not have both.
     pub fn admit_type_name(&self, schema: Oid, name: &str) -> Result<()> {
-        let relation = self.catalog.relation_in(schema, name);
-        if self.catalog.type_in(schema, name).is_some()
+        let relation = self.relation_in(schema, name);
+        if self.catalog.type_in(schema, name, self.lookups()).is_some()
             || matches!(relation, Some(Relation::Table(_) | Relation::View(_)))
         {
             return Err(Error::new(

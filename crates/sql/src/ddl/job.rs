@@ -12,7 +12,7 @@ use rookery_kv::{
 use rookery_value::{Error, Result, SqlState, Value};
 
 use crate::Context;
-use crate::bind::{Binder, Clause};
+use crate::bind::Clause;
 use crate::catalog::{Oid, Table, row};
 use crate::error::KvResult;
 use crate::execute::{Frame, Shape};
@@ -268,7 +268,7 @@ async fn build(context: &mut Context<'_>, table: &Table, index: &IndexWriter) ->
 async fn verify_check(context: &mut Context<'_>, table: &Arc<Table>, oid: Oid) -> Result<()> {
     let Some(check) = table.checks.iter().find(|check| check.oid == oid) else { return Ok(()) };
     let condition = {
-        let mut binder = Binder::new(context.catalog(), context.search_path(), &[]);
+        let mut binder = context.formula_binder();
         let row = binder.add_table(table, None);
         binder.formula(&check.condition.sql, &row, Clause::Check)?
     };

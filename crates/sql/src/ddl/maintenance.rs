@@ -6,9 +6,9 @@ use rookery_value::{Error, Notice, Result, SqlState};
 
 use super::editor::find;
 use crate::Context;
-use crate::catalog::{Entry, Oid, Relation, Table, Timing};
+use crate::catalog::{Entry, Oid, Relation, Table, Timing, UNRECORDED};
 use crate::error::KvResult;
-use crate::system::Class;
+use crate::system::{Class, Names};
 use crate::tree::{self, each};
 
 // PostgreSQL's lock modes, by number. Those below these conflict only with DDL.
@@ -38,18 +38,20 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
     }
     let wait = if lock.nowait { Wait::No } else { Wait::Yes };
     for name in each!(RangeVar in lock.relations) {
-        let mut held = None;
         // The name may stand for another table by the time that the lock is granted.
         let oid = loop {
-            let oid = find(context, context.catalog(), name)?.entry();
-            if held.replace(oid) == Some(oid) {
-                break oid;
-            }
-            if !context.kv.lock(IndexId::CATALOG, &oid.key(), access, wait).await.sql()? {
+            let names = Names { lookups: &UNRECORDED, ..context.names() };
+            let guess = find(context, names, name).ok().map(Relation::entry);
+            if let Some(oid) = guess
+                && !context.kv.lock(IndexId::CATALOG, &oid.key(), access, wait).await.sql()?
+            {
                 let message = format!("could not obtain lock on relation \"{}\"", name.relname);
                 return Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, message));
             }
-            context.refresh().await?;
+            let oid = context.look_up(|it, names| Ok(find(it, names, name)?.entry())).await?;
+            if guess == Some(oid) {
+                break oid;
+            }
         };
         if let Some(Entry::Table(table)) = context.catalog().entry(oid)
             && (SHARE..ACCESS_EXCLUSIVE).contains(&lock.mode)
@@ -62,7 +64,7 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
 }
 
 /// The store reclaims space and counts rows by itself, so there is only the checking to do.
-pub fn vacuum(context: &Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
+pub async fn vacuum(context: &mut Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
     if vacuum.is_vacuumcmd {
         refuse_in_block(context, "VACUUM")?;
     }
@@ -78,15 +80,16 @@ pub fn vacuum(context: &Context<'_>, vacuum: &ast::VacuumStmt) -> Result<()> {
         return Err(Error::unsupported("VACUUM FULL without PROCESS_TOAST"));
     }
     for target in each!(VacuumRelation in vacuum.rels) {
-        let name = tree::given(target.relation.as_ref())?;
-        if let Ok(Class::System(_)) = context.names().resolve(&name.schemaname, &name.relname) {
-            continue;
-        }
-        if let Relation::Table(table) = find(context, context.catalog(), name)? {
-            tree::names(&target.va_cols)
-                .into_iter()
-                .try_for_each(|name| table.require(name).map(drop))?;
-        }
+        let (name, columns) =
+            (tree::given(target.relation.as_ref())?, tree::names(&target.va_cols));
+        let check = |context: &Context<'_>, names: Names<'_, '_>| {
+            if let Ok(Class::System(_)) = names.resolve(&name.schemaname, &name.relname) {
+                return Ok(());
+            }
+            let Relation::Table(table) = find(context, names, name)? else { return Ok(()) };
+            columns.iter().try_for_each(|column| table.require(column).map(drop))
+        };
+        context.look_up(check).await?;
     }
     Ok(())
 }
@@ -139,6 +142,8 @@ pub async fn set_constraints(
     }
     let mut chosen = Vec::new();
     for name in each!(RangeVar in set.constraints) {
+        // Any table may have a constraint of that name, or come to have one.
+        context.rely_on(&[Oid::HEAD]).await?;
         let found = constraints_named(context, name);
         let name = &name.relname;
         if found.is_empty() {
@@ -162,7 +167,7 @@ fn constraints_named(context: &Context<'_>, name: &ast::RangeVar) -> Vec<(Oid, T
         _ => std::slice::from_ref(&name.schemaname),
     };
     let mut by_schema =
-        path.iter().filter_map(|schema| catalog.schema_named(schema)).map(|schema| {
+        path.iter().filter_map(|schema| context.names().schema_named(schema)).map(|schema| {
             let tables = catalog.tables().filter(|table| table.schema == schema);
             tables.filter_map(|table| timing_of(table, &name.relname)).collect::<Vec<_>>()
         });

@@ -77,7 +77,7 @@ pub async fn run(
     let mut rows = None;
     match tree {
         NodeEnum::LockStmt(lock) => maintenance::lock(context, lock).await?,
-        NodeEnum::VacuumStmt(vacuum) => maintenance::vacuum(context, vacuum)?,
+        NodeEnum::VacuumStmt(vacuum) => maintenance::vacuum(context, vacuum).await?,
         NodeEnum::ConstraintsSetStmt(set) => maintenance::set_constraints(context, set).await?,
         // Every commit is durable already.
         NodeEnum::CheckPointStmt(_) => {}

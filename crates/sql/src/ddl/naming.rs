@@ -24,7 +24,6 @@ impl Editor<'_, '_> {
         };
         if let Err(error) = self.admit_schema_name(&name) {
             let is_taken = error.state == SqlState::DUPLICATE_SCHEMA;
-            self.sources.extend(self.catalog.schema_named(&name));
             return self.skip_if(create.if_not_exists && is_taken, error);
         }
         let schema = Schema { oid: self.catalog.new_oid()?, name, comment: None };
@@ -36,7 +35,7 @@ impl Editor<'_, '_> {
         let path = tree::dotted(tree::given(alter.object.as_deref())?);
         match alter.object_type() {
             ast::ObjectType::ObjectType => _ = self.names().require_enumeration(&path)?,
-            _ => _ = self.catalog.require_schema(tree::given(path.first())?)?,
+            _ => _ = self.require_schema(tree::given(path.first())?)?,
         }
         self.admit_owner(tree::given(alter.newowner.as_ref())?)
     }
@@ -86,7 +85,7 @@ impl Editor<'_, '_> {
             let error = Error::new(SqlState::RESERVED_NAME, message);
             return Err(error.with_detail("The prefix \"pg_\" is reserved for system schemas."));
         }
-        if name == "information_schema" || self.catalog.schema_named(name).is_some() {
+        if name == "information_schema" || self.schema_named(name).is_some() {
             let message = format!("schema \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_SCHEMA, message));
         }
@@ -107,7 +106,7 @@ impl Editor<'_, '_> {
             return self.writable_schema(&name.schemaname);
         }
         let mut path = self.context.search_path().iter().filter(|schema| !is_temporary(schema));
-        path.find_map(|schema| self.catalog.schema_named(schema)).ok_or_else(|| {
+        path.find_map(|schema| self.schema_named(schema)).ok_or_else(|| {
             Error::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })
     }
@@ -117,11 +116,11 @@ impl Editor<'_, '_> {
             let message = format!("permission denied for schema {name}");
             return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         }
-        self.catalog.require_schema(name)
+        self.require_schema(name)
     }
 
     pub fn admit_relation_name(&self, schema: Oid, name: &str) -> Result<()> {
-        if self.catalog.relation_in(schema, name).is_some() {
+        if self.relation_in(schema, name).is_some() {
             let message = format!("relation \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
         }
@@ -137,16 +136,13 @@ impl Editor<'_, '_> {
     /// Whether a relation's name can be taken. If not, that is an error without IF NOT EXISTS.
     pub fn is_free(&mut self, schema: Oid, name: &str, if_not_exists: bool) -> Result<bool> {
         let Err(error) = self.admit_relation_name(schema, name) else { return Ok(true) };
-        if let Some(holder) = self.catalog.relation_in(schema, name).map(|it| it.oid()) {
-            self.note_found(holder);
-        }
         self.skip_if(if_not_exists, error).map(|()| false)
     }
 
     /// Such as `orders_id_seq`, free among the schema's relations and the table's constraints.
     pub fn relation_name(&self, table: &Table, columns: &[&str], label: &str) -> String {
         first_free(&table.name, columns, label, |name| {
-            self.catalog.relation_in(table.schema, name).is_some()
+            self.relation_in(table.schema, name).is_some()
                 || table.constraint_names().any(|taken| taken == name)
         })
     }

@@ -21,7 +21,7 @@ impl Editor<'_, '_> {
             return self.move_enum(rename.object.as_deref(), None, Some(new));
         }
         if rename.rename_type() == ObjectType::ObjectSchema {
-            let schema = self.catalog.schema(self.catalog.require_schema(old)?);
+            let schema = self.catalog.schema(self.require_schema(old)?);
             self.admit_schema_name(new)?;
             let schema = Schema { name: new.clone(), ..Schema::clone(schema) };
             self.catalog.put(Entry::Schema(Arc::new(schema)));

@@ -64,7 +64,7 @@ impl Editor<'_, '_> {
         let restart = options.iter().find(|option| option.defname == "restart");
         if restart.is_some() || new.rule != old.rule {
             // Nobody may draw from the old counter once it has been read.
-            editor::lock(self.context, &oid.key()).await?;
+            editor::lock(self.context, oid).await?;
             let unused = |last_value| SequenceState { last_value, is_called: false };
             let kv = &mut *self.context.kv;
             let state = match restart {

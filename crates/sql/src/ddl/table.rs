@@ -190,7 +190,7 @@ impl Editor<'_, '_> {
         admit_destination(into)?;
         let (query, bound) = {
             let declared: Vec<Option<Type>> = arguments.types.iter().copied().map(Some).collect();
-            let binder = Binder::new(&self.catalog, self.context.search_path(), &declared);
+            let binder = Binder::new(self.names(), &declared);
             let mut binder = binder.knowing(&*self.context.kv, self.context.cache);
             (binder.query(select, &[])?, binder.finish()?)
         };

@@ -25,7 +25,7 @@ impl Editor<'_, '_> {
         if !is_temporary(&name) {
             return Err(Error::unsupported("a temporary object of this kind"));
         }
-        if let Some(oid) = self.catalog.schema_named(&name) {
+        if let Some(oid) = self.schema_named(&name) {
             return Ok(oid);
         }
         let oid = self.catalog.new_oid()?;

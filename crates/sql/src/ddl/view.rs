@@ -34,7 +34,7 @@ impl Editor<'_, '_> {
             false => self.home_of(name)?,
         };
         let mut columns = columns_of(&query.outputs, &tree::names(&create.aliases))?;
-        let (oid, comment) = match self.catalog.relation_in(schema, &name.relname) {
+        let (oid, comment) = match self.relation_in(schema, &name.relname) {
             Some(Relation::View(old)) if create.replace => {
                 admit_replacement(old, &mut columns, &bound)?;
                 (old.oid, old.comment.clone())
@@ -151,7 +151,7 @@ impl Editor<'_, '_> {
     fn sources_of(&self, select: &ast::SelectStmt, bound: &Bound) -> Result<Vec<ViewSource>> {
         let mut sources: Vec<ViewSource> = Vec::new();
         for (schema, name) in formula::relation_names(select)? {
-            let found = self.catalog.find(self.context.search_path(), &schema, &name);
+            let found = self.resolve(&schema, &name);
             let Some(relation) = found.filter(|found| bound.relations.contains(&found.oid()))
             else {
                 continue;

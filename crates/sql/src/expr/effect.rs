@@ -28,6 +28,8 @@ pub struct Effect {
     pub(super) volatility: Volatility,
     /// Whether a change of the schema can change its answer.
     pub depends_on_catalog: bool,
+    /// Its caller must not give way: a snapshot may name a counter that has since been replaced.
+    pub moves_sequence: bool,
     is_strict: bool,
     body: Body,
 }
@@ -50,15 +52,17 @@ macro_rules! action {
 
 fn table() -> Vec<Effect> {
     vec![
-        action!("nextval(regclass) -> int8", |a, c| c.nextval(oid(&a[0])).await?),
+        action!("nextval(regclass) -> int8", |a, c| c.nextval(oid(&a[0])).await?).moving_sequence(),
         action!("currval(regclass) -> int8", |a, c| c.currval(oid(&a[0])).await?),
-        action!("lastval() -> int8", |_, c| c.lastval()?),
+        action!("lastval() -> int8", |_, c| c.lastval().await?),
         action!("setval(regclass, int8) -> int8", |a, c| {
             c.setval(oid(&a[0]), int(&a[1]), true).await?
-        }),
+        })
+        .moving_sequence(),
         action!("setval(regclass, int8, bool) -> int8", |a, c| {
             c.setval(oid(&a[0]), int(&a[1]), a[2] == Value::Bool(true)).await?
-        }),
+        })
+        .moving_sequence(),
         action!("pg_current_xact_id() -> xid8", |_, c| Value::Xid8(c.kv.id().await.sql()?.0)),
         action!("txid_current() -> int8", |_, c| c.kv.id().await.sql()?.0 as i64),
         action!("pg_current_xact_id_if_assigned() -> xid8", |_, c| {
@@ -80,19 +84,37 @@ impl Effect {
     pub fn action(line: &'static str, body: Act) -> Effect {
         let (signature, body) = (Signature::parse(line), Body::Action(body));
         let volatility = Volatility::Volatile;
-        Effect { signature, volatility, depends_on_catalog: false, is_strict: true, body }
+        Effect {
+            signature,
+            volatility,
+            depends_on_catalog: false,
+            moves_sequence: false,
+            is_strict: true,
+            body,
+        }
     }
 
     /// A function that looks something up without waiting, and gives one answer in a statement.
     pub fn lookup(line: &'static str, body: LookUp) -> Effect {
         let (signature, body) = (Signature::parse(line), Body::Lookup(body));
         let volatility = Volatility::Stable;
-        Effect { signature, volatility, depends_on_catalog: false, is_strict: true, body }
+        Effect {
+            signature,
+            volatility,
+            depends_on_catalog: false,
+            moves_sequence: false,
+            is_strict: true,
+            body,
+        }
     }
 
     /// A lookup in the tenant's own catalog.
     pub fn of_catalog(line: &'static str, body: LookUp) -> Effect {
         Effect { depends_on_catalog: true, ..Effect::lookup(line, body) }
+    }
+
+    fn moving_sequence(self) -> Effect {
+        Effect { moves_sequence: true, ..self }
     }
 
     pub fn taking_nulls(self) -> Effect {

@@ -10,8 +10,8 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod};
 use super::{FIRST_VIEW, PG_CATALOG, SCHEMAS, SystemTable, TABLES, builtin, spelling};
 use crate::Context;
 use crate::catalog::{
-    Catalog, Column, ColumnDefault, Entry, Index, Oid, PartSource, Relation, Table, View,
-    is_temporary, unaliased,
+    Catalog, Column, ColumnDefault, Entry, Index, Lookups, Oid, PartSource, Relation, Table,
+    UNRECORDED, View, is_temporary, unaliased,
 };
 
 /// What `pg_class` has a row for.
@@ -38,6 +38,7 @@ pub(super) struct Attribute<'a> {
 pub struct Names<'a, 'p> {
     pub catalog: &'a Catalog,
     pub search_path: &'p [String],
+    pub lookups: &'p Lookups,
 }
 
 impl<'a> Class<'a> {
@@ -205,7 +206,11 @@ pub(super) fn number(id: ColumnId) -> i16 {
 
 impl Context<'_> {
     pub(crate) fn names(&self) -> Names<'_, '_> {
-        Names { catalog: self.catalog(), search_path: self.search_path() }
+        Names {
+            catalog: self.catalog(),
+            search_path: self.search_path(),
+            lookups: &self.state.lookups,
+        }
     }
 }
 
@@ -217,8 +222,10 @@ impl<'a, 'p> Names<'a, 'p> {
             _ => self.find_in(schema, name),
         };
         let missing = || {
-            super::refusal(schema, name)
-                .map_or_else(|| self.catalog.resolve(&[], schema, name).map(Class::Own), Err)
+            super::refusal(schema, name).map_or_else(
+                || self.catalog.resolve(&[], schema, name, &UNRECORDED).map(Class::Own),
+                Err,
+            )
         };
         found.map_or_else(missing, Ok)
     }
@@ -245,7 +252,7 @@ impl<'a, 'p> Names<'a, 'p> {
                 .iter()
                 .find(|table| table.name == name && table.schema() == schema)
                 .map(Class::System),
-            schema => self.catalog.relation_in(schema, name).map(Class::Own),
+            schema => self.catalog.relation_in(schema, name, self.lookups).map(Class::Own),
         }
     }
 
@@ -260,11 +267,11 @@ impl<'a, 'p> Names<'a, 'p> {
         let system = SCHEMAS.iter().find(|schema| schema.1 == name);
         system
             .map(|schema| schema.0)
-            .or_else(|| self.catalog.schema_named(unaliased(self.search_path, name)))
+            .or_else(|| self.catalog.schema_named(unaliased(self.search_path, name), self.lookups))
     }
 
     pub fn require_schema(self, name: &str) -> Result<Oid> {
-        self.schema_named(name).map_or_else(|| self.catalog.require_schema(name), Ok)
+        self.schema_named(name).map_or_else(|| self.catalog.require_schema(name, self.lookups), Ok)
     }
 
     /// The oid, name and comment of each.

@@ -14,7 +14,7 @@ use crate::Context;
 use crate::bind::Binder;
 use crate::catalog::{
     Action, Constraint, ForeignKey, Formula, Index, IndexPart, PartSource, Relation, Table, Timing,
-    View, ViewSource,
+    UNRECORDED, View, ViewSource,
 };
 use crate::ddl::formula;
 use crate::expr::Kind;
@@ -189,7 +189,7 @@ pub fn view(context: &Context<'_>, class: Class<'_>) -> Option<String> {
 fn restated(names: Names<'_, '_>, view: &View) -> Result<String> {
     let then = names.catalog.as_seen_by(view);
     let mut sql = formula::rewrite_relations(&view.sql, |schema, name, has_alias| {
-        let oid = then.find(&view.search_path, schema, name)?.oid();
+        let oid = then.resolve(&view.search_path, schema, name, &UNRECORDED).ok()?.oid();
         let source = view.sources.iter().find(|source| source.oid == oid)?;
         let (now, is_renamed) = source_now(names, source)?;
         Some(if is_renamed && !has_alias {
@@ -200,7 +200,7 @@ fn restated(names: Names<'_, '_>, view: &View) -> Result<String> {
     })?;
     let statement = rookery_syntax::parse(&sql)?;
     let Some(NodeEnum::SelectStmt(select)) = &statement.tree else { return tree::given(None) };
-    let mut binder = Binder::new(names.catalog, names.search_path, &[]);
+    let mut binder = Binder::new(names, &[]);
     let query = binder.query(select, &[])?;
     let pinned: BTreeMap<_, _> = binder.finish()?.relative_literals.into_iter().collect();
     for (location, literal) in pinned.into_iter().rev() {

@@ -39,21 +39,14 @@ impl Context<'_> {
     /// Reads the text of a value whose type [`is_named`], and keeps those names true to the end of
     /// the transaction.
     pub(crate) async fn read_names(&mut self, text: &str, ty: Type) -> Result<Value> {
-        let read = |context: &Self| context.cast_names(&Value::text(text), Type::Text, ty);
         // The one relation that `nextval($1)` names is all that it need hold still.
-        if ty == Type::Regclass
-            && let Ok(Class::Own(relation)) = self.names().written(text)
-        {
-            let (oid, entry) = (relation.oid(), relation.entry());
-            self.rely_on(&[entry]).await?;
-            if read(self).is_ok_and(|now| now == oid.into()) {
-                return Ok(oid.into());
-            }
+        if ty == Type::Regclass {
+            return self.look_up(|_, names| Ok(names.oid_named(text, ty)?.into())).await;
         }
         if depends_on_catalog(ty) {
             self.rely_on(&[Oid::HEAD]).await?;
         }
-        read(self)
+        self.cast_names(&Value::text(text), Type::Text, ty)
     }
 
     /// A cast between strings and a type that [`is_named`], or between arrays of them. Or
@@ -135,7 +128,7 @@ impl Names<'_, '_> {
             && let [target] = tree::each!(ResTarget in select.target_list).collect::<Vec<_>>()[..]
             && let Some(NodeEnum::TypeCast(cast)) = tree::inner(&target.val)
         {
-            let mut binder = Binder::new(self.catalog, self.search_path, &[]);
+            let mut binder = Binder::new(self, &[]);
             let found = binder.type_name(tree::given(cast.type_name.as_ref())?);
             return found.map(|(ty, _)| Declared::Type(ty)).map_err(|mut error| {
                 error.position = None;

@@ -33,7 +33,7 @@ pub fn stored(sql: &str, ty: Type) -> String {
 pub fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: bool) -> String {
     let Some((oid, sql)) = stored.split_once(':') else { return stored.to_owned() };
     let ty = oid.parse().ok().and_then(Type::from_oid);
-    let mut binder = Binder::new(context.catalog(), context.search_path(), &[]);
+    let mut binder = Binder::new(context.names(), &[]);
     if let Some(Relation::Table(table)) = context.catalog().relation(relation) {
         binder.add_table(table, None);
     }
@@ -48,7 +48,7 @@ pub fn name_and_type(
     table: &Arc<Table>,
     formula: &Formula,
 ) -> (String, Type) {
-    let mut binder = Binder::new(context.catalog(), context.search_path(), &[]);
+    let mut binder = Binder::new(context.names(), &[]);
     binder.add_table(table, None);
     let output = parse(&formula.sql)
         .and_then(|statement| binder.outputs(targets(&statement), Clause::Index));

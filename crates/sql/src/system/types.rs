@@ -63,8 +63,9 @@ impl<'a> Names<'a, '_> {
     pub fn type_at(self, path: &[&str]) -> Option<Type> {
         let find_in = |schema: &str, name: &str| {
             let schema = self.schema_named(schema)?;
-            let array = || self.catalog.type_in(schema, name.strip_prefix('_')?)?.array();
-            self.catalog.type_in(schema, name).or_else(array)
+            let array =
+                || self.catalog.type_in(schema, name.strip_prefix('_')?, self.lookups)?.array();
+            self.catalog.type_in(schema, name, self.lookups).or_else(array)
         };
         match *path {
             [Type::ENUM_SCHEMA, oid] => self.type_of(Oid(oid.parse().ok()?)),

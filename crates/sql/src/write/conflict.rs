@@ -38,6 +38,8 @@ struct Upsert {
     set: Assignments,
     filter: Option<Expr>,
     access: Access,
+    /// It is the first to read a WITH query that writes, which PostgreSQL would run only then.
+    runs_writes: bool,
 }
 
 /// The rows that the statement has updated, since it may not do so twice.
@@ -46,6 +48,8 @@ pub struct Touched {
     keys: BTreeSet<Vec<u8>>,
     /// Whether it has written at all. A row that it added is told by being absent before it.
     any: bool,
+    /// Whether it has come to DO UPDATE before.
+    has_met_conflict: bool,
 }
 
 impl OnConflict {
@@ -75,6 +79,7 @@ impl OnConflict {
         if !updates {
             return Ok(OnConflict { arbiters, update: None });
         }
+        let writes_mentioned = binder.writes_mentioned();
         let excluded = binder.add_table(&target.table, Some("excluded"));
         let set = Assignments::bind(binder, writer, written, target, &clause.target_list)?;
         let filter = clause.where_clause.as_ref().map(|node| binder.condition(node, Clause::Where));
@@ -85,7 +90,11 @@ impl OnConflict {
         }
         let access =
             set.change.access | Access::read(columns_at(&target.table, target.columns_in(&slots)));
-        Ok(OnConflict { arbiters, update: Some(Upsert { excluded, set, filter, access }) })
+        let runs_writes = binder.writes_mentioned() > writes_mentioned;
+        Ok(OnConflict {
+            arbiters,
+            update: Some(Upsert { excluded, set, filter, access, runs_writes }),
+        })
     }
 
     /// Inserts the row at `target` or resolves its conflict. If anything was written, says so
@@ -115,6 +124,16 @@ impl OnConflict {
         let rows = writer.table.rows;
         let stored = context.kv.get(rows, &key, upsert.access, Sees::Everything).await.sql()?;
         let stored = stored.ok_or_else(|| Error::internal("an index entry has no row"))?;
+        let is_first = !std::mem::replace(&mut touched.has_met_conflict, true);
+        if context.state.written.len() > 1 {
+            let before = context.kv.get(rows, &key, upsert.access, Sees::EarlierStatements).await;
+            match before.sql()? {
+                Some(before) if before == stored => {}
+                // The WITH query updated it under this very update, which is then dropped.
+                Some(_) if is_first && upsert.runs_writes => return Ok(false),
+                _ => return Err(second_time()),
+            }
+        }
         if touched.any {
             let before = context.kv.get(rows, &key, Access::EXISTS, Sees::EarlierStatements).await;
             if before.sql()?.is_none() || touched.contains(&key) {

@@ -15,7 +15,6 @@ use super::duty::Duty;
 use super::writer::Found;
 use super::{Buffers, TableWriter, default_of, violation};
 use crate::Context;
-use crate::bind::Binder;
 use crate::catalog::{Action, Catalog, ForeignKey, Index, IndexPart, Table, Timing, row};
 use crate::error::KvResult;
 use crate::execute::Frame;
@@ -296,7 +295,7 @@ impl Link {
             }
             (Action::SetDefault, _) => {
                 let (default, shape) = {
-                    let mut binder = Binder::new(context.catalog(), context.search_path(), &[]);
+                    let mut binder = context.formula_binder();
                     let row = binder.add_table(&self.child, None);
                     (default_of(&mut binder, &row, position)?, binder.finish()?.shape)
                 };

@@ -19,9 +19,10 @@ use super::link::Link;
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::catalog::{Catalog, Table, row};
+use crate::catalog::{Catalog, Table, UNRECORDED, row};
 use crate::error::KvResult;
 use crate::expr::Expr;
+use crate::system::Names;
 
 /// A table with its formulas and foreign keys bound.
 pub struct TableWriter {
@@ -72,7 +73,9 @@ pub struct Buffers {
 impl TableWriter {
     pub fn new(catalog: &Catalog, table: &Arc<Table>) -> Result<TableWriter> {
         let search_path = [catalog.schema(table.schema).name.clone()];
-        let binder = &mut Binder::new(catalog, &search_path, &[]);
+        // Stored formulas name other entries by their oids.
+        let names = Names { catalog, search_path: &search_path, lookups: &UNRECORDED };
+        let binder = &mut Binder::new(names, &[]);
         let row = &binder.add_table(table, None);
         let mut checks = Vec::new();
         for check in &table.checks {

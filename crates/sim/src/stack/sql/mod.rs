@@ -43,7 +43,8 @@ use tracing::info;
 use super::{Cut, Hardware, Operator, Session, Stack};
 use crate::fleet::Fleet;
 use machine::SimulatedMachine;
-use session::{Connection, SqlSession};
+use session::Connection;
+pub use session::SqlSession;
 use vault::{Files, SimulatedVault};
 
 /// Larger than any message, so that no schedule depends on how long the driver's own names are.
@@ -334,6 +335,13 @@ impl Stack for SqlStack {
 
 #[async_trait]
 impl Operator for SqlStack {
+    #[cfg(test)]
+    fn connect(&self, fleet: &Arc<Fleet>, machine: usize) -> SqlSession {
+        let mut session = SqlSession::new(fleet, &self.listing, 0);
+        session.enter_by(machine);
+        session
+    }
+
     async fn run_script(&self, fleet: &Arc<Fleet>, tenant: usize, script: &str) -> Option<()> {
         SqlSession::new(fleet, &self.listing, tenant).run_script(script).await.ok()
     }

@@ -1,0 +1,108 @@
+//! Looking a name up is a read, whether it finds something or not, and whether the statement succeeds.
+
+use crate::harness::{Cluster, connect, sql};
+
+const SCHEMA: &str = "
+    CREATE SCHEMA first; CREATE SCHEMA attic; CREATE TABLE log (id int);
+    CREATE TABLE item (id int PRIMARY KEY); CREATE VIEW items AS SELECT id FROM item;
+    CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE attic.box (mood mood); CREATE SEQUENCE numbers";
+const PATH: &str = "SET search_path = absent, first, public";
+
+/// Each statement with its SQLSTATE, and a change after which it would go otherwise.
+const STORIES: &[(&str, &str, &str)] = &[
+    ("SELECT FROM item", "", "CREATE TABLE first.item (id int)"),
+    ("SELECT FROM item", "", "CREATE SCHEMA absent"),
+    (
+        "SELECT FROM items",
+        "",
+        "ALTER TABLE attic.box RENAME TO items; ALTER TABLE attic.items SET SCHEMA first",
+    ),
+    ("DELETE FROM item", "", "CREATE VIEW first.item AS SELECT 1"),
+    ("SELECT FROM attic.box", "", "ALTER SCHEMA attic RENAME TO cellar"),
+    ("SELECT NULL::mood", "", "CREATE TYPE first.mood AS ENUM ()"),
+    ("SELECT nextval('numbers')", "", "CREATE SEQUENCE first.numbers"),
+    ("SELECT 'item_pkey'::regclass::oid", "", "CREATE TABLE first.item_pkey ()"),
+    ("LOCK item IN ACCESS SHARE MODE", "", "CREATE TABLE first.item ()"),
+    ("ANALYZE item", "", "DROP TABLE item CASCADE"),
+    ("GRANT ALL ON item TO public", "", "DROP TABLE item CASCADE"),
+    ("COMMENT ON TABLE item IS 'ours'", "", "CREATE TABLE first.item ()"),
+    ("CREATE TABLE new (id int)", "", "CREATE SCHEMA absent"),
+    ("SET CONSTRAINTS item_pkey IMMEDIATE", "", "DROP TABLE item CASCADE"),
+    ("SELECT FROM new", "42P01", "CREATE TABLE new ()"),
+    ("INSERT INTO cellar.box VALUES (NULL)", "42P01", "ALTER SCHEMA attic RENAME TO cellar"),
+    ("SELECT price FROM item", "42703", "ALTER TABLE item ADD price int"),
+    ("SELECT NULL::colour", "42704", "CREATE TYPE colour AS ENUM ()"),
+    ("INSERT INTO attic.box VALUES ('wild')", "22P02", "ALTER TYPE mood ADD VALUE 'wild'"),
+    ("SELECT 'new'::regclass", "42P01", "CREATE SEQUENCE new"),
+    ("SELECT 'cellar'::regnamespace", "3F000", "CREATE SCHEMA cellar"),
+    ("SELECT 'abs(colour)'::text::regprocedure", "42704", "CREATE TYPE colour AS ENUM ()"),
+    ("LOCK new", "42P01", "CREATE TABLE new ()"),
+    ("DROP INDEX new", "42704", "CREATE INDEX new ON item (id)"),
+    ("CREATE TABLE public.log ()", "42P07", "ALTER TABLE log RENAME TO old"),
+    ("ALTER TABLE item DROP price", "42703", "ALTER TABLE item ADD price int"),
+    ("DROP TABLE item", "2BP01", "DROP VIEW items"),
+];
+
+fn state(outcome: Result<(), postgres::Error>) -> String {
+    outcome.err().map_or(String::new(), |error| error.code().expect("a refusal").code().to_owned())
+}
+
+fn on_whole_and_split(test: impl Fn(&str)) {
+    let cluster = Cluster::start();
+    for url in [cluster.create("whole"), cluster.create_split("split")] {
+        sql(&url, SCHEMA);
+        test(&url);
+    }
+}
+
+/// The looker has written, so it does not give way. It looks twice, the second time by a cached plan.
+#[test]
+fn what_a_statement_looked_up_stays_true_until_its_transaction_ends() {
+    on_whole_and_split(|url| {
+        let [mut looker, mut changer] = [(); 2].map(|()| connect(url).unwrap());
+        looker.batch_execute(PATH).unwrap();
+        changer.batch_execute("SET lock_timeout = '10ms'").unwrap();
+        let mut unnoticed = Vec::new();
+        for &(look, expected, change) in STORIES.iter().flat_map(|story| [story; 2]) {
+            looker.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT s").unwrap();
+            assert_eq!(state(looker.batch_execute(look)), expected, "{look}");
+            looker.batch_execute("ROLLBACK TO s").unwrap();
+            // Whoever reads the whole catalog holds up only the commit of a change.
+            let end = if expected == "2BP01" || look.starts_with("SET") { "COMMIT" } else { "" };
+            if state(changer.batch_execute(&format!("BEGIN; {change}; {end}"))) != "55P03" {
+                unnoticed.push((look, change));
+            }
+            for client in [&mut changer, &mut looker] {
+                client.batch_execute("ROLLBACK").unwrap();
+            }
+        }
+        assert_eq!(unnoticed, []);
+    });
+}
+
+#[test]
+fn a_description_is_a_lookup_too() {
+    on_whole_and_split(|url| {
+        let [mut looker, mut changer] = [(); 2].map(|()| connect(url).unwrap());
+        changer.batch_execute("SET lock_timeout = '10ms'").unwrap();
+        looker.batch_execute("BEGIN; SAVEPOINT s").unwrap();
+        looker.prepare("SELECT FROM new").unwrap_err();
+        looker.batch_execute("ROLLBACK TO s; SELECT pg_advisory_xact_lock(1)").unwrap();
+        looker.prepare("SELECT * FROM item").unwrap();
+        for change in ["CREATE TABLE new ()", "ALTER TABLE item ADD more int"] {
+            assert_eq!(state(changer.batch_execute(change)), "55P03", "{change}");
+        }
+        changer.batch_execute("CREATE TABLE first.unrelated ()").unwrap();
+    });
+}
+
+#[test]
+fn a_reader_that_gave_way_to_a_new_name_does_not_see_it_and_cannot_then_write() {
+    on_whole_and_split(|url| {
+        let mut reader = connect(url).unwrap();
+        reader.batch_execute(&format!("{PATH}; BEGIN; SELECT FROM item")).unwrap();
+        sql(url, "CREATE TABLE first.item (id int); INSERT INTO first.item VALUES (1)");
+        assert!(reader.query("SELECT FROM item", &[]).unwrap().is_empty());
+        assert_eq!(state(reader.batch_execute("INSERT INTO log VALUES (1); COMMIT")), "40001");
+    });
+}

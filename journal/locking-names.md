@@ -1,0 +1,27 @@
+# Locking names
+
+**The problem.** A statement locked the catalog's entries that its plan used. But a plan also rests on each name that it missed
+along the search path, and on its schemas' names, and an error or a description tells as much of the catalog as a row does. `IF EXISTS`
+had been mended by hand, statement by statement.
+
+**Options.** They were weighed by the rules, and only the last was built.
+1. Check the lookups again whenever the schema has changed, and give 40001. It costs no lock, but aborts transactions that only read.
+2. Lock the whole catalog on any miss. Every session with a temporary table or with two schemas on its path would then hold up the
+   commit of every change of the schema.
+3. Record each lookup where it is made, and lock what it read.
+
+**What was built.** Three functions lead from a name to an entry (`sql/src/catalog/lookup.rs`), and none can be called without saying where
+to record it. A hit reads the entry, and a miss the name. A plan keeps its record, so each transaction that runs it takes the same locks. A
+statement that fails locks its record and, if the catalog changed meanwhile, tries again. Whatever is left at the end of a request is locked
+then, so a new function is covered without remembering to be. The editor's own list of missed names went.
+
+- **A name has no row,** so a reader that gave way cannot compare it. If it has missed a name and then writes, any change of the schema
+  since is a 40001. Rows for names would be exact, at two more writes to every partition for each name.
+- **A wrong first idea** was that the names are all. `INSERT ... VALUES ('wild')` fails on an enum that it reached by its oid, so the binder
+  records those entries too. "Other objects depend on it" comes from going through all entries, and locks the whole catalog.
+- **A description** locks like the statement itself. As a mere reader it would give way to a migration, and the write that follows would
+  get 40001 where it used to wait.
+
+**Left out.** A constraint's made-up name avoids those of the schema's other tables without locking them. Two tables may share one anyway.
+
+**What it costs.** A transaction on the default path takes one more shared lock, on its schema, and one for each name that it misses.

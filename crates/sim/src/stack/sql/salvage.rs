@@ -44,6 +44,7 @@ impl Scene {
     }
 
     async fn forget(&self, machine: usize) {
+        self.fleet.redundancy.set_forgotten(self.fleet.id(machine), true);
         let forget = || async {
             let name = machine.to_string();
             self.stack.control(&self.fleet, |it| async move { it.forget(&name).await }).await?.ok()
@@ -80,7 +81,10 @@ fn the_last_replica_goes_on_once_both_others_are_forgotten_and_they_are_rebuilt_
         fleet.start(0);
         scene.run("SELECT * FROM kept; CREATE TABLE lost (b int)").await;
 
-        [1, 2].into_iter().for_each(|machine| fleet.start(machine));
+        for machine in [1, 2] {
+            fleet.redundancy.set_forgotten(fleet.id(machine), false);
+            fleet.start(machine);
+        }
         scene.repair().await;
         fleet.outside.sleep(REST).await;
         fleet.crash(0);

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites s3 upgrade formats sim scale crash-points mutants regressions chaos compare regress cuts fuzz siege bench demo prerequisites
+.PHONY: build test console clients suites s3 upgrade formats sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -51,6 +51,10 @@ scale: build
 # A crash after every step of a commit, a move, a backup and a restore. `make test` tries a sample of them.
 crash-points: build
 	EVERY_STEP=1 cargo test --release --workspace --lib crash_points -- --nocapture
+
+# Every order of restarts, lost disks, forgetting and moves within larger bounds than `make test` tries.
+model: build
+	LARGE_MODEL=1 cargo test --release --workspace --lib model_of -- --nocapture --test-threads 1
 
 # Plants twenty bugs, one at a time, and shows that the simulator finds each.
 mutants: prerequisites

@@ -405,6 +405,16 @@ forgets on its disk, and believed them when it started. **Now** it believes only
 **Found** by listing [what a node believes from its disk](what-a-disk-is-believed-on.md). **Now** a restarted node lets nobody in until it has checked its mirror.
 `an_old_disk_brings_back_no_retired_password_and_no_revoked_token`.
 
+## A replaced leader would not vote for a member that it had never heard of
+**Found** by the model ([model-checking.md](model-checking.md)). A leader is paused, the others elect another and swap a replica, and then a
+zone is lost. The old leader and the new member are a majority. But a leader answered a pre-vote only by pinging its own members, so nothing
+told it that it had been replaced, and the partition stood still until a request to it had gone unanswered for ten seconds. **Now** a candidate whose log
+has an entry of a later term is heard at once. `model_of_a_move_that_a_paused_or_restarted_node_misses`.
+
+## A lost answer to a snapshot stopped a partition for five seconds
+**Found** by the model. A follower says once that it has installed a snapshot. If a link broke just then, and the leader needed that follower for
+its majority, nothing was committed until the transfer was given up as stalled. **Now** the leader asks after a second. `model_of_an_interrupted_snapshot`.
+
 ## A cancelled change of anchor
 **Found** by reading, and never seen. If a transaction was sent elsewhere twice while changing its anchor, and was cancelled just then,
 `ROLLBACK TO` would have carried on without the locks of its first reads. It now counts as lost. This has no test.

@@ -229,6 +229,12 @@ impl Recall {
         })
     }
 
+    /// What the model tells nodes apart by.
+    #[cfg(test)]
+    pub fn describe(&self) -> String {
+        format!("{:?}", (&self.open, &self.forgotten, &self.copies))
+    }
+
     /// What is still to be asked of each node.
     pub fn questions(&self, bars: &Bars) -> BTreeMap<NodeId, Vec<PartitionId>> {
         let mut questions: BTreeMap<_, _> =

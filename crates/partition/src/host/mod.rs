@@ -2,6 +2,8 @@
 
 mod barring;
 mod inbox;
+#[cfg(test)]
+mod model;
 mod salvage;
 mod slots;
 

@@ -140,7 +140,9 @@ impl Replica {
             return false;
         }
         // A blank replica votes too, since a majority may need it. Its debt stands in for its log.
-        if request.msg_type == MessageType::MsgRequestPreVote {
+        // An entry of a later term proves our leader replaced, and the candidate may be no member
+        // that such a leader would speak to.
+        if request.msg_type == MessageType::MsgRequestPreVote && log.term <= self.term() {
             if self.is_leader() {
                 // Either the candidate learns that we lead, or its reply shows that we do not.
                 self.raft.ping();

@@ -476,6 +476,18 @@ impl Replica {
         self.tombstone = Some(Box::new(tombstone));
     }
 
+    /// What the model tells replicas apart by: all but timers and caches.
+    #[cfg(test)]
+    pub fn describe(&self, out: &Outside) -> String {
+        let raft = &self.raft.raft;
+        let role = (raft.state, raft.leader_id, self.is_serving(), raft.raft_log.committed);
+        let progress =
+            |(node, it): (_, &raft::Progress)| (node, it.matched, self.vouches_for(node, out));
+        let followers = Vec::from_iter(self.followers().map(progress));
+        let debt = self.owes().then(|| self.debt());
+        format!("{:?}", (self.record(), role, followers, debt, self.incoming.is_some()))
+    }
+
     pub fn is_closing(&self) -> bool {
         self.tombstone.is_some()
     }

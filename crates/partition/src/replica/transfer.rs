@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use raft::eraftpb;
+use raft::eraftpb::{self, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 use rookery_kv::KeyRange;
 use rookery_runtime::{Moment, NodeId};
@@ -18,7 +18,7 @@ use super::Replica;
 use crate::job::{Installation, Purpose, Work};
 use crate::message::{Chunk, ReplicaMessage};
 use crate::outside::Outside;
-use crate::{State, View};
+use crate::{Position, State, View};
 
 const FETCH_RETRY: Duration = Duration::from_secs(1);
 /// Either side gives a transfer up after this long without progress, and it starts again.
@@ -228,7 +228,7 @@ impl Replica {
         self.incoming.is_some() || self.raft.store().offer.is_some()
     }
 
-    fn tick_offer(&mut self, out: &Outside) {
+    fn tick_offer(&mut self, out: &mut Outside) {
         let Some(leadership) = &self.leadership else { return };
         let idle = out.now - leadership.offer.used_at;
         let takers = self.followers().filter(|(_, it)| it.state == ProgressState::Snapshot);
@@ -238,6 +238,18 @@ impl Replica {
             for taker in takers {
                 self.raft.report_snapshot(taker.0, SnapshotStatus::Failure);
             }
+        } else if idle >= FETCH_RETRY {
+            takers.into_iter().for_each(|taker| self.ask_if_installed(taker, out));
         }
+    }
+
+    /// A follower says only once that it has installed a snapshot, and that may be lost. An empty
+    /// append at the snapshot's end has it say so again.
+    fn ask_if_installed(&self, NodeId(to): NodeId, out: &mut Outside) {
+        let Some(offer) = &self.raft.store().offer else { return };
+        let Position { term: log_term, index } = offer.state.applied;
+        let (msg_type, term) = (MessageType::MsgAppend, self.term());
+        let append = eraftpb::Message { msg_type, to, term, log_term, index, ..Default::default() };
+        self.send_raft(append, out);
     }
 }

@@ -1,0 +1,42 @@
+# An exhaustive model whose nodes are the real ones
+
+**Problem.** Two ways to lose a commit were found from outside, and both lay where two mechanisms meet that are each safe alone: a move and a
+zone, and `forget` and an old disk. The second takes six steps in one order, and 200,000 random seeds had missed it. Chance is a poor way
+to find a short, exact sequence.
+
+**Options.**
+1. A specification, in TLA+ or as `stateright` actors, that restates Raft and the recall. Every message can be interleaved. But it checks
+   the restatement. Neither bug was in a rule that anyone had written down: one was a line that loaded a set from the disk.
+2. Real hosts, with every message interleaved. Raft's node cannot be cloned, and three of them would not get through one election.
+3. Real hosts, with coarse steps: some machines run together until nothing more happens, or until the n-th write to a log.
+
+**Decision.** The third (`partition/src/host/model`), searched breadth first by `stateright`. A state is the list of its steps, and is rebuilt
+by replaying them, which takes about half a millisecond. States are told apart by their disks, and by all memory but timers. The model's own part
+is a shell of a hundred lines, a client, and what the layer above does with an order or a disk's name.
+
+One machine at a time may lose data, and another only once all have met and caught up. Without that rule every scenario ends in two
+losses, which nothing survives.
+
+**It finds the known bugs.** On e1f23b6 itself it found the crowded zone in 260 states, and the old `forget` in 17,892, with the very
+steps of the report. `make regressions` takes each fix out again:
+
+| fix taken out | states until found | steps |
+| --- | --- | --- |
+| zones in a move (R13) | 246 | order; run until the 12th log write; lose a zone |
+| an old disk's `forget` | 207 | forget; copy; all meet; commit without one; restart on the copy; read |
+| recalling at all (H1) | 538 | copy; commit without one; restart on the copy; read with that one |
+| going on without a replaced disk | 21 | restart one; empty another; read |
+| not doing so beside a copied disk | 475 | copy; commit without one; restart on the copy; empty the other holder; read |
+
+**It found two new ones,** both in serving after a zone is lost, and neither a wrong answer: a replaced leader that would not vote for a new
+member, and a lost answer to a snapshot. [bugs.md](bugs.md) has them. The simulator cannot see either, since it allows a partition far longer to recover.
+
+**Wrong guesses.**
+- With no fault at all, the first version had 637 states. They differed in which links had last been up, and in what the log had truncated.
+  Every run now begins on new links, and no checkpoint is taken: 16 states.
+- The first scenario for zones passed on the faulty code, because the lowest ids happened to pair up within their zones.
+- So did the first for `forget`. A loss counted as repaired only after a client's request, and that spent the history's one write.
+  A model that passes says little until it has been seen to fail.
+
+**Left out:** late and reordered messages, a crash between a send and the flush beside it, truncated logs, several partitions, the control
+plane, and going on from a last replica. The simulator has those. `make test` runs each scenario from a fixed opening or with few steps; `make model` runs them whole.

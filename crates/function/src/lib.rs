@@ -30,5 +30,7 @@ pub use context::Context;
 pub use effort::Effort;
 pub use library::{is_ordered_set, quote_identifier};
 pub use overload::{Choice, choose};
-pub use registry::{Comparison, Kind, Volatility, is_aggregate, is_set_returning, signatures};
+pub use registry::{
+    Comparison, Kind, Volatility, is_aggregate, is_set_returning, signatures, variadic_parameters,
+};
 pub use signature::Signature;

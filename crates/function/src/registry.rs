@@ -150,6 +150,11 @@ pub fn is_set_returning(name: &str) -> bool {
     matches!(overloads(name), [Function { body: Body::Set(_), .. }, ..])
 }
 
+/// If a function repeats its last parameter, how many it has.
+pub fn variadic_parameters(name: &str) -> Option<usize> {
+    overloads(name).iter().find(|it| it.signature.variadic).map(|it| it.signature.parameters.len())
+}
+
 /// Every entry, in the order of their names.
 pub fn signatures() -> impl Iterator<Item = &'static Signature> {
     let mut names: Vec<_> = REGISTRY.0.keys().collect();

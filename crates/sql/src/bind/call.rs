@@ -1,25 +1,23 @@
 //! Calls of functions. Aggregates and set-returning functions are computed by a stage of their own,
 //! so they are noted in the scope and stand in the expression as the slot that the stage fills.
 
-use rookery_function::{Call, Kind, Volatility, choose, is_ordered_set, resolve_named};
+use rookery_function::{
+    Call, Kind, Volatility, choose, is_ordered_set, resolve_named, variadic_parameters,
+};
 use rookery_syntax::ast::{FuncCall, Node, NodeEnum, SqlValueFunction, SqlValueFunctionOp};
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, SqlState, Type, Typmod};
+use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::coerce::fit;
 use super::scope::Scope;
 use super::select::{comparable, sort_key};
 use super::{Binder, Clause, Located, fault};
-use crate::expr::{Effect, Expr, Op, SlotSet};
+use crate::expr::{self, Effect, Expr, Op, SlotSet};
 use crate::plan::{AggregateCall, Expansion, Relation, SetCall, Stage};
 use crate::tree::{self, each};
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, node: &FuncCall) -> Result<Expr> {
-        if node.func_variadic {
-            return self.call(&spread(node)?);
-        }
-
         if let Some(cast) = self.cast_to_enum(node)? {
             return Ok(cast);
         }
@@ -37,7 +35,10 @@ impl Binder<'_> {
         if rookery_function::is_aggregate(name) {
             return self.aggregate(node);
         }
-        let (arguments, names) = self.arguments(&node.args)?;
+        let (mut arguments, names) = self.arguments(&node.args)?;
+        if node.func_variadic {
+            spread(name, &mut arguments)?;
+        }
         let expr = self.function(name, arguments, &names)?;
         refuse_aggregate_syntax(name, node)?;
         Ok(expr)
@@ -252,14 +253,32 @@ impl Binder<'_> {
     }
 }
 
-/// `f(VARIADIC ARRAY[a, b])`, which is how pg_dump writes `f(a, b)`.
-fn spread(node: &FuncCall) -> Result<FuncCall> {
-    let mut call = FuncCall { func_variadic: false, ..node.clone() };
-    match call.args.pop().and_then(|last| last.node) {
-        Some(NodeEnum::AArrayExpr(array)) => call.args.extend(array.elements),
-        _ => return Err(Error::unsupported("VARIADIC of anything but ARRAY[...]")),
+/// `f(VARIADIC ARRAY[a, b])`, which is how pg_dump writes `f(a, b)`. The word means nothing to a
+/// function that does not repeat its last parameter.
+fn spread(name: &str, arguments: &mut Vec<Expr>) -> Result<()> {
+    let Some(parameters) = variadic_parameters(name) else { return Ok(()) };
+    let Some(array) = arguments.pop().filter(|_| arguments.len() + 1 == parameters) else {
+        let message = format!("function {name} takes VARIADIC only as argument {parameters}");
+        return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
+    };
+    let items = match (array.as_apply(), &array.kind) {
+        (Some((Op::Array(_), items)), _) => items.to_vec(),
+        (_, expr::Kind::Constant(Value::Array(array))) => {
+            array.items.iter().map(|item| Expr::constant(item.clone(), array.element)).collect()
+        }
+        _ if array.ty != Type::Unknown && array.ty.element().is_none() => {
+            return Err(Error::new(
+                SqlState::DATATYPE_MISMATCH,
+                "VARIADIC argument must be an array",
+            ));
+        }
+        _ => Vec::new(),
+    };
+    if items.is_empty() {
+        return Err(Error::unsupported("VARIADIC of an array that is empty or not written out"));
     }
-    Ok(call)
+    arguments.extend(items);
+    Ok(())
 }
 
 /// An ordered-set aggregate takes what it is ordered by as its first argument.

@@ -20,6 +20,9 @@ pub enum Kind {
     Integer(i32, i32),
     Real,
     Milliseconds,
+    Kilobytes,
+    /// A flag, or one of these.
+    FlagOr(&'static [&'static str]),
     OneOf(&'static [&'static str]),
     /// The part of PostgreSQL's values that Rookery can honour.
     Only(&'static [&'static str]),
@@ -32,6 +35,9 @@ pub enum Kind {
 
 const UNITS_IN_MILLISECONDS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+const UNITS_IN_KILOBYTES: [(&str, u64); 4] =
+    [("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
 
 pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<String> {
     let Definition { name, default, kind } = *definition;
@@ -60,7 +66,16 @@ pub fn canonical(definition: &Definition, value: &str, user: &str) -> Result<Str
             number.map(|number| number.to_string()).ok_or_else(invalid)
         }
         Kind::Role if value == user || (name, value) == ("role", "none") => Ok(value.to_owned()),
-        Kind::Milliseconds => duration(value).map(show_duration).ok_or_else(invalid),
+        Kind::Kilobytes => kilobytes(value)
+            .map(|size| in_largest_unit(size, &UNITS_IN_KILOBYTES))
+            .ok_or_else(invalid),
+        Kind::FlagOr(all) => among(all).or(flag(value).map(String::from)).ok_or_else(invalid),
+        Kind::Milliseconds => {
+            let shown = |duration: Duration| {
+                in_largest_unit(duration.as_millis() as u64, &UNITS_IN_MILLISECONDS)
+            };
+            duration(value).map(shown).ok_or_else(invalid)
+        }
         Kind::OneOf(all) => among(all).ok_or_else(invalid),
         Kind::Only(all) => among(all).ok_or_else(unsupported),
         Kind::Zone => Ok(zone(value).ok_or_else(invalid)?.name().to_owned()),
@@ -96,22 +111,28 @@ fn zone(value: &str) -> Option<TimeZone> {
 
 /// Reads `250`, `1.5s` or `2 min`.
 pub fn duration(value: &str) -> Option<Duration> {
+    quantity(value, &UNITS_IN_MILLISECONDS, ("us", 0.001)).map(Duration::from_millis)
+}
+
+fn kilobytes(value: &str) -> Option<u64> {
+    quantity(value, &UNITS_IN_KILOBYTES, ("B", 1.0 / 1024.0))
+}
+
+/// In the last of the `units`. The `fraction` of that is read, and never shown.
+fn quantity(value: &str, units: &[(&str, u64)], fraction: (&str, f64)) -> Option<u64> {
     let number = value.trim().trim_end_matches(char::is_alphabetic);
     let scale = match &value.trim()[number.len()..] {
         "" => 1.0,
-        "us" => 0.001,
-        unit => UNITS_IN_MILLISECONDS.iter().find(|(name, _)| *name == unit)?.1 as f64,
+        unit if unit == fraction.0 => fraction.1,
+        unit => units.iter().find(|(name, _)| *name == unit)?.1 as f64,
     };
-    let milliseconds = (number.trim().parse::<f64>().ok()? * scale).round();
-    let fits = (0.0..=f64::from(i32::MAX)).contains(&milliseconds);
-    fits.then(|| Duration::from_millis(milliseconds as u64))
+    let amount = (number.trim().parse::<f64>().ok()? * scale).round();
+    (0.0..=f64::from(i32::MAX)).contains(&amount).then_some(amount as u64)
 }
 
-fn show_duration(duration: Duration) -> String {
-    let milliseconds = duration.as_millis() as u64;
-    let divides = |size: u64| milliseconds > 0 && milliseconds.is_multiple_of(size);
-    match UNITS_IN_MILLISECONDS.iter().find(|(_, size)| divides(*size)) {
-        Some((unit, size)) => format!("{}{unit}", milliseconds / size),
+fn in_largest_unit(amount: u64, units: &[(&str, u64)]) -> String {
+    match units.iter().find(|(_, size)| amount > 0 && amount.is_multiple_of(*size)) {
+        Some((unit, size)) => format!("{}{unit}", amount / size),
         None => "0".to_owned(),
     }
 }

@@ -62,11 +62,7 @@ pub const TABLE: &[Definition] = &[
     setting("default_transaction_isolation", "read committed", LEVELS),
     setting("transaction_deferrable", "off", Flag),
     setting("transaction_isolation", "read committed", LEVELS),
-    setting(
-        "synchronous_commit",
-        "on",
-        OneOf(&["on", "off", "local", "remote_write", "remote_apply", "true", "false"]),
-    ),
+    setting("synchronous_commit", "on", FlagOr(&["local", "remote_write", "remote_apply"])),
     // Where another value would change answers, it is refused.
     setting("array_nulls", "on", Always),
     setting("backslash_quote", "safe_encoding", Only(&["safe_encoding", "on"])),
@@ -89,7 +85,7 @@ pub const TABLE: &[Definition] = &[
     setting("transform_null_equals", "off", Always),
     // Advice that no answer depends on.
     setting("check_function_bodies", "on", Flag),
-    setting("constraint_exclusion", "partition", OneOf(&["partition", "on", "off"])),
+    setting("constraint_exclusion", "partition", FlagOr(&["partition"])),
     setting("cpu_index_tuple_cost", "0.005", Real),
     setting("cpu_operator_cost", "0.0025", Real),
     setting("cpu_tuple_cost", "0.01", Real),
@@ -120,7 +116,7 @@ pub const TABLE: &[Definition] = &[
     setting("enable_sort", "on", Flag),
     setting("enable_tidscan", "on", Flag),
     setting("escape_string_warning", "on", Flag),
-    setting("force_parallel_mode", "off", OneOf(&["off", "on", "regress", "0", "1"])),
+    setting("force_parallel_mode", "off", FlagOr(&["regress"])),
     setting("from_collapse_limit", "8", COUNT),
     setting("geqo", "on", Flag),
     setting("geqo_threshold", "12", COUNT),
@@ -129,7 +125,7 @@ pub const TABLE: &[Definition] = &[
     setting("jit", "off", Flag),
     setting("jit_above_cost", "100000", Real),
     setting("join_collapse_limit", "8", COUNT),
-    setting("maintenance_work_mem", "64MB", Text),
+    setting("maintenance_work_mem", "64MB", Kilobytes),
     setting("max_parallel_maintenance_workers", "0", COUNT),
     setting("max_parallel_workers", "0", COUNT),
     setting("max_parallel_workers_per_gather", "0", COUNT),
@@ -144,7 +140,7 @@ pub const TABLE: &[Definition] = &[
     setting("seq_page_cost", "1", Real),
     setting("synchronize_seqscans", "on", Flag),
     setting("temp_buffers", "8MB", Text),
-    setting("work_mem", "4MB", Text),
+    setting("work_mem", "4MB", Kilobytes),
     setting("xmloption", "content", OneOf(&["content", "document"])),
     // Facts.
     setting("block_size", "8192", Fixed),

@@ -1,5 +1,7 @@
 //! The list of scripts that are skipped and of differences that are known. Its head has its format.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use anyhow::{Context, Result, bail};
 use regex::Regex;
 
@@ -17,6 +19,8 @@ struct Difference {
     /// `None` for any.
     script: Option<String>,
     statement: Regex,
+    line: String,
+    is_met: AtomicBool,
 }
 
 impl Known {
@@ -34,6 +38,8 @@ impl Known {
                     kind: kind.with_context(|| format!("no such kind: {line}"))?,
                     script: (script != "*").then(|| script.to_owned()),
                     statement: Regex::new(&format!("(?i){pattern}"))?,
+                    line: line.to_owned(),
+                    is_met: AtomicBool::new(false),
                 });
             } else {
                 bail!("expected a kind, a script and a pattern: {line}");
@@ -49,7 +55,18 @@ impl Known {
                 && it.script.as_ref().is_none_or(|it| it == script)
                 && it.statement.is_match(&sql)
         };
-        self.differences.iter().find(covers).map(|it| it.reason.as_str())
+        let difference = self.differences.iter().find(covers)?;
+        difference.is_met.store(true, Relaxed);
+        Some(&difference.reason)
+    }
+
+    /// The lines that have let nothing pass. Some are for an order of rows that comes only now and then.
+    pub fn unmet(&self) -> Vec<String> {
+        self.differences
+            .iter()
+            .filter(|it| !it.is_met.load(Relaxed))
+            .map(|it| it.line.clone())
+            .collect()
     }
 }
 

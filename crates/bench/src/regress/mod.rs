@@ -81,6 +81,8 @@ type Counts = BTreeMap<Kind, usize>;
 #[derive(Default, Serialize)]
 pub struct Report {
     counts: BTreeMap<Shape, BTreeMap<String, Counts>>,
+    /// After a run of every script: the known differences that did not show.
+    unmet: Vec<String>,
     wrong: Vec<String>,
 }
 
@@ -122,6 +124,9 @@ pub async fn run(options: Options) -> Result<Report> {
     });
     let mut report = run.report.into_inner();
     report.wrong.sort();
+    if options.scripts.is_empty() {
+        report.unmet = run.known.unmet();
+    }
     Ok(report)
 }
 
@@ -273,7 +278,7 @@ impl fmt::Display for Report {
             }
             row(f, &format!("all {}", scripts.len()), &total)?;
         }
-        Ok(())
+        self.unmet.iter().try_for_each(|line| writeln!(f, "known, and not met in this run: {line}"))
     }
 }
 

@@ -53,6 +53,9 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let types: Vec<_> =
             operands.iter().map(|operand| self.learnt(operand.clone()).ty).collect();
+        operands
+            .iter()
+            .try_for_each(|operand| self.refuse_ctid_literal(operand, operands.iter()))?;
         let mut call = resolve_operator(symbol, &types).at(location)?;
         // As casts, the operands are no more volatile than their own types make them.
         if (symbol, call.result) == ("||", Type::Text) && call.arguments != [Type::Text; 2] {
@@ -180,6 +183,7 @@ impl Binder<'_> {
         }
         let tested = self.bind(left)?;
         let list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
+        self.refuse_ctid_literal(&tested, list.iter())?;
         let types = std::iter::once(&tested).chain(&list).map(|expr| expr.ty);
         let common = cast::common_type("IN", types).ok();
         let equal = common.and_then(|common| resolve_operator("=", &[tested.ty, common]).ok());

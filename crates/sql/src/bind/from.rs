@@ -8,7 +8,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 
 use super::output::name_of;
 use super::record::makes_records;
-use super::scope::{Item, Lockable, only};
+use super::scope::{Item, Lockable, RowType, only};
 use super::select::Select;
 use super::{Binder, Clause, fault};
 use crate::expr::{Expr, Op};
@@ -80,14 +80,21 @@ impl Binder<'_> {
         if join.alias.is_some() {
             self.scope_mut().first_rival = first;
         }
-        let mut left = self.bind_from_item(tree::given(join.larg.as_deref())?)?;
+        let kind = join.jointype();
+        let [is_left_nullable, is_right_nullable] = [JoinType::JoinRight, JoinType::JoinLeft]
+            .map(|own| kind == own || kind == JoinType::JoinFull);
+        let side = |binder: &mut Self, node: &Option<Box<Node>>, is_nullable: bool| {
+            let place = is_nullable.then_some("an outer join");
+            binder.refusing_recursion(place, |binder| {
+                binder.bind_from_item(tree::given(node.as_deref())?)
+            })
+        };
+        let mut left = side(self, &join.larg, is_left_nullable)?;
         let middle = self.scope().items.len();
-        let mut right = self.bind_from_item(tree::given(join.rarg.as_deref())?)?;
+        let mut right = side(self, &join.rarg, is_right_nullable)?;
         self.scope_mut().first_rival = outer_rival;
-        let (end, kind) = (self.scope().items.len(), join.jointype());
-        if matches!(kind, JoinType::JoinRight | JoinType::JoinFull)
-            && !right.free().is_disjoint(&left.defines())
-        {
+        let end = self.scope().items.len();
+        if is_left_nullable && !right.free().is_disjoint(&left.defines()) {
             let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
             return fault(SqlState::INVALID_COLUMN_REFERENCE, -1, message);
         }
@@ -99,11 +106,11 @@ impl Binder<'_> {
                 .seeing_from(first, |binder| binder.condition(node, Clause::JoinOn))?
                 .conjuncts();
         }
-        if matches!(kind, JoinType::JoinRight | JoinType::JoinFull) {
-            left = self.make_nullable(left, first..middle)?;
+        if is_left_nullable {
+            left = self.make_nullable(left, first..middle);
         }
-        if matches!(kind, JoinType::JoinLeft | JoinType::JoinFull) {
-            right = self.make_nullable(right, middle..end)?;
+        if is_right_nullable {
+            right = self.make_nullable(right, middle..end);
         }
         for item in &mut self.scope_mut().items[first..] {
             item.joined = true;
@@ -128,8 +135,7 @@ impl Binder<'_> {
     }
 
     /// Readies one side of an outer join, which has these items, for giving no row.
-    fn make_nullable(&mut self, side: Relation, items: Range<usize>) -> Result<Relation> {
-        self.refuse_recursion_in(&side)?;
+    fn make_nullable(&mut self, side: Relation, items: Range<usize>) -> Relation {
         let (marker, mut is_marked) = (self.new_slot(), false);
         for item in &mut self.scope_mut().items[items] {
             if !matches!(&item.lockable, Lockable::Tables(tables) if tables.is_empty()) {
@@ -145,7 +151,7 @@ impl Binder<'_> {
             }
         }
         let mark = is_marked.then(|| (marker, Expr::constant(true.into(), Type::Bool)));
-        Ok(side.compute(mark.into_iter().collect()))
+        side.compute(mark.into_iter().collect())
     }
 
     /// The columns of a join, the conditions of its USING, and how many columns that merged.
@@ -224,7 +230,9 @@ impl Binder<'_> {
         } else {
             Relation::unit().then(Stage::Expand(Expansion { calls, ordinality }))
         };
-        Ok((relation, Item { name, columns, ..Item::default() }))
+        let is_scalar = matches!(&columns[..], [only] if only.expr.ty != Type::Record);
+        let row_type = if is_scalar { RowType::Scalar } else { RowType::Record };
+        Ok((relation, Item { name, columns, row_type, ..Item::default() }))
     }
 
     fn table_function(

@@ -76,7 +76,16 @@ impl Binder<'_> {
             match &node.node {
                 Some(NodeEnum::GroupingSet(set)) => unseen.extend(&set.content),
                 Some(NodeEnum::RowExpr(row)) => unseen.extend(&row.args),
-                _ => named.extend(self.output_meant(node, Clause::GroupBy, "GROUP BY", outputs)?),
+                _ if let Some(position) =
+                    self.output_meant(node, Clause::GroupBy, "GROUP BY", outputs)? =>
+                {
+                    _ = named.insert(position)
+                }
+                Some(NodeEnum::ColumnRef(reference)) => {
+                    let column = self.column(reference)?;
+                    named.extend(outputs.iter().position(|output| output.expr == column.expr));
+                }
+                _ => {}
             }
         }
         for &later in &named {

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{ColumnRef, NodeEnum, WindowDef};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, FieldNames, Result, SqlState, Type, Value};
 
 use super::with::Cte;
 use super::{Binder, Located, fault};
 use crate::catalog::Oid;
-use crate::expr::{Expr, Slot};
+use crate::expr::{Expr, Kind, Slot};
 use crate::plan::{AggregateCall, Output, SetCall, TableRow, Window};
 use crate::tree;
 
@@ -76,6 +76,19 @@ pub(super) struct Item {
     pub lockable: Lockable,
     /// On the nullable side of an outer join: something that is NULL just when it had no row to give.
     pub presence: Option<Expr>,
+    pub row_type: RowType,
+}
+
+/// What an item's own name stands for.
+#[derive(Default)]
+pub(super) enum RowType {
+    /// A row whose fields are named as its columns are.
+    #[default]
+    Record,
+    /// The row of a table or a view, which keeps these names whatever an alias calls the columns.
+    Declared(FieldNames),
+    /// The one value that a function returns.
+    Scalar,
 }
 
 #[derive(Clone)]
@@ -268,16 +281,14 @@ impl Binder<'_> {
             }
             _ => {}
         }
-        let columns = self.star(qualifier)?.into_iter();
-        let (fields, mut names): (_, Vec<_>) =
+        let (columns, item) = (self.star(qualifier)?.into_iter(), self.item(qualifier).ok());
+        let (mut fields, names): (Vec<_>, _) =
             columns.map(|column| (column.expr, column.name.into())).unzip();
-        let item = self.item(qualifier).ok();
-        // A table's row has the table's own type, whatever an alias calls the columns.
-        if let Some(row) = item.and_then(|item| item.table.as_ref()) {
-            let shown = row.table.columns.iter().filter(|column| !column.is_hidden());
-            names = shown.map(|column| column.name.as_str().into()).collect();
-        }
-        let row = Expr::named_row(fields, Some(Arc::new(names)));
+        let row = match item.map(|item| &item.row_type) {
+            Some(RowType::Scalar) => fields.remove(0),
+            Some(RowType::Declared(names)) => Expr::named_row(fields, Some(names.clone())),
+            Some(RowType::Record) | None => Expr::named_row(fields, Some(Arc::new(names))),
+        };
         let expr = match item.and_then(|item| item.presence.clone()) {
             Some(presence) => row.unless_null(presence),
             None => row,
@@ -287,6 +298,28 @@ impl Binder<'_> {
             expr,
             origin: None,
         })
+    }
+
+    /// `ctid` is a key here, which PostgreSQL's spelling of one would be compared with in silence.
+    pub(super) fn refuse_ctid_literal<'e>(
+        &self,
+        tested: &Expr,
+        mut others: impl Iterator<Item = &'e Expr>,
+    ) -> Result<()> {
+        let is_spelled = |expr: &Expr| match &expr.kind {
+            Kind::Constant(Value::Text(text)) => text.starts_with('('),
+            Kind::Parameter(_) => expr.ty == Type::Unknown,
+            _ => false,
+        };
+        let mut hidden =
+            self.scopes.iter().flat_map(|scope| &scope.items).flat_map(|item| &item.hidden);
+        if tested.ty == Type::Bytea
+            && others.any(is_spelled)
+            && hidden.any(|column| column.expr == *tested)
+        {
+            return Err(Error::unsupported("comparing ctid with anything but bytea"));
+        }
+        Ok(())
     }
 
     pub(super) fn note_use(&mut self, origin: Option<(Oid, ColumnId)>) {

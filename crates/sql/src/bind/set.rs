@@ -50,8 +50,13 @@ impl Binder<'_> {
             SetOperation::SetopExcept => "EXCEPT",
             _ => "UNION",
         };
+        let bind_arm = |(position, arm)| {
+            let may_recur = op == SetOperation::SetopUnion
+                || !all && (position == 0 || op == SetOperation::SetopIntersect);
+            self.refusing_recursion((!may_recur).then_some(title), |binder| binder.select(arm))
+        };
         let mut arms =
-            arms(select)?.into_iter().map(|arm| self.select(arm)).collect::<Result<Vec<_>>>()?;
+            arms(select)?.into_iter().enumerate().map(bind_arm).collect::<Result<Vec<_>>>()?;
         let outputs = self.unify_arms(title, &mut arms)?;
         if !all || op != SetOperation::SetopUnion {
             outputs.iter().try_for_each(|output| comparable(output.expr.clone()).map(drop))?;

@@ -81,7 +81,10 @@ impl Binder<'_> {
             return fault(SqlState::FEATURE_NOT_SUPPORTED, link.location, message);
         }
         let volatiles = self.volatiles;
-        let Select { relation, mut outputs, .. } = self.select(tree::select(&link.subselect)?)?;
+        let Select { relation, mut outputs, .. } = self
+            .refusing_recursion(Some("a subquery"), |binder| {
+                binder.select(tree::select(&link.subselect)?)
+            })?;
         self.resolve_outputs(&mut outputs, hints)?;
         let outputs = outputs.into_iter().map(|output| output.expr).collect();
         Ok(Inner { relation, outputs, volatile: self.volatiles > volatiles })

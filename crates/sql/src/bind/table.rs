@@ -7,7 +7,7 @@ use rookery_kv::ColumnId;
 use rookery_syntax::ast::{NodeEnum, RangeVar};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
-use super::scope::{Item, Lockable, Scope};
+use super::scope::{Item, Lockable, RowType, Scope};
 use super::select::Select;
 use super::{Binder, Clause, Located, fault, unplaced};
 use crate::catalog::{self, Catalog, Entry, Index, PartSource, Sequence, Table, View};
@@ -81,12 +81,12 @@ impl Binder<'_> {
                 let row = self.table_row(&table);
                 Ok((
                     self.table_relation(&row)?,
-                    Item { hidden: vec![ctid(&row)], ..table_item(&row) },
+                    declared(Item { hidden: vec![ctid(&row)], ..table_item(&row) }),
                 ))
             }
             Entry::View(view) => {
                 let select = self.view(&view).map_err(unplaced)?;
-                self.derived(select)
+                self.derived(select).map(|(relation, item)| (relation, declared(item)))
             }
             Entry::Sequence(sequence) => {
                 let columns = [
@@ -236,6 +236,11 @@ fn ctid(row: &TableRow) -> Output {
 fn column_expr(row: &TableRow, position: usize) -> Expr {
     let column = &row.table.columns[position];
     Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod)
+}
+
+fn declared(item: Item) -> Item {
+    let names = item.columns.iter().map(|column| column.name.as_str().into()).collect();
+    Item { row_type: RowType::Declared(Arc::new(names)), ..item }
 }
 
 fn table_item(row: &TableRow) -> Item {

@@ -18,7 +18,7 @@ use super::set::has_own_clauses;
 use super::{Binder, fault};
 use crate::ddl::formula;
 use crate::expr::{Slot, SlotSet};
-use crate::plan::{CacheId, Output, Recursion, Relation, Replay, Shared, Step};
+use crate::plan::{CacheId, Output, Recursion, Replay, Shared, Step};
 use crate::tree::{self, each};
 use crate::write::Write;
 
@@ -132,7 +132,8 @@ impl Binder<'_> {
         self.resolve_outputs(&mut select.outputs, &[])?;
         let (columns, volatile) = (select.outputs.clone(), self.volatiles > volatiles);
         // Its mentions must all share the one mention that a recursion may have of itself.
-        let reads_recursion = self.recursion_read_by(&select.relation).is_some();
+        let reads_recursion =
+            self.recursions().any(|(_, round, _)| select.relation.free().contains(&round));
         if volatile
             || is_recursive
             || reads_recursion
@@ -204,18 +205,27 @@ impl Binder<'_> {
         Ok(Some(self.source(outputs, UNKNOWN_ROWS, free, self.volatiles > volatiles, step)))
     }
 
-    /// The name of a recursive query whose last round is among what `relation` reads.
-    fn recursion_read_by(&self, relation: &Relation) -> Option<&str> {
-        let mut ctes = self.scopes.iter().flat_map(|scope| &scope.ctes);
-        let is_read = |cte: &&Cte| matches!(cte.state, State::Work { round, .. } if relation.free().contains(&round));
-        ctes.find(is_read).map(|cte| cte.name.as_str())
+    /// The recursions whose later arms are being bound: each one's name, round, and whether it is yet to be mentioned.
+    fn recursions(&self) -> impl Iterator<Item = (&str, Slot, bool)> {
+        self.scopes.iter().flat_map(|scope| &scope.ctes).filter_map(|cte| match cte.state {
+            State::Work { round, is_unread, .. } => Some((&*cte.name, round, is_unread)),
+            _ => None,
+        })
     }
 
-    /// The nullable side of an outer join would give a row in every round, even one that has none.
-    pub(super) fn refuse_recursion_in(&self, side: &Relation) -> Result<()> {
-        let Some(name) = self.recursion_read_by(side) else { return Ok(()) };
+    /// Binds what may be a `place` where fewer rows in a round can give more in the next, so that a recursion might never end.
+    pub(super) fn refusing_recursion<T>(
+        &mut self,
+        place: Option<&str>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let unread: SlotSet = self.recursions().filter(|it| it.2).map(|it| it.1).collect();
+        let bound = bind(self)?;
+        let mentioned =
+            self.recursions().find(|(_, round, is_unread)| !is_unread && unread.contains(round));
+        let Some((place, (name, ..))) = place.zip(mentioned) else { return Ok(bound) };
         let message =
-            format!("recursive reference to query \"{name}\" must not appear within an outer join");
+            format!("recursive reference to query \"{name}\" must not appear within {place}");
         Err(Error::new(SqlState::INVALID_RECURSION, message))
     }
 

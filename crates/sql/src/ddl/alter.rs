@@ -10,6 +10,7 @@ use super::column::{
 };
 use super::constraint::{admit_types, no_such_constraint};
 use super::dependency::Object;
+use super::drop::require_kind;
 use super::editor::Editor;
 use super::formula;
 use super::index::require_ordered;
@@ -25,6 +26,9 @@ impl Editor<'_, '_> {
     pub async fn alter_table(&mut self, alter: &ast::AlterTableStmt) -> Result<()> {
         let name = tree::given(alter.relation.as_ref())?;
         let Some(oid) = self.find_if(name, alter.missing_ok)? else { return Ok(()) };
+        if alter.objtype() != ast::ObjectType::ObjectTable {
+            require_kind(self.relation(oid), alter.objtype())?;
+        }
         let mut commands: Vec<_> = each!(AlterTableCmd in alter.cmds).map(Box::as_ref).collect();
         commands.sort_by_key(|command| pass(command));
         refuse_changed_inputs(&commands)?;
@@ -223,6 +227,10 @@ impl Editor<'_, '_> {
         let table = self.table(oid);
         let old = &table.columns[position];
         let (ty, typmod) = self.column_type(definition)?;
+        if old.generation().is_some() && definition.raw_default.is_some() {
+            let message = "cannot specify USING when altering type of generated column";
+            return Err(Error::new(SqlState::INVALID_COLUMN_DEFINITION, message));
+        }
         self.admit_retyping(&table, old, ty)?;
         let mut new =
             Column { ty, typmod, collation: collation_of(definition, ty)?, ..old.clone() };
@@ -420,8 +428,12 @@ fn refuse_changed_inputs(commands: &[&ast::AlterTableCmd]) -> Result<()> {
                 "USING a column that the same statement drops or retypes",
             ));
         }
-        if matches!(command.subtype(), Kind::AtAlterColumnType | Kind::AtDropColumn) {
-            changed.insert(&command.name);
+        let is_new = !matches!(command.subtype(), Kind::AtAlterColumnType | Kind::AtDropColumn)
+            || changed.insert(&command.name);
+        if !is_new && command.subtype() == Kind::AtAlterColumnType {
+            return Err(Error::unsupported(
+                "retyping a column that the same statement drops or retypes",
+            ));
         }
     }
     Ok(())

@@ -32,6 +32,11 @@ impl Editor<'_, '_> {
         if create.unique && method != Method::Btree {
             return Err(Error::unsupported(format!("a unique index of method \"{name}\"")));
         }
+        if method == Method::Hash
+            && create.index_params.len() + create.index_including_params.len() > 1
+        {
+            return Err(Error::unsupported("a hash index of several columns"));
+        }
         let options = admit_storage_options(&create.options)?;
         admit_tablespace(&create.table_space)?;
         let table = match self.find(tree::given(create.relation.as_ref())?)? {
@@ -207,10 +212,11 @@ impl Editor<'_, '_> {
         let Some(name) = &reindex.relation else {
             return Err(Error::unsupported("REINDEX of more than a table"));
         };
+        let of_index = reindex.kind() == ast::ReindexObjectType::ReindexObjectIndex;
         let (table, only) = match self.find(name)? {
-            Relation::Table(table) => (table.clone(), None),
-            Relation::Index(table, index) => (table.clone(), Some(index.oid)),
-            other => return Err(other.is_not("a table or index")),
+            Relation::Table(table) if !of_index => (table.clone(), None),
+            Relation::Index(table, index) if of_index => (table.clone(), Some(index.oid)),
+            other => return Err(other.is_not(if of_index { "an index" } else { "a table" })),
         };
         for old in table.secondary().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
             let entries = self.catalog.new_index_id()?;

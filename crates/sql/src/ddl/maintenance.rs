@@ -33,7 +33,9 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
     };
     // A read-only transaction may be on a snapshot, which no writer disturbs.
     if lock.mode >= SHARE_UPDATE_EXCLUSIVE {
-        context.refuse_if_read_only("LOCK TABLE")?;
+        if context.session.is_read_only() {
+            return Err(Error::unsupported("LOCK TABLE in this mode in a read-only transaction"));
+        }
         context.kv.intend_to_write().await.sql()?;
     }
     let wait = if lock.nowait { Wait::No } else { Wait::Yes };

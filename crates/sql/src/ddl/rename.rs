@@ -108,7 +108,7 @@ impl Editor<'_, '_> {
 
     /// A table takes its indexes and its own sequences with it.
     pub fn set_schema(&mut self, alter: &ast::AlterObjectSchemaStmt) -> Result<()> {
-        if is_temporary(&alter.newschema) {
+        if is_temporary(&alter.newschema) || alter.newschema == "pg_temp" {
             return Err(Error::unsupported("moving an object into a temporary schema"));
         }
         if alter.object_type() == ObjectType::ObjectType {
@@ -120,6 +120,9 @@ impl Editor<'_, '_> {
         let schema = self.writable_schema(&alter.newschema)?;
         match self.relation(oid) {
             relation if relation.schema() == schema => return Ok(()),
+            relation if self.is_temporary(relation.schema()) => {
+                return Err(Error::unsupported("moving an object out of a temporary schema"));
+            }
             relation @ Relation::Index(..) => {
                 return Err(relation.is_not("a table, view or sequence"));
             }

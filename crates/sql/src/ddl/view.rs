@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, ViewCheckOption};
-use rookery_value::{Error, Result, SqlState, Type};
+use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::column::{admit_column_type, append};
 use super::drop::require_kind;
@@ -15,7 +15,7 @@ use crate::bind::Bound;
 use crate::catalog::{
     Entry, Index, Materialized, Oid, Relation, Table, View, ViewColumn, ViewSource,
 };
-use crate::expr::Op;
+use crate::expr::{Kind, Op};
 use crate::plan::{Output, Query};
 use crate::tree;
 
@@ -28,8 +28,7 @@ impl Editor<'_, '_> {
         }
         let (name, select) = (tree::given(create.view.as_ref())?, tree::select(&create.query)?);
         let (query, bound) = self.bind_view(select)?;
-        let mut sources = bound.relations.iter().filter_map(|&oid| self.catalog.relation(oid));
-        let schema = match sources.any(|source| self.is_temporary(source.schema())) {
+        let schema = match self.reads_temporary(&bound) {
             true => self.temporary_schema(&name.schemaname)?,
             false => self.home_of(name)?,
         };
@@ -42,6 +41,7 @@ impl Editor<'_, '_> {
             Some(other) if create.replace => return Err(other.is_not("a view")),
             _ => {
                 self.admit_relation_name(schema, &name.relname)?;
+                self.admit_type_name(schema, &name.relname)?;
                 (self.catalog.new_oid()?, None)
             }
         };
@@ -51,6 +51,11 @@ impl Editor<'_, '_> {
         };
         self.catalog.put(Entry::View(Arc::new(view)));
         Ok(())
+    }
+
+    fn reads_temporary(&self, bound: &Bound) -> bool {
+        let mut sources = bound.relations.iter().filter_map(|&oid| self.catalog.relation(oid));
+        sources.any(|source| self.is_temporary(source.schema()))
     }
 
     fn bind_view(&self, select: &ast::SelectStmt) -> Result<(Query, Bound)> {
@@ -85,6 +90,9 @@ impl Editor<'_, '_> {
     ) -> Result<Option<u64>> {
         admit_destination(into)?;
         let ((query, bound), name) = (self.bind_view(select)?, tree::given(into.rel.as_ref())?);
+        if self.reads_temporary(&bound) {
+            return Err(Error::unsupported("a materialized view of a temporary relation"));
+        }
         let columns = columns_of(&query.outputs, &tree::names(&into.col_names))?;
         let Some(oid) = self.new_table(name, if_not_exists, into.on_commit())? else {
             return Ok(None);
@@ -147,16 +155,19 @@ impl Editor<'_, '_> {
         self.catalog.put(entry);
     }
 
-    /// The relations that a query names itself, and not through another view.
+    /// The relations that a query names itself, in FROM or as in `nextval('name')`, and not through another view.
     fn sources_of(&self, select: &ast::SelectStmt, bound: &Bound) -> Result<Vec<ViewSource>> {
+        let find = |(schema, name): (String, String)| self.resolve(&schema, &name);
+        let quoted = bound.relative_literals.iter().filter_map(|(_, literal)| match literal.kind {
+            Kind::Constant(Value::Int(oid)) if literal.ty == Type::Regclass => {
+                self.catalog.relation(Oid(oid as u32))
+            }
+            _ => None,
+        });
+        let named = formula::relation_names(select)?.into_iter().filter_map(find).chain(quoted);
         let mut sources: Vec<ViewSource> = Vec::new();
-        for (schema, name) in formula::relation_names(select)? {
-            let found = self.resolve(&schema, &name);
-            let Some(relation) = found.filter(|found| bound.relations.contains(&found.oid()))
-            else {
-                continue;
-            };
-            let oid = relation.oid();
+        for relation in named.filter(|found| bound.relations.contains(&found.oid())) {
+            let (oid, name) = (relation.oid(), relation.name().to_owned());
             let columns = match relation {
                 _ if sources.iter().any(|source| source.oid == oid) => continue,
                 Relation::Table(table) => {

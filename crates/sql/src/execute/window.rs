@@ -158,20 +158,23 @@ impl Partition {
             FrameEdge::Key { edge, offset, precedes } => {
                 checked_offset(offset.value(context, frame).await?, is_end)?;
                 let (order, own) = (window.order[0].order, &self.rows[at].order[0]);
-                return match edge.value(context, frame).await {
+                let key = match edge.value(context, frame).await {
                     // An infinite offset from the opposite infinity takes in every number.
                     Ok(key) if is_nan(&key) && !is_nan(own) => {
-                        Ok(self.end_of_values(order, is_end))
+                        return Ok(self.end_of_values(order, is_end));
                     }
-                    Ok(key) => Ok(self.rows.partition_point(|row| {
-                        let ordering = compare(&row.order[0], &key, order);
-                        ordering == Ordering::Less || (is_end && ordering == Ordering::Equal)
-                    })),
                     Err(error) if error.state == SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
-                        Ok(self.end_of_values(order, !precedes))
+                        match own {
+                            Value::Float(own) => Value::Float(f64::INFINITY.copysign(*own)),
+                            _ => return Ok(self.end_of_values(order, !precedes)),
+                        }
                     }
-                    Err(error) => Err(error),
+                    key => key?,
                 };
+                return Ok(self.rows.partition_point(|row| {
+                    let ordering = compare(&row.order[0], &key, order);
+                    ordering == Ordering::Less || (is_end && ordering == Ordering::Equal)
+                }));
             }
         };
         let moved = |from: usize, last: usize| {
@@ -255,7 +258,7 @@ impl Partition {
             (WindowFunction::CumeDist, _) => {
                 Value::Float(self.starts[peers + 1] as f64 / total as f64)
             }
-            (WindowFunction::Ntile, [Value::Int(buckets)]) => {
+            (WindowFunction::Ntile, _) if let [Value::Int(buckets)] = arguments(0) => {
                 let state = SqlState::INVALID_ARGUMENT_FOR_NTILE_FUNCTION;
                 Value::Int(bucket(at, total, positive(*buckets, "ntile", state)?) as i64 + 1)
             }

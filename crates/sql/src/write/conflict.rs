@@ -229,6 +229,12 @@ fn inferred<'a>(
     let column = |position: usize| Expr::slot(target.slot(position), table.columns[position].ty);
     let mut wanted = Vec::new();
     for element in each!(IndexElem in infer.index_elems) {
+        if element.ordering() != ast::SortByDir::SortbyDefault
+            || element.nulls_ordering() != ast::SortByNulls::SortbyNullsDefault
+        {
+            let message = "ASC, DESC and NULLS FIRST or LAST are not allowed in ON CONFLICT clause";
+            return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
         wanted.push(match (&element.expr, table.position_of(&element.name)) {
             (None, Some(position)) => column(position),
             (None, None) => {

@@ -460,13 +460,17 @@ paused in mid-backup went on after its successor had finished a later one and re
 removed, and what is left under one is no backup (K5; [backups.md](backups.md#backups-that-were-given-up)).
 `a_leader_that_is_paused_in_mid_backup_adds_no_damaged_one_to_the_list`. Chaos now takes backups, and restores them.
 
-## Still open, from the last check
-No run gave a wrong answer or lost a commit, but the first of these could.
+## Two of three replicas in one zone
+**Found** by chaos on two cells, where `kill-zone` stopped a tenant in mid-passage (seeds 879637120 and 3412912853), and then from outside on one cell,
+where the autopilot did it to every tenant that it moved. **Cause:** a leader knew no zones, and paired a joining replica with any that was to leave.
+**Now** it refuses any change that takes a guarantee away ([zones.md](zones.md)). `a_fleet_in_three_zones_is_packed_with_no_two_replicas_ever_in_one`.
 
-- **In mid-passage, the loss of a zone stops a tenant.** Chaos on two cells failed so in two runs of three (seeds 879637120 and 3412912853), each
-  in `kill-zone` during a passage. The cause is inferred from the code: `next_change` pairs a joining replica with any that is to leave, so while
-  a move replaces several, one zone can hold two of three. If that zone were lost for good just then, commits could go with it. The same holds for
-  any move of several replicas within a cell. The cure is to order one replacement at a time, each within its zone.
+Two more were found beside it. A drain was accepted though another drain counted on that node, which then never ended
+(`a_drain_that_would_keep_another_from_ending_is_refused`). And a machine that came back with an empty disk in another zone was given its replicas there.
+
+## Still open, from the last check
+No run gave a wrong answer or lost a commit.
+
 - **Retired partitions were not erased within three minutes** (`sql`, seed 216402598). Also inferred: they were retired by a clock that was ahead,
   and the directory's next leader, a minute later, began the two minutes afresh.
 

@@ -108,7 +108,7 @@ impl Scenario {
 
     /// The same on machines that lie in zones, mostly with several in each, so that replicas can move.
     pub fn in_zones(mut self, dice: &Dice) -> Scenario {
-        if self.workload == Workload::Cells {
+        if self.cell_nodes < self.machines {
             let (machines, cell_nodes) = dice.pick(&[(6, 3), (6, 3), (9, 3), (12, 6)]);
             return Scenario { machines, cell_nodes, zones: 3, ..self };
         }

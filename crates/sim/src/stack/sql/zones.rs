@@ -114,6 +114,18 @@ impl Trial {
         self.sql("UPDATE kept SET n = 1").await;
     }
 
+    /// The directory keeps no record of its own moves, so nothing says that it counts on the second.
+    async fn drain_a_whole_zone(self) {
+        let fleet = &*self.fleet;
+        self.stack.drop_tenant(fleet, 0).await.unwrap();
+        let holders = fleet.leader_of(directory_of(CellId::FIRST)).unwrap().1.voters();
+        let holder = Fleet::machine_named_in(holders[0]);
+        let successor = (holder + ZONES) % MACHINES;
+        fleet.node(successor).unwrap().process.set_job_time_max(Duration::from_secs(1));
+        assert!(self.stack.set_draining(fleet, holder, true).await.is_some());
+        assert!(self.stack.set_draining(fleet, successor, true).await.is_none());
+    }
+
     /// Repair turns the move to another zone, which was right for the voters that were planned.
     async fn lose_the_node_that_a_drain_counts_on(self) {
         let (fleet, before) = (&*self.fleet, self.voters().await);
@@ -168,4 +180,9 @@ fn a_zone_counts_until_it_is_forgotten_and_all_are_up_only_once_its_successor_ha
 #[test]
 fn a_move_that_can_no_longer_be_made_safely_is_given_up() {
     play(MACHINES, Trial::lose_the_node_that_a_drain_counts_on);
+}
+
+#[test]
+fn a_drain_that_would_keep_another_from_ending_is_refused() {
+    play(MACHINES, Trial::drain_a_whole_zone);
 }

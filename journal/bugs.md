@@ -471,6 +471,10 @@ Two more were found beside it. A drain was accepted though another drain counted
 ## Still open, from the last check
 No run gave a wrong answer or lost a commit.
 
+- **A replica that was left in the old cell never hears of its removal** (`cells`, seed 67 when zones were added). The new leader had no link to its node
+  before the passage ended, and the two members that it knew left earlier, so their last lists still name it.
+- **A split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853, on an overloaded
+  machine). No replica of it was moving. The cause is not known.
 - **Retired partitions were not erased within three minutes** (`sql`, seed 216402598). Also inferred: they were retired by a clock that was ahead,
   and the directory's next leader, a minute later, began the two minutes afresh.
 

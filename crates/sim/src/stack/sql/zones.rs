@@ -107,11 +107,15 @@ impl Trial {
             fleet.wipe(machine);
             fleet.start(machine);
             // So that the copies take longer than joining does.
-            fleet.node(machine).unwrap().process.set_job_time_max(Duration::from_millis(500));
+            fleet.node(machine).unwrap().process.set_job_time_max(Duration::from_secs(1));
         }
         self.await_all_up().await;
-        self.machines_in(0).for_each(|machine| fleet.crash(machine));
-        self.sql("UPDATE kept SET n = 1").await;
+        for partition in [self.home(), directory_of(CellId::FIRST)] {
+            let members = fleet.leader_of(partition).unwrap().1.state().members.clone();
+            let survives =
+                |zone| members.majority(|it| Fleet::machine_named_in(it) % ZONES != zone);
+            assert!((0..ZONES).all(survives), "all are up, and {partition} has {members:?}");
+        }
     }
 
     /// The directory keeps no record of its own moves, so nothing says that it counts on the second.

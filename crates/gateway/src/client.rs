@@ -78,8 +78,9 @@ impl Client {
 
     /// Gives up the stream for a TLS handshake. Bytes that came early could have been injected by
     /// anyone, and must not be taken as sent under TLS.
-    pub fn into_stream(self) -> Option<Box<dyn Stream>> {
-        self.input.is_empty().then_some(self.stream)
+    pub fn take_stream(&mut self) -> Option<Box<dyn Stream>> {
+        let stream = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+        self.input.is_empty().then_some(stream)
     }
 
     /// Reads one of the untagged packets that open a connection, without its length.

@@ -37,11 +37,17 @@ pub struct Admission {
 /// `None` if the connection is over, because it was refused or was only a cancel request.
 pub async fn host(
     gateway: &Gateway,
-    client: Client,
+    mut client: Client,
     origin: Origin,
 ) -> Option<(Client, Admission)> {
     let visit = gateway.lobby.enter(origin.address);
-    visit.host(Stranger { gateway, origin, visit: &visit, tls: None }.admit(client)).await?
+    let stranger = Stranger { gateway, origin, visit: &visit, tls: None };
+    let Some(admission) = visit.host(stranger.admit(&mut client)).await else {
+        let error = Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients are logging in");
+        client.part(&*gateway.env, Some(error.with_hint("Try again, or use a pool."))).await;
+        return None;
+    };
+    Some((client, admission?))
 }
 
 struct Stranger<'a> {
@@ -53,7 +59,7 @@ struct Stranger<'a> {
 }
 
 impl Stranger<'_> {
-    async fn admit(mut self, mut client: Client) -> Option<(Client, Admission)> {
+    async fn admit(mut self, client: &mut Client) -> Option<Admission> {
         let (gateway, mut asked_tls, mut asked_gss) = (self.gateway, false, false);
         let refusal = loop {
             let mut packet = match client.opening().await {
@@ -68,8 +74,8 @@ impl Stranger<'_> {
                     client.flush().await.ok()?;
                     if let Some(certificate) = &self.tls {
                         let tls = TlsAcceptor::from(certificate.sql_server.clone());
-                        client =
-                            Client::new(Box::new(tls.accept(client.into_stream()?).await.ok()?));
+                        *client =
+                            Client::new(Box::new(tls.accept(client.take_stream()?).await.ok()?));
                     }
                 }
                 GSSENC_REQUEST if !std::mem::replace(&mut asked_gss, true) => {
@@ -85,8 +91,8 @@ impl Stranger<'_> {
                     }
                     break None;
                 }
-                _ => match self.start(&mut client, packet).await {
-                    Ok(admission) => return Some((client, admission)),
+                _ => match self.start(client, packet).await {
+                    Ok(admission) => return Some(admission),
                     Err(error) => break Some(self.explain(error).await),
                 },
             }

@@ -11,12 +11,11 @@ use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::cluster::{Cluster, Tenant};
-use super::connection::{Connection, Failure, Pieces, terminated};
+use super::connection::{Connection, Failure, OFFENDERS_ADDRESS, Pieces, dial, terminated};
 use super::grammar::Grammar;
 use super::script::{Attack, Step, Stranger, Via};
 use crate::database::Database;
@@ -29,7 +28,7 @@ const OVERLOADED: &str = "the database is overloaded";
 const PATIENCE: Duration = Duration::from_secs(15);
 const SETUP_PATIENCE: Duration = Duration::from_secs(120);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(10);
-const STRANGERS_ADDRESS: &str = "127.0.0.2:0";
+const STRANGERS_ADDRESS: [u8; 4] = [127, 0, 0, 2];
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 const ORDINARY_WORK: &str = "create table ordinary (id int primary key, a text);
     insert into ordinary values (1, 'a'), (2, 'b'); select string_agg(a, '' order by id) from ordinary";
@@ -304,7 +303,7 @@ impl Session {
             String::from_utf8_lossy(&call.concat()),
             body.iter().map(Bytes::len).sum::<usize>()
         );
-        let mut stream = TcpStream::connect(api_address).await?;
+        let mut stream = dial(OFFENDERS_ADDRESS, api_address).await?;
         let (mut reader, mut writer) = stream.split();
         let send = async {
             for piece in [head.into()].iter().chain(&body) {
@@ -336,11 +335,7 @@ impl Session {
                 (api, vec![request.into_bytes()])
             }
         };
-        let socket = TcpSocket::new_v4()?;
-        socket.bind(STRANGERS_ADDRESS.parse()?)?;
-        // Closing by a reset leaves no port waiting, of which there would soon be none.
-        socket.set_zero_linger()?;
-        let mut stream = socket.connect(address.parse()?).await?;
+        let mut stream = dial(STRANGERS_ADDRESS, &address).await?;
         for part in parts {
             stream.write_all(&part).await?;
             timeout(PATIENCE, stream.read(&mut [0; 4096])).await??;

@@ -38,6 +38,8 @@ pub struct Outcome {
     attacks: Vec<String>,
     quiet: Percentiles,
     attacked: Percentiles,
+    /// When the neighbour's slowest payment was due, from the start of the attack.
+    slowest_at_seconds: f64,
     memory_bytes_max: u64,
     store_bytes_max: u64,
     seconds: f64,
@@ -87,11 +89,13 @@ impl Trial {
 
         // What follows an attack counts too, but a long, calm recovery must not dilute it.
         let [during, since] = [start..end, start..Instant::now()].map(|it| latency(&payments, it));
+        let slowest = payments.iter().filter(|it| it.due >= start).max_by_key(|it| it.latency);
         let mut outcome = Outcome {
             name: self.name.clone(),
             attacks: self.attacks.iter().map(|attack| attack.name.clone()).collect(),
             quiet: latency(&payments, quiet_start..start),
             attacked: if since.p99_ms > during.p99_ms { since } else { during },
+            slowest_at_seconds: slowest.map_or(0.0, |it| (it.due - start).as_secs_f64()),
             memory_bytes_max: seen.memory_bytes_max,
             store_bytes_max: seen.store_bytes_max,
             seconds: (end - start).as_secs_f64(),
@@ -104,7 +108,6 @@ impl Trial {
             churn.abort();
             outcome.judge_churn(churn.await.unwrap_or(Ok(())));
         }
-        let slowest = payments.iter().max_by_key(|payment| payment.latency);
         outcome.judge(&offenders, seen.overflow.or(slowest.map(|it| it.due + it.latency / 2)));
         if outcome.harms.is_empty() {
             let cleaned = timeout(CLEANING_PATIENCE, clean_up(cluster, tenants)).await;
@@ -156,7 +159,10 @@ impl Outcome {
     fn judge(&mut self, offenders: &[Arc<Offender>], worst_moment: Option<Instant>) {
         if self.attacked.p99_ms > P99_MS_MAX {
             let (p99, quiet) = (self.attacked.p99_ms, self.quiet.p99_ms);
-            self.harms.push(format!("the neighbour's p99 was {p99:.0} ms ({quiet:.0} when quiet)"));
+            self.harms.push(format!(
+                "the neighbour's p99 was {p99:.0} ms ({quiet:.0} when quiet), and worst after {:.1} s",
+                self.slowest_at_seconds
+            ));
         }
         let mut harms = BTreeMap::new();
         for offender in offenders {

@@ -1,6 +1,7 @@
 //! What a tenant is told at the end of its share, and that its neighbour is told nothing.
 //! How long anybody waits is for `rookery-bench fleet` to say.
 
+use std::io::Read;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
@@ -125,8 +126,11 @@ fn a_tenant_s_memory_and_connections_end_at_its_share_and_leave_room_for_others(
     assert_eq!(refusal.code().unwrap().code(), "53300");
     assert!((100..200).contains(&held.len()), "{}", held.len());
     let address = text(&cluster.node(0)["sql"]);
-    let _silent: Vec<_> = (0..300).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    let mut silent: Vec<_> = (0..300).map(|_| TcpStream::connect(&address).unwrap()).collect();
     assert_eq!(sql(&other, "SELECT 1"), "1");
+    let mut told = Vec::new();
+    silent[0].read_to_end(&mut told).unwrap();
+    assert!(String::from_utf8_lossy(&told).contains("C53300"), "the evicted are told why");
 }
 
 /// The cache holds 25 MB. One tenant has read its 4 MB, and then another reads 60 MB, row by row.

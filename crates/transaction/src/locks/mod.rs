@@ -20,10 +20,12 @@ use smallvec::SmallVec;
 use holders::Holders;
 
 /// Each time a transaction's locks on one index come to weigh this much, they are replaced by one
-/// range that spans them, if that is free. A key weighs one.
+/// range that spans them, if that is free. A short key weighs one.
 const SPAN_WEIGHT: usize = 1 << 16;
 /// At this weight the transaction waits for that range, which bounds its memory.
 const WEIGHT_MAX: usize = 8 * SPAN_WEIGHT;
+/// A long key takes longer to free, and the whole node may be waiting for that.
+const KEY_BYTES_PER_WEIGHT: usize = 64;
 /// Ranges are searched one by one, so there may be far fewer of them.
 const RANGE_WEIGHT: usize = 256;
 
@@ -221,23 +223,15 @@ impl IndexLocks {
         }
     }
 
-    fn remove(&mut self, owner: Owner, claim: &Claim) {
-        let it = (owner, claim.access);
-        match &claim.span {
-            Span::Key(key) => {
-                let std::collections::btree_map::Entry::Occupied(mut holders) =
-                    self.keys.entry(key.clone())
-                else {
-                    unreachable!("a claim that is held is in the table");
-                };
-                holders.get_mut().remove(owner, claim.access);
-                if holders.get().is_empty() {
-                    holders.remove();
-                }
-            }
-            Span::Range(range) => {
-                self.ranges.retain(|held| (held.0, held.1) != it || held.2 != *range)
-            }
+    fn remove_key(&mut self, owner: Owner, key: &Key, access: Access) {
+        let std::collections::btree_map::Entry::Occupied(mut holders) =
+            self.keys.entry(key.clone())
+        else {
+            unreachable!("a claim that is held is in the table");
+        };
+        holders.get_mut().remove(owner, access);
+        if holders.get().is_empty() {
+            holders.remove();
         }
     }
 }
@@ -483,14 +477,13 @@ impl LockTable {
 
     fn replace_with_span(&mut self, owner: Owner, span: Claim) {
         let holdings = self.holdings.entry(owner).or_default();
-        let locks = self.indexes.entry(span.index).or_default();
         holdings.weights.retain(|(class, _)| *class != span.class());
-        for claim in holdings.claims.extract_if(.., |claim| claim.class() == span.class()) {
-            locks.remove(owner, &claim);
-        }
+        let claims =
+            Vec::from_iter(holdings.claims.extract_if(.., |it| it.class() == span.class()));
         if !holdings.spanned.contains(&span.class()) {
             holdings.spanned.push(span.class());
         }
+        self.remove(owner, &claims);
         self.record(owner, span);
         // To the front, where `stretch` finds it at once however much else the owner holds.
         self.holdings.entry(owner).or_default().claims.rotate_right(1);
@@ -526,10 +519,25 @@ impl LockTable {
 
     fn take_claims(&mut self, owner: Owner) -> Vec<Claim> {
         let claims = self.holdings.remove(&owner).unwrap_or_default().claims;
-        for claim in &claims {
-            self.indexes.entry(claim.index).or_default().remove(owner, claim);
-        }
+        self.remove(owner, &claims);
         claims
+    }
+
+    /// `claims` are all that `owner` holds of their classes, so one pass finds a class's ranges.
+    fn remove(&mut self, owner: Owner, claims: &[Claim]) {
+        let mut classes = SmallVec::<[Class; 8]>::new();
+        for claim in claims {
+            let locks = self.indexes.entry(claim.index).or_default();
+            match &claim.span {
+                Span::Key(key) => locks.remove_key(owner, key, claim.access),
+                Span::Range(_) if classes.contains(&claim.class()) => {}
+                Span::Range(_) => {
+                    classes.push(claim.class());
+                    let class = |access: Access| (claim.index, !access.writes().is_empty());
+                    locks.ranges.retain(|it| it.0 != owner || class(it.1) != claim.class());
+                }
+            }
+        }
     }
 
     /// Ends `owner`'s wait, and returns the waiters that point at it.
@@ -613,7 +621,10 @@ impl LockTable {
 }
 
 fn weight(claim: &Claim) -> usize {
-    if matches!(claim.span, Span::Key(_)) { 1 } else { RANGE_WEIGHT }
+    match &claim.span {
+        Span::Key(key) => 1 + key.len() / KEY_BYTES_PER_WEIGHT,
+        Span::Range(_) => RANGE_WEIGHT,
+    }
 }
 
 #[cfg(test)]

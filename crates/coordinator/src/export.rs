@@ -92,7 +92,7 @@ impl Ask {
         let Ask::Rows(index, range) = self else {
             let state = at.viewed_state()?;
             let (revision, used_bytes) = (state.revision, state.used_bytes());
-            let indexes = state.sizes.keys().copied().collect();
+            let indexes = state.index_sizes().into_keys().collect();
             return Ok(Answer::Inventory(Box::new(Inventory { revision, indexes, used_bytes })));
         };
         let (direction, access, sees) = (Direction::Forward, Access::UNLOCKED, Sees::Everything);

@@ -125,7 +125,7 @@ impl LeaderService for Services {
             Request::Waits => reply(Ok(site.waits(Duration::ZERO))),
             Request::IsSpared => reply(Ok(leader.is_spared_by(Insistence::Sparing))),
             Request::Sizes => {
-                reply(leader.await_rows().await.map(|()| leader.state().sizes.clone()))
+                reply(leader.await_rows().await.map(|()| leader.state().index_sizes()))
             }
             Request::Report => reply(crate::report::own(&site).await),
             Request::Survey(survey) => reply(site.answer_survey(survey).await),

@@ -56,7 +56,7 @@ pub(crate) async fn own(site: &Site) -> kv::Result<PartitionReport> {
         voters: state.members.voters.clone(),
         used_bytes: state.used_bytes(),
         copied_bytes: leader.meter().copied_bytes(),
-        sizes: state.sizes.clone(),
+        sizes: state.index_sizes(),
         tally: state.tally,
         progress: site.pursuit.lock().progress,
         layout: Some(layout).filter(|layout| layout.home() == leader.partition()),

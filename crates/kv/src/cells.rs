@@ -11,9 +11,15 @@ pub type Cell<'a> = (ColumnId, Option<&'a [u8]>);
 
 /// Appends a cell, whose column must come after those already in `row`.
 pub fn push(row: &mut Vec<u8>, (column, bytes): Cell<'_>) {
-    push_varint(row, usize::from(column.0));
-    push_varint(row, bytes.map_or(0, |bytes| bytes.len() + 1));
+    push_header(row, column, bytes.map(<[u8]>::len));
     row.extend_from_slice(bytes.unwrap_or_default());
+}
+
+/// Begins a cell, whose bytes must follow.
+#[inline]
+pub fn push_header(row: &mut Vec<u8>, column: ColumnId, length: Option<usize>) {
+    push_varint(row, usize::from(column.0));
+    push_varint(row, length.map_or(0, |length| length + 1));
 }
 
 /// The cells of a row that [`push`] built. The store's checksums vouch for the bytes.

@@ -52,6 +52,18 @@ impl IndexId {
     pub const TENANTS_OWN: [IndexId; 3] =
         [IndexId::CATALOG, IndexId::IDEMPOTENCY_KEYS, IndexId::SEQUENCES];
 
+    /// This id and those beyond it are for overflow indexes.
+    pub const FIRST_OVERFLOW: IndexId = IndexId(1 << 31);
+
+    /// Where a partition keeps the pieces of this index's large rows. No transaction names it.
+    pub fn overflow(self) -> IndexId {
+        IndexId(self.0 | IndexId::FIRST_OVERFLOW.0)
+    }
+
+    pub fn is_overflow(self) -> bool {
+        self >= IndexId::FIRST_OVERFLOW
+    }
+
     /// Whether a backup holds it.
     pub fn is_content(self) -> bool {
         self >= IndexId::FIRST_USER || IndexId::TENANTS_OWN.contains(&self)

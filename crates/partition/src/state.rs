@@ -43,6 +43,11 @@ impl State {
         self.sizes.values().map(|size| size.bytes.max(0) as u64).sum()
     }
 
+    /// Of the indexes that transactions can name.
+    pub fn index_sizes(&self) -> BTreeMap<IndexId, IndexSize> {
+        self.sizes.range(..IndexId::FIRST_OVERFLOW).map(|(&index, &size)| (index, size)).collect()
+    }
+
     /// Whether a large transaction has written here, and has yet to end.
     pub fn is_staging(&self) -> bool {
         !self.staged.is_empty()

@@ -70,7 +70,7 @@ async fn read(leader: Arc<Leader>) -> Option<(Arc<Layout>, Indexes)> {
     leader.is_at_rest().then_some(())?;
     let (mut transaction, mut indexes) = (leader.begin(None).ok()?, Indexes::new());
     transaction.declare_read_only();
-    for (&index, size) in &state.sizes {
+    for (index, size) in state.index_sizes() {
         let (range, direction, sees) = (KeyRange::ALL, Direction::Forward, Sees::Everything);
         let mut scan =
             Scan { index, range, direction, access: Access::UNLOCKED, sees, limit: None };

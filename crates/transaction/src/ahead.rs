@@ -42,6 +42,7 @@ impl LocalTransaction {
         // Among neighbours a statement keeps to its own turns.
         let may_look_ahead = !scan.range.is_empty()
             && is_plain
+            && !reader.has_overflow(index)
             && access != Access::UNLOCKED
             && access.writes().is_empty()
             && self.leader.allowance.get().is_some_and(|it| !it.is_crowded());

@@ -33,6 +33,7 @@ mod meter;
 mod moves_told;
 mod old_views;
 mod outcome;
+mod overflow;
 mod prepared;
 mod read;
 mod restore;

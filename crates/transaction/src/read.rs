@@ -55,6 +55,16 @@ impl<'a> Reader<'a> {
     }
 
     pub async fn get(&self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
+        match self.get_inline(index, key).await? {
+            Some(row) if self.has_overflow(index) => {
+                Box::pin(self.assemble(index, key, &row)).await.map(Some)
+            }
+            row => Ok(row),
+        }
+    }
+
+    /// The row as it is stored, with pointers in place of its large cells.
+    pub async fn get_inline(&self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
         let mut found: Option<Pending> = None;
         let mut add = |older: &Pending| {
             let write = found.take().map_or_else(|| older.clone(), |newer| newer.over(older));
@@ -121,6 +131,20 @@ impl<'a> Reader<'a> {
 
     /// Reads the start of a range that is not empty. Own deletes may leave a batch with no rows.
     pub async fn scan(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        direction: Direction,
+        rows_max: usize,
+    ) -> kv::Result<Batch> {
+        let batch = self.scan_inline(index, range, direction, rows_max).await?;
+        match self.has_overflow(index) {
+            true => Box::pin(self.assemble_batch(index, batch)).await,
+            false => Ok(batch),
+        }
+    }
+
+    async fn scan_inline(
         &self,
         index: IndexId,
         range: &KeyRange,

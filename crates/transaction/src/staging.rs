@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use crate::buffer::Pending;
 use crate::leader::Sequel;
 use crate::locks::Claim;
+use crate::overflow::INLINE_ROW_BYTES_MAX;
 use crate::read::Reader;
 use crate::{Leader, LocalTransaction};
 
@@ -77,7 +78,7 @@ impl Staging {
 
     /// G2.
     pub async fn await_index(&mut self, index: IndexId) -> kv::Result<()> {
-        if self.indexes.contains(&index) {
+        if self.indexes.iter().any(|staged| staged.overflow() == index.overflow()) {
             while self.await_oldest().await? {}
             self.indexes.clear();
         }
@@ -92,7 +93,7 @@ impl LocalTransaction {
         rows: &PackedRows,
     ) -> kv::Result<bool> {
         let fits = |&(key, row): &(&[u8], &[u8])| {
-            key.len() <= kv::KEY_BYTES_MAX && row.len() <= kv::ROW_BYTES_MAX
+            key.len() <= kv::KEY_BYTES_MAX && row.len() <= INLINE_ROW_BYTES_MAX
         };
         let Some(sorted) = rows.sorted().filter(|rows| rows.iter().all(fits)) else {
             return Ok(false);

@@ -21,6 +21,7 @@ use crate::buffer::{Buffer, Pending};
 use crate::leader::{Hold, Kept, Sequel, Shared};
 use crate::loan::{LENDER_BYTES_MAX, Loans};
 use crate::locks::{Claim, Owner, Role};
+use crate::overflow::may_overflow;
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Glimpse, Reader};
 use crate::staging::Staging;
@@ -53,7 +54,7 @@ pub struct LocalTransaction {
     candidate: Option<Arc<View>>,
     pub(crate) account: Option<Account>,
     /// The state as of the last read.
-    state: Arc<State>,
+    pub(crate) state: Arc<State>,
     /// The tenant's size, worked out at the first write that adds to it.
     used_bytes: Option<u64>,
     mode: Mode,
@@ -277,7 +278,10 @@ impl LocalTransaction {
             tally += std::mem::take(&mut shared.uncounted);
         }
         let writes = self.buffer.flatten();
-        let plain = writes.runs.is_empty() && writes.discards.is_empty() && !writes.changes_schema;
+        let plain = writes.runs.is_empty()
+            && writes.discards.is_empty()
+            && !writes.changes_schema
+            && writes.memory.last_key_value().is_none_or(|(index, _)| !index.is_overflow());
         let commit = writes.to_commit(tally);
         self.leader.meter().count_rows(commit.writes.len());
         let entry = Bytes::from(format::encode(&Command::Commit(commit)));
@@ -385,8 +389,8 @@ impl LocalTransaction {
     pub async fn insert_unlocked(&mut self, index: IndexId, rows: Vec<Pair>) -> kv::Result<()> {
         for (key, row) in rows {
             let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
-            self.write(Claim::key(index, &key, Access::UNLOCKED), &key, Pending::Put(row), growth)
-                .await?;
+            let claim = Claim::key(index, &key, Access::UNLOCKED);
+            self.write(claim, (&key, &[]), Pending::Put(row), growth).await?;
         }
         Ok(())
     }
@@ -577,8 +581,8 @@ impl LocalTransaction {
     async fn write(
         &mut self,
         claim: Claim,
-        key: &[u8],
-        write: Pending,
+        (key, old): (&[u8], &[u8]),
+        mut write: Pending,
         growth: IndexSize,
     ) -> kv::Result<()> {
         let index = claim.index;
@@ -595,6 +599,13 @@ impl LocalTransaction {
         if index >= IndexId::FIRST_USER {
             self.charge(growth.bytes)?;
             self.buffer.statement().grow(index, growth);
+        }
+        let new_bytes = match &write {
+            Pending::Patch(_) => old.len().saturating_add_signed(growth.bytes as isize),
+            whole => whole.size_bytes(),
+        };
+        if may_overflow(index, old, new_bytes) {
+            write = Box::pin(self.write_overflow((index, key), old, write, new_bytes)).await?;
         }
         self.buffer.statement().write(index, key.to_vec(), write);
         self.keep_within_memory().await
@@ -764,7 +775,8 @@ impl Transaction for LocalTransaction {
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> kv::Result<()> {
         check_row_size(row.len())?;
         let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
-        self.write(Claim::key(index, key, Access::EXCLUSIVE), key, Pending::Put(row), growth).await
+        let claim = Claim::key(index, key, Access::EXCLUSIVE);
+        self.write(claim, (key, &[]), Pending::Put(row), growth).await
     }
 
     async fn insert_together(&mut self, index: IndexId, rows: &PackedRows) -> kv::Result<bool> {
@@ -786,19 +798,20 @@ impl Transaction for LocalTransaction {
         if patch.is_empty() {
             return Ok(());
         }
-        self.write(claim, key, Pending::Patch(patch), growth).await
+        self.write(claim, (key, old), Pending::Patch(patch), growth).await
     }
 
     async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> kv::Result<()> {
         let growth = IndexSize { rows: -1, bytes: -((key.len() + old.len()) as i64) };
-        self.write(Claim::key(index, key, Access::EXCLUSIVE), key, Pending::Delete, growth).await
+        self.write(Claim::key(index, key, Access::EXCLUSIVE), (key, old), Pending::Delete, growth)
+            .await
     }
 
     fn discard(&mut self, index: IndexId) {
         let freed_bytes = self.size(index).bytes + self.buffer.growth_bytes(index);
         let layer = self.buffer.statement();
         layer.net_bytes -= freed_bytes;
-        layer.discards.push(index);
+        layer.discards.extend([index, index.overflow()]);
     }
 
     fn savepoint(&mut self) -> Savepoint {

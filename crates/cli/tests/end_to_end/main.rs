@@ -20,6 +20,7 @@ mod machines;
 mod moves;
 mod names;
 mod operating;
+mod overflow;
 mod packing;
 mod protocol;
 mod random;

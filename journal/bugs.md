@@ -425,14 +425,26 @@ did not exist. PostgreSQL allows that, and we promise not to. **Cause:** locks w
 nothing. **Now** a statement that is let off locks the entry that it found, or the name that it missed:
 `what_a_statement_was_let_off_for_stays_true_until_its_transaction_ends`.
 
-## Still open, in fleets of several cells
-About one `cells` seed in 700 fails in one of two ways. Neither gives a wrong answer or loses a commit.
+## Why about one `cells` seed in 700 failed
+There were three causes. None gave a client a wrong answer. The tests are in `sim/src/stack/sql/cells.rs` and `story/inside.rs`.
 
-- **An empty replica stays for good** (seeds 113300243 and 113600018). Its node was cut off while a retired partition left the cell, and the
-  old cell never disowns what has left (C4). A cure needs the new cell to remember what it has dropped.
-- **`fleet forget` cannot reach the root's cell** (113600159). All nodes lost power three seconds after the founding, and the one contact that the other
-  cell had there lost its disk. The command said that everyone had been told. It now names the cell that it could not reach, but the seed still
-  fails, for a reason not yet found. Keeping the founders' names with the berth did not help.
+**A replaced leader said that a move was done** (seed 113600018). We had inferred another cause, and the trace showed this one. A leader that
+was replaced while its group slept still had the members of its day. When the tenant came back to that cell, those were just the members
+wanted, so it said yes without asking anybody. The directory then named three nodes of which one held a stale replica and two none, and
+the real ones stayed behind. That partition was retired, but a live one could have gone the same way. The answer is now confirmed (R1).
+`a_leader_that_may_have_been_replaced_does_not_say_that_a_move_is_done`.
+
+**A replica that had missed its removal stayed for good** (700000307). It asked only the members that it knew, and those had been removed before
+it, so their lists still had it. Nor did anybody tell it if its partition was dropped in another cell, which is what was inferred for 113300243;
+that seed no longer failed, so it could not be traced. A node now asks every cell about a replica that its mirror does not give it
+(`control/src/strays.rs`), and a cell remembers what it has taken from another (C5).
+`a_replica_that_missed_its_removal_is_erased_wherever_its_partition_has_gone`, `..._once_another_cell_has_dropped_it`.
+
+**A new cell lost the root for good** (113600159, 313500170, 700000348, 710000944, 710001681). It was founded before the root's nodes had
+registered, so its only contact there was the root's leader, whose disk was then lost. A cell learnt of other contacts only by asking that one.
+`fleet forget` was merely the first to notice. The directory's voters now always count as contacts, and the root sends its records to a cell that
+has stopped reporting. `a_new_cell_reaches_the_root_without_the_node_that_founded_it`,
+`a_cell_finds_the_root_again_after_all_its_contacts_there_were_replaced`. If both sides lose all their contacts at once, they still stay apart.
 
 ## Profiles counted no rows for ordinary commits
 **Found** in `fleet profile`, which showed 0 rows a second beside a busy log. Rows were counted where an entry was encoded for the leader, and commits had come
@@ -477,6 +489,16 @@ No run gave a wrong answer or lost a commit.
   machine). No replica of it was moving. The cause is not known.
 - **Retired partitions were not erased within three minutes** (`sql`, seed 216402598). Also inferred: they were retired by a clock that was ahead,
   and the directory's next leader, a minute later, began the two minutes afresh.
+- **In mid-passage, the loss of a zone stops a tenant.** Chaos on two cells failed so in two runs of three (seeds 879637120 and 3412912853), each
+  in `kill-zone` during a passage. The cause is inferred from the code: `next_change` pairs a joining replica with any that is to leave, so while
+  a move replaces several, one zone can hold two of three. If that zone were lost for good just then, commits could go with it. The same holds for
+  any move of several replicas within a cell. The cure is to order one replacement at a time, each within its zone.
+
+## Clocks decided when retired partitions were erased
+**Found** by the simulator (`sql`, seed 216402598), where each leader whose clock was behind the last began the two minutes afresh. The same trace
+showed the opposite too: after a jump ahead, two were erased within 41 s, while gateways could still be asking them. **Now** the wait is counted in
+steps of ten seconds, which are stored and go with the tenant to another cell (`control/src/directory/retirement.rs`).
+`no_clock_hastens_or_puts_off_the_erasure_of_partitions_that_were_merged_away`.
 
 ## Lookups of names locked too little
 **Found** from outside: with `search_path = s, public` a transaction read `public.t`, then the `s.t` that another had created, and committed.

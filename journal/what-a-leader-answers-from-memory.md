@@ -16,6 +16,7 @@ which it has its place, and if the leader has been replaced it cannot write. A s
 | a session's advisory lock | confirmed after every statement, as before |
 | `pg_xact_status` | confirmed each time, as before |
 | `pg_current_xact_id` | not confirmed. It is promised to be unique, which the term in it ensures, and not to be the highest |
+| that a move is done, or refused | confirmed each time |
 | `SKIP LOCKED` at another partition | confirmed once there |
 
 **The cost, and what avoids it.** A confirmation is a round trip to a follower, without a flush. It is free where the gateway's node is a

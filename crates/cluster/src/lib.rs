@@ -31,7 +31,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 pub use door::LeaderService;
 pub use pace::Pace;
 pub use reshape::{ReshapeError, Shape};
-pub use rookery_partition::{Bar, DiskOrigin, Goal, Refusal, Status, Zones};
+pub use rookery_partition::{Bar, DiskOrigin, Goal, Members, Refusal, Status, Zones};
 pub use router::RouteError;
 
 /// How long a node that is stopping waits for its transactions to end before it hands over.
@@ -225,6 +225,19 @@ impl Cluster {
     /// How many of the partitions that this node holds would have no majority without `nodes`.
     pub async fn count_stopped_without(&self, nodes: BTreeSet<NodeId>) -> usize {
         self.ask(move |host| host.count_stopped_without(&nodes)).await
+    }
+
+    /// The members of those of `partitions` that this node holds, as far as it knows. It wakes none.
+    pub async fn members(&self, partitions: Vec<PartitionId>) -> Vec<(PartitionId, Members)> {
+        self.ask(move |host| {
+            partitions.into_iter().filter_map(|it| Some((it, host.members(it)?.clone()))).collect()
+        })
+        .await
+    }
+
+    /// Takes what [`Cluster::members`] gave on another node. A replica that it removes is erased.
+    pub fn hear_members(&self, partition: PartitionId, members: Members) {
+        self.tell(Event::Members { partition, members: Box::new(members) });
     }
 
     /// The nodes that this one shares a replica with, as far as it knows.

@@ -220,6 +220,8 @@ impl LeaderService for Membership {
             Ok(shape) => self.0.approach(&leader, shape).await,
             Err(_) => Reply::Underway,
         };
-        format::encode(&reply).into()
+        // A leader that was replaced while its group slept still has the members of its day (R1).
+        let is_true = matches!(reply, Reply::Underway) || leader.confirm().await.is_ok();
+        format::encode(&if is_true { reply } else { Reply::Underway }).into()
     }
 }

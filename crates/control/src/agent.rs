@@ -57,6 +57,8 @@ pub enum Request {
     Audited(AuditQuery),
     /// `Formats`, once this node requires that one.
     Require(Format),
+    /// `Vec<(PartitionId, Members)>`, for those of these that this node holds.
+    Members(Vec<PartitionId>),
     /// `Vec<u64>`: for each, the index that made the latest members that this node knows.
     MembersSince(Vec<PartitionId>),
 }
@@ -118,6 +120,7 @@ impl Service for Agent {
             Ok(Request::MembersSince(ids)) => reply(Ok(self.cluster.members_since(ids).await)),
             Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
             Ok(Request::Sweep) => reply(self.sweep().await),
+            Ok(Request::Members(partitions)) => reply(Ok(self.cluster.members(partitions).await)),
             Ok(Request::Found) => reply(self.found().await),
             Ok(Request::Require(format)) => reply(self.require(format).await),
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),

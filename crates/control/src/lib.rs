@@ -29,6 +29,7 @@ mod placement;
 mod record;
 mod salvage;
 mod shelf;
+mod strays;
 mod strikes;
 mod tenants;
 mod upkeep;

@@ -99,6 +99,10 @@ impl TenantRecord {
         self.partitions.iter().filter(|partition| partition.retired_at.is_none())
     }
 
+    pub fn retired(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions.iter().filter(|it| it.retired_at.is_some()).map(|it| it.id)
+    }
+
     pub fn partition_mut(&mut self, id: PartitionId) -> Option<&mut PartitionRecord> {
         self.partitions.iter_mut().find(|partition| partition.id == id)
     }
@@ -110,9 +114,7 @@ impl TenantRecord {
 
     /// Whether it needs the steward even if all its nodes are well.
     pub fn is_restless(&self) -> bool {
-        self.is_moving()
-            || self.has_chore_to_do()
-            || self.partitions.iter().any(|partition| partition.retired_at.is_some())
+        self.is_moving() || self.has_chore_to_do() || self.retired().next().is_some()
     }
 
     pub fn leaving_for(&self) -> Option<CellId> {

@@ -17,6 +17,8 @@ const ROUND_PAUSE: Duration = Duration::from_millis(500);
 const AUDIT_PAUSE_MAX: Duration = Duration::from_secs(30);
 /// How long work in the background waits for the directory. It is all tried again later.
 pub const PATIENCE: Duration = Duration::from_secs(2);
+/// A replica that is being removed usually hears of that much sooner.
+const TRACE_DELAY: Duration = Duration::from_secs(10);
 const STRANGERS_PER_REQUEST_MAX: usize = 256;
 
 /// How a node's replicas differ from what its mirror says.
@@ -29,7 +31,7 @@ pub struct Audit {
 
 pub async fn run(agent: Arc<Agent>) {
     let env = agent.cluster.env();
-    let mut last_clean = None;
+    let (mut last_clean, mut trace_at) = (None, None);
     loop {
         env.sleep(ROUND_PAUSE).await;
         if let Err(error) = agent.remember_returners().await {
@@ -44,7 +46,15 @@ pub async fn run(agent: Arc<Agent>) {
         let (generation, now) = (agent.mirror.generation(), env.now());
         let is_recent = |(then, at)| then == generation && now - at < AUDIT_PAUSE_MAX;
         if agent.mirror.has_caught_up() && !last_clean.is_some_and(is_recent) {
-            last_clean = agent.tidy().await.ok().map(|()| (generation, now));
+            let strangers = agent.audit().await.strangers;
+            trace_at = trace_at.or(Some(now + TRACE_DELAY).filter(|_| !strangers.is_empty()));
+            last_clean = agent.tidy(&strangers).await.ok().map(|()| (generation, now));
+        }
+        if trace_at.take_if(|at| now >= *at).is_some() {
+            for strays in agent.audit().await.strangers.chunks(STRANGERS_PER_REQUEST_MAX) {
+                agent.trace(strays).await;
+                trace_at = Some(env.now() + TRACE_DELAY);
+            }
         }
     }
 }
@@ -65,12 +75,12 @@ impl Agent {
         self.destroy_orphans(&self.audit().await.strangers).await
     }
 
-    async fn tidy(&self) -> Result<()> {
+    async fn tidy(&self, strangers: &[PartitionId]) -> Result<()> {
         let me = self.me();
         if !self.roster().contains(&me) {
             directory::ask::<()>(&self.cluster, &Request::Register(me), PATIENCE).await?;
         }
-        self.destroy_orphans(&self.audit().await.strangers).await
+        self.destroy_orphans(strangers).await
     }
 
     async fn destroy_orphans(&self, strangers: &[PartitionId]) -> Result<()> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use rookery_layout::TenantId;
+use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::format::Format;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
 use serde::de::DeserializeOwned;
@@ -55,6 +55,8 @@ pub enum Errand {
     Forget(Vec<NodeId>),
     /// `Vec<(String, Result<Formats>)>`: where each node stands, once it requires that format.
     Require(Format),
+    /// `Fates`: what became of those partitions.
+    Trace(Vec<PartitionId>),
     /// `Parcel`: the response to this call of the API.
     Call(Parcel),
 }
@@ -88,6 +90,7 @@ impl Service for Runner {
             Ok(Errand::Require(format)) => reply(agent.require_here(format).await),
             Ok(Errand::Disks) => reply(Ok(control.disks_here().await)),
             Ok(Errand::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
+            Ok(Errand::Trace(partitions)) => reply(Ok(agent.trace_here(partitions).await)),
             Ok(Errand::Call(parcel)) => reply(Box::pin(parcel.deliver(control.clone())).await),
         }
     }

@@ -37,10 +37,6 @@ impl Office {
         if !self.agent().mirror.has_caught_up() || listed != Some(self.own_record()) {
             self.agent().mirror.catch_up(PATIENCE).await?;
         }
-        // Nobody could ever ask a cell without contacts for better ones.
-        if self.own_record().contacts.is_empty() {
-            return Ok(());
-        }
         let copied =
             Rows::snapshot(&self.leader)?.single(Single::Copied).await?.unwrap_or_default();
         let report =
@@ -51,7 +47,11 @@ impl Office {
         }
     }
 
-    async fn copy_from_root(&self, edition: Version, records: Vec<Change>) -> Result<()> {
+    pub(super) async fn copy_from_root(
+        &self,
+        edition: Version,
+        records: Vec<Change>,
+    ) -> Result<()> {
         let _alone = self.directory.copying.lock().await;
         if Rows::snapshot(&self.leader)?.single(Single::Copied).await? >= Some(edition) {
             return Ok(());
@@ -71,7 +71,8 @@ impl Office {
     }
 
     /// The contacts are the oldest nodes of each zone in turn, so they seldom change. A node that is
-    /// merely silent stays one.
+    /// merely silent stays one. In a new cell, the directory's voters have yet to register, and are
+    /// added so that no single disk is the only way in.
     pub(super) fn own_record(&self) -> CellRecord {
         let fleet = self.mirrored_fleet();
         let is_ours = |node: &&Node| node.member.info.cell == Some(self.cell()) && !node.is_gone();
@@ -87,8 +88,12 @@ impl Office {
             ranked.push((node.health == Health::Lost, *seat, &node.member.info));
         }
         ranked.sort_by_key(|&(is_lost, seat, _)| (is_lost, seat));
-        let contacts = ranked.into_iter().take(CONTACTS_MAX).map(|(.., node)| node.clone());
-        CellRecord { id: self.cell(), contacts: contacts.collect() }
+        let mut contacts = Vec::from_iter(ranked.into_iter().map(|(.., node)| node.clone()));
+        let (voters, mut unlisted) = (self.leader.voters(), self.cluster().network().linked());
+        unlisted.retain(|it| voters.contains(&it.id) && contacts.iter().all(|own| own.id != it.id));
+        contacts.extend(unlisted.into_iter().map(|it| NodeInfo { cell: Some(self.cell()), ..it }));
+        contacts.truncate(CONTACTS_MAX);
+        CellRecord { id: self.cell(), contacts }
     }
 
     pub(super) fn standing(&self) -> Standing {

@@ -12,6 +12,7 @@ mod liaison;
 mod passage;
 mod provision;
 mod reservation;
+mod retirement;
 mod room;
 mod root;
 mod roster;
@@ -47,7 +48,7 @@ use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
 use crate::placement::Fleet;
 use crate::record::{
-    Amendment, Author, Chore, Member, Provenance, TenantRecord, TokenRecord, Version,
+    Amendment, Author, Change, Chore, Member, Provenance, TenantRecord, TokenRecord, Version,
 };
 use crate::{Error, Result};
 use archivist::Calendar;
@@ -83,6 +84,8 @@ pub enum Request {
     Move { name: String, partition: PartitionId, leader: NodeId, to: String },
     /// `Vec<PartitionId>`: those of these that belong to no tenant, and never will.
     Orphans(Vec<PartitionId>),
+    /// `Vec<PartitionId>`: those of these that came from another cell, and were dropped in this one.
+    Dropped(Vec<PartitionId>),
     /// `()`, once the record says that the partition has no other replica.
     Salvaged { name: String, partition: PartitionId, survivor: NodeId },
     /// `()`
@@ -119,6 +122,8 @@ pub enum Request {
     Enquire(passage::Enquiry),
     /// `()`, once this directory has all the fleet-wide records that the root had.
     Liaise,
+    /// `()`, once it has these fleet-wide records, or later ones.
+    Copy { edition: Version, records: Vec<Change> },
     /// As the request says.
     Root(RootRequest),
     /// `Charter`, as it is afterwards.
@@ -285,10 +290,14 @@ impl LeaderService for Service {
             Ok(Request::Enquire(enquiry)) => reply(office.enquire(enquiry).await),
             Ok(Request::Root(request)) => office.answer_as_root(request).await,
             Ok(Request::Liaise) => reply(office.report_to_root().await),
+            Ok(Request::Copy { edition, records }) => {
+                reply(office.copy_from_root(edition, records).await)
+            }
             Ok(Request::Orphans(partitions)) => reply(office.orphans(partitions).await),
             Ok(Request::Salvaged { name, partition, survivor }) => {
                 reply(office.note_survivor(&name, partition, survivor).await)
             }
+            Ok(Request::Dropped(partitions)) => reply(office.dropped(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),
         }

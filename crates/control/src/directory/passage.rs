@@ -11,6 +11,8 @@
 //!     next cell would give away a deed that it does not have yet.
 //! C4. The old directory never disowns the partitions, unless it hears that the tenant was dropped.
 //!     A node destroys what is disowned, and its peers then do the same.
+//! C5. The new directory remembers for good that it took them. So it can tell a node of an earlier
+//!     cell, which missed its replica's removal, that it has since dropped them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +35,8 @@ use crate::{Error, Result};
 
 /// From a tenant that has ever come from another cell to its [`Arrivals`].
 const ARRIVALS: IndexId = IndexId(SUBJECTS.0 + 12);
+/// The partitions that have ever come from another cell.
+const ADOPTED: IndexId = IndexId(SUBJECTS.0 + 16);
 
 /// The pause between enquiries doubles between these.
 const PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -56,6 +60,7 @@ pub struct Luggage {
     provenance: Option<Provenance>,
     ledger: Option<Ledger>,
     profiles: Vec<(PartitionId, Profile)>,
+    retired_for: Vec<(PartitionId, Duration)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -140,7 +145,11 @@ impl Office {
             let measured = self.directory.census.lock().profile(id).cloned();
             profiles.extend(measured.or(rows.profile(id).await?).map(|profile| (id, profile)));
         }
-        Ok(Luggage { record: record.clone(), nodes, provenance, ledger, profiles })
+        let mut retired_for = Vec::new();
+        for id in record.retired() {
+            retired_for.push((id, rows.retired_for(id).await?));
+        }
+        Ok(Luggage { record: record.clone(), nodes, provenance, ledger, profiles, retired_for })
     }
 
     /// The record may be from a mirror that is behind, since no step of it can do harm twice.
@@ -177,6 +186,7 @@ impl Office {
         }
         for partition in &left.partitions {
             rows.remove_profile(partition.id).await?;
+            rows.set_retired_for(partition.id, None).await?;
         }
         rows.take_provenance(left.id).await?;
         let (subject, at) = (Subject::Tenant(left.name.clone()), self.cluster().env().wall_clock());
@@ -228,7 +238,8 @@ impl Office {
     }
 
     pub(super) async fn adopt(&self, luggage: Luggage) -> Result<()> {
-        let Luggage { mut record, nodes: visitors, provenance, ledger, profiles } = luggage;
+        let Luggage { mut record, nodes: visitors, provenance, ledger, profiles, retired_for } =
+            luggage;
         let Some(Passage::Leaving { to, offer }) = record.passage.take().map(|it| *it) else {
             return Err(Error::Invalid("the tenant has not been given up".into()));
         };
@@ -248,6 +259,10 @@ impl Office {
         rows.set(ARRIVALS, &key, Some(&arrivals)).await?;
         for partition in &record.partitions {
             rows.adopt_partition(partition.id).await?;
+            rows.set(ADOPTED, &partition.id.0.to_be_bytes(), Some(&())).await?;
+        }
+        for (partition, waited) in retired_for {
+            rows.set_retired_for(partition, Some(waited)).await?;
         }
         for (partition, profile) in profiles {
             rows.set_profile(partition, &profile).await?;
@@ -275,6 +290,18 @@ impl Office {
         rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
         self.nudge_steward();
         Ok(())
+    }
+
+    /// C5.
+    pub(super) async fn dropped(&self, partitions: Vec<PartitionId>) -> Result<Vec<PartitionId>> {
+        let (mut rows, mut dropped) = (Rows::snapshot(&self.leader)?, Vec::new());
+        for partition in partitions {
+            let adopted: Option<()> = rows.get(ADOPTED, &partition.0.to_be_bytes(), SHARED).await?;
+            if adopted.is_some() && !rows.has_partition(partition).await? {
+                dropped.push(partition);
+            }
+        }
+        rows.conclude(Ok(dropped)).await
     }
 
     pub(super) async fn enquire(&self, enquiry: Enquiry) -> Result<Progress> {

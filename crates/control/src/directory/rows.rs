@@ -277,6 +277,7 @@ impl Rows {
 
     pub async fn remove_partition(&mut self, partition: PartitionId) -> Result<()> {
         self.take::<()>(PARTITIONS, &partition.0.to_be_bytes()).await?;
+        self.set_retired_for(partition, None).await?;
         self.remove_profile(partition).await
     }
 

@@ -24,8 +24,6 @@ use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
-/// Several times as long as a gateway keeps asking.
-const RETIREMENT: Duration = Duration::from_secs(120);
 
 impl Office {
     /// Of `scheme.partitions` only the number counts. The tenant's own are used first, in order, so
@@ -170,31 +168,5 @@ impl Office {
         let mut rows = Rows::snapshot(&self.leader)?;
         let provenance = rows.provenance(id).await;
         rows.conclude(provenance).await
-    }
-
-    pub(super) fn needs_reaping(&self, partition: &PartitionRecord) -> bool {
-        let now = self.cluster().env().wall_clock();
-        partition.retired_at.is_some_and(|at| at < now - RETIREMENT || at > now)
-    }
-
-    /// Disowns retired partitions, which their nodes then destroy.
-    pub(super) async fn reap(self, name: Arc<str>) -> Result<()> {
-        let mut rows = Rows::locking(&self.leader).await?;
-        // Its old cell would never hear of it, and would keep the replicas that are still there (C4).
-        let Some(mut record) = rows.tenant(&name).await?.filter(|it| it.passage.is_none()) else {
-            return Ok(());
-        };
-        // One that was retired by a clock that ran ahead must not stay until that time comes.
-        let now = self.cluster().env().wall_clock();
-        for retired_at in record.partitions.iter_mut().flat_map(|it| &mut it.retired_at) {
-            *retired_at = now.min(*retired_at);
-        }
-        let has_outstayed =
-            |it: &mut PartitionRecord| it.retired_at.is_some_and(|at| at < now - RETIREMENT);
-        let reaped: Vec<_> = record.partitions.extract_if(.., has_outstayed).collect();
-        for partition in reaped {
-            rows.remove_partition(partition.id).await?;
-        }
-        rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 }

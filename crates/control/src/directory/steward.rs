@@ -109,7 +109,7 @@ impl Office {
                 if let Err(error) = office.recall_spare_nodes().await {
                     tracing::debug!(%error, "could not read which nodes are spare");
                 }
-                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.keep_calendar());
+                tokio::join!(biased; office.keep_watch(), office.make_rounds(), office.fly(), office.liaise(), office.remind_silent_cells(), office.keep_calendar());
             });
         }
     }
@@ -193,11 +193,10 @@ impl Office {
             self.launch(Task::Move(id), self.clone().move_partition(record.name.clone(), id)).await;
         }
         for record in tenants {
-            found_work |= record.splitting || record.serving().count() < record.partitions.len();
-            if record.passage.is_none()
-                && record.partitions.iter().any(|partition| self.needs_reaping(partition))
-            {
-                self.launch(Task::Reap(record.id), self.clone().reap(record.name.clone())).await;
+            found_work |= record.splitting;
+            if record.retired().next().is_some() {
+                found_work = true;
+                self.launch(Task::Reap(record.id), self.clone().reap(record.clone())).await;
             }
             if record.has_chore_to_do() {
                 found_work = true;

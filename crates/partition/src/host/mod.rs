@@ -86,6 +86,11 @@ pub enum Event {
     Destroy {
         partition: PartitionId,
     },
+    /// The list that some replica of the partition has, however old.
+    Members {
+        partition: PartitionId,
+        members: Box<Members>,
+    },
     /// An operator says, now, that this disk is gone for good.
     Forget {
         node: NodeId,
@@ -261,6 +266,9 @@ impl Host {
             Event::HandOver { partition, heirs } => {
                 self.with(partition, |replica, out| replica.hand_over(&heirs, out));
             }
+            Event::Members { partition, members } => {
+                self.deliver(partition, Input::Members(*members))
+            }
             Event::Destroy { partition } => self.deliver(partition, Input::Drop),
             Event::Forget { node } => {
                 self.bar(node, Bar::Forgotten);
@@ -352,6 +360,11 @@ impl Host {
         let records = self.hosted().map(|partition| self.slots[&partition].record());
         let is_stopped = |members: &Members| !members.majority(|voter| !nodes.contains(&voter));
         records.filter(|record| !record.is_blank() && is_stopped(&record.members)).count()
+    }
+
+    pub fn members(&self, partition: PartitionId) -> Option<&Members> {
+        let record = self.slots.get(&partition)?.record();
+        (record.standing == Standing::Member).then_some(&record.members)
     }
 
     /// The members of its replicas, and whoever else it must hear from.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_backend::resolve_layout;
+use rookery_cluster::Shape;
 use rookery_cluster::Zones;
 use rookery_history::{Counter, Step};
 use rookery_kv::{Access, IndexId, Transaction, Wait, cells};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
-use rookery_transaction::{Leader, Tally};
+use rookery_transaction::{Insistence, Leader, Tally};
 
 use super::{HOME, Schedule, Stage, perform, reshape, schedules, split, spread, with_crowd};
 use crate::fleet::Fleet;
@@ -218,6 +219,45 @@ fn partitions_that_were_merged_away_are_erased_though_the_clocks_were_a_year_ahe
         split(&fleet, Cut::by_row(vec![0])).await;
         set_clocks(0);
         remains::await_erasure(&fleet, 1).await;
+    });
+}
+
+/// Each leader of the directory may have a clock of its own, and each clock may jump.
+#[test]
+fn no_clock_hastens_or_puts_off_the_erasure_of_partitions_that_were_merged_away() {
+    const DAY_MICROS: i64 = 86_400_000_000;
+    once((Workload::Sql, 0), async |fleet| {
+        spread(&fleet, Place::ByKey).await;
+        let retired = fleet.stack.partitions(0)[1];
+        split(&fleet, Cut::by_row(vec![0])).await;
+        let jump = async |days| {
+            fleet.machines().for_each(|it| fleet.set_clock_error(it, days * DAY_MICROS));
+            fleet.outside.sleep(Duration::from_secs(50)).await;
+            let hosted = futures::future::join_all(fleet.machines().map(|it| fleet.hosted(it)));
+            hosted.await.iter().flatten().flatten().any(|&it| it == retired)
+        };
+        assert_eq!([jump(-1).await, jump(-2).await, jump(-3).await], [true, true, false]);
+        spread(&fleet, Place::ByKey).await;
+        let retired = fleet.stack.partitions(0)[1];
+        split(&fleet, Cut::by_row(vec![0])).await;
+        fleet.machines().for_each(|it| fleet.set_clock_error(it, 0));
+        fleet.outside.sleep(Duration::from_secs(50)).await;
+        assert!(fleet.machines().any(|machine| fleet.stored(machine).contains(&retired)));
+    });
+}
+
+/// R1. The partition may have moved, and the directory would then note that it had moved back.
+#[test]
+fn a_leader_that_may_have_been_replaced_does_not_say_that_a_move_is_done() {
+    on_stage(async |fleet| {
+        let voters = leader(&fleet).await.voters();
+        let shape = Shape { voters, lead: None, insistence: Insistence::Firm, zones: [].into() };
+        mute(&fleet, 0);
+        let moved = fleet.on(0, |node| async move {
+            node.cluster.reshape(HOME, &[], &shape, Duration::from_millis(300)).await
+        });
+        assert!(moved.await.unwrap().is_err());
+        mend(&fleet, 0);
     });
 }
 

@@ -139,10 +139,7 @@ impl Office {
     }
 
     async fn berth(&self, rows: &mut Rows, id: CellId) -> Result<Berth> {
-        let mut root = self.own_record().contacts;
-        if root.is_empty() {
-            root.push(self.agent().me());
-        }
+        let root = self.own_record().contacts;
         match rows.latest(&Subject::Cell(id), SHARED).await? {
             Some(Change::Cell(cell)) if id != CellId::FIRST => Ok(Berth { cell, root }),
             _ => Ok(Berth::in_first_cell(root)),

@@ -2,7 +2,8 @@
 //!
 //! That is the cell of each name (`deeds`) and of each machine (`admission`), and the records that
 //! every cell copies. It knows no tenant's partitions and no node's load. Each cell's controller
-//! reports to it every few seconds, and hears back only if those records have changed.
+//! reports to it every few seconds, and hears back only if those records have changed. A cell
+//! that stops reporting is sent them unasked, since it may know none of the root's present nodes.
 
 mod admission;
 mod deeds;
@@ -11,14 +12,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use rookery_runtime::{CellId, Moment, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 pub use deeds::{Conveyance, Deed};
 
 use super::rows::{EXCLUSIVE, Rows, Single};
-use super::{Office, reply};
+use super::{Office, Request, reply};
 use crate::record::{CellRecord, Change, Subject, Version};
+use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 /// A cell that has not reported for this long is the last to be given a tenant.
@@ -77,6 +80,25 @@ impl Office {
         }
     }
 
+    /// Runs until the term ends, if this is the root.
+    pub(super) async fn remind_silent_cells(&self) {
+        while self.cell() == CellId::FIRST {
+            self.cluster().env().sleep(SILENCE_MAX).await;
+            let (now, mut silent) = (self.cluster().env().now(), self.agent().other_cells());
+            silent.retain(|cell| {
+                let heard_at = self.directory.root.lock().standings.get(cell).map(|it| it.0);
+                heard_at.is_none_or(|at| now - at >= SILENCE_MAX)
+            });
+            if !silent.is_empty()
+                && let Ok(Some((edition, records))) = self.news_since(Version::default()).await
+            {
+                let copy = Request::Copy { edition, records };
+                let send = |cell| self.agent().ask_directory::<()>(cell, &copy, PATIENCE);
+                join_all(silent.into_iter().map(send)).await;
+            }
+        }
+    }
+
     fn vacancies(&self) -> Vec<CellId> {
         let (now, root) = (self.cluster().env().now(), self.directory.root.lock());
         let has_room =
@@ -113,9 +135,13 @@ impl Office {
                 rows.publish(&self.directory.feed, change).await?;
             }
         }
+        if is_root { Ok(None) } else { self.news_since(copied).await }
+    }
+
+    async fn news_since(&self, copied: Version) -> Result<Option<(Version, Vec<Change>)>> {
         let mut rows = Rows::snapshot(&self.leader)?;
         let edition = rows.single(Single::FleetWide).await?.unwrap_or_default();
-        let news = match is_root || edition <= copied {
+        let news = match edition <= copied {
             true => None,
             false => Some((edition, rows.fleet_wide().await?)),
         };

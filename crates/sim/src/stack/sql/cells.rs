@@ -154,9 +154,17 @@ impl SqlStack {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use rookery_control::directory_of;
+    use rookery_layout::PartitionId;
+    use rookery_runtime::NodeId;
+
+    use super::super::voters_of;
     use super::*;
     use crate::run;
-    use crate::world::{Process, World};
+    use crate::stack::Operator;
+    use crate::world::{Process, Wires, World};
 
     /// Leaves the new cell a node short, so that the passage cannot end, and says which.
     async fn strand(fleet: &Fleet, stack: &SqlStack) -> usize {
@@ -198,7 +206,7 @@ mod tests {
         run::start(&fleet).await;
         fleet.stack.found(&fleet).await;
         let absent = strand(&fleet, &stack).await;
-        fleet.outside.sleep(std::time::Duration::from_secs(20)).await;
+        fleet.outside.sleep(Duration::from_secs(20)).await;
         let ask = || stack.control(&fleet, |it| async move { it.fleet_status().await });
         let status = fleet.insist("ask for the status", ask).await;
         let awaited = status.nodes.iter().filter_map(|node| node.waiting_for.as_ref());
@@ -206,10 +214,117 @@ mod tests {
         fleet.start(absent);
     }
 
+    fn isolate(fleet: &Fleet, machine: usize, change: fn(&Wires, usize, usize)) {
+        for other in fleet.machines().filter(|&other| other != machine) {
+            change(&fleet.wires, machine, other);
+            change(&fleet.wires, other, machine);
+        }
+    }
+
+    /// Has the replicas of these machines move to others of their cell.
+    async fn empty(
+        fleet: &Fleet,
+        stack: &SqlStack,
+        machines: &[usize],
+        partitions: &[PartitionId],
+    ) {
+        for &machine in machines {
+            fleet.insist("drain", || stack.set_draining(fleet, machine, true)).await;
+        }
+        for &partition in partitions {
+            let is_elsewhere =
+                |voters: &Vec<NodeId>| machines.iter().all(|&it| !voters.contains(&fleet.id(it)));
+            fleet
+                .insist("move", async || voters_of(fleet, partition).await.filter(is_elsewhere))
+                .await;
+        }
+    }
+
+    /// A node is cut off while its replica is removed, and the two others that held one are lost.
+    async fn outlive_peers(fleet: Arc<Fleet>, stack: SqlStack, leaves: bool, is_dropped: bool) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let home = fleet.stack.partitions(0)[0];
+        let voters = fleet.insist("find the voters", || fleet.stack.voters(&fleet, home)).await;
+        let holders = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
+        let cell = fleet.node(holders[0]).unwrap().cluster.network().cell().unwrap();
+        fleet.outside.sleep(Duration::from_secs(5)).await;
+        isolate(&fleet, holders[0], Wires::cut);
+        empty(&fleet, &stack, &holders, &[home, directory_of(cell)]).await;
+        if leaves {
+            let send = |it: Arc<Control>, name: String| async move {
+                it.change_cell(&name, ChangeCell { cell: 1 - cell.0 }).await
+            };
+            fleet.insist("leave", async || stack.about(&fleet, name(0), send).await?.ok()).await;
+            fleet.outside.sleep(Duration::from_secs(10)).await;
+        }
+        if is_dropped {
+            fleet.insist("drop", || stack.drop_named(&fleet, name(0))).await;
+        }
+        holders[1..].iter().for_each(|&machine| fleet.crash(machine));
+        assert!(fleet.hosted(holders[0]).await.unwrap().contains(&home));
+        isolate(&fleet, holders[0], Wires::mend);
+        let erased = async || fleet.hosted(holders[0]).await.filter(|it| !it.contains(&home));
+        fleet.insist("erase the stray replica", erased).await;
+    }
+
+    async fn await_way_to_root(fleet: &Fleet, stack: &SqlStack) {
+        let ask = |it: Arc<Control>| async move { it.fleet_status().await };
+        let is_reached = async || {
+            let status = stack.control_in(fleet, CellId(1), ask).await?;
+            status.nodes.iter().any(|node| node.cell == Some(0) && node.answers).then_some(())
+        };
+        fleet.insist("reach the root's cell", is_reached).await;
+    }
+
+    /// The second cell was founded before any node of the first had registered.
+    async fn lose_the_founder(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        let is_founded = || fleet.wires.cells().get(&CellId(1)).is_some_and(|it| it.len() == 3);
+        let second_cell = async {
+            while !is_founded() {
+                fleet.outside.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        futures::future::select(Box::pin(second_cell), fleet.stack.found(&fleet)).await;
+        let founder = fleet.leader_of(PartitionId::ROOT).unwrap().0;
+        fleet.machines().for_each(|machine| fleet.crash(machine));
+        fleet.machines().filter(|&it| it != founder).for_each(|machine| fleet.start(machine));
+        await_way_to_root(&fleet, &stack).await;
+    }
+
+    /// While the second cell is cut off, each machine of the first gets a new disk.
+    async fn replace_every_contact(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        fleet.outside.sleep(Duration::from_secs(5)).await;
+        let [first, second] = [0, 1].map(|cell| fleet.machines_in(CellId(cell)));
+        let pairs = || first.iter().flat_map(|&one| second.iter().map(move |&other| (one, other)));
+        pairs().for_each(|(one, other)| fleet.wires.cut(other, one));
+        for &machine in &first {
+            let lost = fleet.wipe(machine);
+            fleet.start(machine);
+            let is_rebuilt = |voters: &Vec<NodeId>| voters.len() == 3 && !voters.contains(&lost);
+            let rebuilt = async || voters_of(&fleet, PartitionId::ROOT).await.filter(is_rebuilt);
+            fleet.insist("rebuild the root", rebuilt).await;
+            fleet.outside.sleep(Duration::from_secs(5)).await;
+        }
+        pairs().for_each(|(one, other)| fleet.wires.mend(other, one));
+        await_way_to_root(&fleet, &stack).await;
+    }
+
     fn play<F: Future<Output = ()> + Send + 'static>(story: fn(Arc<Fleet>, SqlStack) -> F) {
-        let (world, stack) = (World::new(0), SqlStack::new(1, 3));
+        play_in(0, 3, story);
+    }
+
+    /// On two cells of this size.
+    fn play_in<F>(seed: u64, cell_nodes: usize, story: impl FnOnce(Arc<Fleet>, SqlStack) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
         let outside = Process::new(&world, String::new());
-        let fleet = Fleet::new(&outside, 6, Box::new(stack.clone()));
+        let fleet = Fleet::new(&outside, 2 * cell_nodes, Box::new(stack.clone()));
         world.block_on(&outside, story(fleet.clone(), stack));
         run::end(&fleet);
     }
@@ -222,5 +337,27 @@ mod tests {
     #[test]
     fn a_node_is_up_while_a_tenant_leaves_its_cell() {
         play(look_during_a_passage);
+    }
+
+    #[test]
+    fn a_replica_that_missed_its_removal_is_erased_wherever_its_partition_has_gone() {
+        for leaves in [false, true] {
+            play_in(0, 6, |fleet, stack| outlive_peers(fleet, stack, leaves, false));
+        }
+    }
+
+    #[test]
+    fn a_replica_that_missed_its_removal_is_erased_once_another_cell_has_dropped_it() {
+        play_in(0, 6, |fleet, stack| outlive_peers(fleet, stack, true, true));
+    }
+
+    #[test]
+    fn a_new_cell_reaches_the_root_without_the_node_that_founded_it() {
+        (0..8).for_each(|seed| play_in(seed, 3, lose_the_founder));
+    }
+
+    #[test]
+    fn a_cell_finds_the_root_again_after_all_its_contacts_there_were_replaced() {
+        play(replace_every_contact);
     }
 }

@@ -91,6 +91,11 @@ impl Budget {
         self.0.waker.wake();
     }
 
+    /// Has its owner drop all that it holds, whatever it is doing.
+    pub fn evict(&self) {
+        self.alert(EVICTED);
+    }
+
     pub fn is_evicted(&self) -> bool {
         self.0.alerts.load(SeqCst) & EVICTED != 0
     }

@@ -87,7 +87,7 @@ impl NodeMemory {
             let largest = candidates.max_by_key(|it| it.bytes);
             let Some(tenant) = largest.filter(|it| it.bytes >= average_bytes) else { return };
             let (bytes, budget) = tenant.budgets.remove(0);
-            budget.alert(EVICTED);
+            budget.evict();
             (tenant.bytes, excess_bytes) = (tenant.bytes - bytes, excess_bytes - bytes);
         }
     }

@@ -11,6 +11,7 @@ mod local;
 mod log;
 mod node;
 mod output;
+mod quota;
 mod secret;
 mod tls;
 mod token;
@@ -62,6 +63,8 @@ enum Command {
     Init(secret::SecretFile),
     /// Print the operator's token again, or issue, list and revoke others
     Token(token::Options),
+    /// Show how much a customer may ask for over all its databases, or change that
+    Quota(quota::Options),
     /// Print a script with which a shell completes these commands
     Completions { shell: Shell },
     /// Make one cut for the node that started this process
@@ -97,6 +100,7 @@ fn run(Arguments { command, endpoint, .. }: Arguments) -> Result<Output> {
         Command::Node(options) => options.run(),
         Command::Init(secret) => secret.init(&endpoint),
         Command::Token(options) => options.run(&endpoint),
+        Command::Quota(options) => options.run(&endpoint.client()?),
         Command::Completions { shell } => completions(shell),
         Command::Cut => match rookery_node::serve_cut()? {},
     }

@@ -189,6 +189,8 @@ pub struct CreatedDatabase {
 pub struct DatabaseDetail {
     #[serde(flatten)]
     pub database: Database,
+    /// An operator has shut its clients out.
+    pub suspended: bool,
     /// The cell that is responsible for it. Its replicas may still be on their way there.
     pub cell: u16,
     pub used_bytes: u64,

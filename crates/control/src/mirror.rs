@@ -8,7 +8,7 @@
 //! What is on the disk may be old, with passwords and tokens that have been withdrawn since. So nobody is
 //! let in by it until this run has heard from the directory, or else from the mirrors of its peers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -16,13 +16,15 @@ use std::time::Duration;
 use parking_lot::{RwLock, RwLockReadGuard};
 use rookery_cluster::Cluster;
 use rookery_guard::TokenId;
-use rookery_layout::PartitionId;
+use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::{CellId, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
+use crate::api::Totals;
 use crate::directory::{self, NEWS_WAIT, Page, Request};
 use crate::record::{
-    CellRecord, Change, Charter, Member, Subject, TenantRecord, TokenRecord, Version,
+    CUSTOMER_QUOTA_DEFAULT, CellRecord, Change, Charter, Member, Subject, TenantRecord,
+    TokenRecord, Version,
 };
 use crate::shelf::{Drawer, Shelf, Writes};
 use crate::{Error, Machine, Result, agent};
@@ -47,6 +49,7 @@ pub struct Mirror {
     is_unchecked: AtomicBool,
     waiters: mpsc::Sender<oneshot::Sender<Result<()>>>,
     unflushed: Notify,
+    suspensions: Notify,
 }
 
 /// The directory as of `cursor`.
@@ -67,6 +70,9 @@ pub struct State {
     /// The partitions that this node may hold, and whether each relies on it.
     pub own: BTreeMap<PartitionId, bool>,
     pub charter: Charter,
+    quotas: BTreeMap<Option<Arc<str>>, Totals>,
+    /// Of all cells.
+    pub suspended: BTreeSet<TenantId>,
     cursor: Version,
 }
 
@@ -77,6 +83,11 @@ struct Owner {
 }
 
 impl State {
+    pub fn quota_of(&self, customer: Option<&str>) -> Totals {
+        let recorded = self.quotas.get(&customer.map(Arc::from)).or(self.quotas.get(&None));
+        recorded.copied().unwrap_or(CUSTOMER_QUOTA_DEFAULT)
+    }
+
     fn remove_tenant(&mut self, name: &str) -> Option<Arc<TenantRecord>> {
         self.restless.remove(name);
         let former = self.passages.remove(name).or(self.tenants.remove(name))?;
@@ -125,6 +136,22 @@ impl State {
             }
             Change::Charter(charter) => return self.charter = charter,
             Change::Removed { subject: Subject::Charter, .. } => unreachable!("it is only amended"),
+            Change::Quota { customer, limit } => {
+                self.quotas.insert(customer, limit);
+                None
+            }
+            Change::Removed { subject: Subject::Quota(customer), .. } => {
+                self.quotas.remove(&customer);
+                None
+            }
+            Change::Suspension(tenant) => {
+                self.suspended.insert(tenant);
+                None
+            }
+            Change::Removed { subject: Subject::Suspension(tenant), .. } => {
+                self.suspended.remove(&tenant);
+                None
+            }
             Change::Member(member) => return drop(self.members.insert(member.info.id, member)),
             Change::Removed { subject: Subject::Member(id), .. } => {
                 return drop(self.members.remove(&id));
@@ -162,6 +189,7 @@ impl Mirror {
             is_unchecked: AtomicBool::new(cursor != Version::default()),
             waiters,
             unflushed: Notify::new(),
+            suspensions: Notify::new(),
         });
         env.spawn(mirror.clone().serve_waiters(queue));
         env.spawn(mirror.clone().follow());
@@ -206,7 +234,16 @@ impl Mirror {
         let tenants = tenants.map(|record| Change::Tenant((**record).clone()));
         let charter = [Change::Charter(state.charter.clone())];
         let tokens = state.tokens.values().cloned().map(Change::Token);
-        Some((members.chain(charter).chain(tenants).chain(tokens).collect(), state.cursor))
+        let quotas = state.quotas.clone().into_iter();
+        let quotas = quotas.map(|(customer, limit)| Change::Quota { customer, limit });
+        let limits = quotas.chain(state.suspended.iter().copied().map(Change::Suspension));
+        let all = members.chain(charter).chain(tenants).chain(tokens).chain(limits);
+        Some((all.collect(), state.cursor))
+    }
+
+    /// Returns once a tenant has been suspended since the last call. It is for one caller.
+    pub async fn await_suspension(&self) {
+        self.suspensions.notified().await;
     }
 
     /// Grows whenever anything in the mirror has changed.
@@ -353,6 +390,7 @@ impl Mirror {
         } else {
             self.unflushed.notify_one();
         }
+        let suspends = changes.iter().any(|change| matches!(change, Change::Suspension(_)));
         let mut state = self.state.write();
         if base == Base::Discarded {
             *state = State::default();
@@ -360,6 +398,9 @@ impl Mirror {
         changes.into_iter().for_each(|change| state.apply(change, &self.owner));
         state.cursor = cursor;
         self.generation.fetch_add(1, Ordering::Release);
+        if suspends {
+            self.suspensions.notify_one();
+        }
         Ok(())
     }
 

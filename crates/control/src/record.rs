@@ -12,11 +12,16 @@ use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
 use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
 
+use crate::api::Totals;
 use crate::credentials::Verifier;
 use crate::directory::{Deed, Destination};
 
 /// How long the autopilot leaves a tenant as an operator has put it, unless it is switched on again.
 const HOLD: Duration = Duration::from_secs(3600);
+
+/// Until an operator sets another.
+pub const CUSTOMER_QUOTA_DEFAULT: Totals =
+    Totals { databases: 100, size_bytes: 1_000_000_000_000, tps: 10_000 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantRecord {
@@ -289,15 +294,21 @@ impl Version {
 pub enum Subject {
     Tenant(Arc<str>),
     Member(NodeId),
-    Token { customer: Option<Arc<str>>, id: TokenId },
+    Token {
+        customer: Option<Arc<str>>,
+        id: TokenId,
+    },
     Cell(CellId),
     Charter,
+    /// Of one customer, or of all that have none of their own.
+    Quota(Option<Arc<str>>),
+    Suspension(TenantId),
 }
 
 impl Subject {
     pub const MEMBER_PREFIX: &[u8] = b"m";
     /// Of the records that are written at the root alone, and that every other directory copies.
-    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"c", b"f", b"k"];
+    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"c", b"f", b"k", b"q", b"s"];
 
     pub fn is_fleet_wide(&self) -> bool {
         let key = self.key();
@@ -313,6 +324,10 @@ impl Subject {
             }
             Subject::Cell(id) => [&b"c"[..], &id.0.to_be_bytes()].concat(),
             Subject::Charter => b"f".to_vec(),
+            Subject::Quota(customer) => {
+                [b"q", customer.as_deref().unwrap_or("").as_bytes()].concat()
+            }
+            Subject::Suspension(tenant) => [&b"s"[..], &tenant.0.to_be_bytes()].concat(),
         }
     }
 
@@ -331,6 +346,8 @@ pub enum Change {
     Token(TokenRecord),
     Cell(CellRecord),
     Charter(Charter),
+    Quota { customer: Option<Arc<str>>, limit: Totals },
+    Suspension(TenantId),
 }
 
 impl Change {
@@ -342,6 +359,8 @@ impl Change {
             Change::Removed { subject, .. } => subject.clone(),
             Change::Cell(cell) => Subject::Cell(cell.id),
             Change::Charter(_) => Subject::Charter,
+            Change::Quota { customer, .. } => Subject::Quota(customer.clone()),
+            Change::Suspension(tenant) => Subject::Suspension(*tenant),
         }
     }
 }

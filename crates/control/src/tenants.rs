@@ -38,6 +38,7 @@ pub struct Tenant {
     /// One for each valid password, all with one salt, as PostgreSQL writes them:
     /// `SCRAM-SHA-256$iterations:salt$stored_key:server_key`.
     pub verifiers: Vec<String>,
+    pub is_suspended: bool,
 }
 
 /// How long what a session knows of its tenant is good for.
@@ -131,6 +132,12 @@ impl Tenants {
         ))
     }
 
+    /// Waits until another tenant is suspended, and returns all that are. It is for one caller.
+    pub async fn await_suspension(&self) -> BTreeSet<TenantId> {
+        self.agent.mirror.await_suspension().await;
+        self.agent.mirror.read().suspended.clone()
+    }
+
     /// Whom a partition with these replicas may be waiting for, and what can be done about it.
     pub fn explain_outage(&self, replicas: &[NodeId]) -> String {
         self.agent.explain_outage(replicas)
@@ -207,6 +214,7 @@ impl Tenants {
             replicas: record.partitions.iter().map(|it| (it.id, it.holders().collect())).collect(),
             user: record.user(),
             verifiers: verifiers.map(ToString::to_string).collect(),
+            is_suspended: self.agent.mirror.read().suspended.contains(&record.id),
         })
     }
 }

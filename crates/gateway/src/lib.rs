@@ -61,6 +61,9 @@ const STARTUP_LIMIT: Duration = Duration::from_secs(30);
 /// How long a shutdown waits for open transactions.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(5);
 
+/// Completes "terminating connection".
+const SUSPENDED: &str = "because its database has been suspended";
+
 pub struct Gateway {
     env: SharedEnv,
     cluster: Arc<Cluster>,
@@ -90,6 +93,7 @@ impl Gateway {
         let sessions_max = sessions_max.min(SESSIONS_MAX) as usize;
         let roster = Arc::new(Roster::new(cluster.network().clone(), sessions_max));
         cluster.network().serve(ServiceId::Gateway, roster.clone());
+        env.spawn(enforce_suspensions(tenants.clone(), roster.clone()));
         let boot = env.random_u64();
         Arc::new(Gateway {
             tls,
@@ -133,5 +137,11 @@ impl Gateway {
     pub async fn shut_down(&self) {
         self.roster.close();
         let _ = self.env.timeout(SHUTDOWN_LIMIT, self.roster.emptied()).await;
+    }
+}
+
+async fn enforce_suspensions(tenants: Arc<Tenants>, roster: Arc<Roster>) {
+    loop {
+        roster.terminate_all_of(&tenants.await_suspension().await, SUSPENDED);
     }
 }

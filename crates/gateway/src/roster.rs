@@ -3,7 +3,7 @@
 //! A cancel request comes on a connection of its own, which may land on any node. The upper bits of
 //! a session's process id are those of its cell and its node's id, so the request is passed to few others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -33,9 +33,15 @@ pub struct Roster {
     emptying: Notify,
 }
 
+struct Entry {
+    tenant: TenantId,
+    secret: i32,
+    signal: Arc<Signal>,
+}
+
 #[derive(Default)]
 struct State {
-    signals: BTreeMap<i32, (i32, Arc<Signal>)>,
+    signals: BTreeMap<i32, Entry>,
     sessions: BTreeMap<TenantId, usize>,
     serial: i32,
     closed: bool,
@@ -88,7 +94,7 @@ impl Roster {
             }
         };
         let signal = Arc::new(Signal::new(budget));
-        state.signals.insert(pid, (secret, signal.clone()));
+        state.signals.insert(pid, Entry { tenant, secret, signal: signal.clone() });
         Ok(Seat { pid, secret, signal, tenant, roster: self.clone() })
     }
 
@@ -99,7 +105,13 @@ impl Roster {
     pub fn close(&self) {
         let mut state = self.state.lock();
         state.closed = true;
-        state.signals.values().for_each(|(_, signal)| signal.close());
+        state.signals.values().for_each(|entry| entry.signal.close());
+    }
+
+    pub fn terminate_all_of(&self, tenants: &BTreeSet<TenantId>, cause: &'static str) {
+        let state = self.state.lock();
+        let sessions = state.signals.values().filter(|entry| tenants.contains(&entry.tenant));
+        sessions.for_each(|entry| entry.signal.terminate(cause));
     }
 
     pub async fn emptied(&self) {
@@ -151,8 +163,8 @@ impl Service for Roster {
             Ok((pid, secret, true)) => self.cancel_nearby(pid, secret).await,
             Ok((pid, offered, false)) => {
                 let state = self.state.lock();
-                let session = state.signals.get(&pid).filter(|(secret, _)| *secret == offered);
-                session.is_some_and(|(_, signal)| signal.cancel())
+                let session = state.signals.get(&pid).filter(|entry| entry.secret == offered);
+                session.is_some_and(|entry| entry.signal.cancel())
             }
             Err(_) => false,
         };

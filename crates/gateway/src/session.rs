@@ -91,7 +91,7 @@ impl Session {
         let mut skipping = false;
         loop {
             let Frame { tag, body } = self.next_frame().await?;
-            self.check_password().await?;
+            self.check_login().await?;
             let result = match tag {
                 b'X' => return Ok(()),
                 b'S' => self.end_implicit().await,
@@ -137,6 +137,7 @@ impl Session {
     }
 
     pub async fn end(mut self, reason: Option<Error>) {
+        let reason = self.seat.signal.termination().or(reason);
         reason.iter().for_each(|error| self.gateway.note_error(&self.database, error));
         (self.statements, self.portals) = Default::default();
         self.remote.reset().await;
@@ -147,9 +148,14 @@ impl Session {
         }
     }
 
-    /// Whoever stole a password must not outstay it.
-    async fn check_password(&mut self) -> Result<()> {
-        if !self.remote.tenant().await.verifiers.contains(&self.verifier) {
+    /// Whoever stole a password must not outstay it, nor a login that raced with a suspension.
+    async fn check_login(&mut self) -> Result<()> {
+        let tenant = self.remote.tenant().await;
+        if tenant.is_suspended {
+            self.seat.signal.terminate(crate::SUSPENDED);
+            return Err(rookery_budget::Stop::Evicted.into());
+        }
+        if !tenant.verifiers.contains(&self.verifier) {
             let message = "terminating connection because its password has been retired";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message));
         }

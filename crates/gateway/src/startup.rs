@@ -118,6 +118,11 @@ impl Stranger<'_> {
         let tenant = find(gateway, &database, &user).await?;
         let binding = self.tls.as_ref().and_then(|certificate| certificate.binding.as_deref());
         let verifier = authenticate(gateway, client, &tenant, &user, binding).await?;
+        if tenant.is_suspended {
+            let message = format!("database \"{database}\" has been suspended");
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("Its rows are safe. Ask the operator to resume it."));
+        }
         // Not before: a stranger must not be able to spend a tenant's share.
         let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));

@@ -1,6 +1,7 @@
 //! The reasons to stop a statement: a cancel request, its time limit, its session's budget, or a
 //! client that has left.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -22,13 +23,14 @@ pub struct Signal {
     budget: Budget,
     cancelled: AtomicBool,
     closed: AtomicBool,
+    termination: OnceLock<&'static str>,
     waker: AtomicWaker,
 }
 
 impl Signal {
     pub fn new(budget: Budget) -> Signal {
-        let (cancelled, closed, waker) = Default::default();
-        Signal { budget, cancelled, closed, waker }
+        let (cancelled, closed, termination, waker) = Default::default();
+        Signal { budget, cancelled, closed, termination, waker }
     }
 
     /// Says whether this is the first such request since the session's last statement began.
@@ -43,6 +45,19 @@ impl Signal {
     pub fn forget_cancel(&self) {
         self.cancelled.store(false, Ordering::Release);
         self.budget.resume();
+    }
+
+    /// Ends the session, whether it computes, waits for a lock or waits for its client.
+    pub fn terminate(&self, cause: &'static str) {
+        self.termination.get_or_init(|| cause);
+        self.budget.evict();
+        self.cancel();
+    }
+
+    /// What to tell the client of a session that was terminated.
+    pub fn termination(&self) -> Option<Error> {
+        let message = format!("terminating connection {}", self.termination.get()?);
+        Some(Error::new(SqlState::ADMIN_SHUTDOWN, message))
     }
 
     pub fn close(&self) {

@@ -65,6 +65,10 @@ pub enum Command {
         #[arg(long)]
         retire: bool,
     },
+    /// End a database's sessions on every node, and refuse new ones. Its rows stay
+    Suspend { name: String },
+    /// Let a suspended database's clients in again
+    Resume { name: String },
     /// Delete a database and all its rows, for good
     Drop { name: String },
     /// Back a database up now, and print the backup's address once it is durable
@@ -149,6 +153,8 @@ impl Command {
                 Ok(Output::new(&now, text))
             }
             Command::Password { name, retire } => change_passwords(client, &name, retire),
+            Command::Suspend { name } => change_suspension(client, &name, Method::PUT, "suspended"),
+            Command::Resume { name } => change_suspension(client, &name, Method::DELETE, "resumed"),
             Command::Drop { name } => drop_database(client, &name),
             Command::Backup(order) => order.run(client),
             Command::Backups { name } => backup::list(client, &name),
@@ -185,8 +191,9 @@ fn describe(detail: &DatabaseDetail) -> Output {
         .partitions
         .iter()
         .map(|it| [it.id.to_string(), it.leader.to_string(), list(&it.replicas), size(it.bytes)]);
+    let suspension = if detail.suspended { " (suspended)" } else { "" };
     let text = [
-        format!("name       {name}{}", describe_chore(&detail.database)),
+        format!("name       {name}{suspension}{}", describe_chore(&detail.database)),
         format!("customer   {}", or_dash(customer.as_ref())),
         format!("used       {} of {}", size(detail.used_bytes), size(*size_bytes)),
         format!("rate       {tps} tps"),
@@ -208,6 +215,11 @@ fn change_passwords(client: &Client, name: &str, retire: bool) -> Result<Output>
     }
     let renewed: CreatedDatabase = client.call(Method::POST, &path, &())?;
     Ok(Output::new(&renewed, &renewed.url))
+}
+
+fn change_suspension(client: &Client, name: &str, method: Method, done: &str) -> Result<Output> {
+    let database: Database = client.call(method, &["databases", name, "suspension"], &())?;
+    Ok(Output::new(&database, format!("{done} {name}")))
 }
 
 fn describe_chore(database: &Database) -> String {

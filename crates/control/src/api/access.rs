@@ -72,3 +72,40 @@ pub struct AuditEntry {
     /// `None` for a change that was begun, and whose end was not seen.
     pub status: Option<u16>,
 }
+
+/// Sums over a customer's databases, of what was declared and not of what is used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Totals {
+    pub databases: u64,
+    pub size_bytes: u64,
+    pub tps: u64,
+}
+
+impl std::iter::Sum for Totals {
+    fn sum<I: Iterator<Item = Totals>>(totals: I) -> Totals {
+        totals.fold(Totals::default(), |sum, it| Totals {
+            databases: sum.databases + it.databases,
+            size_bytes: sum.size_bytes.saturating_add(it.size_bytes),
+            tps: sum.tps + it.tps,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct CustomerQuota {
+    /// `None` for the quota of every customer that has none of its own.
+    pub customer: Option<String>,
+    pub limit: Totals,
+    pub used: Totals,
+}
+
+/// What is left out stays as it is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(default)]
+pub struct SetQuota {
+    /// Left out, every customer that has no quota of its own.
+    pub customer: Option<String>,
+    pub databases: Option<u64>,
+    pub size_bytes: Option<u64>,
+    pub tps: Option<u64>,
+}

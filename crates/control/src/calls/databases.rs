@@ -29,19 +29,22 @@ impl Control {
     /// Repeating a call with the same `request_key` returns the database that it made.
     pub async fn create_database(
         &self,
+        scope: &Scope,
         order: CreateDatabase,
         request_key: Option<&[u8]>,
     ) -> Result<CreatedDatabase> {
-        self.create(order, request_key, None).await
+        self.create(scope, order, request_key, None).await
     }
 
     pub(crate) async fn create(
         &self,
+        scope: &Scope,
         order: CreateDatabase,
         request_key: Option<&[u8]>,
         chore: Option<Box<Chore>>,
     ) -> Result<CreatedDatabase> {
         let CreateDatabase { name, size_bytes, tps, customer } = order;
+        let customer = scope.owner(customer)?;
         check_name("database", &name)?;
         customer.iter().try_for_each(|customer| check_name("customer", customer))?;
         check_quota(Some(size_bytes), Some(tps))?;
@@ -62,6 +65,7 @@ impl Control {
             quota: Quota { size_bytes, tps },
             verifier,
             chore,
+            check: self.quota_check(scope).await?,
         };
         let (cell, record) = self.create_somewhere(&name, &request).await?;
         let introduce = Errand::Introduce(record.home().replicas.clone());
@@ -138,6 +142,7 @@ impl Control {
             };
         Ok(DatabaseDetail {
             database: Database { moves_done, ..summary(&record) },
+            suspended: self.mirror.read().suspended.contains(&record.id),
             cell: self.cell().unwrap_or(CellId::FIRST).0,
             used_bytes: sum(|it| it.used_bytes),
             partitions: reports.iter().map(describe).collect(),
@@ -181,7 +186,8 @@ impl Control {
         }
         check_quota(resize.size_bytes, resize.tps)?;
         let id = self.current_in(scope, name).await?.id;
-        let request = Request::Resize { name: name.to_owned(), id, resize };
+        let check = self.quota_check(scope).await?;
+        let request = Request::Resize { name: name.to_owned(), id, resize, check };
         let record = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
         self.tell_all(agent::Request::CatchUp).await;
         Ok(summary(&record))
@@ -193,6 +199,11 @@ impl Control {
         let request = Request::Drop { name: name.to_owned(), id: record.id };
         directory::ask::<()>(&self.cluster, &request, CHANGE_PATIENCE).await?;
         self.tell_all(agent::Request::Sweep).await;
+        if self.mirror.read().suspended.contains(&record.id) {
+            // Its id is never used again, so a record that stays behind only takes room.
+            let resume = Request::Suspend { tenant: record.id, is_suspended: false };
+            _ = self.change_fleet_wide::<()>(&resume).await;
+        }
         Ok(summary(&record))
     }
 

@@ -13,6 +13,8 @@ mod metrics;
 mod moves;
 mod nodes;
 mod passwords;
+mod quotas;
+mod suspension;
 mod upgrade;
 mod watching;
 
@@ -22,6 +24,7 @@ pub use access::{Bearer, Scope};
 pub use databases::summary;
 pub use layouts::consult_cutter;
 pub use metrics::Gauge;
+pub use quotas::QuotaCheck;
 
 /// How long a change waits for the directory: several elections.
 pub const CHANGE_PATIENCE: Duration = Duration::from_secs(15);

@@ -17,8 +17,14 @@ impl Control {
     pub async fn create_without_password(&self, name: &str, quota: Quota) -> Result<Database> {
         check_name("database", name)?;
         let verifier = Default::default();
-        let request =
-            Request::Create { name: name.to_owned(), customer: None, quota, verifier, chore: None };
+        let request = Request::Create {
+            name: name.to_owned(),
+            customer: None,
+            quota,
+            verifier,
+            chore: None,
+            check: None,
+        };
         Ok(summary(&self.create_somewhere(name, &request).await?.1))
     }
 

@@ -11,6 +11,7 @@ mod feed;
 mod liaison;
 mod passage;
 mod provision;
+mod quotas;
 mod reservation;
 mod retirement;
 mod room;
@@ -43,7 +44,8 @@ pub use root::{Deed, RootRequest};
 pub use watching::Question;
 
 use crate::agent::Agent;
-use crate::api::ResizeDatabase;
+use crate::api::{ResizeDatabase, SetQuota};
+use crate::calls::QuotaCheck;
 use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
 use crate::placement::Fleet;
@@ -75,9 +77,10 @@ pub enum Request {
         quota: Quota,
         verifier: Verifier,
         chore: Option<Box<Chore>>,
+        check: Option<QuotaCheck>,
     },
     /// `TenantRecord`
-    Resize { name: String, id: TenantId, resize: ResizeDatabase },
+    Resize { name: String, id: TenantId, resize: ResizeDatabase, check: Option<QuotaCheck> },
     /// `()`. It names the id, so that a repeat cannot drop a successor of the same name.
     Drop { name: String, id: TenantId },
     /// `TenantRecord`, once the move is recorded.
@@ -130,6 +133,10 @@ pub enum Request {
     Amend(Amendment),
     /// `TenantRecord`, once the order is recorded.
     BackUp { name: String, id: TenantId, is_fresh: bool },
+    /// `()`
+    SetQuota(SetQuota),
+    /// `()`
+    Suspend { tenant: TenantId, is_suspended: bool },
 }
 
 /// Asks the leader of this cell's directory, whoever that is or becomes within `patience`.
@@ -252,11 +259,11 @@ impl LeaderService for Service {
 
             Ok(Request::Changes { after }) => reply(office.changes(after).await),
             Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),
-            Ok(Request::Create { name, customer, quota, verifier, chore }) => {
-                reply(office.create(&name, customer, quota, verifier, chore).await)
+            Ok(Request::Create { name, customer, quota, verifier, chore, check }) => {
+                reply(office.create(&name, customer, quota, verifier, chore, check).await)
             }
-            Ok(Request::Resize { name, id, resize }) => {
-                reply(office.resize(&name, id, resize).await)
+            Ok(Request::Resize { name, id, resize, check }) => {
+                reply(office.resize(&name, id, resize, check).await)
             }
             Ok(Request::Drop { name, id }) => reply(office.drop_tenant(&name, id).await),
             Ok(Request::Move { name, partition, leader, to }) => {
@@ -271,6 +278,10 @@ impl LeaderService for Service {
             Ok(Request::Amend(amendment)) => reply(office.amend(amendment).await),
             Ok(Request::BackUp { name, id, is_fresh }) => {
                 reply(office.order_backup(&name, id, is_fresh).await)
+            }
+            Ok(Request::SetQuota(order)) => reply(office.set_quota(order).await),
+            Ok(Request::Suspend { tenant, is_suspended }) => {
+                reply(office.set_suspended(tenant, is_suspended).await)
             }
             Ok(Request::Plan) => reply(office.fleet_plan().await),
             Ok(Request::Watch(question)) => office.answer_watcher(question).await,

@@ -18,6 +18,7 @@ use super::Office;
 use super::reservation::Reservation;
 use super::rows::{Rows, SHARED};
 use crate::api::ResizeDatabase;
+use crate::calls::QuotaCheck;
 use crate::credentials::Verifier;
 use crate::placement::{Fleet, Node};
 use crate::record::{Change, Chore, PartitionRecord, Subject, TenantRecord};
@@ -33,6 +34,7 @@ impl Office {
         quota: Quota,
         verifier: Verifier,
         chore: Option<Box<Chore>>,
+        check: Option<QuotaCheck>,
     ) -> Result<TenantRecord> {
         let mut rows = Rows::locking(&self.leader).await?;
         if let Some(existing) = rows.tenant(name).await? {
@@ -41,13 +43,14 @@ impl Office {
             let is_ours = existing.verifier == verifier;
             return rows.conclude(is_ours.then_some(existing).ok_or_else(duplicate)).await;
         }
-        if let Err(refusal) = self.admit(None, quota) {
+        let has_room = self.admit(None, quota).map_err(|it| Error::Full(it.to_string()));
+        if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             // An earlier attempt may have left a deed, which would keep the name from other cells.
             rows.confirm().await?;
             let release = self.release(&mut rows, name).await?;
             rows.commit().await?;
             release.await;
-            return Err(Error::Full(refusal.to_string()));
+            return Err(refusal);
         }
         self.claim(&mut rows, name).await?;
         let mut fleet = self.fleet(rows.members(SHARED).await?);
@@ -105,13 +108,15 @@ impl Office {
         name: &str,
         id: TenantId,
         resize: ResizeDatabase,
+        check: Option<QuotaCheck>,
     ) -> Result<TenantRecord> {
         let (mut rows, mut record) = self.lock_tenant(name, |it| it.id == id).await?;
         let quota = Quota {
             size_bytes: resize.size_bytes.unwrap_or(record.quota.size_bytes),
             tps: resize.tps.unwrap_or(record.quota.tps),
         };
-        if let Err(refusal) = self.admit(Some(record.quota), quota) {
+        let has_room = self.admit(Some(record.quota), quota);
+        if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             return rows.conclude(Err(refusal)).await;
         }
         record.quota = quota;

@@ -16,7 +16,7 @@ use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
 use crate::api::{AuditEntry, Failure};
 use crate::{Bearer, Control, Error, Result, Scope};
 
-const FOR_CUSTOMERS: [(&str, &str); 17] = [
+const FOR_CUSTOMERS: [(&str, &str); 19] = [
     ("GET", "/v1/databases"),
     ("POST", "/v1/databases"),
     ("GET", "/v1/databases/{name}"),
@@ -31,15 +31,18 @@ const FOR_CUSTOMERS: [(&str, &str); 17] = [
     ("GET", "/v1/databases/{name}/backups"),
     ("POST", "/v1/databases/{name}/backups"),
     ("POST", "/v1/restores"),
+    ("GET", "/v1/quota"),
+    ("GET", "/v1/quota/{customer}"),
     ("GET", "/v1/tokens"),
     ("POST", "/v1/tokens"),
     ("DELETE", "/v1/tokens/{id}"),
 ];
 /// All that the audit log keeps of a body. The rest may be a tenant's keys, or somebody's secret.
-const AUDITED_FIELDS: [&str; 13] = [
+const AUDITED_FIELDS: [&str; 14] = [
     "name",
     "customer",
     "operator",
+    "databases",
     "size_bytes",
     "tps",
     "partition",

@@ -96,6 +96,11 @@ fn access() -> Routes {
     Routes::new()
         .api_route("/v1/databases/{name}/passwords", post_with(add_password, does("Add a password, beside the present ones")))
         .api_route("/v1/databases/{name}/passwords", delete_with(retire_passwords, does("Retire all passwords but the latest")))
+        .api_route("/v1/databases/{name}/suspension", put_with(suspend, does("End a database's sessions, and refuse new ones")))
+        .api_route("/v1/databases/{name}/suspension", delete_with(resume, does("Let a suspended database's clients in again")))
+        .api_route("/v1/quota", get_with(own_quota, does("Show the caller's quota, or the default")))
+        .api_route("/v1/quota", patch_with(set_quota, does("Change a customer's quota, or the default")))
+        .api_route("/v1/quota/{customer}", get_with(quota_of, does("Show a customer's quota, and what it has")))
         .api_route("/v1/tokens", get_with(list_tokens, does("List the tokens that were issued")))
         .api_route("/v1/tokens", post_with(issue_token, does("Issue a token")))
         .api_route("/v1/tokens/{id}", delete_with(revoke_token, does("Revoke a token")))
@@ -110,11 +115,10 @@ async fn create(
     State(control): Shared,
     Extension(scope): Within,
     headers: HeaderMap,
-    Body(mut order): Body<CreateDatabase>,
+    Body(order): Body<CreateDatabase>,
 ) -> Answer<CreatedDatabase> {
     let request_key = headers.get(REQUEST_KEY_HEADER).map(|key| key.as_bytes());
-    order.customer = scope.owner(order.customer)?;
-    control.create_database(order, request_key).await.map(Json)
+    control.create_database(&scope, order, request_key).await.map(Json)
 }
 
 async fn show(
@@ -140,6 +144,30 @@ async fn drop_database(
     Path(name): Name,
 ) -> Answer<Database> {
     control.drop_database(&scope, &name).await.map(Json)
+}
+
+async fn suspend(State(control): Shared, Path(name): Name) -> Answer<Database> {
+    control.set_suspended(&name, true).await.map(Json)
+}
+
+async fn resume(State(control): Shared, Path(name): Name) -> Answer<Database> {
+    control.set_suspended(&name, false).await.map(Json)
+}
+
+async fn own_quota(State(control): Shared, Extension(scope): Within) -> Answer<CustomerQuota> {
+    control.show_quota(&scope, None).await.map(Json)
+}
+
+async fn quota_of(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(customer): Name,
+) -> Answer<CustomerQuota> {
+    control.show_quota(&scope, Some(customer)).await.map(Json)
+}
+
+async fn set_quota(State(control): Shared, Body(order): Body<SetQuota>) -> Answer<CustomerQuota> {
+    control.set_quota(order).await.map(Json)
 }
 
 async fn explain(State(control): Shared, Path(name): Name) -> Answer<Explained> {

@@ -2,6 +2,7 @@
 
 mod customers;
 mod eavesdroppers;
+mod offenders;
 mod rotation;
 mod strangers;
 

@@ -69,7 +69,9 @@ impl SqlStack {
         // Its size tells it from its namesakes.
         let size_bytes = 1 + fleet.dice().below(1 << 30) as u64;
         let order = CreateDatabase { name, size_bytes, tps: 1, customer: None };
-        let create = |it: Arc<Control>| async move { it.create_database(order, None).await };
+        let create = |it: Arc<Control>| async move {
+            it.create_database(&Scope::Operator, order, None).await
+        };
         self.control(fleet, create).await?.ok().map(drop)
     }
 

@@ -209,8 +209,9 @@ impl Stack for SqlStack {
                 tps: 100_000,
                 customer: None,
             };
-            let created =
-                self.control(fleet, |it| async move { it.create_database(order, None).await });
+            let created = self.control(fleet, |it| async move {
+                it.create_database(&Scope::Operator, order, None).await
+            });
             let created = created.await.expect("every node runs").expect("a tenant can be created");
             let credentials = created.url.parse().expect("it is a URL");
             let listed = Tenant { credentials, partitions: Vec::new(), split: None };

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rookery_control::api::CreateDatabase;
-use rookery_control::{CELL_NODES_DEFAULT, Control, directory_of};
+use rookery_control::{CELL_NODES_DEFAULT, Control, Scope, directory_of};
 use rookery_history::Failure;
 use rookery_layout::{PartitionId, Quota};
 
@@ -186,7 +186,8 @@ impl Trial {
             };
             let machine = self.fleet.any_machine();
             let control = self.control(machine);
-            let create = async move { control.create_database(order, Some(b"key")).await };
+            let create =
+                async move { control.create_database(&Scope::Operator, order, Some(b"key")).await };
             async move { Some(self.fleet.on(machine, |_| create).await?.ok()?.url) }
         };
         self.fleet.insist("create a probe", attempt).await

@@ -1,0 +1,19 @@
+//! Shutting a database's clients out, and letting them in again.
+//!
+//! A suspension is a fleet-wide record, so every gateway has it in its own mirror, in whichever cell the
+//! database is or comes to be. It touches no row: backups, moves and repair go on.
+
+use super::summary;
+use crate::api::Database;
+use crate::directory::Request;
+use crate::{Control, Result};
+
+impl Control {
+    /// When it returns, every node that answers has ended the database's sessions and refuses new
+    /// ones, or else takes them again.
+    pub async fn set_suspended(&self, name: &str, is_suspended: bool) -> Result<Database> {
+        let record = self.current(name).await?;
+        self.change_fleet_wide::<()>(&Request::Suspend { tenant: record.id, is_suspended }).await?;
+        Ok(summary(&record))
+    }
+}

@@ -526,3 +526,9 @@ left by the first round has arrived by the second. Locking the mover out instead
 **Found** by PostgreSQL's regression scripts. `READ ONLY` outlasted the release of the savepoint that it was set under (`savepoints.slt`). And
 `ON CONFLICT DO UPDATE` noticed only the rows that it had itself written, not those of a `WITH` query (`on_conflict.slt`). It tells those by their
 values, as `UPDATE` and `MERGE` do, so it still misses an update by the other part that changed nothing.
+
+## Values unlike PostgreSQL's
+**Found** by PostgreSQL's regression scripts, and then by random templates on both servers. Each came of a rule that we had guessed from
+examples. `to_timestamp` skipped blanks and then let quoted text take a digit as well, so 13:11 was read as 03:11 (`templates.slt`). `MSK` was
+always +3, though it was +4 from 2011 to 2014 (`times.slt`). A subscript of `jsonb` was taken for `->`, where it is a step of a path, and the items
+of `VARIADIC ARRAY[1, '2']` kept their own types (`functions.slt`). See also [unsupported-or-misspelt.md](unsupported-or-misspelt.md).

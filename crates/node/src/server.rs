@@ -69,13 +69,14 @@ impl Server {
         let node_port = Port::claim("node", config.listen)?;
         let sql = Port::claim("SQL", config.sql_listen)?;
         let own = Doors { sql, api: Port::claim("API", config.api_listen)? };
-        let resources = resources(&config, cores)?;
+        let memory_bytes = memory_bytes(&config)?;
         let credentials = Credentials::load(&config, directory.clone())?;
         let Opened {
             node: id,
             origin,
             storage: Storage { log, store, scrubber, gauge, cache_bytes },
-        } = open(&directory, &config, &credentials, resources)?;
+        } = open(&directory, &config, &credentials, cores, memory_bytes)?;
+        let resources = Resources { cores, memory_bytes, cache_bytes, is_fair: config.fair_shares };
         let (keyring, certificates) =
             (credentials.keyring.clone(), credentials.certificates.clone());
         std::thread::spawn(|| credentials.follow_files());
@@ -207,20 +208,20 @@ fn settings(
     }
 }
 
-fn resources(config: &Config, cores: usize) -> Result<Resources> {
+fn memory_bytes(config: &Config) -> Result<u64> {
     let nodes_on_machine = config.shared.map_or(1, |shared| shared.nodes.max(1));
-    let memory_bytes = match config.memory_bytes {
+    Ok(match config.memory_bytes {
         Some(bytes) => bytes,
         None => process::memory_bytes()? / nodes_on_machine as u64,
-    };
-    Ok(Resources { cores, memory_bytes, is_fair: config.fair_shares })
+    })
 }
 
 fn open(
     directory: &DataDir,
     config: &Config,
     credentials: &Credentials,
-    Resources { cores, memory_bytes, .. }: Resources,
+    cores: usize,
+    memory_bytes: u64,
 ) -> Result<Opened> {
     let (merge, disk) = (rookery_kv::cells::merge, config.disk);
     directory.open(&credentials.fingerprints(), |salt| StorageOptions {

@@ -55,6 +55,8 @@ const BUDGETS_PERCENT_OF_MEMORY: u64 = 70;
 pub struct Resources {
     pub cores: usize,
     pub memory_bytes: u64,
+    /// The store's cache, which is a smaller part of a small memory.
+    pub cache_bytes: u64,
     /// Without, nobody is rationed or takes turns. Memory is bounded all the same.
     pub is_fair: bool,
 }

@@ -35,7 +35,7 @@ const KEPT_MIN: f64 = 0.4;
 const MEMORY: Duration = Duration::from_secs(3);
 const WORD_INTERVAL: Duration = Duration::from_secs(1);
 /// In a crowd, one partition's reads replace at most this much of the cache in a minute.
-const CACHE_PERCENT_OF_MEMORY_A_MINUTE: f64 = 10.0;
+const CACHE_PERCENT_A_MINUTE: f64 = 25.0;
 
 /// More shares than this are looked at only so often, unless one is hungry or there is a ration.
 const SURVEYED_EACH_ROUND_MAX: usize = 256;
@@ -216,8 +216,7 @@ impl Share {
     /// Its appetite, and when it was last used.
     fn survey(&self, now: Moment, period: Duration) -> (f64, Moment) {
         let (shares, seconds) = (&self.shares, period.as_secs_f64());
-        let a_minute =
-            shares.resources.memory_bytes as f64 * CACHE_PERCENT_OF_MEMORY_A_MINUTE / 100.0;
+        let a_minute = shares.resources.cache_bytes as f64 * CACHE_PERCENT_A_MINUTE / 100.0;
         self.allowance.grant_cache((a_minute * seconds / 60.0) as i64, a_minute as i64);
         let (tps, log_bytes) = (self.tps.load(Relaxed).into(), log_bytes(self.leader.as_ref()));
         let credits_used = self.credits_used.swap(0, Relaxed) as f64 / 100.0;

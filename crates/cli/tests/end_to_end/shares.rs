@@ -1,6 +1,7 @@
 //! What a tenant is told at the end of its share, and that its neighbour is told nothing.
 //! How long anybody waits is for `rookery-bench fleet` to say.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -134,10 +135,19 @@ fn a_tenant_s_memory_and_connections_end_at_its_share_and_leave_room_for_others(
 }
 
 /// The cache holds 25 MB. One tenant has read its 4 MB, and then another reads 60 MB, row by row.
-/// With `--fair-shares off` the first then misses every one of its thousand rows, every time.
 #[test]
 fn a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_it() {
-    let cluster = Cluster::start_with("--node-memory 64MiB");
+    let [with, without] = scope(|scope| {
+        let runs = ["on", "off"].map(|switch| scope.spawn(move || rows_evicted(switch)));
+        runs.map(|run| run.join().unwrap())
+    });
+    println!("of 1000 rows, {with} had left the cache with shares, and {without} without");
+    assert!(with < 50 && without > 500, "{with} with shares, and {without} without");
+}
+
+/// How many of a modest tenant's rows leave the cache while a greedy one reads all of its own, twice.
+fn rows_evicted(fair_shares: &str) -> u64 {
+    let cluster = Cluster::start_with(&format!("--node-memory 216MiB --fair-shares {fair_shares}"));
     let [(modest, few), (hog, many)] = [("modest", 1000), ("hog", 15_000)].map(|(name, rows)| {
         let url = cluster.create(name);
         cluster.run(&format!("db move {name} --partition {} --to 0 --wait", home(&cluster, name)));
@@ -156,16 +166,30 @@ fn a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_i
             profile["cache_misses"].as_u64().filter(|_| is_fresh)
         })
     };
-    // The compactions that follow the loads take rows out of the cache too.
+    let store = cluster.data_dir(0).join("store");
+    let files = || BTreeSet::from_iter(store.read_dir().unwrap().map(|it| it.unwrap().path()));
+    eventually("the compactions that follow the loads", || {
+        let before = files();
+        sleep(Duration::from_secs(2));
+        (files() == before).then_some(())
+    });
+    let mut evicted = 0;
     beside_a_neighbour(&cluster, || {
-        let mut misses = misses_after_reading();
+        let misses = misses_after_reading();
         assert!(misses > 900, "the rows were on the disk, and only {misses} were missed");
-        eventually("a round in which the rows stay", || {
-            assert_eq!(sql(&hog, &many), "60000000");
-            let before = std::mem::replace(&mut misses, misses_after_reading());
-            (misses - before < 50).then_some(())
+        // A compaction takes rows out of the cache too. So a round shows something only if it begins
+        // with the rows in the cache, and no compaction ends in it. The first such round decides.
+        evicted = eventually("a round without a compaction", || {
+            let files_before = files();
+            let (misses_when_cold, misses_before) =
+                (misses_after_reading(), misses_after_reading());
+            (misses_before - misses_when_cold < 10).then_some(())?;
+            (0..2).for_each(|_| assert_eq!(sql(&hog, &many), "60000000"));
+            let misses = misses_after_reading() - misses_before;
+            files().is_superset(&files_before).then_some(misses)
         });
     });
+    evicted
 }
 
 fn home(cluster: &Cluster, name: &str) -> u64 {

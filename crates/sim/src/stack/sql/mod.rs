@@ -163,7 +163,12 @@ impl Stack for SqlStack {
             true => Err("METIS is not simulated".to_owned()),
             false => Ok(rookery_cutter::answer(request)),
         };
-        let resources = rookery_node::Resources { cores: 2, memory_bytes: 1 << 30, is_fair: true };
+        let resources = rookery_node::Resources {
+            cores: 2,
+            memory_bytes: 1 << 30,
+            cache_bytes: 400 << 20,
+            is_fair: true,
+        };
         let parts = Parts {
             env,
             network,

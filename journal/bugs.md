@@ -307,7 +307,7 @@ all of it: a later load was still split near its end, probably while its keys we
 `a_bulk_load_is_no_reason_to_split_while_it_runs_or_after`.
 **A stranger could spend a tenant's share, by logging in with a wrong password.** Found by reading. The login was charged before
 it was checked. It is now charged after, and failures go to the address. `failed_logins_are_slowed_down_and_lock_nobody_out` shows the
-second half; no test has strangers log in while a ration holds.
+second half, and `a_wrong_password_spends_nothing_of_a_tenants_share` the first.
 
 **A thousand silent sockets kept nodes from linking.** Found by reading. The node port let in 1,024 handshakes at a time, and then
 waited. It now evicts the oldest, as the SQL port does. `silent_strangers_do_not_keep_a_node_out`.
@@ -343,7 +343,7 @@ tenant was split again. See `autopilot/division.rs`, `a_partition_that_will_be_b
 and `after_a_split_each_partition_has_its_share_of_the_past_and_nothing_of_the_move`.
 **A tenant that had changed cells could not be split again.** Found by the simulator, at seed 49 of `cells`. Its home ignores
 an order whose number is not above the last, and each directory drew those numbers from its own terms. The tenant's record
-now counts them. `scripts/sweep cells`.
+now counts them. `a_tenant_that_has_changed_cells_can_be_split_again`.
 
 **A cell that was founded during `rookery init` lost touch with the root for good.** Found by the simulator, at seed 0. The first
 cell had reported its contacts before any node had registered, and an empty list cannot be asked for a better one. None is
@@ -385,7 +385,8 @@ that starts afresh after a move. `it_is_cut_again_only_for_better_than_is_measur
 - A password that was retired during a passage still opened the old cell's frozen record. Retiring now waits for the passage.
 - A passage to a cell that lacked a zone never ended. It is refused: `a_database_is_not_sent_to_a_cell_that_lacks_one_of_its_zones`.
 
-The third is `a_password_is_retired_only_once_a_passage_has_ended`. The first two have no test of their own.
+The third is `a_password_is_retired_only_once_a_passage_has_ended`. The second is
+`a_directory_disowns_strange_partitions_but_not_another_cells_directory`.
 
 **A retired partition stayed for good in the cell that its tenant had left.** Found by the simulator, at seeds 325 and 531 of `cells`.
 The new cell reaped it before its replicas had moved, and the old one never disowns what has left. Nobody repaired it either, so in chaos, after a lost
@@ -463,8 +464,13 @@ counts on none of them, as any move does with the replica that it takes away. `a
 ## A node panicked while it installed a snapshot
 **Found** by the simulator, in three seeds of 200,000. **Cause:** a replica is deaf to Raft while it switches to a snapshot, but a recall
 that ended just then raised its term, and Raft then ignored the offer. **Now** the offer is made in the present term, which is right for
-anything committed. `a_snapshot_is_installed_though_a_recall_raises_the_term_meanwhile` replays the seeds. It needs a story, which
-would outlast a change of schedule.
+anything committed. `a_snapshot_is_installed_though_a_recall_raises_the_term_meanwhile` holds the replica's flush until the term has risen.
+
+## On a small node, one tenant could replace nearly all of the cache
+**Found** by reading, while the cache's test got its control back. **Cause:** a partition's reads could fill a tenth of the *memory* a minute, which is the
+promised quarter of the cache only where that is 40% of the memory. Small nodes had since been given less. **Now** the limit goes by the cache itself.
+`a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_it`. A wrong guess on the way: rows that the test missed had not been evicted. A compaction had
+dropped them, and their own tenant had then used up its allowance. So after a compaction, a tenant among others warms up again no faster than that limit.
 
 ## A backup that was given up got a manifest
 **Found** beside chaos: of 142 backups, two were listed and lacked their first files. **Cause,** since reproduced in the simulator: a leader that was

@@ -121,6 +121,9 @@ fn faults_under_load_break_no_promise() {
     ));
     assert_eq!(report["faults"].as_object().unwrap().len(), 10, "each strikes once");
     assert!(report["changes"]["restore"].as_u64() >= Some(4), "{}", report["changes"]);
+    assert!(
+        report["changes"]["load"].is_number() && report["effects"]["usage was checked"].is_number()
+    );
 }
 
 #[test]

@@ -35,9 +35,9 @@ fn tenants_change_cells_under_faults() {
     sweep(Workload::Cells, 0..6);
 }
 
-/// One seed in 50,000 has that, so a change of schedule will probably lose it from these.
+/// A story has the case itself, since a change of schedule will have lost it from these.
 #[test]
-fn a_snapshot_is_installed_though_a_recall_raises_the_term_meanwhile() {
+fn the_seeds_pass_in_which_a_node_once_panicked_over_a_snapshot() {
     sweep(Workload::Kv, 216_303_144..216_303_145);
     sweep(Workload::Split, 216_303_380..216_303_381);
     sweep(Workload::Split, 216_402_629..216_402_630);

@@ -3,9 +3,9 @@
 //! Clients of several tenants enter through every address and run two kinds of transaction. Those
 //! on `lists` go on record, and the `audit` searches the record for what no correct database could
 //! have said. Those under `laws` are judged at once, as is every error (`errors`). Meanwhile one
-//! client changes the `schema`, and on a local cluster an `operator` moves, splits and merges, and
-//! `backups` are taken, while the `nemesis` strikes and the `autopilot` is watched. Given bare URLs,
-//! those are left to someone else.
+//! client changes the `schema` and another makes bulk `loads`. On a local cluster an `operator` moves,
+//! splits and merges, `backups` are taken, and the `autopilot` and the `usage` are watched, while the
+//! `nemesis` strikes. Given bare URLs, those are left to someone else.
 //!
 //! A seed fixes the faults and each client's dice, but not how real processes interleave, so a
 //! failing run keeps its record instead of promising a replay.
@@ -17,6 +17,7 @@ mod errors;
 mod flocks;
 mod laws;
 mod lists;
+mod loads;
 mod logbook;
 mod nemesis;
 mod operator;
@@ -25,6 +26,7 @@ mod schema;
 mod session;
 mod steps;
 mod tenant;
+mod usage;
 
 use std::fmt;
 use std::path::PathBuf;
@@ -67,6 +69,8 @@ const KINDS: [(Treatment, u32); 6] = [
 ];
 /// The first so many are the operator's to move.
 const KINDS_OPERATED: usize = 4;
+/// And so many take bulk `loads`.
+const KINDS_LOADED: usize = 3;
 const LOCAL_PATIENCE: Patience = Patience { limit: Duration::from_secs(90), is_promised: true };
 /// A machine that has lost power or is cut off closes no connection.
 const REMOTE_PATIENCE: Patience = Patience { limit: Duration::from_secs(15), is_promised: false };
@@ -140,6 +144,10 @@ pub async fn run(options: Options) -> Result<Report> {
             clients.spawn(watch(Session::steady(tenant, door, dice.random()), leaving.clone()));
         }
         clients.spawn(change_schema(Session::new(tenant, dice.random()), leaving.clone()));
+    }
+    for tenant in tenants.iter().take(KINDS_LOADED) {
+        let (session, leaving) = (Session::new(tenant, rand::random()), leaving.clone());
+        clients.spawn(async move { loads::repeat(session, &leaving).await });
     }
     if let Some(cluster) = &cluster {
         let plan = Plan { faults, deadline, strikes_max: options.strikes.unwrap_or(usize::MAX) };
@@ -234,6 +242,7 @@ async fn attack(
     let backing_up = backups.iter().map(|it| it.take_repeatedly(rand::random()));
     tokio::select! {
         _ = join_all(backing_up) => {}
+        _ = join_all(tenants.iter().map(|it| usage::follow(cluster, status, it))) => {}
         struck = nemesis.run(plan) => struck?,
         _ = join_all(meddling) => {}
         () = autopilot::follow(cluster, status, logbook) => {}

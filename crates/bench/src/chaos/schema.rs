@@ -3,7 +3,7 @@
 use super::errors::{Error, Intent};
 use super::laws::{self, only_number};
 use super::session::Session;
-use super::{backups, flocks, steps};
+use super::{backups, flocks, loads, steps};
 
 /// Each is a transaction, which may be repeated.
 const CHANGES: &[&[&str]] = &[
@@ -30,7 +30,9 @@ const CHANGES: &[&[&str]] = &[
 pub async fn create(session: &mut Session) -> Result<(), Error> {
     session.intend(Intent::Write, &[]).await?;
     session.begin().await?;
-    for sql in [steps::SCHEMA, laws::SCHEMA, flocks::SCHEMA, backups::SCHEMA].concat() {
+    for sql in
+        [steps::SCHEMA, laws::SCHEMA, flocks::SCHEMA, backups::SCHEMA, loads::SCHEMA].concat()
+    {
         session.query(sql, &[]).await?;
     }
     for (sql, arguments) in laws::POPULATION {

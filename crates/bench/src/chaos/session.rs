@@ -2,10 +2,13 @@
 //! error judged. After an error no transaction is open.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures::SinkExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -20,6 +23,9 @@ use super::tenant::Tenant;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 const NOTEWORTHY_WAIT_SECONDS: u64 = 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// A `COPY` is drawn out, so that faults fall inside it.
+const COPY_PIECE_BYTES: usize = 32 << 10;
+const COPY_PAUSE: Duration = Duration::from_millis(25);
 /// How long a cluster without faults may take to carry out one transaction, retries included.
 pub const RECOVERY_MAX: Duration = Duration::from_secs(90);
 
@@ -126,7 +132,7 @@ impl Session {
     }
 
     pub async fn query(&mut self, sql: &str, arguments: &[i64]) -> Result<Table, Error> {
-        let table = self.exchange(sql, arguments).await?;
+        let table = self.exchange(sql, arguments, None).await?;
         if !self.in_block {
             self.tenant.count_commit(self.intent != Intent::Read);
         } else if !self.is_steady && self.one_in(150) {
@@ -135,6 +141,11 @@ impl Session {
             sleep(Duration::from_millis(self.dice.random_range(0..millis))).await;
         }
         Ok(table)
+    }
+
+    /// A `COPY` of these rows that commits by itself.
+    pub async fn copy(&mut self, sql: &str, rows: String) -> Result<(), Error> {
+        self.exchange(sql, &[], Some(rows)).await.map(|_| self.tenant.count_commit(true))
     }
 
     /// Now and then it hangs up on the answer, which leaves the outcome unknown.
@@ -159,11 +170,23 @@ impl Session {
         }
     }
 
-    async fn exchange(&mut self, sql: &str, arguments: &[i64]) -> Result<Table, Error> {
+    async fn exchange(
+        &mut self,
+        sql: &str,
+        arguments: &[i64],
+        rows: Option<String>,
+    ) -> Result<Table, Error> {
         let (tenant, link) = (&self.tenant, self.link.as_mut().ok_or(Error::Severed)?);
         let at = || format!("`{sql}` {arguments:?} at {}", tenant.doors[self.door].address());
         let sent = Instant::now();
-        let answer = timeout(tenant.patience.limit, link.send(sql, arguments)).await;
+        tenant.commits_sent.fetch_add((!self.in_block).into(), Ordering::Relaxed);
+        let answer = async {
+            match rows {
+                Some(rows) => link.copy(sql, rows).await,
+                None => link.send(sql, arguments).await,
+            }
+        };
+        let answer = timeout(tenant.patience.limit, answer).await;
         if let took @ NOTEWORTHY_WAIT_SECONDS.. = sent.elapsed().as_secs() {
             tenant.logbook.note(format_args!("{} waited {took} s for {}", tenant.name, at()));
         }
@@ -226,6 +249,15 @@ impl Link {
             }
         };
         Ok(rows.iter().map(|row| (0..row.len()).map(|at| row.get(at)).collect()).collect())
+    }
+
+    async fn copy(&self, sql: &str, rows: String) -> Result<Table, tokio_postgres::Error> {
+        let mut sink = pin!(self.client.copy_in(sql).await?);
+        for piece in rows.as_bytes().chunks(COPY_PIECE_BYTES) {
+            sink.send(Bytes::copy_from_slice(piece)).await?;
+            sleep(COPY_PAUSE).await;
+        }
+        sink.finish().await.map(|_| Table::new())
     }
 
     async fn send_simply(

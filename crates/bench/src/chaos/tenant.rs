@@ -27,6 +27,8 @@ pub struct Tenant {
     pub rounds: Rounds,
     pub attempts: AtomicU64,
     pub commits: AtomicU64,
+    /// Whatever became of them.
+    pub commits_sent: AtomicU64,
     /// The id that was last seen to come from its sequence.
     pub latest_flock: AtomicI64,
     progress: Mutex<Progress>,
@@ -52,6 +54,7 @@ impl Tenant {
             rounds: Rounds::new(),
             attempts: AtomicU64::new(0),
             commits: AtomicU64::new(0),
+            commits_sent: AtomicU64::new(0),
             latest_flock: AtomicI64::new(0),
             progress: Mutex::new(Progress { latest_write: None, longest_stall: Duration::ZERO }),
         })

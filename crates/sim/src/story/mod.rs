@@ -12,6 +12,7 @@ mod crash_points;
 mod delays;
 mod inside;
 mod unlocked;
+mod snapshots;
 
 use std::collections::BTreeMap;
 use std::error::Error;

@@ -1,13 +1,17 @@
 //! Passwords, tokens and the cluster's secret are replaced while clients go on.
 
 use std::fs;
+use std::net::TcpStream;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use postgres::error::SqlState;
+use rustix::process::Signal;
 
-use crate::harness::{Cluster, connect, eventually, refusal, sql, success, text};
-use crate::machines::Machines;
+use crate::harness::{Cluster, connect, eventually, refusal, sql, success, text, try_sql};
+use crate::machines::{Machines, Node};
 
 #[test]
 fn an_old_password_works_until_it_is_retired_and_its_sessions_end_with_it() {
@@ -52,6 +56,32 @@ fn a_customer_replaces_its_own_token() {
     }
 }
 
+/// The node has the token on its disk, and is asked while it can reach nobody who knows better.
+#[test]
+fn a_revoked_token_changes_nothing_through_a_node_that_was_cut_off() {
+    let cluster = Cluster::start();
+    let issued = cluster.json("token create --customer ann");
+    let (id, token) = (text(&issued["id"]), text(&issued["token"]));
+    cluster.run(&format!("db create shop --size 1GB --tps 1 --token {token}"));
+    cluster.run("local down");
+    cluster.run("local up");
+    cluster.kill(2);
+    cluster.run(&format!("token revoke {id}"));
+    (0..2).for_each(|node| cluster.signal(node, Signal::STOP));
+    cluster.restart(2);
+    let api = format!("127.0.0.1:{}", cluster.ports.first + 12);
+    eventually("the node's API", || TcpStream::connect(&api).ok());
+    assert_eq!(cluster.get(2, "/metrics", Some(&token)).0, 403, "it knows the token");
+    thread::scope(|scope| {
+        let drop = format!("db drop shop --token {token} --api {api}");
+        let cluster = &cluster;
+        scope.spawn(move || cluster.refuses(&drop, "token"));
+        thread::sleep(Duration::from_millis(500));
+        (0..2).for_each(|node| cluster.signal(node, Signal::CONT));
+    });
+    assert_eq!(cluster.json("db list").as_array().unwrap().len(), 1);
+}
+
 /// Adds to a counter over one connection until told to stop, and says how often that succeeded.
 fn count(url: &str, is_over: &AtomicBool) -> u64 {
     let (mut client, mut added) = (connect(url).unwrap(), 0);
@@ -60,7 +90,7 @@ fn count(url: &str, is_over: &AtomicBool) -> u64 {
             Ok(()) => added += 1,
             Err(error) => assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE)),
         }
-        thread::sleep(std::time::Duration::from_millis(5));
+        thread::sleep(Duration::from_millis(5));
     }
     added
 }
@@ -129,4 +159,59 @@ fn the_clusters_secret_is_replaced_under_load_and_the_old_one_then_opens_nothing
     };
     eventually("three nodes up", || is_whole().then_some(()));
     refusal(&mut machines.command(2, &format!("db list --token {old_token}")), "token");
+}
+
+#[test]
+fn a_node_that_was_away_while_the_secret_was_replaced_is_let_in_only_with_the_new_one() {
+    let machines = Machines::new();
+    let mut nodes =
+        Vec::from_iter((0..3).map(|index| machines.start(index, &format!("disk{index}"))));
+    success(&mut machines.command(0, "init --secret-file secret"));
+    let url = success(&mut machines.operator(0, "db create shop --size 1GB --tps 1000"));
+    let at = |index| {
+        url.replace(
+            &url[url.find('@').unwrap() + 1..url.rfind('/').unwrap()],
+            &machines.address(index, 1),
+        )
+    };
+    sql(&at(0), "create table counter (n int); insert into counter values (0)");
+    let add =
+        |index| eventually("a commit", || try_sql(&at(index), "update counter set n = n + 1").ok());
+    let status = |index, token: &str| {
+        let output =
+            machines.command(index, &format!("fleet status --json --token {token}")).output();
+        Some(output.unwrap())
+            .filter(|it| it.status.success())
+            .map(|it| String::from_utf8(it.stdout).unwrap())
+    };
+    let up = |token: &str| status(0, token).map(|it| it.matches(r#""up":true"#).count());
+    let old_token = machines.token();
+    let new_token = success(&mut machines.command(0, "token --secret-file wrong"));
+    fs::copy(machines.path("secret"), machines.path("stale")).unwrap();
+
+    nodes.pop();
+    fs::copy(machines.path("wrong"), machines.path("secret.next")).unwrap();
+    (0..2).for_each(|index| _ = eventually("both secrets", || status(index, &new_token)));
+    fs::rename(machines.path("secret.next"), machines.path("secret")).unwrap();
+    (0..2).for_each(|index| {
+        eventually("only the new", || status(index, &old_token).is_none().then_some(()))
+    });
+    add(0);
+
+    // With the old secret alone it is shut out, and holds nobody up.
+    let (own, all) =
+        (machines.address(2, 0), [0, 1, 2].map(|it| machines.address(it, 0)).join(","));
+    let start = format!(
+        "node --listen {own} --zone zone2 --data-dir disk2 --advertise {own} --join {all} --secret-file stale"
+    );
+    let _node = Node(machines.command(2, &start).stderr(Stdio::null()).spawn().unwrap());
+    eventually("the node's API", || status(2, &old_token));
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(up(&new_token), Some(2));
+    add(1);
+
+    fs::copy(machines.path("secret"), machines.path("stale.next")).unwrap();
+    eventually("three nodes up", || (up(&new_token) == Some(3)).then_some(()));
+    nodes.pop();
+    assert_eq!(eventually("an answer", || try_sql(&at(2), "select n from counter").ok()), "2");
 }

@@ -4,7 +4,11 @@
 #[cfg(test)]
 mod backups;
 mod cells;
+#[cfg(test)]
+mod logins;
 mod machine;
+#[cfg(test)]
+mod outages;
 #[cfg(test)]
 mod packing;
 #[cfg(test)]

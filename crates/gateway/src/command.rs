@@ -183,11 +183,15 @@ impl Session {
         portal: PortalId,
         last: bool,
     ) -> Result<Option<PortalId>> {
-        let commits = last && !self.block.is_explicit();
+        let mut commits = last && !self.block.is_explicit();
         let ending = if commits { Ending::Commit } else { Ending::Stay };
         let mut progress = self.step(work, ending).await?;
         if matches!(progress, Progress::BatchFull | Progress::AwaitsCopyData) {
+            let is_copy = matches!(progress, Progress::AwaitsCopyData);
             progress = Box::pin(self.stream(progress, ending)).await?;
+            // Only now can a COPY's Sync be seen. Some drivers read no further than its completion.
+            let syncs_next = matches!(self.client.ahead().next(), Some((b'S', _)));
+            commits |= is_copy && self.is_extended && syncs_next && !self.block.is_explicit();
         }
         if self.sequel.is_some() {
             Box::pin(self.follow_sequels()).await?;

@@ -53,6 +53,8 @@ pub struct Session {
     pub statement_deadline: Option<Moment>,
     /// Where in the output stands a ParseComplete that the leader has yet to vouch for.
     pub unvouched_parse: Option<usize>,
+    /// The message in hand is of the extended protocol, where a Sync ends an implicit transaction.
+    pub is_extended: bool,
 }
 
 impl Session {
@@ -74,6 +76,7 @@ impl Session {
             statement_start: UnixMicros::default(),
             statement_deadline: None,
             unvouched_parse: None,
+            is_extended: false,
             gateway,
             client,
             seat,
@@ -92,6 +95,7 @@ impl Session {
         loop {
             let Frame { tag, body } = self.next_frame().await?;
             self.check_login().await?;
+            self.is_extended = tag != b'Q';
             let result = match tag {
                 b'X' => return Ok(()),
                 b'S' => self.end_implicit().await,

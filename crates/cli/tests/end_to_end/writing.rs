@@ -1,5 +1,6 @@
 //! What a script on one connection cannot show: COPY, and writers and DDL that meet.
 
+use std::io::Write;
 use std::io::{Read, Write};
 use std::thread;
 
@@ -155,4 +156,16 @@ fn upserts_lose_nothing_while_the_table_is_rebuilt_beneath_them() {
     let expected = UPSERTS.to_string();
     assert_eq!(sql(&url, "SELECT count(*) FROM tally"), expected);
     assert_eq!(sql(&url, &format!("SELECT count(*) FROM tally WHERE n = {WRITERS}")), expected);
+}
+
+/// This driver reports success as soon as it reads a COPY's completion, and drops any error after that.
+#[test]
+fn a_copy_is_not_reported_complete_before_it_has_committed() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t INITIALLY DEFERRED)");
+    let mut client = connect(&url).unwrap();
+    let mut writer = client.copy_in("COPY t FROM STDIN").unwrap();
+    writer.write_all(b"1\t2\n").unwrap();
+    assert_eq!(writer.finish().unwrap_err().code().unwrap().code(), "23503");
 }

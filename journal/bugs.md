@@ -446,6 +446,13 @@ registered, so its only contact there was the root's leader, whose disk was then
 `fleet forget` was merely the first to notice. The directory's voters now always count as contacts, and the root sends its records to a cell that
 has stopped reporting. `a_new_cell_reaches_the_root_without_the_node_that_founded_it`,
 `a_cell_finds_the_root_again_after_all_its_contacts_there_were_replaced`. If both sides lose all their contacts at once, they still stay apart.
+- **An empty replica stays for good** (seeds 113300243 and 113600018). Its node was cut off while a retired partition left the cell, and the
+  old cell never disowns what has left (C4). A cure needs the new cell to remember what it has dropped.
+- **`fleet forget` cannot reach the root's cell** (113600159). All nodes lost power three seconds after the founding, and the one contact that the other
+  cell had there lost its disk. The command said that everyone had been told. It now names the cell that it could not reach, but the seed still
+  fails, for a reason not yet found. Keeping the founders' names with the berth did not help.
+- **A cell loses the root for good if all its contacts there get empty disks** before it has next reported. Two cells of three in the simulator, just founded: each node of the first
+  was wiped as soon as the directory had been repaired after the last, and `token list` then failed for a minute (seed 1; with five seconds between them, one seed of 343). The cause is inferred.
 
 ## Profiles counted no rows for ordinary commits
 **Found** in `fleet profile`, which showed 0 rows a second beside a busy log. Rows were counted where an entry was encoded for the leader, and commits had come
@@ -471,6 +478,12 @@ anything committed. `a_snapshot_is_installed_though_a_recall_raises_the_term_mea
 promised quarter of the cache only where that is 40% of the memory. Small nodes had since been given less. **Now** the limit goes by the cache itself.
 `a_tenant_that_reads_more_than_the_cache_holds_leaves_its_neighbours_rows_in_it`. A wrong guess on the way: rows that the test missed had not been evicted. A compaction had
 dropped them, and their own tenant had then used up its allowance. So after a compaction, a tenant among others warms up again no faster than that limit.
+
+## A COPY was reported complete, and then failed to commit
+**Found** by chaos, in its first run with loads: one of 243 that were acknowledged was not there. **Cause:** in the extended protocol a COPY's completion went
+out before the commit, and the commit's error after it. PostgreSQL does the same, but its commits seldom fail, and `tokio-postgres` reads no further than the completion.
+(That this load's commit met the failover is inferred.) **Now** a COPY whose data is followed by a Sync commits first, as other statements did.
+`a_copy_is_not_reported_complete_before_it_has_committed`.
 
 ## A backup that was given up got a manifest
 **Found** beside chaos: of 142 backups, two were listed and lacked their first files. **Cause,** since reproduced in the simulator: a leader that was

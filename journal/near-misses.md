@@ -44,3 +44,14 @@ tenants led and the p99 until they had committed:
 | before | 3,002: 1.56 s | 5,043: 1.78 s | 5,464: 1.96 s | |
 | only the links changed | 3,003: 1.53 s | 5,981: **2.16 s** | 4,527: 1.72 s | 5,239: 1.07 s |
 | all three, with 1.2 s for a link that has faltered | 3,003: 1.06 s | 4,504: 1.68 s | 6,003: 1.76 s | 6,004: 0.67 s |
+
+**Measured again at e1f23b6,** with the same command and `--faults pause,pause,pause,cut,kill`, on a shared machine of 32 cores:
+
+| the machine's load | pause | pause | pause | cut | kill |
+| --- | --- | --- | --- | --- | --- |
+| 23 | 3,002: 1.21 s | 4,506: 1.50 s | 6,001: 1.53 s | 6,003: 1.67 s | 6,004: 1.06 s |
+| 85, and under `perf` | 3,003: **2.25 s** | 4,503: **2.57 s** | | | 6,105: **2.23 s** |
+
+So the case that took 2.10 s now takes 1.53 s, and the promise no longer stops at 3,000 tenants. Two things bind: the wait to notice, of 0.7 or 1 s, and then the survivors' processors.
+In the second row's kill they got 1.2 cores each of their three, and spent 4.3 s of processor time in 1.8 s, busy tenants included. No function had more than 5.2% of it.
+What is left to try is fewer rounds for each partition, such as no pre-vote once the leader's link is known to be gone.

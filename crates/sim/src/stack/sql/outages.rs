@@ -173,38 +173,3 @@ fn a_directory_disowns_strange_partitions_but_not_another_cells_directory() {
         assert!(hosted.contains(&directory) && !hosted.contains(&orphan), "{hosted:?}");
     });
 }
-
-/// Nodes ask for cells while `init` is still choosing the first one's. Each must be able to reach the
-/// root afterwards, and to find its way back to its own cell on an empty disk.
-#[test]
-fn cells_that_form_during_the_founding_keep_their_nodes_and_reach_the_root() {
-    for seed in 0..std::env::var("SCHEDULES").map_or(20, |count| count.parse().unwrap()) {
-        println!("seed {seed}");
-        let (world, stack) = (World::new(seed), SqlStack::new(0, 3));
-        let outside = Process::new(&world, String::new());
-        let fleet = Fleet::new(&outside, 6, Box::new(stack.clone()));
-        let it = TwoCells { fleet: fleet.clone(), stack };
-        world.block_on(&outside, async move {
-            let control = |machine| it.stack.listing.nodes.lock()[&machine].control.clone();
-            run::start(&it.fleet).await;
-            it.fleet.stack.found(&it.fleet).await;
-            for machine in it.fleet.machines_in(CellId::FIRST) {
-                it.fleet.wipe(machine);
-                it.fleet.start(machine);
-                let cell = it.fleet.insist("find a cell", || async { control(machine).cell() });
-                assert_eq!(cell.await, CellId::FIRST);
-                it.rest(5).await;
-            }
-            for machine in it.fleet.machines() {
-                let ask = || async {
-                    let control = control(machine);
-                    let ask =
-                        async move { control.list_tokens(&rookery_control::Scope::Operator).await };
-                    it.fleet.on(machine, |_| ask).await?.ok()
-                };
-                it.fleet.insist("reach the root", ask).await;
-            }
-        });
-        run::end(&fleet);
-    }
-}

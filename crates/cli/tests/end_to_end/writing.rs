@@ -1,6 +1,5 @@
 //! What a script on one connection cannot show: COPY, and writers and DDL that meet.
 
-use std::io::Write;
 use std::io::{Read, Write};
 use std::thread;
 

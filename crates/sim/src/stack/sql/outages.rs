@@ -164,8 +164,14 @@ fn a_directory_disowns_strange_partitions_but_not_another_cells_directory() {
         let machines = it.fleet.machines_in(CELLS[1]);
         let voters = [0, 1, 2].map(|at| it.fleet.id(machines[at]));
         let created = it.fleet.on(machines[0], |node| async move {
-            node.cluster.create(directory, &voters, Duration::from_secs(1)).await.unwrap();
-            _ = node.cluster.create(orphan, &voters, Duration::from_secs(1)).await;
+            node.cluster
+                .create(directory, &voters, &Default::default(), Duration::from_secs(1))
+                .await
+                .unwrap();
+            _ = node
+                .cluster
+                .create(orphan, &voters, &Default::default(), Duration::from_secs(1))
+                .await;
         });
         created.await.unwrap();
         it.rest(40).await;

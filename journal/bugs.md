@@ -485,6 +485,11 @@ out before the commit, and the commit's error after it. PostgreSQL does the same
 (That this load's commit met the failover is inferred.) **Now** a COPY whose data is followed by a Sync commits first, as other statements did.
 `a_copy_is_not_reported_complete_before_it_has_committed`.
 
+## A database that had just been restored did not exist
+**Found** by `each_cell_backs_its_own_up_and_any_node_restores_them`, once, on a busy machine. **Cause:** among several cells, a mirror that had the tenant answered
+for it without catching up, though it had it as still being restored. **Now** only a tenant that is served is taken on a mirror's word.
+`a_mirror_that_is_behind_does_not_deny_a_database_that_has_been_restored`.
+
 ## A backup that was given up got a manifest
 **Found** beside chaos: of 142 backups, two were listed and lacked their first files. **Cause,** since reproduced in the simulator: a leader that was
 paused in mid-backup went on after its successor had finished a later one and removed its folder. **Now** a tombstone is written before a folder is

@@ -45,13 +45,15 @@ struct Search<'a> {
 impl Agent {
     /// Says that there is no such tenant here only if the mirror has caught up.
     pub(super) async fn find(&self, name: &str, id: Option<TenantId>) -> Result<Option<Sighting>> {
-        if let Some(sighting) = self.sight(name).filter(|it| Some(it.record.id) == id) {
+        // A client is told that a tenant which is being restored does not exist, and it may be done.
+        let is_expected = |it: &Sighting| Some(it.record.id) == id && !it.record.is_restoring();
+        if let Some(sighting) = self.sight(name).filter(is_expected) {
             return Ok(Some(sighting));
         }
         let caught_up = self.mirror.catch_up(CATCH_UP_PATIENCE).await;
         let sighting = self.sight(name);
         let will_do = id.is_none() && sighting.is_some();
-        let is_expected = sighting.as_ref().is_some_and(|it| Some(it.record.id) == id);
+        let is_expected = sighting.as_ref().is_some_and(is_expected);
         if will_do || is_expected { Ok(sighting) } else { caught_up.map(|()| sighting) }
     }
 

@@ -11,8 +11,8 @@
 mod crash_points;
 mod delays;
 mod inside;
-mod unlocked;
 mod snapshots;
+mod unlocked;
 
 use std::collections::BTreeMap;
 use std::error::Error;

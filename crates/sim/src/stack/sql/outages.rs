@@ -3,10 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_control::api::{ChangeCell, Cut, SplitDatabase};
-use rookery_control::{Control, directory_of};
+use rookery_cluster::Zones;
+use rookery_control::api::{
+    BackupSchedule, ChangeCell, Cut, OrderBackup, RestoreDatabase, SplitDatabase,
+};
+use rookery_control::{Control, Scope, directory_of};
 use rookery_layout::PartitionId;
 use rookery_runtime::CellId;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Config, NoTls};
 
 use super::{SqlSession, SqlStack, name, voters_of};
 use crate::fleet::Fleet;
@@ -163,19 +168,58 @@ fn a_directory_disowns_strange_partitions_but_not_another_cells_directory() {
         let (directory, orphan) = (directory_of(CellId(7)), PartitionId(999));
         let machines = it.fleet.machines_in(CELLS[1]);
         let voters = [0, 1, 2].map(|at| it.fleet.id(machines[at]));
+        let zones = Zones { of: it.fleet.redundancy.zones(), ..Zones::default() };
         let created = it.fleet.on(machines[0], |node| async move {
-            node.cluster
-                .create(directory, &voters, &Default::default(), Duration::from_secs(1))
-                .await
-                .unwrap();
-            _ = node
-                .cluster
-                .create(orphan, &voters, &Default::default(), Duration::from_secs(1))
-                .await;
+            node.cluster.create(directory, &voters, &zones, Duration::from_secs(1)).await.unwrap();
+            _ = node.cluster.create(orphan, &voters, &zones, Duration::from_secs(1)).await;
         });
         created.await.unwrap();
         it.rest(40).await;
         let hosted = it.fleet.hosted(machines[0]).await.unwrap();
         assert!(hosted.contains(&directory) && !hosted.contains(&orphan), "{hosted:?}");
+    });
+}
+
+/// The nodes of its cell that are cut off have last heard that it was being restored.
+#[test]
+fn a_mirror_that_is_behind_does_not_deny_a_database_that_has_been_restored() {
+    play(async |it| {
+        let (fleet, listing) = (&*it.fleet, &it.stack.listing);
+        let control = |machine| listing.nodes.lock()[&machine].control.clone();
+        let (leader, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
+        let (operator, env) = (control(leader), fleet.outside.clone());
+        let restoring = fleet.on(leader, |_| async move {
+            let schedule =
+                BackupSchedule { to: Some("/vault".into()), every_seconds: Some(0), keep: None };
+            operator.schedule_backups(schedule).await.unwrap();
+            operator.back_up(&Scope::Operator, &name(0), OrderBackup::default()).await.unwrap();
+            env.sleep(Duration::from_secs(3)).await;
+            let order = RestoreDatabase {
+                name: "copy".into(),
+                from: name(0),
+                size_bytes: None,
+                tps: None,
+                customer: None,
+            };
+            operator.restore_database(&Scope::Operator, order, None).await.unwrap().url
+        });
+        let credentials: Config = restoring.await.unwrap().parse().unwrap();
+        let speed = *listing.files.speed.lock();
+        listing.files.speed.lock().reads_ms = &[];
+        it.rest(1).await;
+        let laggard =
+            fleet.machines_in(fleet.cells()[0]).into_iter().find(|&it| it != leader).unwrap();
+        fleet
+            .machines()
+            .filter(|&other| other != laggard)
+            .for_each(|other| fleet.wires.cut(other, laggard));
+        it.rest(2).await;
+        *listing.files.speed.lock() = speed;
+        let connect = async |machine| {
+            credentials.connect_raw(listing.dial(fleet, machine).unwrap(), NoTls).await.map(drop)
+        };
+        fleet.insist("restore it", || async { connect(leader).await.ok() }).await;
+        let refusal = connect(laggard).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
     });
 }

@@ -451,8 +451,6 @@ has stopped reporting. `a_new_cell_reaches_the_root_without_the_node_that_founde
 - **`fleet forget` cannot reach the root's cell** (113600159). All nodes lost power three seconds after the founding, and the one contact that the other
   cell had there lost its disk. The command said that everyone had been told. It now names the cell that it could not reach, but the seed still
   fails, for a reason not yet found. Keeping the founders' names with the berth did not help.
-- **A cell loses the root for good if all its contacts there get empty disks** before it has next reported. Two cells of three in the simulator, just founded: each node of the first
-  was wiped as soon as the directory had been repaired after the last, and `token list` then failed for a minute (seed 1; with five seconds between them, one seed of 343). The cause is inferred.
 
 ## Profiles counted no rows for ordinary commits
 **Found** in `fleet profile`, which showed 0 rows a second beside a busy log. Rows were counted where an entry was encoded for the leader, and commits had come

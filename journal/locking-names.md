@@ -25,3 +25,6 @@ then, so a new function is covered without remembering to be. The editor's own l
 **Left out.** A constraint's made-up name avoids those of the schema's other tables without locking them. Two tables may share one anyway.
 
 **What it costs.** A transaction on the default path takes one more shared lock, on its schema, and one for each name that it misses.
+In a profile of three local nodes under `rookery-bench tpcc run` (75,000 samples, a busy shared machine, SQL built at a low level of
+optimisation), the functions that lock the catalog had 0.09% of the samples, and the whole lock table, for rows too, 0.56%. Runs with and without
+the new locks, side by side, could not tell them apart: 8.3 and 8.0 ms of CPU a transaction, each varying by over 1.5 ms.

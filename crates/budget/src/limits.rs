@@ -28,6 +28,7 @@ const FREE_PER_CACHED_MIN: i64 = 8;
 pub struct NodeMemory {
     capacity_bytes: AtomicI64,
     held_bytes: AtomicI64,
+    peak_bytes: AtomicI64,
     /// Whether a thread that is about to be stopped is going on beyond the capacity.
     is_overdrawn: AtomicBool,
     tenants: Mutex<BTreeMap<u64, Weak<TenantMemory>>>,
@@ -43,9 +44,9 @@ pub struct TenantMemory {
 
 impl NodeMemory {
     pub fn new(capacity_bytes: u64) -> Arc<NodeMemory> {
-        let (held_bytes, is_overdrawn, tenants) = Default::default();
+        let (held_bytes, peak_bytes, is_overdrawn, tenants) = Default::default();
         let capacity_bytes = AtomicI64::new(capacity_bytes as i64);
-        Arc::new(NodeMemory { capacity_bytes, held_bytes, is_overdrawn, tenants })
+        Arc::new(NodeMemory { capacity_bytes, held_bytes, peak_bytes, is_overdrawn, tenants })
     }
 
     pub fn set_capacity(&self, bytes: u64) {
@@ -54,6 +55,11 @@ impl NodeMemory {
 
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes.load(Relaxed).max(0) as u64
+    }
+
+    /// The most that was held since the last call.
+    pub fn take_peak_bytes(&self) -> u64 {
+        self.peak_bytes.swap(self.held_bytes.load(Relaxed), Relaxed).max(0) as u64
     }
 
     fn free_bytes(&self) -> i64 {
@@ -143,7 +149,8 @@ impl TenantMemory {
 
     pub(crate) fn add(&self, change_bytes: i64) {
         self.held_bytes.fetch_add(change_bytes, Relaxed);
-        self.node.held_bytes.fetch_add(change_bytes, Relaxed);
+        let held_bytes = self.node.held_bytes.fetch_add(change_bytes, Relaxed) + change_bytes;
+        self.node.peak_bytes.fetch_max(held_bytes, Relaxed);
     }
 
     /// BUDGET-4, for one of its budgets that has grown to `bytes`.

@@ -1,10 +1,14 @@
-//! No argument may cause a panic, or a value that its own type would refuse.
+//! No argument may cause a panic, a value that its own type would refuse, or a run of allocations
+//! that no checkpoint interrupts.
 
 mod session;
 
+use std::alloc::System;
+use std::collections::{BTreeSet, HashMap};
 use std::iter::{once, repeat};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use rookery_budget::{Allocator, Budget, NodeMemory, interruptible};
 use rookery_function::{Call, Context, Effort, Kind, is_aggregate, resolve_function, signatures};
 use rookery_value::{Result, Settings, SqlState, Type, Value, binary, text};
 use session::Session;
@@ -32,10 +36,13 @@ const WORDS: &[&str] = &[
     "2147483647 2147483647 2147483647 2147483647", "-2147483648 -2147483648 -2147483648", "escape",
 ];
 
-#[test]
-fn every_function_survives_extreme_arguments() {
+#[global_allocator]
+static ALLOCATOR: Allocator<System> = Allocator(System);
+
+/// Every function, with each kind of type for its polymorphic parameters.
+fn calls() -> Vec<Call> {
     let stand_ins = [Type::Int4, Type::Text, Type::Json, Type::Int4.array().unwrap()];
-    let mut faults = Vec::new();
+    let mut calls = Vec::new();
     for signature in signatures() {
         let mut tried = Vec::new();
         for choice in 0..stand_ins.len().pow(2) {
@@ -46,13 +53,69 @@ fn every_function_survives_extreme_arguments() {
                 && !tried.contains(&call)
             {
                 assert_eq!(call.kind() == Kind::Aggregate, is_aggregate(call.name()));
-                faults.extend(first_fault(&call));
                 tried.push(call);
             }
         }
         assert!(!tried.is_empty(), "{signature:?} cannot be called");
+        calls.append(&mut tried);
     }
+    calls
+}
+
+#[test]
+fn every_function_survives_extreme_arguments() {
+    let faults = Vec::from_iter(calls().iter().filter_map(first_fault));
     assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+/// A function that fails this can turn the largest value into gigabytes. Give its loop a checkpoint.
+#[test]
+fn no_function_or_input_format_gets_far_beyond_its_budget() {
+    let (mut faults, long_texts) = (BTreeSet::new(), long_texts());
+    let read = |text: &String, ty| text::parse(text, ty, &Settings::default());
+    for ty in Type::all() {
+        if long_texts.iter().any(|text| overshoots(text.len(), || drop(read(text, ty)))) {
+            faults.insert(format!("reading {ty}"));
+        }
+    }
+    let (mut session, mut by_type) = (Session::default(), HashMap::new());
+    for call in calls() {
+        for (position, &ty) in call.arguments.iter().enumerate() {
+            let values = by_type.entry(ty).or_insert_with(|| {
+                Vec::from_iter(long_texts.iter().filter_map(|text| read(text, ty).ok()))
+            });
+            for (long, other) in values.iter().flat_map(|it| OTHERS.map(|other| (it, other))) {
+                let read = |ty| other.iter().find_map(|text| read(&text.to_string(), ty).ok());
+                let mut arguments =
+                    Vec::from_iter(call.arguments.iter().map(|&ty| read(ty).unwrap_or_default()));
+                arguments[position] = long.clone();
+                *session.effort() = Effort::default();
+                if overshoots(long.memory_bytes(), || drop(run(&call, &arguments, &mut session))) {
+                    faults.insert(format!("{call:?}"));
+                }
+            }
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
+/// Many tiny items each, of which values are many times the size.
+fn long_texts() -> [String; 5] {
+    let items = "0,".repeat(1 << 15);
+    let [array, json] = [format!("{{{items}0}}"), format!("[{items}0]")];
+    [items, array, json, "0 ".repeat(1 << 15), "%s\"".repeat(1 << 14)]
+}
+
+/// For the other arguments, each of which takes the first that it can read.
+const OTHERS: [[&str; 3]; 3] = [["0", "{0}", "f"], [",", "1", "{1}"], ["", "{}", "2"]];
+
+/// Whether `work`, on a budget that allows it next to nothing, takes many times its input.
+fn overshoots(input_bytes: usize, work: impl FnOnce()) -> bool {
+    let node = NodeMemory::new(u64::MAX >> 8);
+    let budget = Budget::open(&node.tenant(1));
+    budget.limit_memory(Some(1));
+    _ = budget.charge(|| interruptible(work));
+    node.take_peak_bytes() > 8 * input_bytes.max(1 << 16) as u64
 }
 
 #[test]

@@ -23,6 +23,8 @@ use crate::watch::Watch;
 
 /// COPY data goes to the leader once this much has gathered.
 const COPY_BYTES: usize = 512 << 10;
+/// A client's larger message takes several steps.
+const COPY_BYTES_MAX: usize = 960 << 10;
 /// After one of these errors, the rest of a statement is tried again when others have had a while.
 const PASSING: [SqlState; 3] =
     [SqlState::LOCK_NOT_AVAILABLE, SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED];
@@ -230,14 +232,19 @@ impl Session {
 
     /// Takes the further steps of a statement that sends or receives more than one batch.
     pub async fn stream(&mut self, mut progress: Progress, ending: Ending) -> Result<Progress> {
+        let (mut data, mut is_done) = (BytesMut::new(), false);
         while let Progress::BatchFull | Progress::AwaitsCopyData = progress {
             self.client.flush().await?;
             self.watch().check()?;
             progress = if let Progress::BatchFull = progress {
                 self.step(Work::Continue, ending).await?
             } else {
-                let (data, last) = self.gather_copy_data().await?;
-                self.step(Work::Copy { data: &data, last }, ending).await?
+                if data.is_empty() {
+                    (data, is_done) = self.gather_copy_data().await?;
+                }
+                let piece = data.split_to(data.len().min(COPY_BYTES_MAX));
+                let last = is_done && data.is_empty();
+                self.step(Work::Copy { data: &piece, last }, ending).await?
             };
         }
         Ok(progress)
@@ -256,6 +263,7 @@ impl Session {
             };
             let body = body?;
             match tag {
+                b'd' if data.is_empty() && body.len() > COPY_BYTES => return Ok((body, false)),
                 b'd' => {
                     data.extend_from_slice(&body);
                     self.client.take_copy_data(&mut data);

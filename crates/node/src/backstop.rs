@@ -24,21 +24,20 @@ const QUIET_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn start(shares: &Arc<Shares>) -> io::Result<()> {
     let (memory, resources) = (shares.memory().clone(), shares.resources());
-    let (mut busy_until, mut peak_bytes) = (Instant::now(), 0_u64);
+    let mut busy_until = Instant::now();
     let watch = move || {
         loop {
-            let (now, held_bytes) = (Instant::now(), memory.held_bytes());
-            if held_bytes >= NOTABLE_BYTES_MIN {
+            let (now, peak_bytes, held_bytes) =
+                (Instant::now(), memory.take_peak_bytes(), memory.held_bytes());
+            if peak_bytes >= NOTABLE_BYTES_MIN {
                 busy_until = now + BUSY_PERIOD;
             }
             // Pages that were freed and not yet handed back must not get anyone refused.
-            let (capacity, fall_bytes) =
-                (capacity_bytes(resources, held_bytes), peak_bytes.saturating_sub(held_bytes));
-            peak_bytes = peak_bytes.max(held_bytes);
-            let is_lowered = capacity < resources.budgets_bytes_max();
-            if is_lowered && (capacity < 2 * held_bytes || fall_bytes >= NOTABLE_BYTES_MIN) {
+            let capacity = capacity_bytes(resources, held_bytes);
+            let may_bind =
+                capacity < 2 * held_bytes || peak_bytes >= held_bytes + NOTABLE_BYTES_MIN;
+            if may_bind && capacity < resources.budgets_bytes_max() {
                 return_freed_pages();
-                peak_bytes = held_bytes;
             }
             memory.set_capacity(capacity_bytes(resources, memory.held_bytes()));
             memory.evict_excess();

@@ -26,6 +26,7 @@ impl<'a> Scanner<'a> {
     }
 
     pub fn peek(&self) -> Option<u8> {
+        rookery_budget::checkpoint();
         self.0.bytes().next()
     }
 

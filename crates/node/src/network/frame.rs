@@ -1,8 +1,9 @@
 //! How frames share a link.
 //!
-//! A link has three lanes, each first in, first out. A write takes a bounded turn from every lane,
+//! A link has four lanes, each first in, first out. A write takes a bounded turn from every lane,
 //! cutting a frame into pieces if need be, so a large frame delays only those behind it in its lane.
 //! One-way messages of all sizes share a lane, since consensus is quicker when they stay in order.
+//! Huge calls are paced, or they would fill the sockets' buffers, where all lanes wait in one line.
 //!
 //! A piece is a [`Header`] in `postcard`, and then its bytes. The handshake settles the version.
 
@@ -21,7 +22,12 @@ const LANE_BYTES_MAX: usize = 64 << 20;
 const MESSAGES: usize = 0;
 const SMALL_CALLS: usize = 1;
 const LARGE_CALLS: usize = 2;
-const LANES: usize = 3;
+const HUGE_CALLS: usize = 3;
+const LANES: usize = 4;
+/// Batches of rows and of COPY data are smaller. Only a single large value makes a call huge.
+const LARGE_CALL_BYTES_MAX: usize = 2 << 20;
+/// What the lane of huge calls sends between one [`Outbox::resume`] and the next.
+const HUGE_TURNS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u64);
@@ -53,6 +59,7 @@ struct Header {
 #[derive(Default)]
 pub struct Outbox {
     lanes: [Lane; LANES],
+    huge_turns: usize,
 }
 
 #[derive(Default)]
@@ -66,7 +73,8 @@ fn lane_for(kind: Kind, body: &[u8]) -> usize {
     match kind {
         Kind::Message(_) => MESSAGES,
         _ if body.len() <= TURN_BYTES_MAX => SMALL_CALLS,
-        _ => LARGE_CALLS,
+        _ if body.len() <= LARGE_CALL_BYTES_MAX => LARGE_CALLS,
+        _ => HUGE_CALLS,
     }
 }
 
@@ -81,13 +89,30 @@ impl Outbox {
         lane.frames.push_back((kind, body.len(), body));
     }
 
+    /// Whether it has nothing that it may send just now.
     pub fn is_empty(&self) -> bool {
-        self.lanes.iter().all(|lane| lane.frames.is_empty())
+        self.lanes[..self.open_lanes()].iter().all(|lane| lane.frames.is_empty())
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.huge_turns == HUGE_TURNS_MAX
+    }
+
+    pub fn resume(&mut self) {
+        self.huge_turns = 0;
+    }
+
+    fn open_lanes(&self) -> usize {
+        if self.is_paused() { HUGE_CALLS } else { LANES }
     }
 
     /// Moves one turn of every lane to the end of `output`.
     pub fn take_turn(&mut self, output: &mut Vec<u8>) {
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
+        let open_lanes = self.open_lanes();
+        if open_lanes == LANES && !self.lanes[HUGE_CALLS].frames.is_empty() {
+            self.huge_turns += 1;
+        }
+        for (index, lane) in self.lanes[..open_lanes].iter_mut().enumerate() {
             let turn_end = output.len() + TURN_BYTES_MAX;
             while output.len() < turn_end
                 && let Some(&mut (kind, frame_bytes, ref mut rest)) = lane.frames.front_mut()
@@ -175,6 +200,23 @@ mod tests {
     }
 
     #[test]
+    fn a_huge_call_is_paced_and_holds_up_no_other() {
+        let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+        outbox.push(Kind::Reply(CallId(1)), vec![0; LANE_BYTES_MAX].into());
+        let large = Bytes::from(vec![1; 1 << 20]);
+        assert!(outbox.has_room_for(Kind::Reply(CallId(2)), &large));
+        outbox.push(Kind::Reply(CallId(2)), large.clone());
+        while !outbox.is_empty() {
+            outbox.take_turn(&mut wire);
+        }
+        assert!(wire.len() < 2 << 20);
+        let arrived = Inbox::default().next(&mut BytesMut::from(&wire[..])).unwrap();
+        assert!(arrived == Some((Kind::Reply(CallId(2)), large)));
+        outbox.resume();
+        assert!(!outbox.is_empty());
+    }
+
+    #[test]
     fn a_full_lane_refuses_until_it_drains_and_leaves_the_others_open() {
         let mut outbox = Outbox::default();
         outbox.push(MESSAGE, vec![0; LANE_BYTES_MAX].into());
@@ -201,7 +243,7 @@ mod tests {
 
     #[test]
     fn impossible_headers_are_refused() {
-        for (lane, frame_bytes, piece_bytes) in [(3, 0, 0), (0, usize::MAX, 0), (0, 1, 2)] {
+        for (lane, frame_bytes, piece_bytes) in [(LANES, 0, 0), (0, usize::MAX, 0), (0, 1, 2)] {
             let header = Header { lane, kind: Kind::Ping, frame_bytes, piece_bytes };
             let mut input = BytesMut::from(&postcard::to_stdvec(&header).unwrap()[..]);
             assert!(Inbox::default().next(&mut input).is_err());

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rookery_runtime::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
@@ -30,6 +31,8 @@ use super::vigil::{TICK, Vigil};
 
 /// This also bounds the tasks and the replies that a peer's requests can cause.
 const OPEN_CALLS_MAX: usize = 1 << 16;
+/// Timers are rounded up to a millisecond, so huge calls get 250 MB/s at most.
+const HUGE_CALL_PAUSE: Duration = Duration::from_micros(100);
 
 type Outcome = Result<Bytes, CallError>;
 
@@ -181,15 +184,25 @@ impl Peer {
     }
 
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        let mut output = Vec::new();
+        let (mut output, mut pause) = (Vec::new(), None);
         loop {
             // Whatever else is ready to run goes first, and may add to this write.
-            self.queued.notified().await;
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(pause.as_mut()) => {
+                    pause = None;
+                    self.state.lock().outbox.resume();
+                }
+                () = self.queued.notified() => {}
+            }
             {
                 let outbox = &mut self.state.lock().outbox;
                 outbox.take_turn(&mut output);
                 if !outbox.is_empty() {
                     self.queued.notify_one();
+                }
+                if outbox.is_paused() && pause.is_none() {
+                    pause = Some(Box::pin(tokio::time::sleep(HUGE_CALL_PAUSE)));
                 }
             }
             writer.write_all(&output).await?;

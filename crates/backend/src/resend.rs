@@ -39,7 +39,7 @@ impl Resent {
             let progress = work.as_mut().poll(context);
             budget.limit_memory(None);
             budget.set_deadline(None);
-            self.time_left = self.time_left.saturating_sub(env.now() - began);
+            self.time_left = self.time_left.saturating_sub(env.running_time(env.now() - began));
             match progress {
                 Poll::Pending if self.time_left.is_zero() => Poll::Ready(Err(Stop::TooLong)),
                 progress => progress,

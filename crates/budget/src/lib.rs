@@ -8,7 +8,7 @@
 //!
 //! An allocator cannot fail or unwind. It only raises a flag, as a cancel request does. Within
 //! [`interruptible`], the next [`checkpoint`] then unwinds. Checkpoints lie in what all SQL code
-//! has to use: making, copying or looking into an expression, and making or writing out a value.
+//! has to use: expressions, the catalog, and making, reading or writing out a value.
 //!
 //! BUDGET-1. A block counts against the budget under which it was allocated or last resized.
 //! BUDGET-2. Only code that `interruptible` runs is ever unwound. No checkpoint may lie in code

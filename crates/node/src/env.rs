@@ -32,6 +32,10 @@ impl Env for ServerEnv {
         UnixMicros(since_1970.as_micros() as i64)
     }
 
+    fn running_time(&self, elapsed: Duration) -> Duration {
+        crate::thread_clock::running_time(elapsed)
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         Box::pin(tokio::time::sleep(duration))
     }

@@ -22,6 +22,7 @@ mod process;
 mod scheduler;
 mod server;
 mod shared_ports;
+mod thread_clock;
 mod vault;
 mod watchdog;
 

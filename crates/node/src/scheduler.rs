@@ -8,7 +8,7 @@
 //! - A round has gone on for [`ROUND_MAX`] with tasks still waiting. Its worker calls for help.
 //! - A worker is held up within one task. The *watch* notices, and calls for it.
 //!
-//! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
+//! If a task holds a worker up for longer still, the `watchdog` gives it a new thread.
 //!
 //! A worker that finds nothing to do waits on the sockets if nobody else is about to look at them,
 //! and otherwise sleeps. Sockets and timers are tokio's, in a runtime that has no thread of its own.
@@ -32,6 +32,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
 
 use crate::process::exit_at_once;
+use crate::thread_clock;
 use crate::watchdog::{Thread, Watchdog};
 
 /// Several times what it costs to wake a thread.
@@ -258,13 +259,14 @@ impl Seat {
             self.round += 1;
             SEAT.set(Some(self));
             desk.round.store(self.round, Release);
-            let due_nanos = scheduler.now_nanos() + ROUND_MAX.as_nanos() as u64;
+            let began = scheduler.now();
+            thread_clock::note(began);
             let next = || desk.queue.lock().pop();
             // Within this, tokio makes a task yield whose socket or channel is always ready.
             scheduler.reactor().block_on(async {
                 while let Some(task) = next() {
                     task.run();
-                    if scheduler.now_nanos() >= due_nanos || !has_budget_remaining() {
+                    if scheduler.now() >= began + ROUND_MAX || !has_budget_remaining() {
                         break;
                     }
                 }

@@ -1,8 +1,8 @@
-//! Takes a worker's place from a thread that computes for a tenant without pausing.
+//! Takes a worker's place from a thread that goes on without pausing.
 //!
 //! It needs no help from that thread, which may be in C or in a library. The thread is then said
-//! to *overrun*. It finishes its poll at a low priority and ends, while a new one does its other
-//! tasks. The tenant's throttle bounds how many such threads it has.
+//! to *overrun*. It finishes its poll and ends, while a new one does its other tasks. If it works
+//! for a tenant, it does so at a low priority, and the tenant's throttle bounds their number.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,10 +11,14 @@ use std::time::Duration;
 use rookery_budget::{Observer, Overrun};
 use rustix::process::{Pid, setpriority_process};
 
+use crate::thread_clock;
+
 /// Of processor time, so that a busy machine takes nobody's place. A statement's turn is shorter.
 const POLL_CPU_MAX: Duration = Duration::from_millis(4);
+/// While some overrun already, a long poll is likely to be one more of them.
+const REPEATED_POLL_CPU_MAX: Duration = Duration::from_millis(2);
 /// A thread may also be waiting: for memory, or for a lock that an overrunning one holds.
-const POLL_TIME_MAX: Duration = Duration::from_millis(100);
+const POLL_TIME_MAX: Duration = Duration::from_millis(20);
 /// Not at once, since a thread that is about to finish may take a lock that others wait for.
 const DEMOTED_AFTER_CPU: Duration = Duration::from_millis(10);
 /// A tenth of a worker's weight. At less, it would hold such a lock for too long.
@@ -42,14 +46,8 @@ impl Thread {
         self.has_ended.store(true, Relaxed);
     }
 
-    #[allow(unsafe_code)]
     fn cpu_time(&self) -> Duration {
-        // Linux's number for the clock of one thread, as `pthread_getcpuclockid` makes it.
-        let clock = !self.id.as_raw_nonzero().get() << 3 | 6;
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: it writes to `time` alone, and for a thread that is gone it only fails.
-        unsafe { libc::clock_gettime(clock, &raw mut time) };
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        thread_clock::of_thread(self.id)
     }
 }
 
@@ -63,7 +61,8 @@ struct Sighting {
 
 struct Overrunning {
     thread: Arc<Thread>,
-    overrun: Overrun,
+    /// `None` for the node's own work.
+    overrun: Option<Overrun>,
     cpu_time_before: Duration,
     niceness: i32,
 }
@@ -95,13 +94,11 @@ impl Watchdog {
         let (sighting, cpu_time) = (&mut self.sightings[worker], thread.cpu_time());
         sighting.take_if(|it| it.round != round);
         let first = sighting.get_or_insert(Sighting { round, at: now, cpu_time });
-        let is_overdue =
-            cpu_time >= first.cpu_time + POLL_CPU_MAX || now >= first.at + POLL_TIME_MAX;
-        if is_overdue
-            && self.overrunning.len() < OVERRUNS_MAX
-            && let Some(overrun) = thread.observer.overrun()
-            && replace()
-        {
+        let cpu_max =
+            if self.overrunning.is_empty() { POLL_CPU_MAX } else { REPEATED_POLL_CPU_MAX };
+        let is_overdue = cpu_time >= first.cpu_time + cpu_max || now >= first.at + POLL_TIME_MAX;
+        if is_overdue && self.overrunning.len() < OVERRUNS_MAX && replace() {
+            let overrun = thread.observer.overrun();
             let (cpu_time_before, niceness) = (cpu_time, 0);
             self.overrunning.push(Overrunning { thread, overrun, cpu_time_before, niceness });
         }
@@ -112,9 +109,10 @@ impl Watchdog {
         let doublings = (self.overrunning.len() / self.sightings.len()).max(1).ilog2() as i32;
         let demoted = DEMOTED_NICENESS + doublings * NICENESS_PER_DOUBLING;
         for Overrunning { thread, overrun, cpu_time_before, niceness } in &mut self.overrunning {
+            let Some(overrun) = overrun else { continue };
             let cpu_time = thread.cpu_time().saturating_sub(*cpu_time_before);
             overrun.attend(now, cpu_time >= OVERRUN_CPU_MAX);
-            if cpu_time >= DEMOTED_AFTER_CPU && *niceness < demoted {
+            if cpu_time >= DEMOTED_AFTER_CPU / (1 << doublings) && *niceness < demoted {
                 *niceness = demoted;
                 // If that is not allowed, it only competes on equal terms.
                 let _ = setpriority_process(Some(thread.id), demoted);

@@ -17,6 +17,12 @@ pub trait Env: Send + Sync + 'static {
     /// The wall clock, which may jump. It is data: SQL's `now()`, and the age of records.
     fn wall_clock(&self) -> UnixMicros;
 
+    /// How much of a poll that has just taken `elapsed` this thread was really running for. On a
+    /// busy machine that is far less, and a tenant must not pay for the difference.
+    fn running_time(&self, elapsed: Duration) -> Duration {
+        elapsed
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>);

@@ -41,7 +41,7 @@ use purse::Purse;
 use ration::Ration;
 pub use tab::{Errand, Tab};
 pub use throttle::SessionShare;
-use throttle::Throttles;
+use throttle::{Permits, Throttles};
 use turns::Turns;
 use watch::Watch;
 
@@ -83,6 +83,7 @@ pub struct Shares {
     /// A tenant has used a second's worth of its rate since the watch last looked.
     is_one_hungry: AtomicBool,
     turns: Turns,
+    permits: Permits,
     commits: watch::Commits,
     watch: Mutex<Watch>,
 }
@@ -112,6 +113,7 @@ impl Shares {
     /// Serves [`ServiceId::Share`].
     pub fn start(env: SharedEnv, network: SharedNetwork, resources: Resources) -> Arc<Shares> {
         let pool_bytes = resources.memory_bytes / 100 * POOL_PERCENT_OF_MEMORY;
+        let turns = Turns::new(resources.cores);
         let shares = Arc::new(Shares {
             env,
             network: network.clone(),
@@ -123,7 +125,8 @@ impl Shares {
             rations: RwLock::default(),
             is_rationed: AtomicBool::new(false),
             is_one_hungry: AtomicBool::new(false),
-            turns: Turns::new(resources.cores),
+            permits: Permits::new(turns.in_a_crowd()),
+            turns,
             commits: watch::Commits::default(),
             watch: Mutex::default(),
         });

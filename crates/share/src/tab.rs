@@ -129,8 +129,9 @@ impl Tab {
             let progress = futures::poll!(work.as_mut());
             drop(permits);
             let now = shares.env.now();
-            throttles.note_step(now, now - began);
-            busy += now - began;
+            let took = shares.env.running_time(now - began);
+            throttles.note_step(now, took);
+            busy += took;
             match progress {
                 Poll::Ready(outcome) => return (Some(outcome), busy),
                 Poll::Pending if busy >= LONG_STEP && shares.resources.is_fair => {
@@ -168,7 +169,7 @@ impl Tab {
         let (began, mut timer) = (env.now(), None);
         let mut poll = |context: &mut Context<'_>| {
             let (began, progress) = (env.now(), work.as_mut().poll(context));
-            note_time_at_leader(env.now() - began);
+            note_time_at_leader(env.running_time(env.now() - began));
             progress
         };
         let turn = poll_fn(|context| match poll(context) {

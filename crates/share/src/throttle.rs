@@ -4,7 +4,8 @@
 //! Neither helps against a hundred sessions whose very first poll takes milliseconds, or whose
 //! work never reaches a leader. So every poll is timed, and a tenant's long ones run up a *debt*,
 //! which time pays off. While it is in debt, or one of its threads is overrunning, each of its
-//! polls needs a permit. Its other tasks then wait here, and not in front of its neighbours'.
+//! polls needs a permit, of which all such tenants together have fewer than there are workers.
+//! Its other tasks then wait here, and not in front of its neighbours'.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -45,14 +46,30 @@ pub(crate) struct Throttles {
     long_parses: Semaphore,
 }
 
+/// The permits of a whole node. A session may be running a step, so the two kinds are kept apart.
+pub(crate) struct Permits {
+    at_gateway: Arc<Semaphore>,
+    at_leader: Arc<Semaphore>,
+}
+
+impl Permits {
+    pub fn new(workers: usize) -> Permits {
+        let [at_gateway, at_leader] = [(); 2].map(|()| Semaphore::new(workers).into());
+        Permits { at_gateway, at_leader }
+    }
+}
+
 struct Throttle {
     debt_paid_at_nanos: AtomicU64,
-    workers: Arc<Semaphore>,
+    /// One tenant's tasks queue here first, so that their number buys no more permits.
+    own: Arc<Semaphore>,
+    shared: Arc<Semaphore>,
 }
 
 impl Throttle {
-    fn new(workers: usize) -> Throttle {
-        Throttle { debt_paid_at_nanos: AtomicU64::new(0), workers: Semaphore::new(workers).into() }
+    fn new(workers: usize, shared: &Arc<Semaphore>) -> Throttle {
+        let (own, shared) = (Semaphore::new(workers).into(), shared.clone());
+        Throttle { debt_paid_at_nanos: AtomicU64::new(0), own, shared }
     }
 
     fn is_in_debt(&self, now: Moment) -> bool {
@@ -68,8 +85,9 @@ impl Throttle {
 
     /// It goes to the back of the queue even if a permit is free, so that the rest come here too.
     async fn take_worker<'a>(&self, shares: &Shares, budget: &'a Budget) -> Lease<'a> {
-        let is_free = self.workers.available_permits() > 0;
-        let lease = budget.lease(self.workers.clone().acquire_owned().await);
+        let is_free = self.own.available_permits() > 0 && self.shared.available_permits() > 0;
+        let own = self.own.clone().acquire_owned().await;
+        let lease = budget.lease((own, self.shared.clone().acquire_owned().await));
         if is_free {
             shares.env.yield_now().await;
         }
@@ -89,8 +107,8 @@ impl Throttles {
                 shares: shares.clone(),
                 tenant,
                 memory: shares.memory.tenant(tenant.0),
-                at_gateway: Throttle::new(workers),
-                at_leader: Throttle::new(workers),
+                at_gateway: Throttle::new(workers, &shares.permits.at_gateway),
+                at_leader: Throttle::new(workers, &shares.permits.at_leader),
                 threads: Semaphore::new(shares.resources.cores + 1),
                 long_parses: Semaphore::new(workers),
             })
@@ -177,7 +195,7 @@ impl SessionShare {
             let progress = futures::poll!(&mut session);
             drop(lease);
             let now = shares.env.now();
-            let took = (now - began).saturating_sub(TIME_AT_LEADER.get());
+            let took = shares.env.running_time(now - began).saturating_sub(TIME_AT_LEADER.get());
             unpaid += took;
             if unpaid >= LONG_POLL {
                 self.pay(now, std::mem::take(&mut unpaid), took >= LONG_POLL);

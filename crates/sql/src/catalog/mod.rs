@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
+use rookery_budget::checkpoint;
 use rookery_kv::{IndexId, Pair, cells};
 use rookery_runtime::format;
 use rookery_value::{Error, Result, SqlState};
@@ -130,10 +131,11 @@ impl Catalog {
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values()
+        self.entries.values().inspect(|_| checkpoint())
     }
 
     pub fn entry(&self, oid: Oid) -> Option<&Entry> {
+        checkpoint();
         self.entries.get(&oid)
     }
 

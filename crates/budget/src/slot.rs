@@ -28,22 +28,23 @@ static ALL: Mutex<Vec<&'static Slot>> = Mutex::new(Vec::new());
 static CLOSED: Mutex<VecDeque<&'static Slot>> = Mutex::new(VecDeque::new());
 
 #[derive(Default)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub struct Slot {
+    // What every poll touches comes first, and shares a line of the cache.
     pub bytes: AtomicI64,
     pub alerts: AtomicU8,
     pub holders: AtomicU32,
+    pub number: usize,
+    pub waker: AtomicWaker,
     /// The least that it has held since it was last refused.
     pub refused_at_bytes: AtomicI64,
     /// A limit of its own, or zero.
     pub bytes_max: AtomicI64,
     /// The allocator locks this, so nothing may be allocated or freed under it.
     tenant: Mutex<Option<Arc<TenantMemory>>>,
-    pub number: usize,
     /// On the steady clock, or zero.
     pub deadline_nanos: AtomicU64,
     pub lease: Mutex<Option<Box<dyn Send>>>,
-    pub waker: AtomicWaker,
 }
 
 /// These are the standard library's, since `parking_lot`'s allocate. None is held across a panic.

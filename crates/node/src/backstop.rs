@@ -12,12 +12,13 @@ use rookery_share::{Resources, Shares};
 
 use crate::process;
 
-const RESIDENT_PERCENT_MAX: u64 = 95;
+const RESIDENT_PERCENT_MAX: u64 = 90;
 /// Even if the process is too large already, since ending every session would not cure that.
 const BUDGETS_PERCENT_MIN: u64 = 10;
 const BUDGETS_BYTES_MIN: u64 = 48 << 20;
-/// It looks often for a while after tenants have held this much.
-const NOTABLE_BYTES_MIN: u64 = 8 << 20;
+const FREED_BYTES_MIN: u64 = 8 << 20;
+/// It looks often for a while after tenants have held a quarter of what they may.
+const CAPACITY_PER_BUSY_PEAK: u64 = 4;
 const BUSY_PERIOD: Duration = Duration::from_secs(2);
 const BUSY_INTERVAL: Duration = Duration::from_millis(10);
 const QUIET_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,17 +30,17 @@ pub fn start(shares: &Arc<Shares>) -> io::Result<()> {
         loop {
             let (now, peak_bytes, held_bytes) =
                 (Instant::now(), memory.take_peak_bytes(), memory.held_bytes());
-            if peak_bytes >= NOTABLE_BYTES_MIN {
+            let mut capacity = capacity_bytes(resources, held_bytes);
+            if peak_bytes >= capacity / CAPACITY_PER_BUSY_PEAK {
                 busy_until = now + BUSY_PERIOD;
             }
             // Pages that were freed and not yet handed back must not get anyone refused.
-            let capacity = capacity_bytes(resources, held_bytes);
-            let may_bind =
-                capacity < 2 * held_bytes || peak_bytes >= held_bytes + NOTABLE_BYTES_MIN;
+            let may_bind = capacity < 2 * held_bytes || peak_bytes >= held_bytes + FREED_BYTES_MIN;
             if may_bind && capacity < resources.budgets_bytes_max() {
                 return_freed_pages();
+                capacity = capacity_bytes(resources, memory.held_bytes());
             }
-            memory.set_capacity(capacity_bytes(resources, memory.held_bytes()));
+            memory.set_capacity(capacity);
             memory.evict_excess();
             thread::sleep(if now < busy_until { BUSY_INTERVAL } else { QUIET_INTERVAL });
         }

@@ -38,7 +38,8 @@ pub fn memory_bytes() -> Result<u64> {
 }
 
 pub fn resident_bytes() -> Option<u64> {
-    listed_bytes("/proc/self/status", "VmRSS:")
+    let pages = fs::read_to_string("/proc/self/statm").ok()?;
+    Some(pages.split(' ').nth(1)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
 }
 
 fn listed_bytes(file: &str, label: &str) -> Option<u64> {

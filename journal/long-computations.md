@@ -28,7 +28,7 @@ the engine's worst case, so a wide pattern on a long text is refused that Postgr
 **A call still cannot be interrupted,** and may take a few seconds. Calls on more than 256 KiB, and long
 searches, therefore first hand the thread's other tasks to another thread (tokio's `block_in_place`). That
 lifts the limit that the number of threads set on their memory, so together they may work on 256 MiB,
-and one more gets 40001.
+and one more gets 40001. (Since replaced: see [budgets.md](budgets.md).)
 
 **Messages between nodes** are fuzzed in the simulator, and only into what cannot be read: a peer
 that lies in good form is beyond Raft. I expected nothing from it, and 10 of the first 21 seeds hung. A

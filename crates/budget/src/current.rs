@@ -107,6 +107,8 @@ pub(crate) fn within<T>(slot: Option<&'static Slot>, work: impl FnOnce() -> T) -
     fn switch(slot: Option<&'static Slot>, stack_floor: usize) -> (Option<&'static Slot>, usize) {
         CURRENT.with(|current| {
             current.settle();
+            current.slot.get().inspect(|former| former.is_running.store(false, Relaxed));
+            slot.inspect(|next| next.is_running.store(true, Relaxed));
             (current.slot.replace(slot), current.stack_floor.replace(stack_floor))
         })
     }

@@ -4,7 +4,7 @@
 //!           capacity. Beyond it, those of its budgets that are large are refused when they grow.
 //!           The small ones are not, so its ordinary work goes on.
 //! BUDGET-5. While the node holds more than its capacity, the largest budget of the largest tenant
-//!           is evicted. A tenant that holds less than the average is left alone.
+//!           is evicted, or refused if that will do. A tenant below the average is left alone.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -93,7 +93,9 @@ impl NodeMemory {
             let largest = candidates.max_by_key(|it| it.bytes);
             let Some(tenant) = largest.filter(|it| it.bytes >= average_bytes) else { return };
             let (bytes, budget) = tenant.budgets.remove(0);
-            budget.evict();
+            if !budget.0.refuse_if_running() {
+                budget.evict();
+            }
             (tenant.bytes, excess_bytes) = (tenant.bytes - bytes, excess_bytes - bytes);
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use std::sync::atomic::{AtomicI64, AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures::task::AtomicWaker;
@@ -33,6 +33,8 @@ pub struct Slot {
     // What every poll touches comes first, and shares a line of the cache.
     pub bytes: AtomicI64,
     pub alerts: AtomicU8,
+    /// Whether a thread is working for it, as far as the last to begin or end can tell.
+    pub is_running: AtomicBool,
     pub holders: AtomicU32,
     pub number: usize,
     pub waker: AtomicWaker,
@@ -143,6 +145,17 @@ impl Slot {
         let Some(stop) = self.excess() else { return Ok(()) };
         self.refused_at_bytes.store(self.bytes.load(Relaxed), Relaxed);
         Err(stop)
+    }
+
+    /// Has it refused at its next checkpoint, if it is running and beyond its share. That is as
+    /// quick as evicting it, and spares its session.
+    pub fn refuse_if_running(&self) -> bool {
+        if !self.is_running.load(Relaxed) {
+            return false;
+        }
+        self.refused_at_bytes.store(0, Relaxed);
+        self.alerts.fetch_or(GROWN, Relaxed);
+        self.excess().is_some()
     }
 
     /// The allocator calls this too.

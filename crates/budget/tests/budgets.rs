@@ -108,6 +108,17 @@ fn the_largest_of_the_largest_tenant_is_evicted_and_no_more_than_needed() {
 }
 
 #[test]
+fn one_that_is_about_to_be_refused_is_not_evicted() {
+    let node = NodeMemory::new(100 * MIB as u64);
+    let budget = open(&node, 1);
+    budget.charge(|| {
+        let _held = block(110 * MIB);
+        thread::scope(|scope| drop(scope.spawn(|| node.evict_excess())));
+        assert!(matches!(check(), Err(Stop::OutOfMemory { .. })));
+    });
+}
+
+#[test]
 fn only_interruptible_work_is_unwound_and_never_a_static_that_it_builds() {
     static TABLE: Lazy<u8> = Lazy::new(|| (checkpoint(), 7).1);
     let budget = open(&NodeMemory::new(1 << 30), 1);

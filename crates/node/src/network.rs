@@ -161,7 +161,8 @@ impl Network for TcpNetwork {
     }
 
     fn is_foreign(&self, node: NodeId) -> bool {
-        self.far.is_foreign(node)
+        // It may have been introduced before this node had joined the same cell.
+        self.far.cell_of(node).is_some_and(|cell| Some(cell) != self.cell())
     }
 
     fn keep(&self, nodes: &[NodeInfo]) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_runtime::{NodeId, NodeInfo};
+use rookery_runtime::{CellId, NodeId, NodeInfo};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::TcpNetwork;
@@ -53,8 +53,9 @@ impl Far {
         contacts.insert(node.id, Arc::new(Contact { info: node.clone(), dialling, failed_at }));
     }
 
-    pub fn is_foreign(&self, node: NodeId) -> bool {
-        self.contacts.lock().get(&node).is_some_and(|contact| contact.info.cell.is_some())
+    /// The cell that `node` was introduced with.
+    pub fn cell_of(&self, node: NodeId) -> Option<CellId> {
+        self.contacts.lock().get(&node)?.info.cell
     }
 
     pub fn keeps(&self, node: NodeId) -> bool {

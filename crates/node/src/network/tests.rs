@@ -320,6 +320,16 @@ fn silent_strangers_do_not_keep_a_node_out() {
 }
 
 #[test]
+fn a_node_that_was_introduced_before_its_cell_was_joined_is_not_foreign() {
+    let (one, other) = (Node::start(1, &[]), Node::start(2, &[]));
+    other.network.settle(CellId(1), &[]);
+    one.network.introduce(&other.network.info.read().clone());
+    assert!(one.network.is_foreign(NodeId(2)));
+    one.network.settle(CellId(1), &[]);
+    assert!(!one.network.is_foreign(NodeId(2)));
+}
+
+#[test]
 fn a_node_of_another_cell_is_dialled_when_called_and_is_near_only_while_kept() {
     let (one, other) = (Node::start(1, &[]), Node::start(2, &[]));
     let mate = Node::start(3, &[]);

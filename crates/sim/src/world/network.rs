@@ -410,7 +410,8 @@ impl Network for Handle {
     }
 
     fn is_foreign(&self, node: NodeId) -> bool {
-        self.0.introduced.lock().get(&node).is_some_and(Option::is_some)
+        let cell = self.0.introduced.lock().get(&node).copied().flatten();
+        cell.is_some() && cell != self.cell()
     }
 
     fn keep(&self, nodes: &[NodeInfo]) {

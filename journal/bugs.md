@@ -502,6 +502,11 @@ where the autopilot did it to every tenant that it moved. **Cause:** a leader kn
 Two more were found beside it. A drain was accepted though another drain counted on that node, which then never ended
 (`a_drain_that_would_keep_another_from_ending_is_refused`). And a machine that came back with an empty disk in another zone was given its replicas there.
 
+## A customer without orders had one
+**Found** by PostgreSQL's regression scripts: `count(o.*)` over a `LEFT JOIN` counted the missing side. **Cause:** a whole row was built of its
+columns, so a missing one was a row of NULLs. **Now** it is NULL when the table's key, or a marker on that side of the join, is. `whole_rows.slt`.
+The same scripts found some forty smaller kinds: see [regression-scripts.md](regression-scripts.md).
+
 ## Still open, from the last check
 No run gave a wrong answer or lost a commit.
 

@@ -16,11 +16,12 @@ on both sides, mostly for want of something refused earlier. They are counted ap
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | before, whole | 16,210 | 10,635 | 9,796 | 825 | 528 | 391 | 139 | 955 |
 | after, whole | 16,680 | 10,942 | 10,921 | 122 | 814 | 0 | 0 | 0 |
-| after, split | 16,671 | 10,942 | 10,921 | 122 | 823 | 0 | 0 | 0 |
+| after, split | 16,657 | 10,942 | 10,921 | 122 | 837 | 0 | 0 | 0 |
 
 So of the 1,485 that were wrong, about 300 were not mended but listed, and [compatibility.md](../docs/compatibility.md) says why. The 814 are 515
 plans, 83 definitions in other words, 40 that depend on the order of rows, 35 of storage, and twelve smaller kinds. The split tenant's
-known ones vary by ten or so from run to run, with the order of rows and the load. Both shapes took three minutes on a machine with a load of 65.
+known ones vary by twenty or so from run to run, with the order of rows and the load, and two runs each met aggregates without `ORDER BY` that
+were not yet listed: the row above counts the last three of those as known. Both shapes took three minutes on a machine with a load of 65.
 
 **A missing side's row** needs something that is NULL only then. A marker computed on every nullable side would have put a stage between the
 join and the table's indexes, in every outer join. A table's key serves instead, and costs nothing unless it is read. Only views, subqueries

@@ -559,3 +559,8 @@ values, as `UPDATE` and `MERGE` do, so it still misses an update by the other pa
 examples. `to_timestamp` skipped blanks and then let quoted text take a digit as well, so 13:11 was read as 03:11 (`templates.slt`). `MSK` was
 always +3, though it was +4 from 2011 to 2014 (`times.slt`). A subscript of `jsonb` was taken for `->`, where it is a step of a path, and the items
 of `VARIADIC ARRAY[1, '2']` kept their own types (`functions.slt`). See also [unsupported-or-misspelt.md](unsupported-or-misspelt.md).
+
+## Still open: a node hung on its mirror's lock
+Seen once, in about ten runs of `make regress`, while eight clients created, split and dropped tenants on a busy machine. The node that led the directory stopped for good:
+`Mirror::take` waited for the write lock, and 32 threads waited behind it in `Mirror::read`, 26 of them from `Office::fleet`. The API answered 503 for about a minute, until the
+other two went on without it. Who held the read lock was not found. A second read by a thread that has one would do it, and so would a guard that is never dropped.

@@ -23,6 +23,7 @@ mod trial;
 mod watch;
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -43,6 +44,9 @@ pub struct Options {
     names: Vec<String>,
     #[command(flatten)]
     site: Site,
+    /// Read the attacks from this file, which is written as crates/bench/src/siege/attacks.txt is.
+    #[arg(long, value_name = "FILE")]
+    attacks: Option<PathBuf>,
     /// How many times to draw several attacks, and play them at once.
     #[arg(long, default_value_t = 10)]
     mixes: u64,
@@ -99,7 +103,10 @@ pub async fn run(options: Options) -> Result<Report> {
 }
 
 fn chosen(options: &Options) -> Result<Vec<Trial>> {
-    let attacks = Attack::parse_all(include_str!("attacks.txt"));
+    let attacks = Attack::parse_all(match &options.attacks {
+        Some(path) => std::fs::read_to_string(path)?.leak(),
+        None => include_str!("attacks.txt"),
+    });
     let hostile = Vec::from_iter(attacks.iter().filter(|attack| !attack.is_honest).cloned());
     let mixes = (options.seed..options.seed + options.mixes).map(|seed| {
         let drawn = hostile.choose_multiple(&mut StdRng::seed_from_u64(seed), ATTACKS_PER_MIX);

@@ -107,7 +107,10 @@ impl Offender {
             sessions.spawn(timeout_at(end + PATIENCE, session.run()));
         }
         if sessions.join_all().await.iter().any(Result::is_err) {
-            self.harm("stuck", format!("a statement was not cancelled within {PATIENCE:?}"));
+            let generated = self.tally.lock().generated.clone();
+            let stuck = generated.iter().find(|(_, ended, _)| *ended == end + PATIENCE);
+            let stuck = stuck.map_or(&self.attack.name, |(.., statement)| statement);
+            self.harm("stuck", format!("this was not cancelled within {PATIENCE:?}: {stuck}"));
         }
     }
 

@@ -65,7 +65,7 @@ pub enum Stranger {
 }
 
 impl Attack {
-    /// Panics on a malformed script: it is our source code.
+    /// Panics on a malformed script, and shows the line.
     pub fn parse_all(text: &'static str) -> Vec<Attack> {
         let mut attacks = Vec::new();
         for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {

@@ -210,6 +210,7 @@ impl Held {
     fn is_tight(&self) -> bool {
         self.bytes > STATEMENT_MEMORY_BYTES_MAX / 2
             || self.holding.as_ref().is_some_and(Holding::is_tight)
+            || rookery_budget::is_memory_tight()
     }
 
     fn grow(&mut self, more_bytes: usize) -> Result<()> {

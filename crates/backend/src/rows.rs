@@ -142,7 +142,8 @@ fn write_row(
     for (index, (value, column)) in row.iter().zip(columns).enumerate() {
         out.put_i32(-1);
         let start = out.len();
-        make_room(out, value, formats.is_binary(index))?;
+        // The rows before this one are still sent, so none of it may stay behind them.
+        make_room(out, value, formats.is_binary(index)).inspect_err(|_| out.truncate(row_start))?;
         match value {
             Value::Null => continue,
             _ if formats.is_binary(index) => value::binary::write(value, column.ty, out),

@@ -39,6 +39,19 @@ fn until_refused(wire: &mut Wire, messages: &[&str], usual: &str) -> String {
 }
 
 #[test]
+fn a_row_that_there_is_no_room_to_send_is_not_sent_in_part() {
+    let cluster = Cluster::start_with("--nodes 1 --node-memory 160MiB");
+    let mut client = connect(&cluster.create("hog")).unwrap();
+    // The first of them to fail has room for its value, and none for the copy that would be sent.
+    let select = |megabytes: usize| {
+        client.batch_execute(&format!("SELECT 1, repeat('x', {megabytes}000000)")).err()
+    };
+    let refusal = (30..120).step_by(10).find_map(select).unwrap();
+    assert_eq!(refusal.code().map(|it| it.code()), Some("53200"), "{refusal}");
+    client.batch_execute("SELECT 1").unwrap();
+}
+
+#[test]
 fn memory_of_every_kind_is_refused_and_the_session_goes_on() {
     let cluster = Cluster::start_with("--node-memory 160MiB");
     let megabyte = "x".repeat(1 << 20);

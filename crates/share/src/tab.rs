@@ -120,9 +120,11 @@ impl Tab {
         mut work: Pin<&mut impl Future<Output = T>>,
     ) -> (Option<T>, Duration) {
         let (Share { shares, throttles, .. }, mut busy) = (&*self.share, Duration::ZERO);
+        // Many tenants' long transactions can fill the threads with steps too short to run up a debt.
+        let is_long = self.credits_spent >= LONG_CREDITS && shares.pool.is_crowded();
         loop {
             let (mut began, mut permits) = (shares.env.now(), None);
-            if throttles.holds_steps_back(began) {
+            if is_long || throttles.holds_steps_back(began) {
                 permits = Some(Box::pin(throttles.admit_step(&self.budget)).await);
                 began = shares.env.now();
             }

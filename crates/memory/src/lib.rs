@@ -30,7 +30,6 @@ const TIGHT_PERCENT: usize = 25;
 pub struct Pool {
     capacity_bytes: usize,
     is_crowded: AtomicBool,
-    is_logging_large_row: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -55,16 +54,6 @@ pub struct Holding {
     is_tight: bool,
 }
 
-/// The log, the links and the store each copy a row, at every replica, and on nobody's budget. So a
-/// node has one large row on its way through them at a time: that of whoever holds this.
-pub struct LargeRowPermit(Arc<Pool>);
-
-impl Drop for LargeRowPermit {
-    fn drop(&mut self) {
-        self.0.is_logging_large_row.store(false, Relaxed);
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
     /// There may be room once other work has ended.
@@ -76,12 +65,7 @@ pub enum Shortage {
 impl Pool {
     pub fn new(capacity_bytes: usize) -> Arc<Pool> {
         let state = State { free_bytes: capacity_bytes, held_bytes: BTreeMap::new() };
-        Arc::new(Pool {
-            capacity_bytes,
-            is_crowded: false.into(),
-            is_logging_large_row: false.into(),
-            state: Mutex::new(state),
-        })
+        Arc::new(Pool { capacity_bytes, is_crowded: false.into(), state: Mutex::new(state) })
     }
 
     /// Whether more than one tenant has been active in the cell lately.
@@ -110,11 +94,6 @@ impl Allowance {
 
     pub fn is_crowded(&self) -> bool {
         self.pool.is_crowded()
-    }
-
-    pub fn try_log_large_row(&self) -> Option<LargeRowPermit> {
-        let is_free = !self.pool.is_logging_large_row.swap(true, Relaxed);
-        is_free.then(|| LargeRowPermit(self.pool.clone()))
     }
 
     /// Whether a read that missed the cache may leave `bytes` in it.

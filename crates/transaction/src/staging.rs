@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, Transaction};
 use rookery_layout::Account;
-use rookery_memory::{Allowance, Holding, STEP_BYTES};
+use rookery_memory::{Holding, STEP_BYTES};
 use rookery_partition::{Change, Command, Commit, RunId, Space, Write};
 use tokio::sync::oneshot;
 
@@ -28,10 +28,6 @@ const MEMORY_BYTES_MAX: usize = 8 << 20;
 /// Less among other tenants, whose commits would wait behind so large a write to the log.
 const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
 const STAGE_ENTRY_BYTES: usize = 256 << 10;
-/// Only a single row can take a buffer this far beyond its limit.
-const LARGE_ROW_BYTES_MIN: usize = 2 * MEMORY_BYTES_MAX;
-/// Slow enough for every replica to have flushed one such row before the next comes.
-const LARGE_ROW_BYTES_PER_SECOND: f64 = 50e6;
 const STORE_PAUSE: Duration = Duration::from_millis(5);
 /// For each entry, so that a store that is always behind starves no transaction.
 const STORE_PAUSES_MAX: usize = 20;
@@ -177,33 +173,10 @@ impl LocalTransaction {
             for _ in (0..STORE_PAUSES_MAX).take_while(|_| self.leader.store.is_behind()) {
                 self.leader.env.sleep(STORE_PAUSE).await; // G4
             }
-            if self.staging.await_oldest().await? {
-                continue;
-            }
-            match allowance.as_ref().filter(|_| buffered_bytes >= LARGE_ROW_BYTES_MIN) {
-                Some(allowance) => Box::pin(self.stage_large_row(allowance)).await?,
-                None => self.stage()?,
+            if !self.staging.await_oldest().await? {
+                self.stage()?;
             }
         }
-    }
-
-    async fn stage_large_row(&mut self, allowance: &Allowance) -> kv::Result<()> {
-        let permit = loop {
-            match allowance.try_log_large_row() {
-                Some(permit) => break permit,
-                None => self.leader.env.sleep(STORE_PAUSE).await,
-            }
-        };
-        let bytes = self.buffer.memory_bytes() as f64;
-        self.stage()?;
-        // On a task of its own, since cancelling the statement does not take the row back.
-        let rest =
-            self.leader.env.sleep(Duration::from_secs_f64(bytes / LARGE_ROW_BYTES_PER_SECOND));
-        self.leader.env.spawn(async move {
-            rest.await;
-            drop(permit);
-        });
-        Ok(())
     }
 
     /// Sends layers from memory to the store, from the bottom up, until little is left.

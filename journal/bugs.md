@@ -564,3 +564,12 @@ of `VARIADIC ARRAY[1, '2']` kept their own types (`functions.slt`). See also [un
 Seen once, in about ten runs of `make regress`, while eight clients created, split and dropped tenants on a busy machine. The node that led the directory stopped for good:
 `Mirror::take` waited for the write lock, and 32 threads waited behind it in `Mirror::read`, 26 of them from `Office::fleet`. The API answered 503 for about a minute, until the
 other two went on without it. Who held the read lock was not found. A second read by a thread that has one would do it, and so would a guard that is never dropped.
+## Half a row was sent before an error
+**Found** by the siege's generator, as a statement that could not be cancelled: its client was waiting for the rest of a message. **Cause:** the
+refusal of memory for a large value came after the row's header had been written, and the reply kept it. psql said `lost synchronization with
+server`. **Now** the row is taken back. `a_row_that_there_is_no_room_to_send_is_not_sent_in_part`.
+
+## Freeing locks stopped the node
+**Found** by `make siege SIEGE=locks`: a neighbour's p99 of 1.4 s. **Cause:** each range was taken out of the table by a pass over all ranges, and a
+key of 2 KB counted as one of 8 bytes, all under the mutex that the node's driver also takes. **Now** there is one pass, and keys weigh by their
+length. Only the siege shows it.

@@ -197,8 +197,10 @@ impl Mirror {
         Ok(mirror)
     }
 
+    /// A caller may read again while it holds this, as looking up a node's name does. An ordinary
+    /// read would then queue behind a writer that is waiting for the first.
     pub fn read(&self) -> RwLockReadGuard<'_, State> {
-        self.state.read()
+        self.state.read_recursive()
     }
 
     pub fn tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {

@@ -140,9 +140,10 @@ impl Control {
                 copied_bytes: report.copied_bytes,
                 committed: report.tally.committed,
             };
+        let suspended = self.mirror.read().suspended.contains(&record.id);
         Ok(DatabaseDetail {
             database: Database { moves_done, ..summary(&record) },
-            suspended: self.mirror.read().suspended.contains(&record.id),
+            suspended,
             cell: self.cell().unwrap_or(CellId::FIRST).0,
             used_bytes: sum(|it| it.used_bytes),
             partitions: reports.iter().map(describe).collect(),

@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 use crate::bars::{Bars, Digest};
 use crate::peers::Incarnation;
 use crate::recall::Promise;
+use crate::record::Record;
 use crate::{Members, Position, State};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -133,6 +134,16 @@ impl RaftMessage {
         [MessageType::MsgAppend, MessageType::MsgHeartbeat]
             .map(|it| it.value())
             .contains(&self.kind)
+    }
+
+    /// Whether it shows that the leader's log lacks something that `record` has as committed (P12).
+    pub fn contradicts(&self, record: &Record) -> bool {
+        let is_append = self.kind == MessageType::MsgAppend.value();
+        let entries = self.entries.iter().zip(self.log.index.saturating_add(1)..=u64::MAX);
+        let entries = entries.map(|(&(term, ..), index)| Position { term, index });
+        let appended = is_append.then_some(self.log).into_iter().chain(entries);
+        let mut positions = appended.chain(self.snapshot.as_ref().map(|it| it.0));
+        self.term >= record.term && positions.any(|it| record.has_committed_other_than(it))
     }
 
     pub fn is_from_candidate(&self) -> bool {

@@ -26,6 +26,12 @@
 //!     with the same bar, and none of them runs on files that are known to be copies. An old disk
 //!     that shows no sign of it, beside an empty one, makes two losses.
 //!
+//! A forgotten disk may hold commits that the others have lost, and may turn up again:
+//!
+//! P11. A voter that goes on without word from a forgotten voter leaps beyond any term that the other
+//!     can have reached. So its new entries are not mistaken for the lost ones, and beat them in elections.
+//! P12. A replica whose commits a leader contradicts is erased, and then rebuilt like a new one.
+//!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
 //!
@@ -42,6 +48,9 @@ use serde::{Deserialize, Serialize};
 use crate::bars::{Bar, Bars};
 use crate::record::{Record, Standing};
 use crate::{Members, Position};
+
+/// P11. Terms have 25 bits, and one leap is taken at each restart until the voter is back or replaced.
+pub(crate) const TERM_LEAP: u64 = 1 << 10;
 
 /// What a node can tell about its disk when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -89,6 +98,14 @@ pub(crate) struct Recollection {
 impl Recollection {
     pub fn has_heard(&self, node: NodeId) -> bool {
         self.logs.iter().any(|&(reporter, _)| reporter == node)
+    }
+
+    /// P11.
+    pub fn passes_over_forgotten(&self, me: NodeId, bars: &Bars) -> bool {
+        let is_passed_over =
+            |&it: &NodeId| bars.on(it) == Some(Bar::Forgotten) && !self.has_heard(it);
+        let voters = &self.members.voters;
+        !self.vouched && voters.contains(&me) && voters.iter().any(is_passed_over)
     }
 }
 

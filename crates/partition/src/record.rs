@@ -19,6 +19,13 @@ impl Position {
     /// Where a new partition's log starts. A blank replica is at zero, before it, so it cannot be
     /// filled from the log alone and gets a snapshot, which tells it the members.
     pub(crate) const BIRTH: Position = Position { term: 1, index: 1 };
+    /// SALVAGE-3. Transaction ids are drawn from terms, which have 25 bits. An index has plenty.
+    pub(crate) const SALVAGE_LEAP: Position = Position { term: 1 << 14, index: 1 << 40 };
+
+    /// How often the partition had been salvaged by this point of its log.
+    pub fn salvages(self) -> u64 {
+        self.index / Self::SALVAGE_LEAP.index
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +115,15 @@ impl Record {
         (self.truncated.index..=self.last_index)
             .contains(&index)
             .then_some(Position { term, index })
+    }
+
+    /// Whether some other entry is known to be committed at the index of `entry`.
+    pub fn has_committed_other_than(&self, entry: Position) -> bool {
+        entry.index <= self.commit.max(self.digested)
+            && match self.position(entry.index) {
+                Some(own) => own != entry,
+                None => entry.index < self.truncated.index && entry.term > self.truncated.term,
+            }
     }
 
     /// Notes an entry, which replaces any from its index on.

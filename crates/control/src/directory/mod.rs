@@ -8,6 +8,7 @@ mod archivist;
 mod autopilot;
 mod charter;
 mod feed;
+mod ids;
 mod liaison;
 mod passage;
 mod provision;

@@ -4,6 +4,8 @@
 //!     lock on its id meanwhile. So a tenant that is recorded has a working partition.
 //! P2. A node destroys a replica only once it has taken that lock and found no row. The id is never
 //!     drawn again, so by then the tenant was dropped, or its creation failed for good.
+//! P3. A salvage may have lost the row, so a partition from before one is destroyed only on a record of
+//!     its removal. Ids are drawn from a new range after it (`ids`).
 //!
 //! Nothing is written ahead of a creation or after a drop, and no crash leaves work to finish.
 
@@ -213,7 +215,7 @@ impl Office {
         let mut orphans = Vec::new();
         for partition in partitions {
             // Another cell's directory is not this one's to disown.
-            if !partition.is_directory() && !rows.has_partition(partition).await? {
+            if !partition.is_directory() && rows.disowns(partition).await? {
                 orphans.push(partition);
             }
         }

@@ -19,8 +19,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::feed::Feed;
+use super::ids::IdRange;
 use super::watching::Ledger;
-use crate::cells::birthplace;
 use crate::record::{Change, Member, Provenance, Subject, TenantRecord, TokenRecord, Version};
 use crate::{Error, Result};
 
@@ -42,6 +42,8 @@ const PROFILES: IndexId = IndexId(SUBJECTS.0 + 6);
 const SINGLES: IndexId = IndexId(SUBJECTS.0 + 7);
 /// From a tenant, which may have been dropped, to its [`Ledger`].
 const LEDGERS: IndexId = IndexId(SUBJECTS.0 + 20);
+/// The partitions that were removed, of those whose absence from `PARTITIONS` proves nothing (P3).
+const REMOVED: IndexId = IndexId(SUBJECTS.0 + 21);
 
 /// What the directory has one of, and only its leader needs.
 #[derive(Clone, Copy)]
@@ -67,14 +69,14 @@ const FROM_ONE: SequenceRule =
 pub const SHARED: Access = Access::read(ColumnSet::ALL);
 pub const EXCLUSIVE: Access = Access::EXCLUSIVE;
 
-pub struct Rows(LocalTransaction, PartitionId);
+pub struct Rows(LocalTransaction, IdRange);
 
 impl Rows {
     /// Reads one committed state, and waits for no writer.
     pub fn snapshot(leader: &Arc<Leader>) -> Result<Rows> {
         let mut transaction = leader.begin(None)?;
         transaction.declare_read_only();
-        Ok(Rows(transaction, leader.partition()))
+        Ok(Rows(transaction, IdRange::of(leader)))
     }
 
     /// Reads under locks that it keeps, and so waits for writers.
@@ -82,7 +84,7 @@ impl Rows {
         let mut transaction = leader.begin(None)?;
         transaction.begin_statement();
         transaction.intend_to_write().await?;
-        Ok(Rows(transaction, leader.partition()))
+        Ok(Rows(transaction, IdRange::of(leader)))
     }
 
     /// Ends a transaction that changes nothing, and vouches for what it concluded (R1).
@@ -267,8 +269,7 @@ impl Rows {
     /// Draws an id that is never used again, and owns it until this transaction ends.
     pub async fn add_partition(&mut self) -> Result<PartitionId> {
         let id = self.0.sequence_next(PARTITION_IDS, &FROM_ONE).await?;
-        let partition = id.map(|id| PartitionId(self.1.0 + id.unsigned_abs()));
-        let partition = partition.filter(|&it| birthplace(it) == birthplace(self.1));
+        let partition = id.and_then(|id| self.1.nth(id.unsigned_abs()));
         let partition =
             partition.ok_or_else(|| Error::Refused("partition ids have run out".into()))?;
         self.put(PARTITIONS, &partition.0.to_be_bytes(), &()).await?;
@@ -277,6 +278,9 @@ impl Rows {
 
     pub async fn remove_partition(&mut self, partition: PartitionId) -> Result<()> {
         self.take::<()>(PARTITIONS, &partition.0.to_be_bytes()).await?;
+        if self.1.may_have_lost(partition) {
+            self.set(REMOVED, &partition.0.to_be_bytes(), Some(&())).await?;
+        }
         self.set_retired_for(partition, None).await?;
         self.remove_profile(partition).await
     }
@@ -287,6 +291,17 @@ impl Rows {
 
     pub async fn has_partition(&mut self, partition: PartitionId) -> Result<bool> {
         Ok(self.get::<()>(PARTITIONS, &partition.0.to_be_bytes(), SHARED).await?.is_some())
+    }
+
+    /// Whether the partition belongs to no tenant, and never will (P2, P3).
+    pub async fn disowns(&mut self, partition: PartitionId) -> Result<bool> {
+        if self.1.may_have_lost(partition) {
+            return Ok(self
+                .get::<()>(REMOVED, &partition.0.to_be_bytes(), SHARED)
+                .await?
+                .is_some());
+        }
+        Ok(!self.has_partition(partition).await?)
     }
 
     pub async fn target(&mut self, tenant: TenantId) -> Result<Option<(u64, Scheme)>> {

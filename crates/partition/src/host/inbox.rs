@@ -10,7 +10,7 @@ use super::slots::{Input, Slot};
 use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, is_due};
 use crate::Envelope;
 use crate::message::{Message, ReplicaMessage};
-use crate::recall::Promise;
+use crate::recall::{Promise, TERM_LEAP};
 use crate::record::Standing;
 
 const CANVASSED_AT_ONCE_MAX: usize = 4;
@@ -200,6 +200,9 @@ impl Host {
                 None => Default::default(),
             };
             tracing::debug!(%partition, term, ?last, ?recollection, "a replica has recalled");
+            if recollection.passes_over_forgotten(self.out.me, &self.out.bars) {
+                recollection.term = recollection.term.max(term) + TERM_LEAP;
+            }
             let in_debt = self.slots.get(&partition).and_then(Slot::debt).is_some();
             let members = recollection.members.clone();
             recollection

@@ -16,9 +16,6 @@ use crate::job::Work;
 use crate::record::{Record, Standing};
 use crate::{Members, Position};
 
-/// Transaction ids are drawn from terms, which have 25 bits. An index has plenty.
-const LEAP: Position = Position { term: 1 << 14, index: 1 << 40 };
-
 impl Host {
     /// The replicas that meet SALVAGE-1, each with the index that made its list of members.
     pub fn salvageable(&self) -> Vec<(PartitionId, u64)> {
@@ -69,7 +66,7 @@ impl Host {
                 }
                 _ => continue,
             };
-            let Position { term, index } = LEAP;
+            let Position { term, index } = Position::SALVAGE_LEAP;
             let (since_term, since) = (record.term + term, record.last_index + index);
             let members =
                 Members { voters: vec![self.out.me], since, since_term, ..Members::default() };

@@ -160,6 +160,13 @@ impl Host {
                 self.turn_away(partition, Input::Message(from, ReplicaMessage::Raft(message)));
             }
             (input, _) if self.recall.is_open(partition) => self.turn_away(partition, input),
+            // P12. Its list of members may be among what was lost, so it keeps none.
+            (Input::Message(from, ReplicaMessage::Raft(message)), Some(Standing::Member))
+                if message.contradicts(self.slots[&partition].record()) =>
+            {
+                tracing::warn!(%partition, %from, "a replica holds commits that were given up, and is rebuilt");
+                self.close(partition, Standing::Removed, Some(Members::default()));
+            }
             (input, Some(Standing::Member)) => self.deliver_to_member(partition, input),
             (input, _) => self.deliver_to_stranger(partition, input),
         }

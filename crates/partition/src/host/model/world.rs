@@ -160,7 +160,8 @@ impl World {
 
     pub fn is_within_bounds(&self) -> bool {
         let term_max = Position::BIRTH.term + 1 + self.bounds.terms;
-        !self.zone_is_lost && self.machines.iter().all(|machine| machine.term() <= term_max)
+        let elections = |machine: &Machine| machine.term() % crate::recall::TERM_LEAP;
+        !self.zone_is_lost && self.machines.iter().all(|machine| elections(machine) <= term_max)
     }
 
     pub fn fingerprint(&self) -> u64 {

@@ -1,9 +1,14 @@
 //! Partitions that have lost two replicas of three, or seem to have, and what `fleet forget` does then.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_cluster::Shape;
+use rookery_control::api::CreateDatabase;
+use rookery_control::{Error, Scope};
 use rookery_layout::PartitionId;
+use rookery_transaction::Insistence;
 
 use super::{SqlStack, voters_of};
 use crate::fleet::Fleet;
@@ -54,6 +59,41 @@ impl Scene {
 
     async fn repair(&self) {
         self.fleet.insist("repair", || self.stack.repair(&self.fleet, 0)).await;
+    }
+
+    /// In a fleet of three.
+    async fn hand_over(&self, heir: usize) {
+        let (fleet, home) = (&*self.fleet, self.stack.partitions(0)[0]);
+        let hand_over = || async {
+            let (voters, lead) = ([0, 1, 2].map(|it| fleet.id(it)).into(), Some(fleet.id(heir)));
+            let shape = Shape { voters, lead, insistence: Insistence::Firm, zones: [].into() };
+            let handed = fleet.on(heir, |node| async move {
+                node.cluster.reshape(home, &[], &shape, REST).await
+            });
+            handed.await?.ok()
+        };
+        fleet.insist("hand over", hand_over).await;
+    }
+
+    async fn create(&self, name: &'static str) {
+        let create = || async {
+            let order =
+                CreateDatabase { name: name.into(), size_bytes: 1 << 20, tps: 1, customer: None };
+            let created = self.stack.control(&self.fleet, |it| async move {
+                it.create_database(&Scope::Operator, order, None).await
+            });
+            matches!(created.await?, Ok(_) | Err(Error::Refused(_))).then_some(())
+        };
+        self.fleet.insist("create a tenant", create).await;
+    }
+
+    /// The partitions of which some running machine has a replica.
+    async fn hosted(&self) -> BTreeSet<PartitionId> {
+        let mut hosted = BTreeSet::new();
+        for machine in self.fleet.machines() {
+            hosted.extend(self.fleet.hosted(machine).await.into_iter().flatten());
+        }
+        hosted
     }
 
     async fn holders(&self, partition: PartitionId) -> Vec<usize> {
@@ -119,4 +159,68 @@ fn a_replica_that_missed_its_own_removal_is_not_taken_for_the_last() {
         fleet.outside.sleep(REST).await;
         scene.run("SELECT * FROM kept").await;
     });
+}
+
+#[test]
+fn a_salvaged_directory_erases_no_tenant_that_it_missed_and_draws_no_id_twice() {
+    play(6, async |scene: Scene| {
+        let (fleet, stack) = (&*scene.fleet, &scene.stack);
+        let (directory, first) = (scene.holders(PartitionId::ROOT).await, stack.partitions(0)[0]);
+        fleet.outside.sleep(REST).await;
+        fleet.crash(directory[0]);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        for name in ["missed", "missed_too"] {
+            scene.create(name).await;
+        }
+        // Before the mirrors are flushed, so that nothing but their replicas tells of the two.
+        fleet.machines().for_each(|machine| fleet.crash(machine));
+        fleet.machines().filter(|it| !directory[1..].contains(it)).for_each(|it| fleet.start(it));
+        fleet.outside.sleep(REST).await;
+        let before = scene.hosted().await;
+        for &machine in &directory[1..] {
+            scene.forget(machine).await;
+        }
+
+        scene.create("later").await;
+        fleet.outside.sleep(REST * 10).await;
+        let after = scene.hosted().await;
+        assert!(after.is_superset(&before) && after != before, "{before:?} became {after:?}");
+
+        fleet.insist("drop a tenant", || stack.drop_tenant(fleet, 0)).await;
+        let is_erased = || async { (!scene.hosted().await.contains(&first)).then_some(()) };
+        fleet.insist("erase a tenant from before the salvage", is_erased).await;
+    });
+}
+
+#[test]
+fn a_forgotten_disk_that_returns_with_commits_that_were_given_up_is_rebuilt() {
+    // The survivors' next term is later than that of the lost commits, or the same, or earlier.
+    for (lost_tables, handovers) in [(1, 0), (8, 0), (1, 1), (8, 3)] {
+        play(3, move |scene: Scene| async move {
+            let fleet = &*scene.fleet;
+            scene.hand_over(0).await;
+            fleet.outside.sleep(REST).await;
+            let backup = fleet.back_up(0);
+            fleet.crash(1);
+            for heir in [2, 0, 2].into_iter().take(handovers) {
+                scene.hand_over(heir).await;
+            }
+            for table in 0..lost_tables {
+                scene.run(&format!("CREATE TABLE lost{table} (a int)")).await;
+            }
+            fleet.outside.sleep(REST).await;
+            [0, 2].into_iter().for_each(|machine| fleet.crash(machine));
+            fleet.restore(0, &backup);
+            [0, 1].into_iter().for_each(|machine| fleet.start(machine));
+            fleet.outside.sleep(REST).await;
+            scene.forget(2).await;
+            scene.run("CREATE TABLE kept (a int)").await;
+
+            fleet.start(2);
+            fleet.outside.sleep(REST).await;
+            fleet.redundancy.set_forgotten(fleet.id(2), false);
+            scene.hand_over(2).await;
+            scene.run("SELECT * FROM kept; CREATE TABLE lost0 (b int)").await;
+        });
+    }
 }

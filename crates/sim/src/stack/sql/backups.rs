@@ -358,6 +358,7 @@ fn crash_points_by_chance_while_money_and_rows_move_and_the_vault_fails() {
             bank.crash(dice.pick(&choices));
         };
         let copies = async {
+            let mut in_mid_move = 0;
             for tenant in 1..=3 {
                 // A failure has a backup begin again, which may be after the move. The last meets none.
                 if tenant == 3 {
@@ -369,16 +370,19 @@ fn crash_points_by_chance_while_money_and_rows_move_and_the_vault_fails() {
                 let transfers = bank.back_up_in_mid_move(partitions).await;
                 let was_in_mid_move = bank.copy(tenant, transfers).await;
                 assert!(was_in_mid_move || tenant < 3);
+                in_mid_move += usize::from(was_in_mid_move && tenant < 3);
                 bank.settle(0).await;
             }
             bank.close().await;
+            in_mid_move
         };
         let tellers = join_all((1..=TELLERS).map(|teller| bank.serve(teller)));
-        join3(crash_inside_a_backup, copies, tellers).await;
+        join3(crash_inside_a_backup, copies, tellers).await.1
     };
+    let mut in_mid_move = 0;
     for seed in 0..if is_thorough() { 500 } else { 4 } {
         println!("seed {seed}");
-        play(seed, story, |bank, machine| {
+        in_mid_move += play(seed, story, |bank, machine| {
             if bank.crashes_left.load(Relaxed) > 0 && bank.fleet.dice().one_in(6000) {
                 let crashes_left = bank.crashes_left.fetch_sub(1, Relaxed) - 1;
                 bank.crash(if crashes_left == 2 {
@@ -389,6 +393,7 @@ fn crash_points_by_chance_while_money_and_rows_move_and_the_vault_fails() {
             }
         });
     }
+    assert!(in_mid_move > 0, "no backup fell inside a move while there were faults");
 }
 
 /// Its successor finishes later backups and removes the folder, and then it goes on writing there.

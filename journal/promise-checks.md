@@ -165,3 +165,24 @@ With no bug switched on, nothing failed. The sweep for `witness_of_a_later_term`
 
 **Read afresh, with nothing found:** the row cache, the scheduler, and the change that takes the leader's mutex less often. The simulator runs neither
 of the first two. The cache had no test with a second thread, and now has `the_row_cache_agrees_with_scans_while_another_thread_writes`.
+
+## A second reading of the fault tests changed since e1f23b6
+By someone who wrote none of them. Each of the first five was compared with its form before it was weakened.
+
+| test or change | verdict |
+| --- | --- |
+| `crash_points_by_chance_...` | Stricter in its slow vault and its crash inside a backup in every seed. **Weaker in one point, now mended:** only a backup that met no fault had to fall inside a move |
+| The cache's fairness | As strict: the control is back, and the bound is 50 rows for 100. It repeats a round only if the rows were not cached at its start or a compaction ended in it, never for its result |
+| The scale simulation | As strict: all three durations and the last phase are back |
+| The failover in 2 s | The limit of 3,000 tenants is gone, but the promise now asks for spare processors, and took up to 2.57 s without them. No test asserts it, as before |
+| `faults_under_load_break_no_promise` | Stricter: it runs until all ten faults have struck, and asserts that, with restores and loads |
+| Zones in a third of the seeds | As strict: the same checks and R13 besides. A range of seeds now has a third fewer runs without zones |
+| No last drain of a zone's only machine | As strict without zones. With them R13 forbids that drain, except in the shape of five machines in four zones, where it could be tried and is not |
+| The `kv` stack's forget and repair | Stricter: a restarted node is no longer told again, which had hidden the old disk's forget. Repair differs only among zones |
+| Seeds shifted by `PowerCutTakesDisk` | The four regressions that rely on fixed seeds were taken out again, and each still fails. The three pinned seeds of the snapshot's panic prove nothing now; a story has that case |
+| The regression patch dropped in 5958f34 | Right: 51ee901 replaced that fix, and `founder_is_the_only_contact` covers its successor |
+| The founding story, taken out in dbd94f1 | It was newer than e1f23b6. What it found is covered by `a_cell_finds_the_root_again_after_all_its_contacts_there_were_replaced` |
+| R13's checker passes over the replacement of a forgotten node | It is a new check, and that is ZONE-5. The `sql` stack also passes over the machine's present disk until the round ends, which is a little more than the rule allows |
+
+The cells stored out of line (23ea244) were read for atomicity, column locks, moves, backups and old data, and `goal.rs` and `zones.rs` for R13, with nothing found.
+No simulated workload was seen to write a row that large, so only one end-to-end test exercises them. [disks-given-up.md](disks-given-up.md) has the two holes that were found.

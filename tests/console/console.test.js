@@ -150,6 +150,14 @@ test("a database is created, its copied URL works, and it is resized and dropped
   const { size_bytes, tps } = rookery("db show visitor");
   assert.deepEqual([size_bytes, tps], [2 * 1024 ** 3, 350]);
 
+  await press("Suspend");
+  await press("Suspend", dialog);
+  await sees("suspended");
+  assert.ok(rookery("db show visitor").suspended);
+  await press("Resume");
+  await press("Resume", dialog);
+  await page.getByText("suspended").waitFor({ state: "detached" });
+
   await press("Drop");
   await dialog.getByLabel("Type its name").fill("shop");
   await press("Drop for good");

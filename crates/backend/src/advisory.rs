@@ -25,6 +25,7 @@ use rookery_transaction::{Leader, Owner, Plea};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
+use crate::owners::Listed;
 
 const KEYS_PER_SESSION_MAX: usize = 1024;
 
@@ -47,7 +48,7 @@ struct Holding {
 }
 
 /// Keeps a lock for as long as it lives.
-pub(crate) type Holder = Arc<tokio::sync::Mutex<TenantTransaction>>;
+pub(crate) type Holder = Arc<Listed<tokio::sync::Mutex<TenantTransaction>>>;
 
 /// The sessions on this node that wait for a lock: which, and what they hold meanwhile.
 pub(crate) type Waiters = Mutex<BTreeMap<(TenantId, u64), (AdvisoryLock, Vec<AdvisoryLock>)>>;
@@ -59,6 +60,7 @@ pub(crate) struct Keeper<'a> {
     pub caller: &'a Caller,
     pub account: Account,
     pub session: u64,
+    pub pid: i32,
     pub holdings: Option<Box<Holdings>>,
     pub prolonged: Vec<Holder>,
     /// The session's own transaction, once the step has it.
@@ -200,7 +202,10 @@ impl Keeper<'_> {
             .await
             .map_err(kv_error)?
         {
-            Begun::Here(transaction) => Ok(Arc::new(transaction.into())),
+            Begun::Here(transaction) => {
+                let owner = transaction.owner();
+                Ok(Arc::new(self.backend.owners.list(owner, self.pid, transaction.into())))
+            }
             Begun::Elsewhere(_) => Err(kv_error(kv::Error::StaleLayout)),
         }
     }

@@ -18,6 +18,7 @@ mod advisory;
 mod cutting;
 mod declared;
 pub mod hint;
+mod owners;
 pub mod prelude;
 pub mod protocol;
 mod resend;
@@ -26,6 +27,7 @@ mod session;
 pub mod settings;
 mod shelf;
 mod step;
+pub mod survey;
 mod trace;
 pub mod wire;
 mod work;
@@ -42,6 +44,7 @@ use rookery_transaction::{LatencyCounter, Leader, Resolution};
 
 pub use cutting::{Cutter, cut_by_workload};
 pub use declared::resolve_layout;
+pub use owners::Owners;
 use protocol::{Action, Request, Step, Verdict};
 use shelf::Shelf;
 use trace::Traces;
@@ -54,6 +57,7 @@ pub struct Backend {
     pace: Arc<Pace>,
     latencies: Arc<LatencyCounter>,
     waiters: advisory::Waiters,
+    owners: Arc<Owners>,
     network: SharedNetwork,
     traces: Arc<Traces>,
     /// Locked while it runs, so that a node makes one cut at a time.
@@ -61,14 +65,15 @@ pub struct Backend {
 }
 
 impl Backend {
-    /// Serves [`ServiceId::Backend`] for every partition that this node leads.
+    /// Serves [`ServiceId::Backend`] for every partition that this node leads. Returns who its
+    /// transactions belong to, for a [`survey`].
     pub fn start(
         cluster: &Arc<Cluster>,
         coordinator: Arc<Coordinator>,
         shares: Arc<Shares>,
         cutter: Cutter,
         is_tracing: bool,
-    ) {
+    ) -> Arc<Owners> {
         coordinator.evaluate_with(rookery_sql::evaluate_fragment);
         coordinator.pace_with(shares.clone());
         let env = cluster.env().clone();
@@ -76,6 +81,7 @@ impl Backend {
         let (network, pace) = (cluster.network().clone(), cluster.pace().clone());
         network.serve(ServiceId::Trace, traces.clone());
         let (waiters, cutter) = (Default::default(), cutter.into());
+        let owners = Arc::<Owners>::default();
         let backend = Backend {
             env,
             coordinator,
@@ -84,11 +90,13 @@ impl Backend {
             pace,
             latencies: cluster.latencies().clone(),
             waiters,
+            owners: owners.clone(),
             network,
             traces,
             cutter,
         };
         cluster.serve(ServiceId::Backend, Arc::new(backend));
+        owners
     }
 }
 

@@ -7,12 +7,14 @@ use futures::future::BoxFuture;
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_runtime::Env;
+use rookery_sql::activity::{Activity, Interruption, Sessions, StatementStatistics};
 use rookery_sql::{AdvisoryLock, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
 
 use crate::advisory::Keeper;
 use crate::protocol::{Change, Effects, SessionView};
 use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
+use crate::survey::{Survey, Surveyor};
 
 /// A statement that has more to remark than this is no longer being read.
 const NOTICES_MAX: usize = 1000;
@@ -28,6 +30,9 @@ pub(crate) struct Session<'a, 'k> {
     search_path: Option<Arc<[String]>>,
     drew: bool,
     effort: Effort,
+    /// These two are surveyed when the step first needs them.
+    activity: Option<Arc<Activity>>,
+    statements: Option<Arc<[StatementStatistics]>>,
     pub for_values: value::Settings,
     /// To be claimed before the step ends.
     pub idempotency_key: Option<String>,
@@ -49,6 +54,8 @@ impl<'a, 'k> Session<'a, 'k> {
             changed: None,
             drew: false,
             effort: Effort::default(),
+            activity: None,
+            statements: None,
             idempotency_key: None,
             effects: Effects::default(),
             env,
@@ -58,6 +65,11 @@ impl<'a, 'k> Session<'a, 'k> {
 
     pub fn settings(&self) -> Settings<&str> {
         self.changed.as_ref().map_or(self.view.settings, Settings::borrowed)
+    }
+
+    fn survey(&self) -> Survey<'k> {
+        let (network, tenant) = (&*self.keeper.backend.network, self.keeper.account.tenant);
+        Survey { network, tenant, surveyor: Surveyor::Sql }
     }
 
     pub fn into_effects(self) -> Effects {
@@ -149,6 +161,37 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
         self.keeper.prolong(lock)
+    }
+}
+
+impl Sessions for Session<'_, '_> {
+    fn activity(&mut self) -> BoxFuture<'_, Result<Arc<Activity>>> {
+        Box::pin(async {
+            if let Some(activity) = &self.activity {
+                return Ok(activity.clone());
+            }
+            let partitions = self.keeper.leader.layout().partitions().to_vec();
+            let (activity, _) = self.survey().activity(partitions).await?;
+            Ok(self.activity.insert(Arc::new(activity)).clone())
+        })
+    }
+
+    fn statements(&mut self) -> BoxFuture<'_, Result<Arc<[StatementStatistics]>>> {
+        Box::pin(async {
+            if let Some(statements) = &self.statements {
+                return Ok(statements.clone());
+            }
+            let statements = self.survey().statements().await?;
+            Ok(self.statements.insert(statements.into()).clone())
+        })
+    }
+
+    fn reset_statements(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.survey().reset_statements())
+    }
+
+    fn interrupt(&mut self, pid: i32, how: Interruption) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(self.survey().interrupt(pid, how))
     }
 }
 

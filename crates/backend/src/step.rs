@@ -21,6 +21,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
 use crate::advisory::{Holder, Keeper};
+use crate::owners::Listed;
 use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, StepId, Then, Work};
 use crate::resend::{self, Resent};
 use crate::rows::{Portal, Stream};
@@ -39,6 +40,7 @@ pub(crate) struct Open {
     pub link: Link,
     began: Moment,
     pub kv: Traced,
+    _listed: Listed,
     /// `None` while a step runs.
     pub tab: Option<Tab>,
     pub budget: Budget,
@@ -106,6 +108,7 @@ impl Backend {
             caller,
             account,
             session,
+            pid: step.session.pid,
             holdings,
             prolonged: Vec::new(),
             transaction: None,
@@ -278,6 +281,7 @@ impl Backend {
             };
         step.witness.inspect(|&term| kv.hear_witness(caller.node, term));
         let mut open = Box::new(Open {
+            _listed: self.owners.list(kv.owner(), keeper.pid, ()),
             kv: Traced::new(kv, self.traces.sample(account.tenant)),
             cache: leader.attachment(),
             leader: leader.clone(),

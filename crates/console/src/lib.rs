@@ -33,6 +33,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("main.js", SCRIPT, include_str!("../web/main.js")),
     ("packing.js", SCRIPT, include_str!("../web/packing.js")),
     ("parts.js", SCRIPT, include_str!("../web/parts.js")),
+    ("sessions.js", SCRIPT, include_str!("../web/sessions.js")),
 ];
 
 pub fn router() -> Router {

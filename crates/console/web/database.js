@@ -6,7 +6,13 @@
 
 import { databasePath, useLive } from "./api.js";
 import { Graph, Timeline, hue } from "./charts.js";
-import { DropDialog, PasswordDialog, ResizeDialog } from "./dialogs.js";
+import {
+  DropDialog,
+  PasswordDialog,
+  ResizeDialog,
+  ResumeDialog,
+  SuspendDialog,
+} from "./dialogs.js";
 import { count, duration, number, percent, size } from "./format.js";
 import { html, useState } from "./libraries.js";
 import {
@@ -21,18 +27,30 @@ import {
   Swatch,
   Table,
 } from "./parts.js";
+import { Sessions } from "./sessions.js";
 
 const P99_SECONDS_MAX = 0.05;
 const USAGE_MILLISECONDS = 30_000;
+/** Every node is asked each time. */
+const SESSIONS_MILLISECONDS = 5000;
 const SPANS = Object.entries({ minutes: "10 minutes", day: "Day" });
 
 export function DatabasePage({ name, isOperator }) {
   const [Dialog, setDialog] = useState(null);
   const { value: activity, error } = useLive(databasePath(name, "/activity"), { stamp: Dialog });
+  const sessions = useLive(databasePath(name, "/sessions"), {
+    every: SESSIONS_MILLISECONDS,
+    stamp: Dialog,
+  });
   if (!activity || error?.status === 404)
     return html`<h1>${name}</h1><${Failure} error=${error} />`;
   const { database, traffic } = activity.now;
   const moves = `${database.moves_done} ${database.moves_running}`;
+  const isSuspended = sessions.value?.suspended;
+  const suspension = html`
+    <button onClick=${() => setDialog(() => (isSuspended ? ResumeDialog : SuspendDialog))}>
+      ${isSuspended ? "Resume" : "Suspend"}
+    </button>`;
   const inside = html`
     <div class="columns uneven">
       <${GraphCard} name=${name} stamp=${database.moves_done} />
@@ -43,15 +61,18 @@ export function DatabasePage({ name, isOperator }) {
     </div>`;
   return html`
     <div class="heading">
-      <h1>${name} <small>${database.customer}</small> <${Doings} database=${database} /></h1>
+      <h1>${name} <small>${database.customer}</small> <${Doings} database=${database} />
+        ${isSuspended && html`<${Badge} tone="bad">suspended<//>`}</h1>
       <${Copyable} label="URL, without the password" text=${activity.url} />
       <button onClick=${() => setDialog(() => PasswordDialog)}>New password</button>
       <button onClick=${() => setDialog(() => ResizeDialog)}>Resize</button>
+      ${isOperator && suspension}
       <button class="dangerous" onClick=${() => setDialog(() => DropDialog)}>Drop</button>
     </div>
     <${Failure} error=${error} />
     <${Figures} ...${activity.now} />
     <${Traffic} activity=${activity} />
+    <${Sessions} ...${sessions} />
     ${isOperator ? inside : html`<${Usage} name=${name} />`}
     ${Dialog && html`<${Dialog} database=${database} onClose=${() => setDialog(null)} />`}`;
 }

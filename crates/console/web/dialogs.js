@@ -156,3 +156,27 @@ export function DropDialog({ database: { name }, onClose }) {
       <//>
     <//>`;
 }
+
+function SuspensionDialog({ name, verb, method, tone, onClose, children }) {
+  async function act() {
+    await call(method, databasePath(name, "/suspension"));
+    onClose();
+  }
+  return html`
+    <${Modal} onClose=${onClose}>
+      <${Form} title="${verb} ${name}" verb=${verb} tone=${tone} act=${act} onCancel=${onClose}>
+        <p>${children}</p>
+      <//>
+    <//>`;
+}
+
+export const SuspendDialog = ({ database: { name }, onClose }) => html`
+  <${SuspensionDialog} name=${name} verb="Suspend" method="PUT" tone="primary dangerous"
+    onClose=${onClose}>
+    Its sessions are ended, and new ones are refused until it is resumed. Its rows stay.
+  <//>`;
+
+export const ResumeDialog = ({ database: { name }, onClose }) => html`
+  <${SuspensionDialog} name=${name} verb="Resume" method="DELETE" onClose=${onClose}>
+    Its clients can connect again.
+  <//>`;

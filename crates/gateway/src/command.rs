@@ -62,10 +62,38 @@ pub fn lifted<'a>(piece: &'a Piece<'_>) -> Query<'a> {
     Query { text: &piece.statement.text, declared, arguments, shape: None }
 }
 
+/// The rows that were returned or changed, with which a tag ends.
+fn row_count(progress: &Progress) -> u64 {
+    match progress {
+        Progress::Done { tag, .. } => {
+            tag.rsplit_once(' ').and_then(|(_, count)| count.parse().ok()).unwrap_or(0)
+        }
+        Progress::Suspended { rows } => *rows,
+        _ => 0,
+    }
+}
+
 impl Session {
     /// Runs a statement and answers the client. Returns the portal that holds any remaining rows.
     /// Outside a block, the transaction commits along with its `last` statement.
     pub async fn run(
+        &mut self,
+        class: &Class,
+        query: Query<'_>,
+        as_written: &str,
+        wanted: Wanted,
+        last: bool,
+    ) -> Result<Option<PortalId>> {
+        let (text, began) = (query.text, self.gateway.env.now());
+        self.rows = 0;
+        let rest = self.dispatch(class, query, wanted, last).await?;
+        if *class != Class::Empty {
+            self.recorder.record(text, as_written, self.gateway.env.now() - began, self.rows);
+        }
+        Ok(rest)
+    }
+
+    async fn dispatch(
         &mut self,
         class: &Class,
         query: Query<'_>,
@@ -124,6 +152,7 @@ impl Session {
             Class::Fetch { cursor, direction, count, returns_rows } => {
                 let rows =
                     self.fetch(cursor, *direction, *count, wanted.formats, !returns_rows).await?;
+                self.rows = rows;
                 &format!("{} {rows}", if *returns_rows { "FETCH" } else { "MOVE" })
             }
             Class::CloseCursor(name) => self.close_cursor(name.as_deref())?,
@@ -202,6 +231,7 @@ impl Session {
         if commits && self.remote.is_begun() {
             Box::pin(self.step(Work::Nothing, Ending::Commit)).await?;
         }
+        self.rows = row_count(&progress);
         if let Progress::Done { tag, .. } = progress {
             self.client.output.complete(&tag);
             return Ok(None);

@@ -32,6 +32,7 @@ impl Session {
         if name.is_empty() {
             self.statements.remove("");
         }
+        self.show_running(&query);
         let statement = self.parse_new(&query, rookery_syntax::parse).await?;
         self.block.admit(&statement.class)?;
         let declared = type_oids.into_iter().map(declared_type).collect::<Result<_>>()?;
@@ -134,9 +135,10 @@ impl Session {
         let Execute { name, max_rows, .. } = message::decode(body)?;
         let name = name.unwrap_or_default();
         let limit = u64::try_from(max_rows).ok().filter(|limit| *limit > 0);
+        let prepared = self.portals.get(&name)?.prepared.clone();
+        self.show_running(&prepared.text);
         self.start_statement();
         let portal = self.portals.get_mut(&name)?;
-        let prepared = portal.prepared.clone();
         self.block.admit(&prepared.class)?;
         let owed = std::mem::take(&mut portal.owes_description);
         let preface = if owed { Preface::DescriptionOrNoData } else { Preface::Nothing };
@@ -150,7 +152,7 @@ impl Session {
         let rest = match std::mem::replace(&mut portal.rows, Rows::Broken) {
             Rows::Bound(arguments, formats) => {
                 let query = prepared.query(bound(&arguments, formats));
-                self.run(&prepared.class, query, wanted, last).await?
+                self.run(&prepared.class, query, &prepared.text, wanted, last).await?
             }
             Rows::AtLeader(id) => {
                 Box::pin(self.deliver(Work::Fetch(wanted.of(id)), id, last)).await?

@@ -6,6 +6,8 @@
 //! else goes to a partition's leader in one round trip (`atlas` says which), and `outcome` sees to
 //! it that the client is told the truth about it, whatever fails meanwhile.
 //!
+//! Each session shows its `status` and adds to its tenant's `statistics`, which a `survey` gathers.
+//!
 //! All of a session's state is here, so it survives the death of any other node. This crate knows
 //! nothing of how rows are stored, nor of sockets: it is handed a stream.
 
@@ -27,6 +29,9 @@ mod scram;
 mod session;
 mod settings;
 mod startup;
+mod statistics;
+mod status;
+mod survey;
 mod temporary;
 mod watch;
 
@@ -36,6 +41,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use rookery_backend::Owners;
 use rookery_cluster::Cluster;
 use rookery_control::{Strikes, Tenants};
 use rookery_guard::{Certificates, Lobby, Origin};
@@ -49,11 +55,15 @@ use client::Client;
 use lanes::Lanes;
 use roster::Roster;
 use session::Session;
+use statistics::Statistics;
+use survey::Surveys;
 
 /// For a whole node. One with little memory has fewer.
 const SESSIONS_MAX: u64 = 20_000;
 /// A node has this much memory for each session, which takes about a tenth of it.
 const MEMORY_BYTES_PER_SESSION: u64 = 300 << 10;
+/// A node has this much memory for each byte of its tenants' `pg_stat_statements`.
+const MEMORY_PER_STATISTICS: u64 = 128;
 /// The lobby holds one stranger for so many sessions.
 const SESSIONS_PER_STRANGER: usize = 2;
 /// From a connection's first byte until it is authenticated.
@@ -73,6 +83,7 @@ pub struct Gateway {
     strikes: Arc<Strikes>,
     lobby: Arc<Lobby>,
     roster: Arc<Roster>,
+    statistics: Arc<Statistics>,
     lanes: Lanes,
     atlas: Atlas,
     /// Tells this run of the node from the others.
@@ -80,26 +91,40 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Serves [`ServiceId::Gateway`]. Without `tls`, a client that asks for it is told no.
+    /// Serves [`ServiceId::Gateway`] and [`ServiceId::Survey`].
+    /// Without `tls`, a client that asks for it is told no.
     pub fn start(
         cluster: Arc<Cluster>,
         tenants: Arc<Tenants>,
         shares: Arc<Shares>,
         strikes: Arc<Strikes>,
+        owners: Arc<Owners>,
         tls: Option<Certificates>,
     ) -> Arc<Gateway> {
         let env = cluster.env().clone();
         let sessions_max = shares.resources().memory_bytes / MEMORY_BYTES_PER_SESSION;
         let sessions_max = sessions_max.min(SESSIONS_MAX) as usize;
-        let roster = Arc::new(Roster::new(cluster.network().clone(), sessions_max));
+        let boot = env.random_u64();
+        let roster = Arc::new(Roster::new(cluster.network().clone(), sessions_max, boot));
         cluster.network().serve(ServiceId::Gateway, roster.clone());
         env.spawn(enforce_suspensions(tenants.clone(), roster.clone()));
-        let boot = env.random_u64();
+        let statistics_bytes_max = shares.resources().memory_bytes / MEMORY_PER_STATISTICS;
+        let statistics = Statistics::new(env.clone(), statistics_bytes_max as usize);
+        let surveys = Surveys {
+            cluster: cluster.clone(),
+            tenants: tenants.clone(),
+            roster: roster.clone(),
+            statistics: statistics.clone(),
+            owners,
+            queues: Default::default(),
+        };
+        cluster.network().serve(ServiceId::Survey, Arc::new(surveys));
         Arc::new(Gateway {
             tls,
             lobby: Lobby::new(env.clone(), sessions_max / SESSIONS_PER_STRANGER, boot),
             shares,
             strikes,
+            statistics,
             lanes: Lanes::new(boot),
             boot,
             atlas: Atlas::default(),

@@ -20,7 +20,7 @@ const STATEMENTS_BYTES_MAX: usize = 256 << 20;
 const ENTRY_BYTES: usize = 4 << 10;
 
 pub struct Prepared {
-    text: Arc<str>,
+    pub text: Arc<str>,
     pub class: Class,
     /// One for each parameter. Those that the client left open are inferred.
     pub declared: Vec<Option<Type>>,

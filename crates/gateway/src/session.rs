@@ -24,6 +24,7 @@ use crate::prepared::Statements;
 use crate::roster::Seat;
 use crate::settings::Layers;
 use crate::startup::Admission;
+use crate::statistics::Recorder;
 use crate::watch::Watch;
 
 /// Replies are written once this many have gathered, even if the client has not asked for them.
@@ -49,6 +50,9 @@ pub struct Session {
     pub sequel: Option<Box<Sequel>>,
     pub statements: Statements,
     pub portals: Portals,
+    pub recorder: Recorder,
+    /// How many the last statement returned or changed.
+    pub rows: u64,
     pub statement_start: UnixMicros,
     pub statement_deadline: Option<Moment>,
     /// Where in the output stands a ParseComplete that the leader has yet to vouch for.
@@ -64,6 +68,8 @@ impl Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
             verifier,
+            recorder: Recorder::new(gateway.statistics.clone(), tenant.account.tenant),
+            rows: 0,
             remote: Remote::new(gateway.clone(), tenant),
             block: Block::default(),
             settings: Layers::new(settings),
@@ -146,6 +152,7 @@ impl Session {
         (self.statements, self.portals) = Default::default();
         self.remote.reset().await;
         self.remote.unlock().await;
+        self.seat.status.withdraw();
         self.client.part(&*self.gateway.env, reason).await;
         if self.temporary_schema.is_some() {
             Box::pin(self.clean_up()).await;
@@ -189,6 +196,7 @@ impl Session {
     }
 
     async fn ready(&mut self) -> Result<()> {
+        self.show_idle();
         self.settings.report(&mut self.client.output);
         self.client.output.send(ReadyForQuery::new(self.block.status()));
         self.client.flush().await?;
@@ -254,6 +262,7 @@ impl Session {
         let (script, []) = message::string(&body)? else {
             return Err(violation("invalid message format"));
         };
+        self.show_running(script);
         self.statements.remove("");
         self.close_portal("");
         let pieces = self.parse_new(script, parse_script).await?;
@@ -278,6 +287,6 @@ impl Session {
         self.start_statement();
         let wanted =
             Wanted { formats: Formats::default(), preface: Preface::Description, limit: None };
-        self.run(class, lifted(piece), wanted, last).await.map(drop)
+        self.run(class, lifted(piece), &piece.text, wanted, last).await.map(drop)
     }
 }

@@ -132,7 +132,9 @@ impl Stranger<'_> {
             initial_settings(parameters, &user)?.with("session_authorization", Some(&user))?;
         let share = SessionShare::open(&gateway.shares, tenant.account);
         let (secret, budget) = (gateway.env.random_u64() as i32, share.budget().clone());
-        let seat = gateway.roster.seat(tenant.account.tenant, secret, budget).inspect_err(note)?;
+        let (address, now) = (self.origin.address, gateway.env.wall_clock());
+        let seat = gateway.roster.seat(tenant.account.tenant, secret, budget, address, now);
+        let seat = seat.inspect_err(note)?;
         client.charge_to(share.budget().clone());
         // Only now has anyone paid for the handshake.
         self.visit.welcome();

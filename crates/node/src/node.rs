@@ -44,7 +44,7 @@ impl Node {
         let shares = Shares::start(env.clone(), network.clone(), resources);
         let cluster = Cluster::start(env, network, log, store.clone(), origin);
         let coordinator = Coordinator::start(&cluster);
-        Backend::start(
+        let owners = Backend::start(
             &cluster,
             coordinator.clone(),
             shares.clone(),
@@ -57,6 +57,7 @@ impl Node {
             control.tenants(),
             shares.clone(),
             control.strikes.clone(),
+            owners,
             tls,
         );
         Ok(Node { cluster, coordinator, control, gateway, shares })

@@ -102,6 +102,8 @@ pub enum ServiceId {
     Backup,
     /// What backups ask of any node.
     Vault,
+    /// What any node knows of a tenant's sessions, locks and statements.
+    Survey,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -11,7 +11,7 @@ use crate::error::KvResult;
 use crate::expr::{Act, Effect};
 
 /// No table has this id, since the catalog's start higher.
-const LOCKS: IndexId = IndexId(IndexId::FIRST_USER.0 + 1);
+pub(crate) const LOCKS: IndexId = IndexId(IndexId::FIRST_USER.0 + 1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AdvisoryLock {
@@ -28,6 +28,12 @@ impl AdvisoryLock {
         // Or it would give way.
         kv.intend_to_write().await.sql()?;
         kv.lock(LOCKS, &key, access, wait).await.sql()
+    }
+
+    /// From a key of [`LOCKS`].
+    pub(crate) fn decode_key(key: &[u8]) -> Option<(bool, i64)> {
+        let (&is_pair, bits) = key.split_first()?;
+        Some((is_pair != 0, i64::from_be_bytes(bits.try_into().ok()?)))
     }
 
     pub fn conflicts_with(self, other: AdvisoryLock) -> bool {

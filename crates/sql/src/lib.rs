@@ -9,6 +9,7 @@
 //! After an error, roll back to a [`Savepoint`] or drop the transaction: a statement does not
 //! undo itself.
 
+pub mod activity;
 mod advisory;
 mod bind;
 mod cache;

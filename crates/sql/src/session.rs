@@ -10,10 +10,11 @@ use rookery_kv::{self as kv, Spilled, Wait};
 use rookery_value::{Notice, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::activity::Sessions;
 use crate::catalog::Oid;
 use crate::{AdvisoryLock, Sequel};
 
-pub trait Session: rookery_function::Context + Send + Sync {
+pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     /// Schema names, unquoted.
     fn search_path(&self) -> &Arc<[String]>;
 

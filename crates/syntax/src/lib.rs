@@ -15,6 +15,7 @@ mod grammar;
 mod guard;
 mod lexer;
 mod lift;
+mod normalize;
 mod script;
 mod statement;
 
@@ -22,6 +23,7 @@ pub use class::{
     Class, Direction, Discard, Excerpt, Isolation, Setting, TransactionControl, TransactionModes,
 };
 pub use lift::{Literal, LiteralKind};
+pub use normalize::{Normalized, normalize};
 pub use script::{Piece, parse_script};
 pub use statement::{Statement, parse};
 

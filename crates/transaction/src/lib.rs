@@ -47,7 +47,7 @@ pub use anchorage::Anchorage;
 pub use handover::{Draining, Insistence, Plea};
 pub use latency::{Latencies, LatencyCounter};
 pub use leader::{Leader, Nudge};
-pub use locks::{Owner, Reason, Wait};
+pub use locks::{ListedLock, Owner, Reason, Wait};
 pub use meter::{Meter, Usage};
 pub use outcome::{NOTE_BYTES_MAX, Receipt, Resolution, Ticket};
 pub use prepared::Standing;

@@ -2,6 +2,7 @@
 
 mod explanation;
 mod moves;
+mod sessions;
 mod usage;
 
 use std::path::PathBuf;
@@ -65,6 +66,8 @@ pub enum Command {
         #[arg(long)]
         retire: bool,
     },
+    /// List a database's sessions on all nodes: what each runs, and whom it waits for
+    Sessions { name: String },
     /// End a database's sessions on every node, and refuse new ones. Its rows stay
     Suspend { name: String },
     /// Let a suspended database's clients in again
@@ -153,6 +156,7 @@ impl Command {
                 Ok(Output::new(&now, text))
             }
             Command::Password { name, retire } => change_passwords(client, &name, retire),
+            Command::Sessions { name } => sessions::show(client, &name),
             Command::Suspend { name } => change_suspension(client, &name, Method::PUT, "suspended"),
             Command::Resume { name } => change_suspension(client, &name, Method::DELETE, "resumed"),
             Command::Drop { name } => drop_database(client, &name),

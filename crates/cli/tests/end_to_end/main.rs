@@ -17,6 +17,7 @@ mod founding;
 mod harness;
 mod lost_disks;
 mod machines;
+mod monitoring;
 mod moves;
 mod names;
 mod operating;

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Bounds, Database, Fullness};
+use super::{Bounds, Database, Fullness, NodeName};
 
 /// One cell at a glance. It is at most a few seconds old, and asking wakes no database.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -167,4 +167,32 @@ pub struct Usage {
     pub size_byte_hours: f64,
     /// Of the rate that it asked for.
     pub tps_hours: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct DatabaseSessions {
+    /// Those whose transactions are oldest come first.
+    pub sessions: Vec<DatabaseSession>,
+    /// False if a node of the database's cell, or all of another cell, did not answer in time.
+    pub complete: bool,
+    pub suspended: bool,
+}
+
+/// What `pg_stat_activity` shows of one connection.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct DatabaseSession {
+    pub pid: i32,
+    /// The one that its client is connected to. Only operators are told.
+    pub node: Option<NodeName>,
+    pub client_address: String,
+    pub application_name: String,
+    pub state: String,
+    /// The start of the one that is running, or else of the last.
+    pub query: String,
+    /// While it waits for a lock: the sessions in its way, with zero for Rookery's own work.
+    pub blocked_by: Option<Vec<i32>>,
+    /// How long it has been connected, in its transaction, and in its state.
+    pub session_seconds: f64,
+    pub transaction_seconds: Option<f64>,
+    pub state_seconds: f64,
 }

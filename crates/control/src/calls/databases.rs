@@ -223,7 +223,7 @@ impl Control {
         self.mirrored(scope, name).ok_or_else(|| self.absence_of(scope, name))
     }
 
-    fn mirrored(&self, scope: &Scope, name: &str) -> Option<Arc<TenantRecord>> {
+    pub(super) fn mirrored(&self, scope: &Scope, name: &str) -> Option<Arc<TenantRecord>> {
         self.mirror.tenant(name).filter(|record| scope.reaches(record))
     }
 

@@ -14,6 +14,7 @@ mod moves;
 mod nodes;
 mod passwords;
 mod quotas;
+mod sessions;
 mod suspension;
 mod upgrade;
 mod watching;

@@ -16,6 +16,9 @@ const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
 const SHARE: i32 = 5;
 const ACCESS_EXCLUSIVE: i32 = 8;
 
+/// The column of a table's entry that only `LOCK TABLE` uses.
+pub const LOCK_COLUMN: ColumnSet = ColumnSet::of(ColumnId(1));
+
 const VACUUM_WORKERS_MAX: u32 = 1024;
 
 /// A mode that keeps writers out is a read lock on every row. One that conflicts with itself
@@ -27,8 +30,8 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
     }
     let access = match lock.mode {
         ACCESS_EXCLUSIVE => Access::EXCLUSIVE,
-        SHARE => Access::read(ColumnSet::of(ColumnId(1))),
-        SHARE_UPDATE_EXCLUSIVE.. => Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(1))),
+        SHARE => Access::read(LOCK_COLUMN),
+        SHARE_UPDATE_EXCLUSIVE.. => Access::new(ColumnSet::NONE, LOCK_COLUMN),
         _ => Access::EXISTS,
     };
     // A read-only transaction may be on a snapshot, which no writer disturbs.
@@ -129,6 +132,8 @@ pub fn create_extension(
             context.session.notify(Notice::new(state, format!("{message}, skipping")))
         }
         ("plpgsql", false) => return Err(Error::new(state, message)),
+        // Its view is built in.
+        ("pg_stat_statements", _) => {}
         (other, _) => return Err(Error::unsupported(format!("CREATE EXTENSION {other}"))),
     }
     Ok(())

@@ -38,6 +38,7 @@ use crate::{Context, Tag, tree};
 pub use backfill::Sequel;
 use editor::Editor;
 pub use editor::write_head;
+pub use maintenance::LOCK_COLUMN;
 
 /// The parameters of CREATE TABLE AS.
 #[derive(Clone)]

@@ -20,7 +20,10 @@ use crate::{advisory, system};
 const SLEEP_SECONDS_MAX: f64 = 1e7;
 
 static TABLE: Lazy<Vec<Effect>> = Lazy::new(|| {
-    [table(), advisory::functions(), system::functions()].into_iter().flatten().collect()
+    [table(), advisory::functions(), system::functions(), system::monitoring::functions()]
+        .into_iter()
+        .flatten()
+        .collect()
 });
 
 pub struct Effect {

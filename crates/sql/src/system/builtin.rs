@@ -105,20 +105,8 @@ pub fn tables() -> Vec<SystemTable> {
     .collect()
 }
 
-fn tables_of_the_session() -> [SystemTable; 6] {
+fn tables_of_the_session() -> [SystemTable; 5] {
     [
-        // The other sessions are known only to their own gateways.
-        fixed(
-            12222,
-            "pg_stat_activity",
-            "datid oid, datname name, pid int4, leader_pid int4 = null, usesysid oid, usename name,
-            application_name text, client_addr text = null, client_hostname text = null,
-            client_port int4 = null, backend_start timestamptz = null, xact_start timestamptz,
-            query_start timestamptz, state_change timestamptz = null, wait_event_type text = null,
-            wait_event text = null, state text = active, backend_xid oid = null,
-            backend_xmin oid = null, query_id int8 = null, query text = null, backend_type text",
-            pg_stat_activity,
-        ),
         fixed(
             1262,
             "pg_database",
@@ -175,21 +163,6 @@ fn tables_of_the_session() -> [SystemTable; 6] {
             },
         ),
     ]
-}
-
-fn pg_stat_activity(context: &Context<'_>, sheet: &mut Sheet) {
-    let session = &*context.session;
-    sheet.push(values![
-        DATABASE,
-        session.database(),
-        session.backend_pid(),
-        TENANT,
-        session.user(),
-        session.setting("application_name"),
-        session.settings().now,
-        session.statement_start(),
-        "client backend",
-    ]);
 }
 
 fn roles<'a>(context: &'a Context<'_>) -> [(Oid, &'a str); 3] {

@@ -22,6 +22,7 @@ mod definition;
 mod dependency;
 mod function;
 mod information_schema;
+pub mod monitoring;
 mod name;
 mod privilege;
 mod relation;
@@ -29,6 +30,7 @@ mod spelling;
 mod types;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use rookery_budget::Lazy;
 use rookery_value::{Error, Result, Settings, Type, Value, text};
 
@@ -51,7 +53,7 @@ const FIRST_VIEW: Oid = Oid(12000);
 /// PostgreSQL has these tables, and we do not. A star stands for any ending.
 const ABSENT: &str = "\
     pg_authid pg_available_extension* pg_backend_memory_contexts pg_config pg_cursors pg_file_settings \
-    pg_group pg_hba_file_rules pg_ident_file_mappings pg_largeobject pg_locks pg_parameter_acl \
+    pg_group pg_hba_file_rules pg_ident_file_mappings pg_largeobject pg_parameter_acl \
     pg_prepared_statements pg_publication_tables pg_replication_* pg_rules pg_shadow \
     pg_shmem_allocations pg_stat* pg_subscription_rel pg_timezone_* pg_ts_config_map pg_user_mappings";
 
@@ -62,6 +64,7 @@ static TABLES: Lazy<Vec<SystemTable>> = Lazy::new(|| {
         relation::tables,
         dependency::tables,
         information_schema::tables,
+        monitoring::tables,
     ];
     let mut tables: Vec<_> = lists.iter().flat_map(|list| list()).chain(empty_tables()).collect();
     tables.sort_by_key(|table| table.oid);
@@ -89,6 +92,8 @@ enum Body {
     Whole(fn(&Context<'_>, &mut Sheet)),
     /// The rows that each relation gives.
     Each(fn(&Context<'_>, Class<'_>, &mut Sheet)),
+    /// Rows that have to be waited for.
+    Live(for<'a> fn(&'a mut Context<'_>, &'a mut Sheet) -> BoxFuture<'a, Result<()>>),
     /// A query over other system tables.
     Query(&'static str),
 }
@@ -192,6 +197,7 @@ impl Rows for &'static SystemTable {
         let mut sheet = Sheet { table: self, rows: Vec::new() };
         match (self.body, std::mem::replace(position, 1)) {
             (Body::Fixed(fill) | Body::Whole(fill), 0) => fill(context, &mut sheet),
+            (Body::Live(fill), 0) => fill(context, &mut sheet).await?,
             (Body::Each(fill), 0) => {
                 TABLES.iter().for_each(|table| fill(context, Class::System(table), &mut sheet));
             }

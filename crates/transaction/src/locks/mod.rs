@@ -8,6 +8,7 @@
 //! abort only if nobody in it can jump a queue and nobody in it has only read.
 
 mod holders;
+mod listing;
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use holders::Holders;
+pub use listing::ListedLock;
 
 /// Each time a transaction's locks on one index come to weigh this much, they are replaced by one
 /// range that spans them, if that is free. A short key weighs one.

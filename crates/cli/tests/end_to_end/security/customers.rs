@@ -156,6 +156,8 @@ fn a_tenant_sees_nothing_of_its_neighbour() {
     ] {
         assert!(spy.batch_execute(&attempt).is_err(), "{attempt}");
     }
+    // Or its own last query, which names the neighbour, would be among what it is shown.
+    spy.batch_execute("select 1").unwrap();
     assert_eq!(sql(&eve, "select pg_try_advisory_lock(1)"), "t");
     let system = "select n.nspname || '.' || c.relname from pg_class c join pg_namespace n
         on n.oid = c.relnamespace where c.relkind in ('r', 'v')";

@@ -1,0 +1,145 @@
+//! Asking every node about one tenant's sessions, locks and statements.
+//!
+//! Any node may hold a session of any tenant, and nobody keeps a list of those that do. So the
+//! question goes to this node's [`ServiceId::Survey`], which the gateway serves, and that asks all the
+//! others. This file has the messages, and puts the answers together.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rookery_kv::IndexId;
+use rookery_layout::{PartitionId, TenantId};
+use rookery_runtime::{Network, NodeInfo, ServiceId, format};
+use rookery_sql::activity::{Activity, Lock, LockWait};
+pub use rookery_sql::activity::{Interruption, SessionState, SessionStatus, StatementStatistics};
+use rookery_transaction::{ListedLock, Owner};
+use rookery_value::{Error, Result, SqlState};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub const KEYED_INDEXES: [IndexId; 2] = Lock::KEYED;
+/// Of all the nodes' statements, those that took the most time are shown.
+const STATEMENTS_MAX: usize = 5000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SurveyRequest {
+    pub tenant: TenantId,
+    pub question: SurveyQuestion,
+    pub extent: Extent,
+}
+
+/// Each can be repeated. A node answers with the type that the comment names.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SurveyQuestion {
+    /// [`NodeActivity`], with the locks at those of these partitions that it leads.
+    Activity(Vec<PartitionId>),
+    /// `Vec<StatementStatistics>`
+    Statements,
+    /// `()`
+    ResetStatements,
+    /// `bool`: whether the tenant has a session there with this process id.
+    Interrupt(i32, Interruption),
+}
+
+/// Who is to answer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Extent {
+    /// With `Option<Answers>`, which is `None` if too many of the tenant's surveys are waiting.
+    Fleet(Surveyor),
+    /// With [`Answers`].
+    Cell,
+    Node,
+}
+
+/// Their surveys queue apart, so that a tenant's own cannot keep the operator waiting.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Surveyor {
+    Sql,
+    Api,
+}
+
+/// The nodes that answered in time, each with what it said.
+pub type Answers = Vec<(NodeInfo, Bytes)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct NodeActivity {
+    pub sessions: Vec<SessionStatus>,
+    pub locks: Vec<ListedLock>,
+    /// The session of each transaction that is anchored there. Its locks may be on any node.
+    pub pids: Vec<(Owner, i32)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Survey<'a> {
+    pub network: &'a dyn Network,
+    pub tenant: TenantId,
+    pub surveyor: Surveyor,
+}
+
+impl Survey<'_> {
+    /// With the nodes that answered, in the order of the sessions, and how many of them each has.
+    pub async fn activity(
+        self,
+        partitions: Vec<PartitionId>,
+    ) -> Result<(Activity, Vec<(NodeInfo, usize)>)> {
+        let (mut sessions, mut listed, mut nodes) = (Vec::new(), Vec::new(), Vec::new());
+        let mut pids = BTreeMap::new();
+        for (node, found) in self.ask::<NodeActivity>(SurveyQuestion::Activity(partitions)).await? {
+            nodes.push((node, found.sessions.len()));
+            sessions.extend(found.sessions);
+            listed.extend(found.locks);
+            pids.extend(found.pids);
+        }
+        let (mut locks, mut waits) = (Vec::new(), BTreeMap::new());
+        for ListedLock { owner, index, key, access, wait } in listed {
+            let pid = pids.get(&owner).copied();
+            if let (Some(pid), Some((_, blockers))) = (pid, &wait) {
+                let wait =
+                    waits.entry(pid).or_insert(LockWait { index, blockers: Default::default() });
+                let blockers = blockers.iter().map(|it| pids.get(it).copied().unwrap_or(0));
+                wait.blockers.extend(blockers.filter(|&blocker| blocker != pid));
+            }
+            locks.push(Lock { pid, index, key, access, awaited_since: wait.map(|wait| wait.0) });
+        }
+        Ok((Activity { sessions, locks, waits }, nodes))
+    }
+
+    pub(crate) async fn statements(self) -> Result<Vec<StatementStatistics>> {
+        let mut by_id = BTreeMap::<i64, StatementStatistics>::new();
+        let answers = self.ask::<Vec<StatementStatistics>>(SurveyQuestion::Statements).await?;
+        for statement in answers.flat_map(|(_, statements)| statements) {
+            by_id.entry(statement.id).and_modify(|sum| sum.add(&statement)).or_insert(statement);
+        }
+        let mut statements = Vec::from_iter(by_id.into_values());
+        statements.sort_by_key(|statement| Reverse(statement.total_nanos));
+        statements.truncate(STATEMENTS_MAX);
+        Ok(statements)
+    }
+
+    pub(crate) async fn reset_statements(self) -> Result<()> {
+        self.ask::<()>(SurveyQuestion::ResetStatements).await.map(drop)
+    }
+
+    pub(crate) async fn interrupt(self, pid: i32, how: Interruption) -> Result<bool> {
+        Ok(self.ask(SurveyQuestion::Interrupt(pid, how)).await?.any(|(_, was_found)| was_found))
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        self,
+        question: SurveyQuestion,
+    ) -> Result<impl Iterator<Item = (NodeInfo, T)>> {
+        let Survey { network, tenant, surveyor } = self;
+        let request = SurveyRequest { tenant, question, extent: Extent::Fleet(surveyor) };
+        let reply = network.call(network.me(), ServiceId::Survey, format::encode(&request).into());
+        let answers =
+            reply.await.ok().and_then(|it| format::decode::<Option<Answers>>(&it).ok()?);
+        let answers = answers.ok_or_else(|| {
+            let message = "too many statements are looking at this database's sessions at once";
+            Error::new(SqlState::INSUFFICIENT_RESOURCES, message)
+                .with_hint("Look less often.")
+                .with_routine("surveys")
+        })?;
+        Ok(answers.into_iter().filter_map(|(node, it)| Some((node, format::decode(&it).ok()?))))
+    }
+}

@@ -12,13 +12,15 @@ use std::time::Duration;
 use rookery_cluster::{Bar, Status};
 use rookery_runtime::{NodeId, NodeInfo};
 
-use crate::agent::Agent;
+use crate::agent::{self, Agent, Report, Request};
 use crate::api::AuditEntry;
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 const POLL_PAUSE: Duration = Duration::from_millis(10);
+const PEERS_ASKED_MAX: usize = 2;
+const PEER_PATIENCE: Duration = Duration::from_millis(500);
 /// Stands for the token in what a node adds to its audit log of its own accord.
 const AUTHOR: &str = "rookery";
 
@@ -140,6 +142,26 @@ impl Agent {
             return "If that lasts, `rookery fleet status` says what it waits for".into();
         }
         format!("It waits for {}. {}", self.describe(&absent), advice(&self.names(absent)))
+    }
+
+    /// Adds whom the cluster waits for to an error that says only that something does not answer. A
+    /// node on an empty disk waits for nobody itself, so a few peers are asked too.
+    pub async fn with_blockers(&self, error: Error) -> Error {
+        let Error::Unavailable(_) = error else { return error };
+        let mut names = BTreeSet::from_iter(self.blockers(&self.cluster.status().await));
+        let (me, linked) = (self.cluster.network().me(), self.cluster.network().linked());
+        for peer in linked.iter().filter(|it| it.id != me).take(PEERS_ASKED_MAX) {
+            let report = agent::ask(&self.cluster, peer, &Request::Report, PEER_PATIENCE).await;
+            names.extend(report.into_iter().flat_map(|it: Report| it.blocked_by));
+        }
+        if names.is_empty() {
+            return error;
+        }
+        let names = Vec::from_iter(names);
+        let (nodes, advice) = (names.join(" and node "), advice(&names));
+        Error::Unavailable(format!(
+            "the directory does not answer. It waits for node {nodes}. {advice}"
+        ))
     }
 
     fn absent(&self, nodes: &[NodeId]) -> Vec<NodeId> {

@@ -69,6 +69,13 @@ impl Tenants {
 
     /// The tenant called `name`, if `user` is its user. Only a miss asks a directory.
     pub async fn lookup(&self, name: &str, user: &str) -> Result<Option<Tenant>> {
+        match self.find(name, user).await {
+            Err(error) => Err(self.agent.with_blockers(error).await),
+            found => found,
+        }
+    }
+
+    async fn find(&self, name: &str, user: &str) -> Result<Option<Tenant>> {
         self.agent.mirror.await_checked(DIRECTORY_PATIENCE).await?;
         let is_theirs = |tenant: &Tenant| tenant.user == user;
         let mirrored = || self.mirrored(name).filter(is_theirs);

@@ -46,6 +46,10 @@ pub async fn run(agent: Arc<Agent>) {
         let (generation, now) = (agent.mirror.generation(), env.now());
         let is_recent = |(then, at)| then == generation && now - at < AUDIT_PAUSE_MAX;
         if agent.mirror.has_caught_up() && !last_clean.is_some_and(is_recent) {
+            // `forget` passed over the tenants that the mirror lacked then, as it may after a restart.
+            if let Err(error) = agent.salvage().await {
+                tracing::warn!(%error, "partitions with one replica left cannot go on yet");
+            }
             let strangers = agent.audit().await.strangers;
             trace_at = trace_at.or(Some(now + TRACE_DELAY).filter(|_| !strangers.is_empty()));
             last_clean = agent.tidy(&strangers).await.ok().map(|()| (generation, now));

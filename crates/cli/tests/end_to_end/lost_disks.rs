@@ -164,3 +164,26 @@ fn an_old_disk_brings_back_no_retired_password_and_no_revoked_token() {
     eventually("a login", || login(&new).is_none().then_some(()));
     assert_eq!((login(&old), read()), (Some("28P01".into()), 401));
 }
+
+/// Mirrors are flushed lazily, so after the kill no node knows of the database but by the directory.
+#[test]
+fn a_database_that_no_mirror_remembers_is_told_whom_it_waits_for_and_goes_on_without_them() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    for through in 0..3 {
+        // So that every replica holds the first row.
+        sql(&cluster.url_at(&url, through), "INSERT INTO t VALUES (9); DELETE FROM t WHERE id = 9");
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    (1..3).for_each(|node| fs::remove_dir_all(cluster.data_dir(node)).unwrap());
+    (0..3).for_each(|node| cluster.restart(node));
+    for through in [0, 1] {
+        let error = try_sql(&cluster.url_at(&url, through), "SELECT 1 FROM t").unwrap_err();
+        let told = error.as_db_error().unwrap().message();
+        assert!(told.ends_with("`rookery fleet forget 1` and `rookery fleet forget 2`"), "{told}");
+    }
+
+    cluster.run("fleet forget 1");
+    cluster.run("fleet forget 2");
+    assert_eq!(eventually("the last replica", || try_sql(&url, "SELECT id FROM t").ok()), "1");
+}

@@ -30,6 +30,9 @@ const QUEUE_MAX: usize = 4096;
 /// A node that waits asks again much sooner than this.
 const ABSENCE_MAX: Duration = Duration::from_secs(3);
 const WAIT_MAX: Duration = Duration::from_secs(10);
+/// How long a cell's last places are kept for the zones that lack their share. If one zone took them,
+/// the machines that were left might be in too few zones to found the next cell.
+const OTHER_ZONES_WAIT: Duration = Duration::from_secs(4);
 const OVERFLOW_PERCENT: usize = 150;
 const HURRY_PATIENCE: Duration = Duration::from_millis(300);
 const STEP_PATIENCE: Duration = Duration::from_secs(5);
@@ -71,12 +74,18 @@ impl Queue {
             let fitting = cells.iter().filter(|(_, (alike, all))| fits(*alike, *all));
             fitting.min_by_key(|(_, counts)| **counts).map(|(&cell, _)| Verdict::Join(cell))
         };
-        let is_short = |alike, all| all < size || node.zone.is_some() && alike < size / zones;
+        let is_short = |alike, all| match node.zone {
+            Some(_) => alike < size / zones || all < size && alike < size.div_ceil(zones),
+            None => all < size,
+        };
         if let Some(verdict) = emptiest(&is_short) {
             self.0.remove(&node.id);
             return verdict;
         }
         let waited = now - self.enter(now, node, places);
+        if let Some(verdict) = emptiest(&|_, all| all < size) {
+            return if waited >= OTHER_ZONES_WAIT { verdict } else { Verdict::Wait };
+        }
         let overflow =
             emptiest(&|_, all| waited >= WAIT_MAX && all * 100 < size * OVERFLOW_PERCENT);
         self.founders(node, zones).map(Verdict::Found).or(overflow).unwrap_or(Verdict::Wait)
@@ -275,6 +284,12 @@ mod tests {
     #[test]
     fn a_cell_that_one_zone_has_filled_still_takes_its_share_of_the_others() {
         assert_eq!(deal(3, "aaabc").0, ["aaabc"]);
+    }
+
+    #[test]
+    fn an_even_fleet_leaves_no_machine_waiting_though_one_zone_comes_first() {
+        assert_eq!(deal(6, "abcaaabcbcbc").1, "");
+        assert_eq!(deal(6, "abcaaa.....").0, ["abcaaa"]);
     }
 
     #[test]

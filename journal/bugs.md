@@ -510,6 +510,8 @@ The same scripts found some forty smaller kinds: see [regression-scripts.md](reg
 ## Still open, from the last check
 No run gave a wrong answer or lost a commit.
 
+- **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
+  nor make good a lost change of cells. And a returning disk whose lost commits changed the members has a list that looks like the later one.
 - **A replica that was left in the old cell never hears of its removal** (`cells`, seed 67 when zones were added). The new leader had no link to its node
   before the passage ended, and the two members that it knew left earlier, so their last lists still name it.
 - **A split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853, on an overloaded

@@ -185,4 +185,4 @@ By someone who wrote none of them. Each of the first five was compared with its 
 | R13's checker passes over the replacement of a forgotten node | It is a new check, and that is ZONE-5. The `sql` stack also passes over the machine's present disk until the round ends, which is a little more than the rule allows |
 
 The cells stored out of line (23ea244) were read for atomicity, column locks, moves, backups and old data, and `goal.rs` and `zones.rs` for R13, with nothing found.
-No simulated workload was seen to write a row that large, so only one end-to-end test exercises them. [disks-given-up.md](disks-given-up.md) has the two holes that were found.
+The seeds write no row that large, so one end-to-end test is all that checks their contents. [disks-given-up.md](disks-given-up.md) has the two holes that were found.

@@ -13,21 +13,15 @@ use crate::record::TenantRecord;
 use crate::{Result, Scope};
 
 const BOOKING_PAUSE: Duration = Duration::from_secs(30);
-const BOOKINGS_PER_PURGE: u32 = 120;
 const LEDGERS_PER_COMMIT_MAX: usize = 128;
 
 impl Office {
     /// Runs until the term ends.
     pub(in crate::directory) async fn keep_books(&self) {
         loop {
-            for _ in 0..BOOKINGS_PER_PURGE {
-                self.cluster().env().sleep(BOOKING_PAUSE).await;
-                if let Err(error) = self.book_all().await {
-                    tracing::info!(%error, "some usage was not booked");
-                }
-            }
-            if let Err(error) = self.purge_ledgers().await {
-                tracing::debug!(%error, "old ledgers will be purged later");
+            self.cluster().env().sleep(BOOKING_PAUSE).await;
+            if let Err(error) = self.book_all().await {
+                tracing::info!(%error, "some usage was not booked");
             }
         }
     }
@@ -105,20 +99,6 @@ impl Office {
                     Some(record) => self.book(&mut rows, &record).await?,
                     None => drop(unbooked.lock().remove(id)),
                 }
-            }
-            rows.commit().await?;
-        }
-        Ok(())
-    }
-
-    async fn purge_ledgers(&self) -> Result<()> {
-        let now = self.cluster().env().wall_clock();
-        let mut expired = Rows::snapshot(&self.leader)?.ledgers().await?;
-        expired.retain(|ledger| ledger.has_expired(now));
-        for expired in expired.chunks(LEDGERS_PER_COMMIT_MAX) {
-            let mut rows = Rows::locking(&self.leader).await?;
-            for ledger in expired {
-                rows.take_ledger(ledger.tenant).await?;
             }
             rows.commit().await?;
         }

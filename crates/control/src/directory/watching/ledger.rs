@@ -6,6 +6,8 @@
 //! Transactions are counted in two ways, each of which can fall short and neither of which can be
 //! too high. Readings are lost in a crash. The partitions' tallies are replicated, but forget the
 //! last transactions that only read when their leader goes. The ledger believes the greater.
+//!
+//! No month is ever erased for its age, since only a clock could tell that, and one may be years ahead.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -24,8 +26,8 @@ use crate::api::{DatabaseUsage, Usage};
 use crate::machine::Reading;
 use crate::record::TenantRecord;
 
-/// How many months a ledger keeps, and for how many it outlives its tenant.
-const MONTHS_MAX: i32 = 36;
+/// A ledger counts no hours beyond this many months.
+const MONTHS_MAX: usize = 1200;
 const MICROS_PER_HOUR: f64 = 3600e6;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,10 +137,6 @@ impl Ledger {
         self.partitions.clear();
     }
 
-    pub fn has_expired(&self, now: UnixMicros) -> bool {
-        self.quota.is_none() && Month::of(now).0 - Month::of(self.as_of).0 > MONTHS_MAX
-    }
-
     /// `None` if the tenant did not exist in that month.
     pub fn report(mut self, month: Month, now: UnixMicros) -> Option<DatabaseUsage> {
         self.pass_time(now);
@@ -155,7 +153,7 @@ impl Ledger {
     fn pass_time(&mut self, now: UnixMicros) {
         let Some(Quota { size_bytes, tps }) = self.quota else { return };
         let used_bytes: u64 = self.partitions.values().map(|it| it.used_bytes).sum();
-        while self.as_of < now {
+        while self.as_of < now && self.months.len() < MONTHS_MAX {
             let month = Month::of(self.as_of);
             let until = month.end().map_or(now, |end| end.min(now));
             let hours = (until.0 - self.as_of.0) as f64 / MICROS_PER_HOUR;
@@ -164,9 +162,6 @@ impl Ledger {
             usage.size_byte_hours += size_bytes as f64 * hours;
             usage.tps_hours += f64::from(tps) * hours;
             self.as_of = until;
-            if self.months.len() > MONTHS_MAX as usize {
-                self.months.pop_first();
-            }
         }
     }
 }
@@ -246,8 +241,16 @@ mod tests {
         assert_eq!(usage(&ledger, "2031-12", "2032-03-01T00:00"), Some(december));
         assert_eq!(usage(&ledger, "2032-01", "2032-03-01T00:00").unwrap().tps_hours, 5.0);
         assert_eq!(usage(&ledger, "2032-02", "2032-03-01T00:00"), None);
-        assert!(!ledger.has_expired(at("2035-01-31T00:00")));
-        assert!(ledger.has_expired(at("2035-02-01T00:00")));
+    }
+
+    #[test]
+    fn no_clock_erases_a_month() {
+        let now = "2031-04-10T00:00";
+        let mut ledger = Ledger::new(TenantId(1), "shop".into(), None, at(now));
+        ledger.book(&tenant(1, &[1]), entry(30, &[]), at(now));
+        ledger.book(&tenant(1, &[1]), entry(0, &[]), at("2251-04-10T00:00"));
+        assert_eq!(usage(&ledger, "2031-04", now).unwrap().transactions, 30);
+        assert_eq!(ledger.months.len(), MONTHS_MAX);
     }
 
     #[test]

@@ -11,7 +11,9 @@ use clap::{ArgAction, Args};
 use jiff::SignedDuration;
 use rookery_control::CELL_NODES_DEFAULT;
 use rookery_guard::Circle;
-use rookery_node::{CertificateFiles, Config, DiskSpec, Plaintext, ROUND_TRIP_MAX, SharedPorts};
+use rookery_node::{
+    CertificateFiles, Config, DiskSpec, Dns, Plaintext, ROUND_TRIP_MAX, SharedPorts,
+};
 use rustix::process::{getpid, getsid, setsid};
 use serde_json::json;
 
@@ -19,6 +21,9 @@ use crate::db::parse_size;
 use crate::log;
 use crate::output::Output;
 use crate::secret::SecretFile;
+
+/// What a database's label leaves of a name's 253 bytes.
+const DNS_ZONE_BYTES_MAX: usize = 220;
 
 #[derive(Args)]
 pub struct Options {
@@ -54,6 +59,15 @@ pub struct Options {
     /// The HOST:PORT in databases' URLs, such as a load balancer's [default: this node's]
     #[arg(long, value_name = "ADDRESS")]
     public_address: Option<String>,
+    /// Be a name server for this zone, in which each database's host leads to its leader. Give every node the same
+    #[arg(long, value_name = "ZONE", value_parser = parse_dns_zone)]
+    dns_zone: Option<String>,
+    /// Where DNS is served, over UDP and TCP
+    #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:53", requires = "dns_zone")]
+    dns_listen: SocketAddr,
+    /// The address at which clients reach this node, for DNS answers [default: that of --advertise]
+    #[arg(long, value_name = "IP", requires = "dns_zone")]
+    sql_advertise: Option<IpAddr>,
     /// The certificate chain that clients are shown, in PEM. It is read again when it changes [default: a self-signed one]
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_chain: Option<PathBuf>,
@@ -93,8 +107,8 @@ pub struct Options {
     /// How to write the log, on standard error [default: text on a terminal, else json]
     #[arg(long, value_name = "FORMAT", env = "ROOKERY_LOG_FORMAT")]
     log_format: Option<log::Format>,
-    /// For `rookery local`: the SQL and API addresses that all its nodes listen on
-    #[arg(long, hide = true, num_args = 2)]
+    /// For `rookery local`: the SQL, API and any DNS addresses that all its nodes listen on
+    #[arg(long, hide = true, num_args = 2..=3)]
     shared: Option<Vec<SocketAddr>>,
     /// For `rookery local`: how many nodes share the machine's memory
     #[arg(long, hide = true, default_value_t = 1)]
@@ -106,6 +120,16 @@ pub struct Options {
 
 pub fn parse_cell_nodes(text: &str) -> Result<usize, &'static str> {
     text.parse().ok().filter(|&nodes| nodes >= 3).ok_or("a cell has at least 3 nodes")
+}
+
+pub fn parse_dns_zone(text: &str) -> Result<String, &'static str> {
+    let zone = text.strip_suffix('.').unwrap_or(text).to_ascii_lowercase();
+    let is_label = |label: &str| {
+        let is_plain = label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+        is_plain && (1..=63).contains(&label.len()) && label.trim_matches('-') == label
+    };
+    let is_valid = zone.len() <= DNS_ZONE_BYTES_MAX && zone.split('.').all(is_label);
+    is_valid.then_some(zone).ok_or("write a domain name, such as db.example.com")
 }
 
 pub fn parse_round_trip(text: &str) -> Result<Duration, String> {
@@ -141,10 +165,16 @@ impl Options {
             secret_file: self.secret.secret_file,
             sql_listen: self.sql_listen.map_or_else(|| above_listen(1), Ok)?,
             api_listen: self.api_listen.map_or_else(|| above_listen(2), Ok)?,
-            shared: self.shared.map(|both| SharedPorts {
-                sql: both[0],
-                api: both[1],
+            shared: self.shared.map(|all| SharedPorts {
+                sql: all[0],
+                api: all[1],
+                dns: all.get(2).copied(),
                 nodes: self.sharers,
+            }),
+            dns: self.dns_zone.map(|zone| Dns {
+                zone,
+                listen: self.dns_listen,
+                sql_advertise: self.sql_advertise,
             }),
             certificate: certificate.map(|(chain, key)| CertificateFiles { chain, key }),
             proxies: self.proxies,

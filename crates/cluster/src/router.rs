@@ -118,6 +118,16 @@ impl Cluster {
         }
     }
 
+    /// Whether this node's next call to the partition's leader begins at its own replica.
+    pub fn asks_itself_first(&self, partition: PartitionId) -> bool {
+        self.routes.get(partition) == Some(self.network.me())
+    }
+
+    /// Makes it begin there, so that this replica is elected if the group has no leader by then.
+    pub fn ask_itself_first(&self, partition: PartitionId) {
+        self.routes.set(partition, self.network.me());
+    }
+
     pub(crate) async fn knock(
         &self,
         node: NodeId,

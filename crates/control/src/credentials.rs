@@ -69,6 +69,12 @@ pub(crate) struct Verifier {
     server_key: [u8; 32],
 }
 
+impl Verifier {
+    pub fn salt(&self) -> &[u8] {
+        &self.salt
+    }
+}
+
 impl fmt::Display for Verifier {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let salt = STANDARD.encode(self.salt);

@@ -25,6 +25,7 @@ pub mod http;
 mod lost_disks;
 mod machine;
 mod mirror;
+mod names;
 mod placement;
 mod record;
 mod salvage;
@@ -49,6 +50,7 @@ pub use calls::{Bearer, Gauge, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
 pub use error::{Error, Result};
 pub use machine::{Commons, Machine};
+pub use names::{NameSettings, Names};
 pub use strikes::Strikes;
 pub use tenants::{Edition, Tenant, Tenants};
 
@@ -62,6 +64,8 @@ pub struct Settings {
     pub keyring: Keyring,
     /// The `host:port` in the URLs that customers are given.
     pub public_address: String,
+    /// With these, each database has a host of its own instead.
+    pub names: Option<NameSettings>,
     pub urls_require_tls: bool,
     /// The nodes that this one was told to join, and has no link to at the moment.
     pub absent_seeds: Box<dyn Fn() -> Vec<String> + Send + Sync>,
@@ -84,6 +88,7 @@ pub struct Control {
     calls_paid_until: Mutex<BTreeMap<Arc<str>, Moment>>,
     gauges: Mutex<Vec<Gauge>>,
     pub strikes: Arc<Strikes>,
+    pub names: Option<Arc<Names>>,
     public_address: String,
     urls_require_tls: bool,
 }
@@ -98,7 +103,8 @@ impl Control {
     ) -> rookery_storage::Result<Arc<Control>> {
         let shelf = Shelf::new(cluster.env().clone(), store);
         let joining = cells::Joining::new(&cluster, &shelf, settings.cell_nodes)?;
-        let mirror = Mirror::start(cluster.clone(), shelf.clone(), settings.machine.clone())?;
+        let (machine, has_names) = (settings.machine.clone(), settings.names.is_some());
+        let mirror = Mirror::start(cluster.clone(), shelf.clone(), machine, has_names)?;
         let agent = Agent::new(
             cluster.clone(),
             mirror.clone(),
@@ -116,6 +122,7 @@ impl Control {
         cells::start(&agent);
         let control = Arc::new(Control {
             tenants: Arc::new(Tenants::new(agent.clone())),
+            names: settings.names.map(|names| Arc::new(Names::new(agent.clone(), names))),
             strikes: Arc::new(Strikes::new(cluster.env().clone())),
             cluster,
             coordinator,
@@ -130,6 +137,11 @@ impl Control {
         });
         control.cluster.network().serve(ServiceId::Cell, cells::Errand::service(control.clone()));
         Ok(control)
+    }
+
+    fn names(&self) -> Result<&Names> {
+        let refusal = || Error::Unavailable("the node has no --dns-zone; give all the same".into());
+        self.names.as_deref().ok_or_else(refusal)
     }
 
     pub fn tenants(&self) -> Arc<Tenants> {

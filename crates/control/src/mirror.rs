@@ -22,6 +22,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::api::Totals;
 use crate::directory::{self, NEWS_WAIT, Page, Request};
+use crate::names::Label;
 use crate::record::{
     CUSTOMER_QUOTA_DEFAULT, CellRecord, Change, Charter, Member, Subject, TenantRecord,
     TokenRecord, Version,
@@ -61,6 +62,8 @@ pub struct State {
     pub passages: BTreeMap<Arc<str>, Arc<TenantRecord>>,
     /// Those of `tenants` on which the steward has begun something.
     pub restless: BTreeMap<Arc<str>, Arc<TenantRecord>>,
+    /// The names of `tenants`, if the fleet has a DNS zone.
+    labels: BTreeMap<Label, Arc<str>>,
     /// Empty while there is only one.
     pub cells: BTreeMap<CellId, CellRecord>,
     pub members: BTreeMap<NodeId, Member>,
@@ -80,6 +83,7 @@ pub struct State {
 struct Owner {
     node: NodeId,
     machine: Arc<dyn Machine>,
+    has_names: bool,
 }
 
 impl State {
@@ -91,6 +95,9 @@ impl State {
     fn remove_tenant(&mut self, name: &str) -> Option<Arc<TenantRecord>> {
         self.restless.remove(name);
         let former = self.passages.remove(name).or(self.tenants.remove(name))?;
+        if !self.labels.is_empty() {
+            self.labels.remove(&Label::of(&former));
+        }
         former.partitions.iter().for_each(|partition| _ = self.own.remove(&partition.id));
         Some(former)
     }
@@ -121,6 +128,8 @@ impl State {
                     self.restless.extend(
                         record.is_restless().then(|| (record.name.clone(), record.clone())),
                     );
+                    self.labels
+                        .extend(owner.has_names.then(|| (Label::of(&record), record.name.clone())));
                     self.tenants.insert(record.name.clone(), record);
                 }
                 former
@@ -172,9 +181,10 @@ impl Mirror {
         cluster: Arc<Cluster>,
         shelf: Shelf,
         machine: Arc<dyn Machine>,
+        has_names: bool,
     ) -> rookery_storage::Result<Arc<Mirror>> {
         let cursor = shelf.load(Drawer::Cursor)?.pop().unwrap_or_default();
-        let owner = Owner { node: cluster.network().me(), machine };
+        let owner = Owner { node: cluster.network().me(), machine, has_names };
         let mut state = State { cursor, ..State::default() };
         shelf.load(Drawer::Mirror)?.into_iter().for_each(|change| state.apply(change, &owner));
         let (waiters, queue) = mpsc::channel(WAITERS_MAX);
@@ -205,6 +215,11 @@ impl Mirror {
 
     pub fn tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {
         self.read().tenants.get(name).cloned()
+    }
+
+    pub fn labelled(&self, label: Label) -> Option<Arc<TenantRecord>> {
+        let state = self.read();
+        state.tenants.get(state.labels.get(&label)?).cloned()
     }
 
     /// Even of a tenant that is leaving.

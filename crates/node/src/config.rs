@@ -27,6 +27,7 @@ pub struct Config {
     pub api_listen: SocketAddr,
     /// The `HOST:PORT` in customers' URLs. By default, the shared SQL port, or else this node's own.
     pub public_address: Option<String>,
+    pub dns: Option<Dns>,
     /// In a local cluster, the ports that every node listens on at once.
     pub shared: Option<SharedPorts>,
     /// Without one, clients are shown a self-signed certificate kept in `data_dir`.
@@ -48,10 +49,20 @@ pub struct Config {
     pub tracing: bool,
 }
 
+/// Makes the node a name server, and gives each database a host of its own.
+pub struct Dns {
+    /// In lower case, with no dot at its end.
+    pub zone: String,
+    pub listen: SocketAddr,
+    /// Where clients reach this node. By default, the address of `advertise`.
+    pub sql_advertise: Option<IpAddr>,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct SharedPorts {
     pub sql: SocketAddr,
     pub api: SocketAddr,
+    pub dns: Option<SocketAddr>,
     /// How many nodes listen on them.
     pub nodes: usize,
 }

@@ -10,6 +10,7 @@ mod config;
 mod credentials;
 mod cutter;
 mod data_dir;
+mod dns;
 mod doors;
 mod env;
 mod gauges;
@@ -26,7 +27,7 @@ mod thread_clock;
 mod vault;
 mod watchdog;
 
-pub use config::{CertificateFiles, Config, Plaintext, SharedPorts};
+pub use config::{CertificateFiles, Config, Dns, Plaintext, SharedPorts};
 pub use credentials::read_secret;
 pub use cutter::serve_cut;
 pub use latency::ROUND_TRIP_MAX;

@@ -65,6 +65,7 @@ impl Node {
 
     /// Lets open transactions finish, for a bounded time, and hands leaderships over.
     pub async fn retire(&self) {
+        self.control.names.iter().for_each(|names| names.withdraw());
         futures::join!(self.gateway.shut_down(), self.cluster.retire());
     }
 }

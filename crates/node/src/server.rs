@@ -1,15 +1,16 @@
 //! A node's process, from its start to its end.
 
 use std::convert::Infallible;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::pending;
-use rookery_control::{Machine, Settings};
+use rookery_control::{Machine, NameSettings, Settings};
 use rookery_guard::{Circle, Keyring};
-use rookery_runtime::{Network, NodeInfo, SharedEnv};
+use rookery_runtime::{Network, NodeId, NodeInfo, SharedEnv};
 use rookery_share::Resources;
 use rookery_storage::{Error, Storage, StorageOptions, Store};
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use crate::api::Api;
 use crate::credentials::Credentials;
 use crate::data_dir::{DataDir, Opened};
+use crate::dns::{self, NameServer, Readers};
 use crate::doors::{Doors, Reception};
 use crate::env::ServerEnv;
 use crate::latency::Latency;
@@ -56,6 +58,7 @@ struct Server {
     store: Arc<dyn Store>,
     directory: Arc<DataDir>,
     own: Doors,
+    name_server: Option<NameServer>,
     shared: Option<SharedPorts>,
     /// Resolves if the store turns out to be damaged.
     damage: oneshot::Receiver<Error>,
@@ -69,6 +72,9 @@ impl Server {
         let node_port = Port::claim("node", config.listen)?;
         let sql = Port::claim("SQL", config.sql_listen)?;
         let own = Doors { sql, api: Port::claim("API", config.api_listen)? };
+        let dns_sockets =
+            config.dns.as_ref().map(|it| dns::Sockets::open(it.listen)).transpose()?;
+        let names = name_settings(&config, own.sql.address())?;
         let memory_bytes = memory_bytes(&config)?;
         let credentials = Credentials::load(&config, directory.clone())?;
         let Opened {
@@ -82,16 +88,11 @@ impl Server {
         std::thread::spawn(|| credentials.follow_files());
 
         let listening = node_port.address();
-        let complete = |address: &String| port::complete(address, listening.port());
-        let address = complete(&config.advertise);
-        let name = config.name.clone().unwrap_or_else(|| address.clone());
-        let (sql, api) = (own.sql.address(), own.api.address());
-        tracing::info!(node = %id, name, peers = %listening, %sql, %api, "starting");
+        let info = announce(&config, id, listening, &own);
 
         let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
-        let info = NodeInfo { id, name, zone: config.zone.clone(), address, cell: None };
         let latency = Latency::start(config.round_trip).context("cannot start threads")?;
-        let seeds = config.join.iter().map(complete).collect();
+        let seeds = config.join.iter().map(|it| port::complete(it, listening.port())).collect();
         let network = TcpNetwork::new(
             env.clone(),
             info,
@@ -102,7 +103,8 @@ impl Server {
         );
         let disk_bytes = config.disk.size_bytes;
         let machine = RealMachine::start(cores, cache_bytes, directory.clone(), disk_bytes, gauge);
-        let settings = settings(&config, sql.port(), keyring, network.clone(), machine);
+        let settings =
+            settings(&config, own.sql.address().port(), names, keyring, network.clone(), machine);
         let parts = Parts {
             cutter: crate::cutter::in_child,
             is_tracing: config.tracing,
@@ -122,6 +124,7 @@ impl Server {
         let (found, damage) = oneshot::channel();
         std::thread::spawn(|| found.send(scrubber.await_damage()));
         network.connect(node_port.open()?, directory.peers());
+        let name_server = start_name_server(&config, &node, dns_sockets)?;
         let api = Api::new(&node, certificates);
         let Config { plaintext, proxies, .. } = config;
         let reception = Reception { node: Arc::new(node), api, plaintext, proxies, latency };
@@ -131,6 +134,7 @@ impl Server {
             store,
             directory,
             own,
+            name_server,
             shared: config.shared,
             damage,
             seeds: config.join.len(),
@@ -138,7 +142,17 @@ impl Server {
     }
 
     async fn serve(self) -> Result<()> {
-        let Server { reception, network, store, directory, own, shared, damage, seeds } = self;
+        let Server {
+            reception,
+            network,
+            store,
+            directory,
+            own,
+            name_server,
+            shared,
+            damage,
+            seeds,
+        } = self;
         let node = &reception.node;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
@@ -154,9 +168,12 @@ impl Server {
         let serve_shared = async {
             let Some(ports) = shared else { return pending().await };
             let is_cut_off = move || network.linked().len() * 2 <= seeds;
-            let (joined, [sql, api]) =
+            let (joined, [sql, api], dns_sockets) =
                 spawn_blocking(move || Sharing::join(ports, is_cut_off)).await??;
             sharing = Some(joined);
+            if let Some((server, sockets)) = name_server.as_ref().zip(dns_sockets) {
+                server.serve(sockets, Readers::AllNodes);
+            }
             tokio::spawn(reception.clone().serve(sql, api));
             pending::<Result<Infallible>>().await
         };
@@ -172,6 +189,7 @@ impl Server {
             Err(error) = own.serve(reception.clone()) => return Err(error),
             Err(error) = serve_shared => return Err(error),
         }
+        drop(name_server);
         spawn_blocking(|| sharing.map(Sharing::leave)).await?;
 
         tracing::info!("finishing transactions and handing over, in order to stop");
@@ -186,9 +204,19 @@ impl Server {
     }
 }
 
+/// Logs who this node is, and returns what it tells its peers.
+fn announce(config: &Config, id: NodeId, listening: SocketAddr, own: &Doors) -> NodeInfo {
+    let address = port::complete(&config.advertise, listening.port());
+    let name = config.name.clone().unwrap_or_else(|| address.clone());
+    let (sql, api) = (own.sql.address(), own.api.address());
+    tracing::info!(node = %id, name, peers = %listening, %sql, %api, "starting");
+    NodeInfo { id, name, zone: config.zone.clone(), address, cell: None }
+}
+
 fn settings(
     config: &Config,
     sql_port: u16,
+    names: Option<NameSettings>,
     keyring: Keyring,
     network: Arc<TcpNetwork>,
     machine: Arc<dyn Machine>,
@@ -200,12 +228,40 @@ fn settings(
     Settings {
         keyring,
         public_address: config.public_address.clone().unwrap_or_else(own_address),
+        names,
         urls_require_tls: config.plaintext.sql < Circle::Private,
         absent_seeds: Box::new(move || network.absent_seeds()),
         machine,
         vault: Arc::new(ObjectVault::default()),
         cell_nodes: config.cell_nodes,
     }
+}
+
+fn name_settings(config: &Config, sql: SocketAddr) -> Result<Option<NameSettings>> {
+    let Some(dns) = &config.dns else { return Ok(None) };
+    let advertised = || {
+        let host = port::split(&config.advertise).0;
+        let addresses = (host, 0).to_socket_addrs().into_iter().flatten();
+        let best = addresses.min_by_key(|address| address.is_ipv4() != sql.is_ipv4());
+        best.map(|it| it.ip())
+            .with_context(|| format!("{host} has no address; give --sql-advertise"))
+    };
+    let address = dns.sql_advertise.map_or_else(advertised, Ok)?;
+    Ok(Some(NameSettings { zone: dns.zone.clone(), sql: (address, sql.port()).into() }))
+}
+
+fn start_name_server(
+    config: &Config,
+    node: &Node,
+    sockets: Option<dns::Sockets>,
+) -> Result<Option<NameServer>> {
+    let (Some(dns), Some(names), Some(sockets)) = (&config.dns, &node.control.names, sockets)
+    else {
+        return Ok(None);
+    };
+    let server = NameServer::start(&dns.zone, names.clone())?;
+    server.serve(sockets, Readers::ThisNode);
+    Ok(Some(server))
 }
 
 fn memory_bytes(config: &Config) -> Result<u64> {

@@ -27,20 +27,21 @@ use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
-use crate::SharedPorts;
 use crate::port::Port;
+use crate::{SharedPorts, dns};
 
 /// The longest that a thread waits before it looks at whether it should go on.
 const TURN: Duration = Duration::from_millis(200);
 /// How long a node that is cut off leaves a connection to the others.
-const DEFERENCE: Duration = Duration::from_millis(50);
+pub const DEFERENCE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// A node that is dying closes its sockets one by one.
 const BIND_ATTEMPTS_MAX: u32 = 100;
 const LENDING_BACKLOG_MAX: i32 = 1024;
 
-/// For SQL, for the API, and for lending all three.
-type Sockets = [Socket; 3];
+/// For SQL, for the API, and for lending them all. With a DNS zone, its UDP and TCP sockets follow.
+type Sockets = Vec<Socket>;
+const SOCKETS_MAX: usize = 5;
 
 pub struct Sharing {
     is_leaving: Arc<AtomicBool>,
@@ -52,12 +53,18 @@ pub struct Arrivals(mpsc::Receiver<Socket>, SocketAddr);
 
 impl Sharing {
     /// Blocks while the only nodes that have the sockets are paused. It gives the arrivals for SQL
-    /// and for the API.
+    /// and for the API, and the name server's sockets.
     pub fn join(
         ports: SharedPorts,
         is_cut_off: impl Fn() -> bool + Clone + Send + 'static,
-    ) -> Result<(Sharing, [Arrivals; 2])> {
+    ) -> Result<(Sharing, [Arrivals; 2], Option<dns::Sockets>)> {
         let sockets = Arc::new(obtain(ports)?);
+        let dns = match &sockets[..] {
+            [_, _, _, udp, tcp] => {
+                Some(dns::Sockets { udp: udp.try_clone()?.into(), tcp: tcp.try_clone()?.into() })
+            }
+            _ => None,
+        };
         let mut sharing = Sharing { is_leaving: Arc::default(), threads: Vec::new() };
         let lent = sockets.clone();
         sharing.attend(&sockets, 2, || false, move |borrower| _ = lend(&lent, &borrower));
@@ -67,7 +74,7 @@ impl Sharing {
             sharing.attend(&sockets, which, is_cut_off.clone(), welcome);
             Arrivals(receiver, address)
         });
-        Ok((sharing, arrivals))
+        Ok((sharing, arrivals, dns))
     }
 
     /// Blocks until this node takes no more connections.
@@ -134,7 +141,13 @@ fn obtain(ports: SharedPorts) -> Result<Sockets> {
         match socket.bind(&name) {
             Ok(()) => {
                 socket.listen(LENDING_BACKLOG_MAX)?;
-                return Ok([listen("SQL", ports.sql)?, listen("API", ports.api)?, socket]);
+                let mut sockets =
+                    vec![listen("SQL", ports.sql)?, listen("API", ports.api)?, socket];
+                if let Some(address) = ports.dns {
+                    let dns::Sockets { udp, tcp } = bind_patiently(|| dns::Sockets::open(address))?;
+                    sockets.extend([udp.into(), tcp.into()]);
+                }
+                return Ok(sockets);
             }
             Err(error) if error.kind() == ErrorKind::AddrInUse => {
                 match socket.connect(&name).and_then(|()| borrow(&socket)) {
@@ -147,9 +160,13 @@ fn obtain(ports: SharedPorts) -> Result<Sockets> {
     }
 }
 
+fn bind_patiently<T>(bind: impl Fn() -> Result<T>) -> Result<T> {
+    let attempt = || bind().inspect_err(|_| thread::sleep(RETRY_PAUSE));
+    (1..BIND_ATTEMPTS_MAX).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
+}
+
 fn listen(purpose: &'static str, address: SocketAddr) -> Result<Socket> {
-    let claim = || Port::claim(purpose, address).inspect_err(|_| thread::sleep(RETRY_PAUSE));
-    let port = (1..BIND_ATTEMPTS_MAX).find_map(|_| claim().ok()).map_or_else(claim, Ok)?;
+    let port = bind_patiently(|| Port::claim(purpose, address))?;
     let socket = Socket::from(port.open()?.into_std()?);
     socket.set_nonblocking(false)?;
     socket.set_read_timeout(Some(TURN))?;
@@ -164,8 +181,8 @@ fn check_user(other: &Socket) -> io::Result<()> {
 
 fn lend(sockets: &Sockets, borrower: &Socket) -> io::Result<usize> {
     check_user(borrower)?;
-    let sockets = sockets.each_ref().map(AsFd::as_fd);
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let sockets = Vec::from_iter(sockets.iter().map(AsFd::as_fd));
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(SOCKETS_MAX))];
     let mut enclosure = SendAncillaryBuffer::new(&mut space);
     enclosure.push(SendAncillaryMessage::ScmRights(&sockets));
     Ok(sendmsg(borrower, &[IoSlice::new(&[0])], &mut enclosure, SendFlags::NOSIGNAL)?)
@@ -173,12 +190,12 @@ fn lend(sockets: &Sockets, borrower: &Socket) -> io::Result<usize> {
 
 fn borrow(lender: &Socket) -> io::Result<Sockets> {
     check_user(lender)?;
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(SOCKETS_MAX))];
     let mut enclosure = RecvAncillaryBuffer::new(&mut space);
     recvmsg(lender, &mut [IoSliceMut::new(&mut [0])], &mut enclosure, RecvFlags::CMSG_CLOEXEC)?;
     let sockets: Vec<Socket> = match enclosure.drain().next() {
         Some(RecvAncillaryMessage::ScmRights(sockets)) => sockets.map(Socket::from).collect(),
         _ => Vec::new(),
     };
-    sockets.try_into().map_err(|_| ErrorKind::UnexpectedEof.into())
+    if sockets.len() >= 3 { Ok(sockets) } else { Err(ErrorKind::UnexpectedEof.into()) }
 }

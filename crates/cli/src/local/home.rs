@@ -7,6 +7,9 @@
 //! node-I.log                                     + 1          its own API,
 //! node-I.pid                                     + 2          and its own SQL
 //! ```
+//!
+//! With a DNS zone, `port + 2` is DNS on every node at once, and each node has a loopback address of its
+//! own, with its own SQL at `port` and its own DNS at `port + 2`.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
@@ -28,6 +31,8 @@ const SHAPE_FILE: &str = "cluster.json";
 const SECRET_FILE: &str = "secret";
 const FIRST_NODE_PORT: u16 = 5;
 const PORTS_PER_NODE: u16 = 3;
+const DNS_PORT: u16 = 2;
+const NODES_PER_SUBNET: u16 = 250;
 const LATER_SEEDS: usize = 3;
 const NODES_MAX: u16 = 1000;
 
@@ -37,6 +42,7 @@ pub struct Shape {
     pub port: u16,
     pub zones: Option<NonZeroU16>,
     pub cell_nodes: Option<usize>,
+    pub dns_zone: Option<String>,
     pub disk: Option<String>,
     pub round_trip: Option<Duration>,
     pub node_cores: Option<NonZeroUsize>,
@@ -52,6 +58,7 @@ impl Default for Shape {
             nodes: 3,
             port: 6543,
             cell_nodes: None,
+            dns_zone: None,
             round_trip: None,
             zones,
             disk,
@@ -104,10 +111,20 @@ impl Shape {
         self.address(1)
     }
 
+    pub fn shared_dns(&self) -> Option<SocketAddr> {
+        self.dns_zone.as_ref().map(|_| self.address(DNS_PORT))
+    }
+
     pub fn node(&self, index: u16) -> NodeAddresses {
         let [peers, api, sql] =
             [0, 1, 2].map(|port| self.address(FIRST_NODE_PORT + PORTS_PER_NODE * index + port));
-        NodeAddresses { peers, api, sql }
+        let Some(shared_dns) = self.shared_dns() else {
+            return NodeAddresses { peers, api, sql, dns: None };
+        };
+        let [subnet, host] = [index / NODES_PER_SUBNET, index % NODES_PER_SUBNET];
+        let own = Ipv4Addr::new(127, 0, 1 + subnet as u8, 1 + host as u8);
+        let (sql, dns) = ((own, self.port).into(), Some((own, shared_dns.port()).into()));
+        NodeAddresses { peers, api, sql, dns }
     }
 
     fn address(&self, above_port: u16) -> SocketAddr {
@@ -119,6 +136,7 @@ pub struct NodeAddresses {
     pub peers: SocketAddr,
     pub api: SocketAddr,
     pub sql: SocketAddr,
+    pub dns: Option<SocketAddr>,
 }
 
 pub struct Home {

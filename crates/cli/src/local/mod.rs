@@ -80,6 +80,9 @@ pub struct ShapeOptions {
     /// About how many nodes make a cell [default: 100]
     #[arg(long, value_name = "COUNT", value_parser = crate::node::parse_cell_nodes)]
     cell_nodes: Option<usize>,
+    /// Give each database a host in this DNS zone, and each node a loopback address of its own
+    #[arg(long, value_name = "ZONE", value_parser = crate::node::parse_dns_zone)]
+    dns_zone: Option<String>,
     /// Simulate each node's disk, such as fsync=2ms,iops=500,mib=100
     #[arg(long, value_name = "SPEC")]
     disk: Option<DiskSpec>,
@@ -107,6 +110,7 @@ impl ShapeOptions {
             port: self.port.unwrap_or(base.port),
             zones: self.zones.or(base.zones),
             cell_nodes: self.cell_nodes.or(base.cell_nodes),
+            dns_zone: self.dns_zone.or(base.dns_zone),
             disk: self.disk.map(|disk| disk.to_string()).or(base.disk),
             round_trip: self.rtt.or(base.round_trip),
             node_cores: self.node_cores.or(base.node_cores),
@@ -227,6 +231,8 @@ fn add(mut home: Home, count: u16) -> Result<Home> {
 struct Status {
     address: String,
     api: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    dns: Option<String>,
     token: String,
     nodes: Vec<Node>,
 }
@@ -241,6 +247,8 @@ struct Node {
     log: String,
     sql: String,
     api: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    dns: Option<String>,
     peers: String,
     zone: Option<String>,
     cell: Option<u16>,
@@ -259,12 +267,14 @@ impl Status {
             log: home.log_file(index).display().to_string(),
             sql: home.shape.node(index).sql.to_string(),
             api: format!("http://{}", home.shape.node(index).api),
+            dns: home.shape.node(index).dns.map(|dns| dns.to_string()),
             peers: home.shape.node(index).peers.to_string(),
             zone: home.shape.zone(index),
         });
         Status {
             address: home.shape.shared_sql().to_string(),
             api: format!("http://{}", home.shape.shared_api()),
+            dns: home.shape.shared_dns().map(|dns| dns.to_string()),
             token: home.token.clone(),
             nodes: nodes.collect(),
         }
@@ -282,9 +292,11 @@ impl Status {
         };
         let nodes = table(["NODE", "PID", "SQL", "STATE"], self.nodes.iter().map(row));
         let Status { address, api, token, .. } = self;
+        let dns = self.dns.as_ref().map(|dns| format!("Their hosts are resolved at {dns}\n"));
+        let dns = dns.unwrap_or_default();
         format!(
             "{nodes}\n\nDatabases are at {address}, and the console at {api}/console/\n\
-             For `rookery db` and `rookery fleet`:\n\
+             {dns}For `rookery db` and `rookery fleet`:\n\
              export ROOKERY_API={api} ROOKERY_TOKEN={token}"
         )
     }

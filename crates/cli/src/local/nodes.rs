@@ -56,14 +56,15 @@ impl Home {
     }
 
     pub fn check_ports(&self, indexes: Range<u16>) -> Result<()> {
-        // Any node that runs holds these two, and lends them to the others.
+        // Any node that runs holds these, and lends them to the others.
         if self.processes(self.shape.indexes()).is_empty() {
             check_port(self.shape.shared_sql())?;
             check_port(self.shape.shared_api())?;
+            self.shape.shared_dns().into_iter().try_for_each(check_port)?;
         }
         let mut own = indexes.map(|index| self.shape.node(index));
         own.try_for_each(|node| {
-            [node.peers, node.api, node.sql].into_iter().try_for_each(check_port)
+            [node.peers, node.api, node.sql].into_iter().chain(node.dns).try_for_each(check_port)
         })
     }
 
@@ -116,6 +117,7 @@ impl Home {
         command
             .arg("--shared")
             .args([shape.shared_sql(), shape.shared_api()].map(|it| it.to_string()));
+        command.args(shape.shared_dns().map(|it| it.to_string()));
         command.args(["--sharers", &shape.nodes.to_string()]);
         let options = [
             ("--name", Some(index.to_string())),
@@ -127,6 +129,9 @@ impl Home {
             ("--sql-listen", Some(own.sql.to_string())),
             ("--api-listen", Some(own.api.to_string())),
             ("--public-address", Some(shape.shared_sql().to_string())),
+            ("--dns-zone", shape.dns_zone.clone()),
+            ("--dns-listen", own.dns.map(|dns| dns.to_string())),
+            ("--sql-advertise", own.dns.map(|_| own.sql.ip().to_string())),
             ("--disk", shape.disk.clone()),
             ("--rtt", shape.round_trip.map(|time| format!("{}ns", time.as_nanos()))),
             ("--cores", shape.node_cores.map(|cores| cores.to_string())),

@@ -10,6 +10,7 @@ mod cells;
 mod clients;
 mod commands;
 mod cuts;
+mod dns;
 mod dumps;
 mod faults;
 mod formats;

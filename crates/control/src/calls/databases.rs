@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use rookery_coordinator::{PartitionReport, Report};
@@ -24,6 +25,8 @@ use crate::{Control, Error, Result, Scope, agent};
 const NAME_BYTES_MAX: usize = 63;
 const SIZE_BYTES_MAX: u64 = 100_000_000_000_000;
 const TPS_MAX: u32 = 1_000_000;
+/// How long a creation waits for the name servers of its cell to learn the new label.
+const LABEL_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Control {
     /// Repeating a call with the same `request_key` returns the database that it made.
@@ -74,13 +77,15 @@ impl Control {
     }
 
     pub(crate) fn with_url(&self, record: &TenantRecord, password: &str) -> CreatedDatabase {
-        let url = self.url(&format!("{}:{password}", record.user()), &record.name);
+        let url = self.url(&format!("{}:{password}", record.user()), &record.name, Some(record));
         CreatedDatabase { url, database: summary(record) }
     }
 
-    pub(crate) fn url(&self, login: &str, name: &str) -> String {
+    pub(crate) fn url(&self, login: &str, name: &str, record: Option<&TenantRecord>) -> String {
         let options = if self.urls_require_tls { "?sslmode=require" } else { "" };
-        format!("postgres://{login}@{}/{name}{options}", self.public_address)
+        let own = self.names.as_ref().zip(record).map(|(names, record)| names.authority(record));
+        let authority = own.as_ref().unwrap_or(&self.public_address);
+        format!("postgres://{login}@{authority}/{name}{options}")
     }
 
     pub async fn list_databases(&self, scope: &Scope) -> Result<Vec<Database>> {
@@ -236,6 +241,10 @@ impl Control {
     /// Waits until most of a new tenant's own nodes know of it. So wherever it can be served, it
     /// can also be found, even if the directory goes down the very next moment (R12).
     pub(crate) async fn introduce(&self, replicas: &[NodeId]) -> usize {
+        if self.names.is_some() {
+            // A pool that is given a decoy may keep its connections there for hours.
+            self.agent.ask_all::<()>(&agent::Request::CatchUp, LABEL_PATIENCE).await;
+        }
         let mut nodes = self.cluster.network().linked();
         nodes.retain(|node| replicas.contains(&node.id));
         let request = agent::Request::CatchUp;

@@ -40,7 +40,8 @@ impl Control {
     pub async fn activity(&self, scope: Scope, name: &str) -> Result<Activity> {
         let question = Question::Activity(scope, name.to_owned());
         let activity: Activity = self.inquire(question, REPORT_PATIENCE).await?;
-        Ok(Activity { url: self.url(&activity.now.user, name), ..activity })
+        let record = self.mirror.record(name);
+        Ok(Activity { url: self.url(&activity.now.user, name, record.as_deref()), ..activity })
     }
 
     pub async fn usage(

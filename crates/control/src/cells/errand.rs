@@ -17,6 +17,7 @@ use crate::agent::Agent;
 use crate::api::AuditQuery;
 use crate::directory::{self, reply};
 use crate::http::Parcel;
+use crate::names::Label;
 use crate::{Control, Error, Result, Scope};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -57,6 +58,12 @@ pub enum Errand {
     Require(Format),
     /// `Fates`: what became of those partitions.
     Trace(Vec<PartitionId>),
+    /// `Resolution`: where this label leads, as far as the cell knows.
+    Resolve(Label),
+    /// `Candidacy`: this very node's address, and whether it leads that partition.
+    Candidacy(Option<PartitionId>),
+    /// `()`. The partition has no leader, and its name now leads to this very node.
+    ExpectClients(PartitionId),
     /// `Parcel`: the response to this call of the API.
     Call(Parcel),
 }
@@ -91,6 +98,14 @@ impl Service for Runner {
             Ok(Errand::Disks) => reply(Ok(control.disks_here().await)),
             Ok(Errand::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
             Ok(Errand::Trace(partitions)) => reply(Ok(agent.trace_here(partitions).await)),
+            Ok(Errand::Resolve(label)) => {
+                reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)
+            }
+            Ok(Errand::Candidacy(id)) => reply(control.names().and_then(|it| it.candidacy(id))),
+            Ok(Errand::ExpectClients(partition)) => {
+                agent.cluster.ask_itself_first(partition);
+                reply(Ok(()))
+            }
             Ok(Errand::Call(parcel)) => reply(Box::pin(parcel.deliver(control.clone())).await),
         }
     }

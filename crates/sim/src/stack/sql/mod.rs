@@ -156,6 +156,7 @@ impl Stack for SqlStack {
         let settings = Settings {
             keyring: Keyring::new(vec![Secret::from_key([7; 32])]),
             public_address: "rookery:5432".into(),
+            names: None,
             urls_require_tls: false,
             vault: Arc::new(SimulatedVault(env.clone(), self.listing.files.clone())),
             absent_seeds: Box::new(Vec::new),

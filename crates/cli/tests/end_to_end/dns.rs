@@ -1,0 +1,166 @@
+//! A database's host name leads to the node that leads it.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::time::Duration;
+
+use hickory_proto::op::{Edns, Message, MessageType, OpCode, Query, ResponseCode};
+use hickory_proto::rr::{Name, RecordType};
+
+use crate::harness::{Cluster, eventually, sql, text};
+
+const ZONE: &str = "db.example.com";
+
+fn query(name: &str, kind: RecordType) -> Message {
+    let mut message = Message::new(7, MessageType::Query, OpCode::Query);
+    message.add_query(Query::query(Name::from_ascii(format!("{name}.")).unwrap(), kind));
+    message
+}
+
+/// Over UDP, and again if the datagram is lost.
+fn send(server: &str, query: &[u8]) -> Message {
+    eventually("a DNS reply", || {
+        let (socket, mut reply) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 512]);
+        socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+        socket.send_to(query, server).unwrap();
+        let bytes = socket.recv(&mut reply).ok()?;
+        Some(Message::from_vec(&reply[..bytes]).unwrap())
+    })
+}
+
+fn ask(server: &str, name: &str, kind: RecordType) -> Message {
+    send(server, &query(name, kind).to_vec().unwrap())
+}
+
+fn resolve(server: &str, host: &str) -> Option<String> {
+    let reply = ask(server, host, RecordType::A);
+    let answer = reply.answers.first()?;
+    assert!(reply.metadata.authoritative && reply.answers.len() == 1 && answer.ttl <= 5);
+    Some(answer.data.to_string())
+}
+
+fn host_of(url: &str) -> &str {
+    url.split_once('@').unwrap().1.split_once(':').unwrap().0
+}
+
+fn ip_of(cluster: &Cluster, node: usize) -> String {
+    text(&cluster.node(node)["sql"]).split_once(':').unwrap().0.to_owned()
+}
+
+fn server_at(cluster: &Cluster, node: usize) -> String {
+    text(&cluster.node(node)["dns"])
+}
+
+fn await_leader_named(cluster: &Cluster, server: &str, host: &str) {
+    eventually("the leader's address", || {
+        (resolve(server, host)? == ip_of(cluster, cluster.leader("shop"))).then_some(())
+    });
+}
+
+#[test]
+fn a_name_follows_its_leader_through_moves_a_restart_and_kills() {
+    let cluster = Cluster::start_with(&format!("--dns-zone {ZONE}"));
+    cluster.run("fleet autopilot off");
+    let (url, server) = (cluster.create("shop"), text(&cluster.json("local status")["dns"]));
+    let host = host_of(&url);
+    assert_eq!(host.split_once('.').map(|it| (it.0.len(), it.1)), Some((32, ZONE)));
+    assert_eq!(host_of(&cluster.run("db password shop")), host);
+    let partition = cluster.show("shop")["partitions"][0]["id"].take();
+    for to in [0, 1, 2] {
+        cluster.run(&format!("db move shop --partition {partition} --to {to} --wait"));
+        (0..3).for_each(|node| await_leader_named(&cluster, &server_at(&cluster, node), host));
+    }
+    sql(&url.replace(host, &resolve(&server, host).unwrap()), "CREATE TABLE t AS SELECT 1 AS a");
+
+    cluster.run("local down");
+    cluster.run("local up");
+    await_leader_named(&cluster, &server, host);
+
+    let leader = cluster.leader("shop");
+    let dead = ip_of(&cluster, leader);
+    cluster.kill(leader);
+    let heir = eventually("another address", || resolve(&server, host).filter(|it| *it != dead));
+    assert_eq!(sql(&url.replace(host, &heir), "SELECT a FROM t"), "1");
+    await_leader_named(&cluster, &server, host);
+    let decoys = (0..40).map(|label| resolve(&server, &format!("x{label}.{ZONE}")).unwrap());
+    assert!(!BTreeSet::from_iter(decoys).contains(&dead));
+
+    cluster.kill((leader + 1) % 3);
+    for host in [host, &format!("unknown.{ZONE}")] {
+        let code = || ask(&server, host, RecordType::A).metadata.response_code;
+        eventually("SERVFAIL", || (code() == ResponseCode::ServFail).then_some(()));
+    }
+}
+
+#[test]
+fn any_node_answers_for_any_cell_even_without_the_root() {
+    let cluster = Cluster::start_with(&format!("--dns-zone {ZONE} --zones 3 --cell-nodes 3"));
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    let host = host_of(&url);
+    cluster.run("local add --nodes 3");
+    let servers = Vec::from_iter((0..6).map(|node| server_at(&cluster, node)));
+    servers.iter().for_each(|server| await_leader_named(&cluster, server, host));
+    cluster.run("db move shop --cell 1 --wait");
+    servers.iter().for_each(|server| await_leader_named(&cluster, server, host));
+    for label in 0..10 {
+        let decoy = |server: &String| resolve(server, &format!("x{label}.{ZONE}"));
+        let agree = || BTreeSet::from_iter(servers.iter().map(decoy)).len() == 1;
+        eventually("one decoy from all", || agree().then_some(()));
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    let address = eventually("an answer", || resolve(&servers[4], host));
+    assert!((3..6).any(|node| ip_of(&cluster, node) == address));
+    assert_eq!(sql(&url.replace(host, &address), "SELECT 1"), "1");
+}
+
+#[test]
+fn the_name_server_behaves_as_resolvers_expect_whatever_it_is_sent() {
+    let cluster = Cluster::start_with(&format!("--dns-zone {ZONE}"));
+    let (url, server) = (cluster.create("shop"), text(&cluster.json("local status")["dns"]));
+    let host = host_of(&url);
+    let (noise, valid) = (UdpSocket::bind("127.0.0.1:0").unwrap(), query(host, RecordType::A));
+    let valid = valid.to_vec().unwrap();
+    for round in 0..20_000 {
+        let mut damaged = valid.clone();
+        damaged[round % valid.len()] = (round / valid.len()) as u8;
+        damaged.truncate(if round % 5 == 0 { round % valid.len() } else { valid.len() });
+        noise.send_to(&damaged, &server).unwrap();
+    }
+    let _silent = Vec::from_iter((0..300).map(|_| TcpStream::connect(&server).unwrap()));
+    await_leader_named(&cluster, &server, host);
+    assert_eq!(send(&server, &valid[..20]).metadata.response_code, ResponseCode::FormErr);
+
+    let outline = |name: &str, kind| {
+        let reply = ask(&server, name, kind);
+        (reply.metadata.response_code, reply.answers.len(), reply.authorities.len())
+    };
+    assert_eq!(outline(ZONE, RecordType::SOA), (ResponseCode::NoError, 1, 0));
+    assert_eq!(outline(ZONE, RecordType::NS), (ResponseCode::NoError, 3, 0));
+    assert_eq!(outline(ZONE, RecordType::AXFR), (ResponseCode::Refused, 0, 0));
+    for name in [host, &format!("unknown.{ZONE}")] {
+        assert_eq!(outline(name, RecordType::A), (ResponseCode::NoError, 1, 0));
+        assert_eq!(outline(name, RecordType::AAAA), (ResponseCode::NoError, 0, 1));
+        assert_eq!(outline(&format!("a.{name}"), RecordType::A), (ResponseCode::NXDomain, 0, 1));
+    }
+    for outside in ["example.com", "xdb.example.com", "db.example.com.evil.org"] {
+        assert_eq!(outline(outside, RecordType::A), (ResponseCode::Refused, 0, 0));
+    }
+
+    let mut shouted = query(&host.to_uppercase(), RecordType::A);
+    let bytes = shouted.set_edns(Edns::new()).to_vec().unwrap();
+    let mut stream = TcpStream::connect(&server).unwrap();
+    stream.write_all(&[&(bytes.len() as u16).to_be_bytes()[..], &bytes].concat()).unwrap();
+    let mut length = [0; 2];
+    stream.read_exact(&mut length).unwrap();
+    let mut reply = vec![0; u16::from_be_bytes(length).into()];
+    stream.read_exact(&mut reply).unwrap();
+    let reply = Message::from_vec(&reply).unwrap();
+    assert!(reply.edns.is_some() && reply.queries[0].name().eq_case(shouted.queries[0].name()));
+    assert_eq!(Some(reply.answers[0].data.to_string()), resolve(&server, host));
+
+    shouted.edns.as_mut().unwrap().set_version(1);
+    let code = send(&server, &shouted.to_vec().unwrap()).metadata.response_code;
+    assert_eq!(u16::from(code), u16::from(ResponseCode::BADVERS));
+}

@@ -20,6 +20,7 @@
 
 mod allocator;
 mod budget;
+mod counters;
 mod current;
 mod lazy;
 mod limits;

@@ -23,7 +23,6 @@ struct Current {
     slot: Cell<Option<&'static Slot>>,
     /// What has yet to be added to the slot.
     unsettled_bytes: Cell<i64>,
-    settled_at_bytes: Cell<i64>,
     /// The lowest address that the stack may reach, or zero if the work is not interruptible.
     stack_floor: Cell<usize>,
     is_overdrawing: Cell<bool>,
@@ -35,7 +34,6 @@ thread_local! {
         Current {
             slot: Cell::new(None),
             unsettled_bytes: Cell::new(0),
-            settled_at_bytes: Cell::new(0),
             stack_floor: Cell::new(0),
             is_overdrawing: Cell::new(false),
         }
@@ -65,8 +63,7 @@ pub(crate) fn charge(owner: &'static Slot, change_bytes: i64) {
 impl Current {
     #[inline]
     fn settle(&self) {
-        let net_bytes = crate::counters::net_bytes();
-        match (self.slot.get(), net_bytes - self.settled_at_bytes.replace(net_bytes)) {
+        match (self.slot.get(), self.unsettled_bytes.take()) {
             (None, _) | (_, 0) => {}
             (Some(slot), bytes) => slot.add(bytes),
         }
@@ -180,11 +177,6 @@ fn stack_address() -> usize {
 /// about a nanosecond. BUDGET-2 says where it must not be called.
 #[inline]
 pub fn checkpoint() {
-    CURRENT.with(|current| {
-        if crate::counters::net_bytes() - current.settled_at_bytes.get() >= STEP_BYTES {
-            current.settle();
-        }
-    });
     let (slot, stack_floor) = CURRENT.with(|it| (it.slot.get(), it.stack_floor.get()));
     if slot.is_some_and(|slot| slot.alerts.load(Relaxed) != 0) || stack_address() < stack_floor {
         stop_if_due(stack_floor);

@@ -20,7 +20,6 @@
 
 mod allocator;
 mod budget;
-mod counters;
 mod current;
 mod lazy;
 mod limits;

@@ -103,7 +103,6 @@ impl Slot {
     pub fn release(&'static self) {
         if self.holders.fetch_sub(1, AcqRel) == 1 {
             drop(self.waker.take());
-            self.add(-self.bytes.load(Relaxed));
             uncharged(|| lock(&CLOSED).push_back(self));
         }
     }

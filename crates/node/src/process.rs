@@ -10,8 +10,8 @@ use tikv_jemallocator::Jemalloc;
 
 /// The global allocator of a process that runs a node. Its jemalloc also stands in for `malloc`, so
 /// RocksDB uses it too. `.cargo/config.toml` tunes it to hand freed memory back within seconds.
-pub type Allocator = Jemalloc;
-pub const ALLOCATOR: Allocator = Jemalloc;
+pub type Allocator = rookery_budget::Allocator<Jemalloc>;
+pub const ALLOCATOR: Allocator = rookery_budget::Allocator(Jemalloc);
 
 /// Every client and every file of the store takes a descriptor.
 pub fn raise_open_file_limit() {

@@ -118,7 +118,11 @@ impl LeaderService for Backend {
                 }
                 Action::Cancel(step) => self.shelf.cancel(step),
                 Action::Unlock { session } => drop(self.shelf.take_locks(session)),
-                Action::Rollback(transaction) => self.roll_back(transaction),
+                Action::Rollback(transaction) => {
+                    if let Some(open) = self.withdraw(transaction) {
+                        Box::pin(self.roll_back(open)).await;
+                    }
+                }
                 Action::ResolveLayout(declaration, partitions) => {
                     let scheme = declared::answer(&leader, account, &declaration, partitions);
                     reply = format::encode(&scheme.await);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use rookery_budget::{Budget, Reservation, Stop, interruptible_polls, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
@@ -69,10 +70,17 @@ impl Open {
 }
 
 impl Backend {
-    pub(crate) fn roll_back(&self, transaction: StepId) {
-        if self.shelf.take(transaction).is_none() {
+    /// Takes a transaction that is not to go on.
+    pub(crate) fn withdraw(&self, transaction: StepId) -> Option<Box<Open>> {
+        let open = self.shelf.take(transaction);
+        if open.is_none() {
             self.shelf.was_evicted(transaction);
         }
+        open
+    }
+
+    pub(crate) async fn roll_back(&self, open: Box<Open>) {
+        self.shares.free(&open.budget.clone(), || drop(open)).await;
     }
 
     /// The error is the reply to a step for which there is no room, and which ends its transaction.
@@ -88,7 +96,7 @@ impl Backend {
         }
         let budget = self.shares.budget(account.tenant);
         budget.charge(|| reserve(request.len())).map(Some).map_err(|stop| {
-            step.transaction.inspect(|&transaction| self.roll_back(transaction));
+            drop(step.transaction.and_then(|transaction| self.withdraw(transaction)));
             encoded(&Reply::failure(stop.into())).into()
         })
     }
@@ -154,6 +162,8 @@ impl Backend {
         reply.fate = if stays { Fate::Open } else { Fate::RolledBack };
         if stays {
             self.shelf.put(transaction, open);
+        } else if reply.result.is_err() {
+            Box::pin(self.roll_back(open)).await;
         }
         reply.append_to(&mut wire);
         wire
@@ -192,12 +202,14 @@ impl Backend {
             let work = pin!(worker.work(step.work, step.then));
             self.supervise(work, &budget, tab.as_mut(), resent.as_mut()).await
         });
-        let result = tokio::select! {
-            biased;
-            stop = self.shelf.stopped(step.id, &budget) => Err(stop),
-            result = work.catch_unwind() => result.map_err(|_| panicked())?,
-            () = caller.link.broken() => return Err(lost().into()),
-            () = leader.loses(owner) => return Err(lost().into()),
+        let result = {
+            let work = pin!(OptionFuture::from(Some(work.catch_unwind())));
+            tokio::select! {
+                biased;
+                result = self.until_stopped(step.id, &budget, work) => result.map_err(|_| panicked())?,
+                () = caller.link.broken() => return Err(lost().into()),
+                () = leader.loses(owner) => return Err(lost().into()),
+            }
         };
         let result = settle(result, resent.is_some(), wire).map_err(|it| failure(it, true))?;
         open.resent = resent;
@@ -243,6 +255,22 @@ impl Backend {
         open.budget.resume();
         open.resent.take_if(|_| !matches!(work, Work::Continue));
         Ok(open)
+    }
+
+    /// Runs `work` unless the step is cancelled or evicted first, and then frees what it held.
+    async fn until_stopped<T, Panic>(
+        &self,
+        step: StepId,
+        budget: &Budget,
+        mut work: Pin<&mut OptionFuture<impl Future<Output = Result<Result<T, Stop>, Panic>>>>,
+    ) -> Result<Result<T, Stop>, Panic> {
+        let stop = tokio::select! {
+            biased;
+            stop = self.shelf.stopped(step, budget) => stop,
+            Some(result) = &mut work => return result,
+        };
+        Box::pin(self.shares.free(budget, || work.set(None.into()))).await;
+        Ok(Err(stop))
     }
 
     /// B5.

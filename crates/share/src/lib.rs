@@ -12,7 +12,7 @@
 //! tenant whose tasks hold threads without pausing meets a `throttle`.
 //!
 //! F1. A tenant within its declared rate never waits to begin.
-//! F2. A commit or a rollback never waits here (R10).
+//! F2. A commit or a rollback never waits here (R10), but for its turn to free much memory.
 //! F3. A tenant that is alone in its cell is never limited.
 //! F4. A tenant that has been idle for a few seconds has no share, and an idle node no task (R8).
 //!
@@ -50,6 +50,9 @@ const POOL_PERCENT_OF_MEMORY: u64 = 20;
 /// What all sessions and transactions may hold, the pool included, if the process has the room.
 const BUDGETS_PERCENT_OF_MEMORY: u64 = 70;
 
+/// Freeing this much in small pieces takes about a millisecond.
+const FREED_AT_ONCE_BYTES_MAX: u64 = 2 << 20;
+
 /// What a node has to share.
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
@@ -84,6 +87,8 @@ pub struct Shares {
     is_one_hungry: AtomicBool,
     turns: Turns,
     permits: Permits,
+    /// Held by whoever is freeing much memory.
+    freeing: Line,
     commits: watch::Commits,
     watch: Mutex<Watch>,
 }
@@ -126,6 +131,7 @@ impl Shares {
             is_rationed: AtomicBool::new(false),
             is_one_hungry: AtomicBool::new(false),
             permits: Permits::new(turns.in_a_crowd()),
+            freeing: Line::default(),
             turns,
             commits: watch::Commits::default(),
             watch: Mutex::default(),
@@ -150,6 +156,17 @@ impl Shares {
     /// For memory that is a tenant's, and belongs to none of its sessions or transactions.
     pub fn budget(&self, tenant: TenantId) -> Budget {
         Budget::open(&self.memory.tenant(tenant.0))
+    }
+
+    /// Runs `free`, which drops what `budget` holds. That cannot pause, and many sessions may end
+    /// at once, so in a crowd the large ones go one at a time, where the watchdog sees them.
+    pub async fn free(&self, budget: &Budget, free: impl FnOnce()) {
+        if budget.held_bytes() <= FREED_AT_ONCE_BYTES_MAX || !self.pool.is_crowded() {
+            return free();
+        }
+        let _head = self.freeing.lock().await;
+        self.env.yield_now().await;
+        budget.charge(free);
     }
 
     pub fn allowance(&self, tenant: TenantId) -> Arc<Allowance> {
@@ -195,7 +212,14 @@ impl Shares {
             turns: Semaphore::new(self.turns.in_a_crowd()),
         });
         // Of two that raced here, one serves a single transaction and is forgotten.
-        self.active.write().insert(place, share.clone());
+        let mut active = self.active.write();
+        active.insert(place, share.clone());
+        // Its first statements come before the watch next looks, and may be many and long.
+        let ends = [active.first_key_value(), active.last_key_value()];
+        if self.resources.is_fair && ends.iter().flatten().any(|(it, _)| it.0 != account.tenant) {
+            self.pool.set_crowded(true);
+        }
+        drop(active);
         self.rouse();
         share
     }

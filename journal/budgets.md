@@ -7,7 +7,7 @@ that a new feature cannot forget. [docs/shares.md](../docs/shares.md) has the ru
 ## Counting
 Two were built.
 
-1. *jemalloc's counters for each thread,* read around every poll and at checkpoints (LOSER, removed in the next commit). No allocation
+1. *jemalloc's counters for each thread,* read around every poll and at checkpoints (b33011c, removed in 4feecef). No allocation
    costs more, and the C parser is seen. But a block is credited to whoever frees it. A log entry is allocated by a transaction and freed
    by the log, so `pgbench -i -s 20` on nodes of 256 MiB failed with 53200. By the same token a scan frees pages that a disk thread
    allocated, and could hide as much. Every such hand-over would have to be declared, which is the old design again.
@@ -59,6 +59,7 @@ The neighbour's p99 in `make siege`, in ms, one run each. It had 10 to 20 when q
   request for 15 s. So stopping is not quite by construction. A test now tries every function and input format on a budget of one byte.
 - **A session runs its step on its own task** when the leader is local, so it can see neither its timer nor a cancel request while that overruns.
   The watchdog passes both on.
+- **For a while the watchdog replaced any thread.** A node whose own tasks were stuck then kept its links, and `a_paused_node_loses_its_link_and_gets_a_new_one` failed.
 - **The backstop raced the refusal,** and evicted what was about to fail by itself. It now has a running statement refused instead.
 - **Capacity is what is charged,** not what is touched. A 100 MB value in a doubling buffer counted for 200, so large buffers are sized at once.
 - **100 sessions of one regular expression** hurt nobody, but took 11 s to cancel. Long searches now run on the automaton that goes a byte at a time.

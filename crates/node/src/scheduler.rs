@@ -8,7 +8,7 @@
 //! - A round has gone on for [`ROUND_MAX`] with tasks still waiting. Its worker calls for help.
 //! - A worker is held up within one task. The *watch* notices, and calls for it.
 //!
-//! If a task holds a worker up for longer still, the `watchdog` gives it a new thread.
+//! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
 //!
 //! A worker that finds nothing to do waits on the sockets if nobody else is about to look at them,
 //! and otherwise sleeps. Sockets and timers are tokio's, in a runtime that has no thread of its own.

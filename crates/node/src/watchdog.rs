@@ -1,8 +1,9 @@
-//! Takes a worker's place from a thread that goes on without pausing.
+//! Takes a worker's place from a thread that goes on for a tenant without pausing.
 //!
 //! It needs no help from that thread, which may be in C or in a library. The thread is then said
-//! to *overrun*. It finishes its poll and ends, while a new one does its other tasks. If it works
-//! for a tenant, it does so at a low priority, and the tenant's throttle bounds their number.
+//! to *overrun*. It finishes its poll at a low priority and ends, while a new one does its other
+//! tasks. The tenant's throttle bounds their number. A thread that is stuck in the node's own work
+//! is not replaced: such a node had better fall silent, so that its peers go on without it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -61,8 +62,7 @@ struct Sighting {
 
 struct Overrunning {
     thread: Arc<Thread>,
-    /// `None` for the node's own work.
-    overrun: Option<Overrun>,
+    overrun: Overrun,
     cpu_time_before: Duration,
     niceness: i32,
 }
@@ -97,8 +97,11 @@ impl Watchdog {
         let cpu_max =
             if self.overrunning.is_empty() { POLL_CPU_MAX } else { REPEATED_POLL_CPU_MAX };
         let is_overdue = cpu_time >= first.cpu_time + cpu_max || now >= first.at + POLL_TIME_MAX;
-        if is_overdue && self.overrunning.len() < OVERRUNS_MAX && replace() {
-            let overrun = thread.observer.overrun();
+        if is_overdue
+            && self.overrunning.len() < OVERRUNS_MAX
+            && let Some(overrun) = thread.observer.overrun()
+            && replace()
+        {
             let (cpu_time_before, niceness) = (cpu_time, 0);
             self.overrunning.push(Overrunning { thread, overrun, cpu_time_before, niceness });
         }
@@ -109,7 +112,6 @@ impl Watchdog {
         let doublings = (self.overrunning.len() / self.sightings.len()).max(1).ilog2() as i32;
         let demoted = DEMOTED_NICENESS + doublings * NICENESS_PER_DOUBLING;
         for Overrunning { thread, overrun, cpu_time_before, niceness } in &mut self.overrunning {
-            let Some(overrun) = overrun else { continue };
             let cpu_time = thread.cpu_time().saturating_sub(*cpu_time_before);
             overrun.attend(now, cpu_time >= OVERRUN_CPU_MAX);
             if cpu_time >= DEMOTED_AFTER_CPU / (1 << doublings) && *niceness < demoted {

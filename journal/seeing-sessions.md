@@ -23,6 +23,10 @@ tenant's, and a session keeps a small map from a text's hash to them.
 atomic updates. A transaction also enters and leaves a sharded map from its id to its process id (`backend/src/owners.rs`), which spares the lock table
 any knowledge of sessions. None of that allocates once the session has seen the text.
 
+On three nodes of a busy machine, `perf` gave those functions 0.2% of the nodes' CPU under pgbench's usual transaction, and 0.3% under `-S`. All readings of
+clocks, old and new, came to 0.6% and 0.9%. One client that polled `pg_stat_activity` got 200 answers a second, as the pauses allow, and 200 clients
+got 2,750 by sharing them.
+
 **Process ids** had seven bits of the node's random id and a serial that began at 1. Among 80 nodes about 25 pairs share those bits, and would have
 given out the same ids from their first login on. A number from the directory would be exact, but is one more stored thing that a login depends on (R12). Nodes that
 share their bits now see that from their links, and deal the serials out among themselves.

@@ -179,6 +179,11 @@ impl Host {
         if !held && listed && since >= known_since && !self.newborn {
             self.recall.begin(partition, promise.members.clone());
         }
+        // There is nothing to recall for a node that holds nothing and is not in the latest list.
+        let latest_since = known_since.max(self.recall.members_since(partition)).max(1);
+        if !held && !listed && since >= latest_since {
+            self.recall.cancel(partition);
+        }
         // A replica that was replaced takes no part, so it need not wait to hear from its successor.
         let replaced = held && behind && !listed && since > known_since;
         if self.recall.is_open(partition) && !replaced {
@@ -324,6 +329,18 @@ mod tests {
         host.create(PARTITION, Members { voters: VOTERS.into(), ..Members::default() });
         host.receive_message(VOTERS[1], heartbeat(100));
         assert!(matches!(settle(&mut host)[..], [ReplicaMessage::Overrated]));
+    }
+
+    #[test]
+    fn a_late_message_does_not_have_a_removed_node_wait_for_a_dead_member() {
+        let mut host =
+            Host::new(NodeId(9), DiskOrigin::LastUsed, Survey::default(), 0, Moment::default());
+        host.receive_message(VOTERS[0], heartbeat(0));
+        assert!(!host.status().caught_up);
+        let members = Members { voters: VOTERS.into(), since: 5, ..Members::default() };
+        let promise = Promise { members, ..Promise::default() };
+        host.receive_message(VOTERS[0], recalled(vec![(PARTITION, promise)]));
+        assert!(host.status().caught_up);
     }
 
     #[test]

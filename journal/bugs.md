@@ -2,7 +2,7 @@
 
 Each entry says what went wrong, how it was found, its cause, and what now prevents its kind. A
 *story* is a script in `crates/sim/stories`, and a *seed* is replayed by `rookery-sim --replay`.
-New entries go at the end.
+New entries go at the end, before [Still open](#still-open).
 
 `make regressions` takes fixes out again, one at a time, and shows that the test of each then fails. It
 covers those in `tests/mended-bugs`, whose tests need no real process.
@@ -30,7 +30,7 @@ logged at once, and rows are erased only after their tombstone is durable (D6). 
 served, and could not serve without the follower that needed one. Story `leader_needs_snapshot`.
 
 **Raft was told that a snapshot was applied before the log had it** (043526c). The two are now reported
-in order. The simulator's sweeps install snapshots under every fault.
+in order. The simulator's sweeps install snapshots under every fault: `transactions_survive_faults`.
 
 **A replica that was removed and added again never caught up** (60e674a). Its leader counted an answer
 from before it was erased, and it ignored heartbeats that credited it with too much. It now says so.
@@ -41,14 +41,14 @@ the next. A candidate now repeats its requests. `a_candidate_asks_again_for_the_
 
 **A lone partition never took up a new layout** (1164de8). Leaders learn a layout from a prepared
 commit, and a commit with one writer was not prepared, so the move never ended. The simulator's `split`
-workload demands that every move ends.
+workload demands that every move ends: `split_tenants_survive_faults`.
 
 **A retired partition kept its copies of copied tables** (1164de8). The `split` workload counts the rows
-in every partition at the end.
+in every partition at the end: `split_tenants_survive_faults`.
 
 **`pg_xact_status` said `in progress` of a commit that had been acknowledged** (1164de8). The client is
 told when all have prepared, before any has applied. The answer now waits for a prepared id. The history
-checker's `WrongStatus` covers it.
+checker's `WrongStatus` covers it, and `the_status_of_a_prepared_transaction_waits_for_its_decision`.
 
 **Reads without locks missed an acknowledged commit** (0ab8137), for the same reason: the catalog, SKIP
 LOCKED and NOWAIT did not wait for what was prepared (C4 in `transaction/src/prepared.rs`).
@@ -157,7 +157,8 @@ the rows at home. The mover now waits for such commits before it asks where a pa
 
 **The directory never left a node that the autopilot was emptying.** Found by the simulator's story of a packed
 fleet, which ended on four nodes. A leader is removed by its heir, whose steward saw four voters and dropped one
-before it had read which nodes were spare. It now reads that first (`sim/src/stack/sql/packing.rs`).
+before it had read which nodes were spare. It now reads that first. That story is
+`a_fleet_is_packed_settles_is_relieved_and_keeps_an_operators_order`. It has since come to pass without this fix too, probably because a swap no longer has four voters.
 **`moves_done` fell**, though the counters of `db show` only grow. Found once chaos compared each answer with
 the last. A node that could not reach the directory answered from its mirror. It then said null, which is no
 number. Now the tenant's home remembers the most that was told, and `db show` fails while a partition has no leader.
@@ -200,6 +201,7 @@ a split tenant's at the anchor (`coordinator/src/size.rs`).
 compare`. A commit across partitions is acknowledged once it is prepared, and the layout was resolved
 against the home's catalog before that had applied it. Statements already waited for such commits, and
 now this and the cutter do too. The scripts on split tenants lay tables out right after creating them.
+`a_layout_is_not_resolved_while_a_change_of_schema_is_prepared`.
 
 **`NOWAIT` and `pg_try_advisory_lock` could be refused a lock whose holder had already been told that it
 had ended.** Found by `advisory_locks.slt` on a split tenant. A transaction's other parts are ended by
@@ -216,6 +218,7 @@ ahead over all operator characters at each `/*`. The guard now counts that cost 
 
 **A request or reply that could not be read left its transaction's locks for ever.** Found by
 `rookery-sim --workload garbled`. Whoever cannot read one now breaks the link, which ends the transaction.
+`whole_nodes_survive_messages_that_cannot_be_read`.
 
 **Renaming a column was refused while deferred checks were pending.** Found by `rookery-bench compare`.
 `tests/sql/concurrent_ddl.slt`.
@@ -346,8 +349,8 @@ an order whose number is not above the last, and each directory drew those numbe
 now counts them. `a_tenant_that_has_changed_cells_can_be_split_again`.
 
 **A cell that was founded during `rookery init` lost touch with the root for good.** Found by the simulator, at seed 0. The first
-cell had reported its contacts before any node had registered, and an empty list cannot be asked for a better one. None is
-reported now. `tenants_change_cells_under_faults`.
+cell had reported its contacts before any node had registered, and an empty list cannot be asked for a better one. The directory's
+voters now always count as contacts, so the list is never empty. `a_new_cell_reaches_the_root_without_the_node_that_founded_it`.
 
 **The autopilot split a tenant for its flood.** Found in a run of the fleet. Load beyond the declared rate counted once it had
 lasted. It now counts only where there are no neighbours. `load_beyond_the_declared_rate_is_split_for_only_where_there_are_no_neighbours`.
@@ -366,7 +369,7 @@ no longer restarts the wait for a merge. `it_is_cut_again_only_for_better_than_i
 
 **A founder of the fleet came back in another cell after losing its disk.** Found by the simulator, at seed 674 of `cells`. It had
 asked for a cell a moment before `rookery init` chose it, and the root kept its answer, which the node ignored. Registering in the
-first cell now corrects the root's row. `scripts/sweep cells`.
+first cell now corrects the root's row. `a_machine_of_the_first_cell_that_was_once_dealt_another_comes_back_to_the_first`.
 
 **A dropped tenant's rows stayed on one node for good.** Found by the independent check, at seed 900000 of `cells`. On an old copy
 of a disk the store was behind the start of the log, so the replica was blanked, but its rows were left for a snapshot to
@@ -376,6 +379,7 @@ replace. It had since moved to another cell, and no snapshot came. The survey no
 machines, where each move put the tenant over the limit. Both came while the tenant's data was being audited, and little else ran. The
 share that crosses also still held the first move's own transactions. A new layout must now clearly beat what is measured, and
 that starts afresh after a move. `it_is_cut_again_only_for_better_than_is_measured_and_that_puts_no_merge_off`.
+
 ## Four gaps between cells
 **Found** by reading the protocol afresh. None was seen in a run.
 
@@ -385,13 +389,15 @@ that starts afresh after a move. `it_is_cut_again_only_for_better_than_is_measur
 - A password that was retired during a passage still opened the old cell's frozen record. Retiring now waits for the passage.
 - A passage to a cell that lacked a zone never ended. It is refused: `a_database_is_not_sent_to_a_cell_that_lacks_one_of_its_zones`.
 
+The first no longer rests on that rule, since a bar is now lifted in every cell that hears of the return ([disks-given-up.md](disks-given-up.md)):
+`an_old_disk_waits_for_a_node_of_another_cell_that_was_forgotten_and_came_back`.
 The third is `a_password_is_retired_only_once_a_passage_has_ended`. The second is
 `a_directory_disowns_strange_partitions_but_not_another_cells_directory`.
 
 **A retired partition stayed for good in the cell that its tenant had left.** Found by the simulator, at seeds 325 and 531 of `cells`.
 The new cell reaped it before its replicas had moved, and the old one never disowns what has left. Nobody repaired it either, so in chaos, after a lost
 zone, a node that restarted waited for ever to be called up. Nothing is reaped during a passage now.
-`scripts/sweep cells`.
+`a_retired_partition_is_erased_only_once_its_tenant_has_changed_cells`.
 
 ## An old disk remembered a `forget` that no longer held
 **Found** from outside, and missed by 200,000 seeds, since the simulator forgot only disks that never came back. **Cause:** a node kept its
@@ -418,7 +424,8 @@ its majority, nothing was committed until the transfer was given up as stalled. 
 
 ## A cancelled change of anchor
 **Found** by reading, and never seen. If a transaction was sent elsewhere twice while changing its anchor, and was cancelled just then,
-`ROLLBACK TO` would have carried on without the locks of its first reads. It now counts as lost. This has no test.
+`ROLLBACK TO` would have carried on without the locks of its first reads. It now counts as lost.
+`a_transaction_that_is_cancelled_between_two_anchors_cannot_go_on_from_a_savepoint`.
 
 ## IF NOT EXISTS read the catalog without a lock
 **Found** by the simulator (`cells`, seed 63500474): `CREATE TABLE IF NOT EXISTS t; TRUNCATE t` met a `DROP TABLE`, and found that `t` both did and
@@ -445,12 +452,7 @@ that seed no longer failed, so it could not be traced. A node now asks every cel
 registered, so its only contact there was the root's leader, whose disk was then lost. A cell learnt of other contacts only by asking that one.
 `fleet forget` was merely the first to notice. The directory's voters now always count as contacts, and the root sends its records to a cell that
 has stopped reporting. `a_new_cell_reaches_the_root_without_the_node_that_founded_it`,
-`a_cell_finds_the_root_again_after_all_its_contacts_there_were_replaced`. If both sides lose all their contacts at once, they still stay apart.
-- **An empty replica stays for good** (seeds 113300243 and 113600018). Its node was cut off while a retired partition left the cell, and the
-  old cell never disowns what has left (C4). A cure needs the new cell to remember what it has dropped.
-- **`fleet forget` cannot reach the root's cell** (113600159). All nodes lost power three seconds after the founding, and the one contact that the other
-  cell had there lost its disk. The command said that everyone had been told. It now names the cell that it could not reach, but the seed still
-  fails, for a reason not yet found. Keeping the founders' names with the berth did not help.
+`a_cell_finds_the_root_again_after_all_its_contacts_there_were_replaced`.
 
 ## Profiles counted no rows for ordinary commits
 **Found** in `fleet profile`, which showed 0 rows a second beside a busy log. Rows were counted where an entry was encoded for the leader, and commits had come
@@ -459,7 +461,7 @@ to encode their own. Followers' cost was too low by that much. `a_plan_empties_n
 ## A newcomer was shown the door
 **Found** by `a_tenant_s_memory_and_connections_end_at_its_share_and_leave_room_for_others`, once, on a busy machine. Each connection entered the lobby on
 its own task, and an idle worker can run a late task ahead of hundreds that wait at a busy one. The real client then counted as the oldest stranger
-(inferred, not traced). One task now ushers them in, in order.
+(inferred, not traced). One task now ushers them in, in order. `connections_begin_in_order_of_arrival_though_their_tasks_run_in_reverse`.
 
 ## Nodes were not `up` while any tenant was leaving their cell
 **Found** by chaos on two cells, in three runs of three: with one passage after another, some node was not `up` for 90 s. **Cause:** the old
@@ -500,28 +502,13 @@ where the autopilot did it to every tenant that it moved. **Cause:** a leader kn
 **Now** it refuses any change that takes a guarantee away ([zones.md](zones.md)). `a_fleet_in_three_zones_is_packed_with_no_two_replicas_ever_in_one`.
 
 Two more were found beside it. A drain was accepted though another drain counted on that node, which then never ended
-(`a_drain_that_would_keep_another_from_ending_is_refused`). And a machine that came back with an empty disk in another zone was given its replicas there.
+(`a_drain_that_would_keep_another_from_ending_is_refused`). And a machine that came back with an empty disk in another zone was given its replicas there
+(`a_zone_is_given_a_second_replica_only_in_place_of_one_that_is_forgotten`).
 
 ## A customer without orders had one
 **Found** by PostgreSQL's regression scripts: `count(o.*)` over a `LEFT JOIN` counted the missing side. **Cause:** a whole row was built of its
 columns, so a missing one was a row of NULLs. **Now** it is NULL when the table's key, or a marker on that side of the join, is. `whole_rows.slt`.
 The same scripts found some forty smaller kinds: see [regression-scripts.md](regression-scripts.md).
-
-## Still open, from the last check
-No run gave a wrong answer or lost a commit.
-
-- **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
-  nor make good a lost change of cells. And a returning disk whose lost commits changed the members has a list that looks like the later one.
-- **A replica that was left in the old cell never hears of its removal** (`cells`, seed 67 when zones were added). The new leader had no link to its node
-  before the passage ended, and the two members that it knew left earlier, so their last lists still name it.
-- **A split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853, on an overloaded
-  machine). No replica of it was moving. The cause is not known.
-- **Retired partitions were not erased within three minutes** (`sql`, seed 216402598). Also inferred: they were retired by a clock that was ahead,
-  and the directory's next leader, a minute later, began the two minutes afresh.
-- **In mid-passage, the loss of a zone stops a tenant.** Chaos on two cells failed so in two runs of three (seeds 879637120 and 3412912853), each
-  in `kill-zone` during a passage. The cause is inferred from the code: `next_change` pairs a joining replica with any that is to leave, so while
-  a move replaces several, one zone can hold two of three. If that zone were lost for good just then, commits could go with it. The same holds for
-  any move of several replicas within a cell. The cure is to order one replacement at a time, each within its zone.
 
 ## Clocks decided when retired partitions were erased
 **Found** by the simulator (`sql`, seed 216402598), where each leader whose clock was behind the last began the two minutes afresh. The same trace
@@ -554,7 +541,7 @@ left by the first round has arrived by the second. Locking the mover out instead
 ## Two answers unlike PostgreSQL's, in transactions
 **Found** by PostgreSQL's regression scripts. `READ ONLY` outlasted the release of the savepoint that it was set under (`savepoints.slt`). And
 `ON CONFLICT DO UPDATE` noticed only the rows that it had itself written, not those of a `WITH` query (`on_conflict.slt`). It tells those by their
-values, as `UPDATE` and `MERGE` do, so it still misses an update by the other part that changed nothing.
+values, as `UPDATE` and `MERGE` do, which leaves [one case open](#still-open).
 
 ## Values unlike PostgreSQL's
 **Found** by PostgreSQL's regression scripts, and then by random templates on both servers. Each came of a rule that we had guessed from
@@ -562,10 +549,12 @@ examples. `to_timestamp` skipped blanks and then let quoted text take a digit as
 always +3, though it was +4 from 2011 to 2014 (`times.slt`). A subscript of `jsonb` was taken for `->`, where it is a step of a path, and the items
 of `VARIADIC ARRAY[1, '2']` kept their own types (`functions.slt`). See also [unsupported-or-misspelt.md](unsupported-or-misspelt.md).
 
-## Still open: a node hung on its mirror's lock
-Seen once, in about ten runs of `make regress`, while eight clients created, split and dropped tenants on a busy machine. The node that led the directory stopped for good:
+## A node hung on its mirror's lock
+**Found** once, in about ten runs of `make regress`, while eight clients created, split and dropped tenants on a busy machine. The node that led the directory stopped for good:
 `Mirror::take` waited for the write lock, and 32 threads waited behind it in `Mirror::read`, 26 of them from `Office::fleet`. The API answered 503 for about a minute, until the
-other two went on without it. Who held the read lock was not found. A second read by a thread that has one would do it, and so would a guard that is never dropped.
+other two went on without it. **Cause:** `db show` read the mirror again while it held a read lock, and so queued behind a writer that waited for it.
+**Now** reads may be nested (9656af0). This has no test.
+
 ## Half a row was sent before an error
 **Found** by the siege's generator, as a statement that could not be cancelled: its client was waiting for the rest of a message. **Cause:** the
 refusal of memory for a large value came after the row's header had been written, and the reply kept it. psql said `lost synchronization with
@@ -575,3 +564,18 @@ server`. **Now** the row is taken back. `a_row_that_there_is_no_room_to_send_is_
 **Found** by `make siege SIEGE=locks`: a neighbour's p99 of 1.4 s. **Cause:** each range was taken out of the table by a pass over all ranges, and a
 key of 2 KB counted as one of 8 bytes, all under the mutex that the node's driver also takes. **Now** there is one pass, and keys weigh by their
 length. Only the siege shows it.
+
+## Still open
+- **A split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853, on an overloaded
+  machine). No replica of it was moving. The cause is not known.
+- **An upsert misses an update that changed no value.** If another `WITH` part of the same statement has updated the row to what it already was,
+  `ON CONFLICT DO UPDATE` goes ahead, where PostgreSQL raises 21000. It compares values, and nothing records which rows the other part wrote.
+- **A stored `regproc` value changes meaning when a build adds functions.** The oids in `pg_proc` are positions in the list of functions, so after an
+  upgrade such a column may name another function. Store the name as text instead.
+- **A stale replica of a cell's directory is not traced.** A node asks around only about tenants' replicas. If it missed its removal from the directory, and
+  the members that it knew are gone, it can keep that replica.
+- **Two cells that both lose all their contacts at once stay apart.** Each then knows only nodes of the other that are gone. If only one side loses them, they find each other again.
+- **A `fleet forget` within a second or so of a crash can leave the node on the roster,** and counted toward its cell's size. Seen in the simulator, in about one schedule
+  in twenty. The cause is inferred: a node whose link to the dead one has yet to time out takes it to be back (`remember_returners`). A forget two seconds later never did that.
+- **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
+  nor make good a lost change of cells. And a returning disk whose lost commits changed the members has a list that looks like the later one.

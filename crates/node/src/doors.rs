@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use axum::serve::Listener;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use ppp::v2;
 use rookery_guard::{Circle, Origin};
 use tokio::io::AsyncReadExt;
@@ -55,24 +56,13 @@ impl Reception {
     ) -> Infallible {
         // Bounded by the number of sockets that the process may have.
         let (arrivals, queue) = mpsc::unbounded_channel();
-        self.node.cluster.env().spawn(self.clone().usher(queue));
+        let (env, reception) = (self.node.cluster.env().clone(), self.clone());
+        let serve = move |stream| reception.clone().serve_sql(stream);
+        self.node.cluster.env().spawn(usher(queue, serve, move |task| env.spawn_boxed(task)));
         loop {
             tokio::select! {
                             (stream, _) = sql.accept() => drop(stream.into_std().map(|it| arrivals.send(it))),
                             (stream, _) = api.accept() => drop(tokio::spawn(self.clone().serve_api(stream))),
-            }
-        }
-    }
-
-    /// Takes sockets into the workers' care. Each connection gets its first turn here, in order of
-    /// arrival, or the lobby would take a newcomer for its oldest stranger.
-    async fn usher(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<std::net::TcpStream>) {
-        while let Some(stream) = queue.recv().await {
-            let Ok(stream) = TcpStream::from_std(stream) else { continue };
-            let mut connection =
-                AssertUnwindSafe(self.clone().serve_sql(stream)).catch_unwind().map(drop).boxed();
-            if futures::poll!(&mut connection).is_pending() {
-                self.node.cluster.env().spawn_boxed(connection);
             }
         }
     }
@@ -101,6 +91,22 @@ impl Reception {
     }
 }
 
+/// Takes sockets into the workers' care. Each connection gets its first turn here, in order of
+/// arrival, or the lobby would take a newcomer for its oldest stranger.
+async fn usher<F: Future<Output = ()> + Send + 'static>(
+    mut queue: mpsc::UnboundedReceiver<std::net::TcpStream>,
+    serve: impl Fn(TcpStream) -> F,
+    mut spawn: impl FnMut(BoxFuture<'static, ()>),
+) {
+    while let Some(stream) = queue.recv().await {
+        let Ok(stream) = TcpStream::from_std(stream) else { continue };
+        let mut connection = AssertUnwindSafe(serve(stream)).catch_unwind().map(drop).boxed();
+        if futures::poll!(&mut connection).is_pending() {
+            spawn(connection);
+        }
+    }
+}
+
 /// Reads a header of the PROXY protocol, version 2, if one is there. No other protocol that a node
 /// speaks begins with the same byte.
 async fn proxied_client(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
@@ -117,4 +123,38 @@ async fn proxied_client(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
         v2::Addresses::IPv6(ends) => Some(ends.source_address.into()),
         v2::Addresses::Unspecified | v2::Addresses::Unix(_) => None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// An idle worker can run a late task ahead of those that wait at a busy one.
+    #[tokio::test]
+    async fn connections_begin_in_order_of_arrival_though_their_tasks_run_in_reverse() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (arrivals, queue) = mpsc::unbounded_channel();
+        let mut clients = Vec::new();
+        for _ in 0..3 {
+            clients.push(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+            arrivals.send(listener.accept().await.unwrap().0.into_std().unwrap()).unwrap();
+        }
+        drop(arrivals);
+        let ((lobby, entered), mut tasks) = (std::sync::mpsc::channel(), Vec::new());
+        let serve = |stream: TcpStream| {
+            let lobby = lobby.clone();
+            async move {
+                lobby.send(stream.peer_addr().unwrap()).unwrap();
+                pending().await
+            }
+        };
+        usher(queue, serve, |task| tasks.push(task)).await;
+        tasks.into_iter().rev().for_each(|task| _ = task.now_or_never());
+        let arrived = Vec::from_iter(clients.iter().map(|it| it.local_addr().unwrap()));
+        assert_eq!(Vec::from_iter(entered.try_iter()), arrived);
+    }
 }

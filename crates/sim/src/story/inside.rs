@@ -7,7 +7,7 @@ use rookery_backend::resolve_layout;
 use rookery_cluster::Shape;
 use rookery_cluster::Zones;
 use rookery_history::{Counter, Step};
-use rookery_kv::{Access, IndexId, Transaction, Wait, cells};
+use rookery_kv::{Access, IndexId, Transaction, TransactionStatus, Wait, cells};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
 use rookery_transaction::{Insistence, Leader, Tally};
 
@@ -314,6 +314,50 @@ fn a_report_counts_a_commit_that_is_prepared_and_about_to_be_decided() {
         };
         let (report, ()) = futures::future::join(leader.settled_state(), deciding).await;
         assert_eq!(report.unwrap().0.tally.committed, before + 1);
+    });
+}
+
+/// Its client may have been told that it committed, so "in progress" would be wrong.
+#[test]
+fn the_status_of_a_prepared_transaction_waits_for_its_decision() {
+    on_stage(async |fleet| {
+        let leader = leader(&fleet).await;
+        let mut writer = leader.begin(None).unwrap();
+        let (owner, id) = (writer.owner(), writer.id().await.unwrap());
+        writer.prepare(vec![HOME], Tally::default(), None).await.unwrap();
+        let deciding = async {
+            fleet.outside.sleep(Duration::from_millis(50)).await;
+            leader.decide(owner, true).await.unwrap();
+        };
+        let (status, ()) = futures::future::join(leader.status_of(id), deciding).await;
+        assert_eq!(status, Ok(TransactionStatus::Committed));
+    });
+}
+
+/// The operator may already have been told that the table which the layout names was created.
+#[test]
+fn a_layout_is_not_resolved_while_a_change_of_schema_is_prepared() {
+    once((Workload::Sql, 0), async |fleet| {
+        let home = fleet.stack.partitions(0)[0];
+        let voters = fleet.insist("find a leader", || fleet.stack.voters(&fleet, home)).await;
+        let leader = fleet.leader_of(home).unwrap().1;
+        let mut writer = leader.begin(None).unwrap();
+        let owner = writer.owner();
+        writer.insert(IndexId::CATALOG, b"table", cells::single(b"entry")).await.unwrap();
+        writer.prepare(vec![home, PartitionId(99)], Tally::default(), None).await.unwrap();
+        let resolve = || {
+            let voters = voters.clone();
+            let resolved = fleet.on(3, move |node| async move {
+                let quota = Quota { size_bytes: 1, tps: 1 };
+                let (account, layout) =
+                    (Account { tenant: TenantId(home.0), quota }, Default::default());
+                resolve_layout(&node.cluster, account, home, &voters, &layout, vec![home]).await
+            });
+            fleet.outside.timeout(Duration::from_millis(200), resolved)
+        };
+        assert!(resolve().await.is_err(), "it did not wait");
+        leader.decide(owner, false).await.unwrap();
+        assert!(matches!(resolve().await, Ok(Some(Some(Ok(_))))));
     });
 }
 

@@ -162,10 +162,11 @@ mod tests {
     use rookery_layout::PartitionId;
     use rookery_runtime::NodeId;
 
-    use super::super::voters_of;
+    use super::super::{SqlSession, voters_of};
     use super::*;
+    use crate::fleet::PROGRESS_MAX;
     use crate::run;
-    use crate::stack::Operator;
+    use crate::stack::{Cut, Operator, Session, Stack};
     use crate::world::{Process, Wires, World};
 
     /// Leaves the new cell a node short, so that the passage cannot end, and says which.
@@ -315,6 +316,126 @@ mod tests {
         await_way_to_root(&fleet, &stack).await;
     }
 
+    async fn await_all_up(fleet: &Fleet, stack: &SqlStack) {
+        let are_up = async || {
+            let status = stack.control(fleet, |it| async move { it.fleet_status().await }).await?;
+            let up = status.nodes.iter().filter(|node| node.up).count();
+            (up == fleet.machines().len()).then_some(())
+        };
+        fleet.insist("have every node up", are_up).await;
+    }
+
+    /// Has the fleet forget a machine that is down, once every link to it has been given up.
+    async fn forget(fleet: &Fleet, stack: &SqlStack, machine: usize) {
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        fleet.redundancy.set_forgotten(fleet.id(machine), true);
+        let forget =
+            || stack.control(fleet, |it| async move { it.forget(&machine.to_string()).await });
+        let is_told = async || forget().await?.ok().filter(|it| it.not_told.is_empty());
+        fleet.insist("forget a node", is_told).await;
+    }
+
+    /// Starts a machine with an empty disk, and returns as soon as it has been given a cell.
+    async fn join_anew(fleet: &Fleet, machine: usize) -> CellId {
+        fleet.wipe(machine);
+        fleet.start(machine);
+        let given = async {
+            loop {
+                match fleet.node(machine).unwrap().cluster.network().cell() {
+                    Some(cell) => return cell,
+                    None => fleet.outside.sleep(Duration::from_millis(1)).await,
+                }
+            }
+        };
+        fleet.outside.timeout(PROGRESS_MAX, given).await.expect("it is given a cell")
+    }
+
+    /// A founder may be dealt another cell just as it pledges itself to the first. A machine that is
+    /// dealt one and then gets its old disk back leaves the root with the same wrong row, without a race.
+    async fn ignore_the_cell_that_was_dealt(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let first = fleet.machines_in(CellId::FIRST);
+        let (machine, disk) = (first[0], fleet.back_up(first[0]));
+        fleet.crash(machine);
+        forget(&fleet, &stack, machine).await;
+        fleet.outside.sleep(Duration::from_secs(20)).await;
+        assert_eq!(join_anew(&fleet, machine).await, CellId(1), "that is the emptier");
+        fleet.restore(machine, &disk);
+        fleet.start(machine);
+        await_all_up(&fleet, &stack).await;
+
+        // Its own cell would know it by name, and only the other asks the root.
+        first[1..].iter().for_each(|&mate| fleet.wires.cut(machine, mate));
+        assert_eq!(join_anew(&fleet, machine).await, CellId::FIRST);
+    }
+
+    async fn holders(fleet: &Fleet, partition: PartitionId) -> usize {
+        let hosted = join_all(fleet.machines().map(|machine| fleet.hosted(machine))).await;
+        hosted.iter().flatten().filter(|it| it.contains(&partition)).count()
+    }
+
+    /// The time of a retired partition runs out while it has replicas in both cells (C4).
+    async fn outstay_a_retirement(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let split = async |slots| {
+            stack.order_split(0, Cut::by_row(slots));
+            fleet.insist("split", || stack.pursue_split(&fleet, 0)).await;
+            stack.partitions(0)
+        };
+        let retired = split(vec![0, 1]).await[1];
+        split(vec![0]).await;
+        let absent = strand(&fleet, &stack).await;
+        fleet.outside.sleep(Duration::from_secs(150)).await;
+        assert_eq!(holders(&fleet, retired).await, 3, "it is kept until the move has ended");
+
+        fleet.start(absent);
+        let is_erased = async || (holders(&fleet, retired).await == 0).then_some(());
+        fleet.insist("erase the retired partition", is_erased).await;
+    }
+
+    /// The tenant's first nodes are forgotten and return, unseen by the cell that it then moves to.
+    /// One of them shares a commit with a node there, which goes back to a disk from before the move.
+    async fn remember_another_cells_forget(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let home = stack.partitions(0)[0];
+        let former = fleet.insist("find the voters", || stack.voters(&fleet, home)).await;
+        for machine in former.iter().copied().map(Fleet::machine_named_in) {
+            fleet.crash(machine);
+            forget(&fleet, &stack, machine).await;
+            fleet.start(machine);
+            await_all_up(&fleet, &stack).await;
+        }
+        let disks = Vec::from_iter(fleet.machines().map(|machine| fleet.back_up(machine)));
+        let absent = strand(&fleet, &stack).await;
+        fleet.outside.sleep(Duration::from_secs(20)).await;
+        let mut voters = fleet.insist("find the voters", || voters_of(&fleet, home)).await;
+        voters.sort_by_key(|voter| former.contains(voter));
+        let machines = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
+        let [restored, behind, returned] = machines[..] else { panic!("it has three voters") };
+
+        let session = |machine| {
+            let mut session = SqlSession::new(&fleet, &stack.listing, 0);
+            session.enter_by(machine);
+            session
+        };
+        isolate(&fleet, behind, Wires::cut);
+        let insert = "INSERT INTO families VALUES (4) ON CONFLICT DO NOTHING";
+        fleet.insist("commit", async || session(restored).run_script(insert).await.ok()).await;
+        fleet.crash(returned);
+        fleet.restore(restored, &disks[restored]);
+        fleet.start(restored);
+        fleet.start(absent);
+        isolate(&fleet, behind, Wires::mend);
+        fleet.outside.sleep(Duration::from_secs(20)).await;
+        let count = async || session(behind).count("families").await;
+        assert_eq!(count().await, None, "only the node that is down has the last commit");
+        fleet.start(returned);
+        assert_eq!(fleet.insist("count", count).await, 5);
+    }
+
     fn play<F: Future<Output = ()> + Send + 'static>(story: fn(Arc<Fleet>, SqlStack) -> F) {
         play_in(0, 3, story);
     }
@@ -324,9 +445,20 @@ mod tests {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes));
+        play_on(seed, 2 * cell_nodes, SqlStack::new(1, cell_nodes), story);
+    }
+
+    fn play_on<F>(
+        seed: u64,
+        machines: usize,
+        stack: SqlStack,
+        story: impl FnOnce(Arc<Fleet>, SqlStack) -> F,
+    ) where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let world = World::new(seed);
         let outside = Process::new(&world, String::new());
-        let fleet = Fleet::new(&outside, 2 * cell_nodes, Box::new(stack.clone()));
+        let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
         world.block_on(&outside, story(fleet.clone(), stack));
         run::end(&fleet);
     }
@@ -361,5 +493,20 @@ mod tests {
     #[test]
     fn a_cell_finds_the_root_again_after_all_its_contacts_there_were_replaced() {
         play(replace_every_contact);
+    }
+
+    #[test]
+    fn a_machine_of_the_first_cell_that_was_once_dealt_another_comes_back_to_the_first() {
+        play_on(0, 8, SqlStack::new(1, 5), ignore_the_cell_that_was_dealt);
+    }
+
+    #[test]
+    fn a_retired_partition_is_erased_only_once_its_tenant_has_changed_cells() {
+        play(outstay_a_retirement);
+    }
+
+    #[test]
+    fn an_old_disk_waits_for_a_node_of_another_cell_that_was_forgotten_and_came_back() {
+        play(remember_another_cells_forget);
     }
 }

@@ -2,6 +2,8 @@
 //! and the operator uses the control plane's own calls.
 
 #[cfg(test)]
+mod anchors;
+#[cfg(test)]
 mod backups;
 mod cells;
 #[cfg(test)]

@@ -186,3 +186,57 @@ By someone who wrote none of them. Each of the first five was compared with its 
 
 The cells stored out of line (23ea244) were read for atomicity, column locks, moves, backups and old data, and `goal.rs` and `zones.rs` for R13, with nothing found.
 The seeds write no row that large, so one end-to-end test is all that checks their contents. [disks-given-up.md](disks-given-up.md) has the two holes that were found.
+
+## The check at 7a1dbf3
+Made with new seeds and the shipped build settings, by someone who wrote none of the product, its tests or the fixes. No failed run was repeated on its build.
+Each local cluster had a virtual machine of eight cores to itself. **No run gave a wrong answer or lost a commit. Six failed,** so the aim of none is missed.
+
+| | how much | outcome |
+| --- | --- | --- |
+| `split` | 100,000 seeds | passed |
+| `kv` | 100,000 seeds | **1 failed** |
+| `sql` | 100,000 seeds | **1 failed** |
+| `cells` | 100,000 seeds | **3 failed** |
+| chaos, 12 clusters of one cell, ten minutes each | 994 faults, 12,050,412 transactions (9,706,753 committed) | **1 failed** |
+| chaos, 15 clusters of two cells, likewise | 1,133 faults, 14,290,179 transactions (11,644,165) | passed |
+| five separate machines in three zones | 40 faults, 389,435 transactions | passed; the longest stall was 5.8 s |
+| `make model` | 8 scenarios, 531,194 states | passed |
+| a client of the checker's own | 7 cases, 269,146 commits | passed |
+
+Thirty-two machines each ran 3,125 seeds of a workload, from 500,000,000 plus 100,000 times the machine's number (0 to 4, 30 to 56) plus 0, 20,000, 40,000 or 60,000 for
+`kv`, `split`, `sql` and `cells`. A seed took 0.10, 0.16, 0.59 and 0.65 s of processor time. Chaos lost a zone in mid-move 69 times, and restored 486 backups. The separate machines
+really lost power 16 times, 13 of them all at once, and after four of those one disk was emptied. They also had 11 cuts, 4 pauses and 9 spells of loss and delay.
+
+| failure | what is known |
+| --- | --- |
+| chaos, seed 75059: a listed backup is damaged, "its manifest makes no sense" | Its checksum was right, and it was taken while a learnt layout gave way to a declared one. By reading: a table that the new scheme copies becomes copied in the scheme being left too, which then fails `Scheme::check` if an index is under it. Nothing checks a manifest before it is sealed |
+| `cells` 500162714 and 505362098: a tenant is never repaired | In the second, a move is tried again and again with "the leader was lost" |
+| `cells` 503462440: a node never catches up | It keeps asking three nodes about one partition |
+| `kv` 503400658: a replica stays on a node that is no longer a voter | |
+| `sql` 504640270: the audit finds two indexes with no entries | Each table also has indexes of the right size. It follows changes of schema under faults. Whether the product or the audit is wrong is not known |
+
+**Near misses.** No tenant went more than 10 s without a commit. But the wait for every node to be `up` reached 66 s of the 90 allowed (seed 75026, after `rotten-store`),
+and 65 s (75007, after `lose-zone-mid-move`), and was 55 s or more in at least four other runs. That is not explained.
+
+**The checker's own client** moves money and adds rows through every node's address, on a whole and a split tenant, and records every outcome. Afterwards each acknowledged
+row must be there, no refused one, and `pg_xact_status` must agree about the rest. Where the cluster must wait, it must do so for 35 s, and both the error and `fleet status` must name the command.
+
+- All are killed and one disk is emptied, four times, and then a former disk returns.
+- An old disk remembers a `fleet forget`: once as a new copy, and once written over the files in place.
+- A node restarts while another is away. One disk is empty beside a copy. Two are empty, where commits may be lost.
+- Nine nodes in three zones have eight whole tenants, which the autopilot and three drains at once move. Every placement that `db show` gives must span three zones, and each zone in turn is wiped just after the drains are ordered.
+
+### What the same check found on the way there
+| commit | runs | failures |
+| --- | --- | --- |
+| d86b913 | 10 of chaos: 324 faults | **8: `db show` froze a node** (fixed in 9656af0). **1:** a node's former replicas were not rebuilt in 90 s (two cells, seed 71012) |
+| | 9 with only `kill-all-and-empty-disk`: 187 faults | 4: a restored database was denied (fixed in ba0ea08). 1: a node stopped answering, probably frozen likewise |
+| | 62,000 seeds | one in 300 of `cells` could not form its cells (fixed in f36b1f3) |
+| | the checker's client | two empty disks stayed out of service after both were forgotten, and new clients were not told what to run (both fixed in f36b1f3) |
+| | separate machines: 7 faults, 185,970 transactions | none |
+| 9656af0 | 18 of chaos: 1,123 faults | **10: a clock that was years ahead erased the month's usage** (fixed in f243033) |
+| | 59,000 seeds | cells that do not form, as above. Two of `cells` in which a removed node waited for ever (420461269 and 420162721; fixed in 7a1dbf3) |
+| f243033 | 63,000 seeds | 1 of `cells`: a tenant is never repaired (433560493) |
+
+Seed 71012 is not explained, and did not recur in the 27 later runs of the whole deck on two cells. A move that was ordered before the fault was tried again every 10 s with "the leader was lost",
+as in seed 505362098, so they may be one bug. Seeds 879637120 and 3412912853, whose statements had waited 90 s on an overloaded machine, stalled for at most 4.8 and 7.3 s at 9656af0.

@@ -566,6 +566,9 @@ key of 2 KB counted as one of 8 bytes, all under the mutex that the node's drive
 length. Only the siege shows it.
 
 ## Still open
+- **A backup that is taken between two layouts can be listed, and then refused as damaged** (chaos, seed 75059). This and the next two are in [promise-checks.md](promise-checks.md#the-check-at-7a1dbf3).
+- **Rarely a move or a repair never ends in a fleet of several cells** (`cells`, seeds 500162714 and 505362098; perhaps chaos, seed 71012), or a node never catches up (503462440).
+- **A removed replica stayed** (`kv`, seed 503400658), and **an audit found two indexes with no entries** (`sql`, seed 504640270).
 - **A split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853, on an overloaded
   machine). No replica of it was moving. The cause is not known.
 - **An upsert misses an update that changed no value.** If another `WITH` part of the same statement has updated the row to what it already was,

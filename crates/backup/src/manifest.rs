@@ -101,9 +101,9 @@ impl Manifest {
         }
     }
 
-    fn is_sound(&self) -> bool {
-        let mut schemes = self.layout.leaving.iter().chain([&self.layout.scheme]);
-        schemes.all(|scheme| scheme.check().is_ok())
+    pub(crate) fn is_sound(&self) -> bool {
+        self.layout.scheme.check().is_ok()
+            && self.layout.leaving.iter().all(|scheme| scheme.check_as_leaving().is_ok())
             && self.parts.iter().map(|part| part.0).eq(in_order(&self.layout))
     }
 }
@@ -117,16 +117,23 @@ pub(crate) fn in_order(layout: &Layout) -> Vec<PartitionId> {
 
 #[cfg(test)]
 mod tests {
+    use rookery_kv::IndexId;
+    use rookery_layout::Placement;
+
     use super::*;
 
     fn sealed() -> Vec<u8> {
+        sealed_with(Layout::whole(PartitionId(1)))
+    }
+
+    fn sealed_with(layout: Layout) -> Vec<u8> {
         let manifest = Manifest {
             format: Format::FIRST,
             database: "shop".into(),
             quota: Quota { size_bytes: 1, tps: 1 },
             taken_at: UnixMicros(1),
             used_bytes: 0,
-            layout: Layout::whole(PartitionId(1)),
+            layout,
             parts: vec![(PartitionId(1), 7)],
             last_id: 1,
             chunks: Vec::new(),
@@ -146,6 +153,19 @@ mod tests {
             assert!(refusal(&bytes).contains("wrong checksum"));
             assert!(refusal(&sealed()[..bit / 8]).contains("wrong checksum"));
         }
+    }
+
+    #[test]
+    fn a_backup_is_sound_in_the_midst_of_a_move_that_copies_a_parent() {
+        let [parent, table, index] = [16, 17, 18].map(IndexId);
+        let mut layout = Layout::whole(PartitionId(1));
+        layout.scheme.placements.insert(parent, Placement::Copied);
+        let mut leaving = layout.scheme.clone();
+        leaving
+            .placements
+            .insert(index, Placement::UnderParent { parent, fields: Vec::new(), table });
+        layout.leaving = Some(leaving);
+        Manifest::unseal(&sealed_with(layout), &Address::parse("/shop").unwrap()).unwrap();
     }
 
     #[test]

@@ -128,6 +128,11 @@ impl Backups {
             last_id: export.id,
             chunks,
         };
+        // It would be listed, push a sound backup out, and be refused when it was needed.
+        if !manifest.is_sound() {
+            _ = self.discard(&folder).await;
+            return Err(manifest::damaged(&folder, "its layout makes no sense"));
+        }
         self.vault.put(&folder.join(manifest::NAME), manifest.seal()).await?; // K1
         let (tenant, bytes) = (order.series.tenant, manifest.stored_bytes());
         tracing::info!(%tenant, bytes, "a backup is durable");

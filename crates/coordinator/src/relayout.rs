@@ -313,7 +313,11 @@ impl Party {
             let report: PartitionReport =
                 self.terms.coordinator.ask(retiring, &Request::Report).await?;
             self.tally += report.tally;
-            for index in copied(&new.scheme) {
+            // A later move may take the partition back, and it hears of no dropped index meanwhile.
+            let emptied =
+                report.sizes.iter().filter(|it| *it.0 >= IndexId::FIRST_USER && it.1.rows == 0);
+            let discards = BTreeSet::from_iter(emptied.map(|it| *it.0).chain(copied(&new.scheme)));
+            for index in discards {
                 self.post(retiring, Op::Discard(index)).await?;
             }
         }

@@ -209,6 +209,19 @@ impl Scheme {
 
     /// Says why the scheme cannot be used, if it cannot. The other methods rely on this.
     pub fn check(&self) -> Result<(), &'static str> {
+        self.check_with_parents(Placement::can_be_parent)
+    }
+
+    /// The same for a scheme that is being left. A move that is to copy a table copies it at its
+    /// start, whatever is under its rows.
+    pub fn check_as_leaving(&self) -> Result<(), &'static str> {
+        self.check_with_parents(|it| it.can_be_parent() || *it == Placement::Copied)
+    }
+
+    fn check_with_parents(
+        &self,
+        can_be_parent: fn(&Placement) -> bool,
+    ) -> Result<(), &'static str> {
         let slots = self.partitions.len();
         let distinct = self.partitions.iter().collect::<std::collections::BTreeSet<_>>().len();
         if !(1..=Scheme::PARTITIONS_MAX).contains(&slots) || distinct != slots {
@@ -224,7 +237,7 @@ impl Scheme {
                     *map < self.maps.len()
                 }
                 Placement::UnderParent { parent, .. }
-                    if !self.placement(*parent).can_be_parent() =>
+                    if !can_be_parent(self.placement(*parent)) =>
                 {
                     false
                 }

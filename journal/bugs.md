@@ -565,12 +565,35 @@ server`. **Now** the row is taken back. `a_row_that_there_is_no_room_to_send_is_
 key of 2 KB counted as one of 8 bytes, all under the mutex that the node's driver also takes. **Now** there is one pass, and keys weigh by their
 length. Only the siege shows it.
 
+## Found by the check from outside, after the fixes above
+- **Machines of an even fleet were left without a cell** (`cells`, one seed in 300, once it had zones). One zone took the first cell's last places, and what remained lay in
+  two zones and could found nothing. Those places are now kept for the other zones for four seconds. `an_even_fleet_leaves_no_machine_waiting_though_one_zone_comes_first`.
+- **`fleet forget` passed over a database that no mirror remembered,** since mirrors are flushed lazily, and its clients were told only that the directory did not answer. Salvage is now
+  tried again whenever the mirror changes, and the error names the nodes. `a_database_that_no_mirror_remembers_is_told_whom_it_waits_for_and_goes_on_without_them`.
+- **A clock twenty years ahead erased the present month's usage,** as older than the 36 that were kept. No month is erased any more. `no_clock_erases_a_month`.
+- **A removed node waited for a dead member** (`cells`, one seed in 7,000). A late message from the leader had it recall a partition whose list no longer had it.
+  `a_late_message_does_not_have_a_removed_node_wait_for_a_dead_member`.
+- **A listed backup was refused as damaged** (chaos, seed 75059). The cause is inferred, since the folder was gone: a move copies its tables at the start, so the scheme that it leaves may have entries under a parent that is copied, and the
+  manifest's check forbade that. It allows it now, and a manifest that fails the check is never written. `a_backup_is_sound_in_the_midst_of_a_move_that_copies_a_parent`.
+- **A partition kept the sizes of dropped, empty indexes** (`sql`, seed 504640270). It had been merged away when they were dropped, and a split took it back. A partition that retires now
+  discards its empty indexes. Only that seed shows it.
+- **A client's error did not name the node that was waited for,** in about one run of six. A node that was introduced before this one had joined a cell counted as another cell's for good.
+  `a_node_that_was_introduced_before_its_cell_was_joined_is_not_foreign`.
+
 ## Still open
 - **A backup that is taken between two layouts can be listed, and then refused as damaged** (chaos, seed 75059). This and the next two are in [promise-checks.md](promise-checks.md#the-check-at-7a1dbf3).
 - **Rarely a move or a repair never ends in a fleet of several cells** (`cells`, seeds 500162714 and 505362098; perhaps chaos, seed 71012), or a node never catches up (503462440).
 - **A removed replica stayed** (`kv`, seed 503400658), and **an audit found two indexes with no entries** (`sql`, seed 504640270).
 - **A split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853, on an overloaded
   machine). No replica of it was moving. The cause is not known.
+- **A move between cells did not end** (chaos on two cells, seed 71012, once in some forty runs). The tenant went on serving, but the steward tried its home's move again
+  every ten seconds to the end, and so a node that then lost its disk was never `up`. The cause is not known.
+- **`cells` seed 433560493 could not repair a tenant,** at f243033. It passes on later builds, which may only be another schedule.
+- **A replica can miss its removal, if the members that it knows have all left before it** (`kv` seed 503400658). Their tombstones list it still, and it does not go on to ask
+  the members that they name. A whole node's control plane traces such replicas, and the `kv` workload has none.
+- **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
+  On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
+- **A clock that is years ahead at the directory's leader bills the hours between,** and later usage is booked to that future month.
 - **An upsert misses an update that changed no value.** If another `WITH` part of the same statement has updated the row to what it already was,
   `ON CONFLICT DO UPDATE` goes ahead, where PostgreSQL raises 21000. It compares values, and nothing records which rows the other part wrote.
 - **A stored `regproc` value changes meaning when a build adds functions.** The oids in `pg_proc` are positions in the list of functions, so after an

@@ -31,6 +31,20 @@ steps of the report. `make regressions` takes each fix out again:
 **It found two new ones,** both in serving after a zone is lost, and neither a wrong answer: a replaced leader that would not vote for a new
 member, and a lost answer to a snapshot. [bugs.md](bugs.md) has them. The simulator cannot see either, since it allows a partition far longer to recover.
 
+**What `make model` covers.** Each scenario has one write, and up to one further election (two for the first). None failed at 7a1dbf3.
+
+| scenario | states | steps tried | longest history |
+| --- | --- | --- | --- |
+| an old disk, and a restart | 77,677 | 808,195 | 15 |
+| `forget`, and an old disk | 93,212 | 997,081 | 17 |
+| an empty disk, its former one, and a restart | 175,918 | 1,654,799 | 17 |
+| those two disks, and repair | 22,280 | 233,602 | 14 |
+| an empty disk, and one that is seen to be old | 62,388 | 675,552 | 16 |
+| two orders among five machines, interrupted anywhere | 641 | 6,799 | 7 |
+| a move, a paused node and an old disk | 14,721 | 247,472 | 16 |
+
+Each takes up to four minutes on eight cores. With an old, an empty and a former disk all at once, the search had not ended after seven.
+
 **Wrong guesses.**
 - With no fault at all, the first version had 637 states. They differed in which links had last been up, and in what the log had truncated.
   Every run now begins on new links, and no checkpoint is taken: 16 states.

@@ -42,8 +42,9 @@ member, and a lost answer to a snapshot. [bugs.md](bugs.md) has them. The simula
 | an empty disk, and one that is seen to be old | 62,388 | 675,552 | 16 |
 | two orders among five machines, interrupted anywhere | 641 | 6,799 | 7 |
 | a move, a paused node and an old disk | 14,721 | 247,472 | 16 |
+| a move, a paused node, an interruption and a restart | 84,357 | 1,517,599 | 13 |
 
-Each takes up to four minutes on eight cores. With an old, an empty and a former disk all at once, the search had not ended after seven.
+Each takes up to about ten minutes on eight cores. With an old, an empty and a former disk all at once, the search had not ended after seven.
 
 **Wrong guesses.**
 - With no fault at all, the first version had 637 states. They differed in which links had last been up, and in what the log had truncated.

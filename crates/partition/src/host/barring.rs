@@ -6,6 +6,7 @@ use rookery_storage::{GroupId, LogWrite};
 
 use super::Host;
 use crate::bars::{Bar, Bars, Digest};
+use crate::record::Standing;
 use crate::survey::BARS;
 
 impl Host {
@@ -45,11 +46,12 @@ impl Host {
         self.due.recall = self.out.now;
     }
 
-    /// BAR-5.
+    /// BAR-5. A tombstone counts as no replica: the members that it lists may never be heard again.
     pub(super) fn is_readmitted(&self, node: NodeId, partition: PartitionId) -> bool {
+        let record = || self.slots.get(&partition).map(|slot| slot.record());
         !self.returns.includes(node)
-            || self.slots.get(&partition).is_none_or(|slot| {
-                let members = &slot.record().members;
+            || record().filter(|it| it.standing == Standing::Member).is_none_or(|record| {
+                let members = &record.members;
                 self.returns.awaited(node, self.out.me, members, &self.out.bars).next().is_none()
             })
     }

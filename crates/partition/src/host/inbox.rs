@@ -163,13 +163,17 @@ impl Host {
 
     /// Returns whether the promise raised new questions.
     fn hear_promise(&mut self, partition: PartitionId, from: NodeId, promise: Promise) -> bool {
-        if promise.dropped {
-            self.deliver(partition, Input::Drop);
-            return false;
-        }
         let record = self.slots.get(&partition).map(Slot::record);
         if record.is_some_and(|record| record.standing == Standing::Dropped) {
-            self.out.send(from, Message::Dropped { partition });
+            // A peer's restart may have opened a recall while the replica was closing (P5).
+            self.recall.cancel(partition);
+            if !promise.dropped {
+                self.out.send(from, Message::Dropped { partition });
+            }
+            return false;
+        }
+        if promise.dropped {
+            self.deliver(partition, Input::Drop);
             return false;
         }
         let held = record.is_some_and(|record| record.standing == Standing::Member);
@@ -340,6 +344,31 @@ mod tests {
         let members = Members { voters: VOTERS.into(), since: 5, ..Members::default() };
         let promise = Promise { members, ..Promise::default() };
         host.receive_message(VOTERS[0], recalled(vec![(PARTITION, promise)]));
+        assert!(host.status().caught_up);
+    }
+
+    #[test]
+    fn a_leader_whose_bar_was_lifted_is_heeded_though_a_tombstone_lists_a_silent_node() {
+        let (me, leader) = (NodeId(9), VOTERS[0]);
+        let members = Members { voters: VOTERS.into(), since: 5, ..Members::default() };
+        let mut tombstone = Record::at(Position::BIRTH, members).blanked();
+        tombstone.standing = Standing::Removed;
+        let survey = Survey { records: vec![(PARTITION, tombstone)], ..Survey::default() };
+        let mut host = Host::new(me, DiskOrigin::LastUsed, survey, 0, Moment::default());
+        host.returns.begin(leader);
+        host.receive_message(leader, heartbeat(0));
+        assert_eq!(host.status().awaited, [leader]);
+    }
+
+    #[test]
+    fn a_recall_that_was_opened_while_a_replica_was_being_dropped_ends() {
+        let members = Members { voters: VOTERS.into(), since: 5, ..Members::default() };
+        let mut dropped = Record::at(Position::BIRTH, members.clone()).blanked();
+        dropped.standing = Standing::Dropped;
+        let survey = Survey { records: vec![(PARTITION, dropped.clone())], ..Survey::default() };
+        let mut host = Host::new(VOTERS[0], DiskOrigin::LastUsed, survey, 0, Moment::default());
+        host.recall.begin(PARTITION, members);
+        host.receive_message(VOTERS[1], recalled(vec![(PARTITION, Promise::from(&dropped))]));
         assert!(host.status().caught_up);
     }
 

@@ -250,7 +250,7 @@ mod tests {
         ledger.book(&tenant(1, &[1]), entry(30, &[]), at(now));
         ledger.book(&tenant(1, &[1]), entry(0, &[]), at("2251-04-10T00:00"));
         assert_eq!(usage(&ledger, "2031-04", now).unwrap().transactions, 30);
-        assert_eq!(ledger.months.len(), MONTHS_MAX);
+        assert_eq!(ledger.months.len(), MONTHS_MAX + 1, "those with hours, and the one after");
     }
 
     #[test]

@@ -120,14 +120,16 @@ pub(crate) struct Recall {
     /// Peers that have yet to list the partitions that they share with us. That finds replicas
     /// which an old disk never held, and those that fell behind while we were cut off.
     pub inventories: BTreeSet<NodeId>,
+    /// Nodes to ask once about a partition, because a former member named them.
+    pub referrals: BTreeSet<(NodeId, PartitionId)>,
     /// The last peer to be asked about all that is open (P7).
     pub last_canvassed: NodeId,
 }
 
 impl Recall {
     pub fn new(me: NodeId) -> Recall {
-        let (open, forgotten, copies, inventories) = Default::default();
-        Recall { me, open, forgotten, copies, inventories, last_canvassed: me }
+        let (open, forgotten, copies, inventories, referrals) = Default::default();
+        Recall { me, open, forgotten, copies, inventories, referrals, last_canvassed: me }
     }
 
     pub fn note_origin(&mut self, node: NodeId, is_copy: bool) {
@@ -177,6 +179,11 @@ impl Recall {
     /// replica, and if we should, whoever leads or campaigns next will speak to us.
     pub fn give_up_consulting(&mut self, is_alive: impl Fn(NodeId) -> bool) {
         self.open.retain(|_, it| it.members.since > 0 || it.members.all().any(&is_alive));
+    }
+
+    /// A member that has left knows only the list that it left by. Those on it may know a later one.
+    pub fn refer(&mut self, partition: PartitionId, members: &Members) {
+        self.referrals.extend(members.all().filter(|&it| it != self.me).map(|it| (it, partition)));
     }
 
     pub fn cancel(&mut self, partition: PartitionId) {

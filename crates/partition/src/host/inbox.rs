@@ -115,6 +115,9 @@ impl Host {
                 }
             }
         }
+        for (node, partition) in std::mem::take(&mut self.recall.referrals) {
+            questions.entry(node).or_default().push(partition);
+        }
         for (node, partitions) in questions {
             tracing::trace!(%node, ?partitions, "a question is open");
             if self.out.peers.is_alive(node) {
@@ -194,6 +197,9 @@ impl Host {
             let vouches = promise.vouches || self.newborn;
             self.recall.hear(partition, from, Promise { vouches, ..promise });
             return !held || since > known_since;
+        }
+        if held && listed && since > known_since && !promise.members.contains(from) {
+            self.recall.refer(partition, &promise.members);
         }
         self.deliver(partition, Input::Members(promise.members));
         if listed && behind {
@@ -370,6 +376,23 @@ mod tests {
         host.recall.begin(PARTITION, members);
         host.receive_message(VOTERS[1], recalled(vec![(PARTITION, Promise::from(&dropped))]));
         assert!(host.status().caught_up);
+    }
+
+    #[test]
+    fn a_replica_asks_the_members_that_a_former_member_names() {
+        let (mut host, [me, former, _], successor) = (newborn(), VOTERS, NodeId(9));
+        host.create(PARTITION, Members { voters: VOTERS.into(), since: 1, ..Members::default() });
+        host.out.peers.hear(successor, Default::default(), Moment::default());
+        host.out.peers.pulse(successor, true, true, true);
+        let members = Members { voters: vec![me, successor], since: 5, ..Members::default() };
+        let promise = Promise { members, ..Promise::default() };
+        host.receive_message(former, recalled(vec![(PARTITION, promise)]));
+
+        host.ask_recall();
+        let is_question = |it: &Message| matches!(it, Message::Recall { partitions, .. } if partitions == &[PARTITION]);
+        assert!(host.flush().iter().any(|effect| {
+            matches!(effect, Effect::Send { to, envelope } if *to == successor && envelope.messages.iter().any(is_question))
+        }));
     }
 
     #[test]

@@ -577,20 +577,17 @@ length. Only the siege shows it.
   manifest's check forbade that. It allows it now, and a manifest that fails the check is never written. `a_backup_is_sound_in_the_midst_of_a_move_that_copies_a_parent`.
 - **A partition kept the sizes of dropped, empty indexes** (`sql`, seed 504640270). It had been merged away when they were dropped, and a split took it back. A partition that retires now
   discards its empty indexes. Only that seed shows it.
+- **A move between cells never ended** (`cells`, seeds 433560493, 500162714 and 505362098, and by its look chaos, seed 71012). The leader's disk had once been barred, and the learner's node would heed it only
+  when all the members in its *tombstone* had confirmed that. One of those was no longer linked. A tombstone now counts as no replica. `a_leader_whose_bar_was_lifted_is_heeded_though_a_tombstone_lists_a_silent_node`.
+- **A node recalled a dropped partition for ever** (`cells`, seed 503462440). A peer's restart had opened the recall while the replica was closing, and the answers were turned away.
+  `a_recall_that_was_opened_while_a_replica_was_being_dropped_ends`.
+- **A replica missed its removal, because the members that it knew had all left before it** (`kv`, seed 503400658). Their tombstones listed it still. It now asks the members that they name.
+  `a_replica_asks_the_members_that_a_former_member_names`.
 - **A client's error did not name the node that was waited for,** in about one run of six. A node that was introduced before this one had joined a cell counted as another cell's for good.
   `a_node_that_was_introduced_before_its_cell_was_joined_is_not_foreign`.
 
 ## Still open
-- **A backup that is taken between two layouts can be listed, and then refused as damaged** (chaos, seed 75059). This and the next two are in [promise-checks.md](promise-checks.md#the-check-at-7a1dbf3).
-- **Rarely a move or a repair never ends in a fleet of several cells** (`cells`, seeds 500162714 and 505362098; perhaps chaos, seed 71012), or a node never catches up (503462440).
-- **A removed replica stayed** (`kv`, seed 503400658), and **an audit found two indexes with no entries** (`sql`, seed 504640270).
-- **A split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853, on an overloaded
-  machine). No replica of it was moving. The cause is not known.
-- **A move between cells did not end** (chaos on two cells, seed 71012, once in some forty runs). The tenant went on serving, but the steward tried its home's move again
-  every ten seconds to the end, and so a node that then lost its disk was never `up`. The cause is not known.
-- **`cells` seed 433560493 could not repair a tenant,** at f243033. It passes on later builds, which may only be another schedule.
-- **A replica can miss its removal, if the members that it knows have all left before it** (`kv` seed 503400658). Their tombstones list it still, and it does not go on to ask
-  the members that they name. A whole node's control plane traces such replicas, and the `kv` workload has none.
+- **The wait for every node to be `up` has reached 66 s in chaos,** of the 90 that it allows ([promise-checks.md](promise-checks.md#the-check-at-7a1dbf3)). The cause is not known.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
 - **A clock that is years ahead at the directory's leader bills the hours between,** and later usage is booked to that future month.

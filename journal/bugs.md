@@ -553,7 +553,7 @@ of `VARIADIC ARRAY[1, '2']` kept their own types (`functions.slt`). See also [un
 **Found** once, in about ten runs of `make regress`, while eight clients created, split and dropped tenants on a busy machine. The node that led the directory stopped for good:
 `Mirror::take` waited for the write lock, and 32 threads waited behind it in `Mirror::read`, 26 of them from `Office::fleet`. The API answered 503 for about a minute, until the
 other two went on without it. **Cause:** `db show` read the mirror again while it held a read lock, and so queued behind a writer that waited for it.
-**Now** reads may be nested (9656af0). This has no test.
+**Now** reads may be nested (9656af0). It has no test of its own: without the fix, chaos froze a node in eight runs of ten.
 
 ## Half a row was sent before an error
 **Found** by the siege's generator, as a statement that could not be cancelled: its client was waiting for the rest of a message. **Cause:** the

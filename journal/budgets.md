@@ -63,3 +63,7 @@ The neighbour's p99 in `make siege`, in ms, one run each. It had 10 to 20 when q
 - **The backstop raced the refusal,** and evicted what was about to fail by itself. It now has a running statement refused instead.
 - **Capacity is what is charged,** not what is touched. A 100 MB value in a doubling buffer counted for 200, so large buffers are sized at once.
 - **100 sessions of one regular expression** hurt nobody, but took 11 s to cancel. Long searches now run on the automaton that goes a byte at a time.
+
+**On an idle machine the cost is not settled, and the signs are bad.** TPC-C with 16 warehouses and a 2 ms flush ran at 1,355, 1,461 and 1,258 tps on f36b1f3, against 1,449, 1,550 and 881 on
+e1f23b6 (`rookery-bench race --sides rookery --workloads tpcc --seconds 60`, in turn; the host was disturbed in the third pair). That is 6% less in both quiet pairs. Those runs were cut off before they
+reported CPU, and f36b1f3 also locks names, records sessions and confirms sequences, so how much of it is the budgets' is not known.

@@ -54,4 +54,14 @@ tenants led and the p99 until they had committed:
 
 So the case that took 2.10 s now takes 1.53 s, and the promise no longer stops at 3,000 tenants. Two things bind: the wait to notice, of 0.7 or 1 s, and then the survivors' processors.
 In the second row's kill they got 1.2 cores each of their three, and spent 4.3 s of processor time in 1.8 s, busy tenants included. No function had more than 5.2% of it.
+
+**On an idle machine,** three runs of each build in turn, beside TPC-C on other cores. The host was disturbed in the third.
+
+| | pause, 3,002 led | pause, 4,503 | pause, 6,000 | cut, 6,000 | kill, 6,000 |
+| --- | --- | --- | --- | --- | --- |
+| e1f23b6 | 1.12, 1.16, 1.16 s | 1.23, 1.36, 1.45 | 1.50, 1.45, 1.85 | 1.56, 1.42, 1.82 | 0.80, 0.76, 1.04 |
+| f36b1f3 | 1.27, 1.10, 1.27 s | 1.44, 1.44, 1.46 | 1.51, 1.66, 1.69 | 1.56, 1.65, 1.60 | 0.98, 0.97, 1.00 |
+
+All thirty are within 2 s, but every median of f36b1f3 is worse, by 3 to 23%, and its busy tenants committed 12% less before the faults.
+
 What is left to try is fewer rounds for each partition, such as no pre-vote once the leader's link is known to be gone.

@@ -150,7 +150,15 @@ fn play<F: Future<Output = ()> + Send + 'static>(
     cell_nodes: usize,
     story: impl FnOnce(Trial) -> F + Send + 'static,
 ) {
-    let (world, stack) = (World::new(0), SqlStack::new(1, cell_nodes).in_zones(ZONES));
+    play_with_seed(0, cell_nodes, story);
+}
+
+fn play_with_seed<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    cell_nodes: usize,
+    story: impl FnOnce(Trial) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(seed), SqlStack::new(1, cell_nodes).in_zones(ZONES));
     let outside = Process::new(&world, String::new());
     let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
     let trial = Trial { fleet: fleet.clone(), stack };
@@ -178,7 +186,11 @@ fn any_zone_is_lost_for_good_after_any_change_of_members_in_a_move_between_cells
 
 #[test]
 fn a_zone_counts_until_it_is_forgotten_and_all_are_up_only_once_its_successor_has_its_replicas() {
-    play(MACHINES, Trial::outlast_a_zone);
+    // Whether a node could say that it is up too soon depends on the schedule.
+    for seed in 0..12 {
+        println!("seed {seed}");
+        play_with_seed(seed, MACHINES, Trial::outlast_a_zone);
+    }
 }
 
 #[test]

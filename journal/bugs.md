@@ -583,6 +583,8 @@ length. Only the siege shows it.
   `a_recall_that_was_opened_while_a_replica_was_being_dropped_ends`.
 - **A replica missed its removal, because the members that it knew had all left before it** (`kv`, seed 503400658). Their tombstones listed it still. It now asks the members that they name.
   `a_replica_asks_the_members_that_a_former_member_names`.
+- **All nodes were `up` while a salvaged partition still had two voters,** so stopping one stopped it. The cause is inferred from one failure of
+  `two_empty_disks_wait_until_both_are_forgotten_and_then_the_third_is_enough` on a busy machine. A node is now not `up` while a partition could not lose it, if the fleet has three nodes.
 - **A client's error did not name the node that was waited for,** in about one run of six. A node that was introduced before this one had joined a cell counted as another cell's for good.
   `a_node_that_was_introduced_before_its_cell_was_joined_is_not_foreign`.
 

@@ -267,8 +267,21 @@ impl Agent {
         if let crowded @ 1.. = self.count_crowded(&me, &roster).await {
             return Some(format!("{crowded} partitions to be spread from its zone over three"));
         }
+        if let short @ 1.. = self.count_short().await {
+            return Some(format!("{short} partitions to have three replicas again"));
+        }
         let missing = self.audit().await.missing;
         (missing > 0).then(|| format!("{missing} replicas that were made while it was away"))
+    }
+
+    /// Its partitions that could not lose it, as after a salvage, if there are nodes enough to cure that.
+    async fn count_short(&self) -> usize {
+        let (linked, members) = (self.linked(), self.mirror.read().members.clone());
+        let open = members.values().filter(|it| !it.draining && linked.contains(&it.info.id));
+        if open.count() < REPLICAS {
+            return 0;
+        }
+        self.cluster.count_stopped_without([self.cluster.network().me()].into()).await
     }
 
     /// Its partitions that could not lose its zone, if there are zones enough to cure that.

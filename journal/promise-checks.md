@@ -240,3 +240,20 @@ row must be there, no refused one, and `pg_xact_status` must agree about the res
 
 Seed 71012 is not explained, and did not recur in the 27 later runs of the whole deck on two cells. A move that was ordered before the fault was tried again every 10 s with "the leader was lost",
 as in seed 505362098, so they may be one bug. Seeds 879637120 and 3412912853, whose statements had waited 90 s on an overloaded machine, stalled for at most 4.8 and 7.3 s at 9656af0.
+
+## The check repeated after those fixes
+On the code of 421d864, with new seeds, by a second checker who had written none of it. The five seeds that failed above pass once their fixes are in, but for `kv` 503400658,
+which was not replayed. **No run lost a commit or gave a wrong answer in SQL, but six failed,** and [bugs.md](bugs.md#still-open) has each.
+
+| run | volume | outcome |
+| --- | --- | --- |
+| `kv` | 101,775 seeds | passed |
+| `split` | 101,675 seeds | **1 failed:** a tenant is not repaired |
+| `sql` | 103,408 seeds | **2 failed:** a machine is not emptied |
+| `cells` | 103,438 seeds | **2 failed:** a node does not catch up |
+| chaos, 14 clusters of one cell | 970 faults, 12,037,532 transactions | passed |
+| chaos, 14 clusters of two cells | 907 faults, 10,180,818 transactions | **1 failed:** a counter fell |
+| chaos, seed 75059 again | 90 faults, 1,134,533 transactions | passed |
+
+The `split` and `sql` failures are of kinds that the 100,000 seeds at 7a1dbf3 did not show, so the fixes between may have caused them. Separate machines were not used again. One later
+change, to when a node is `up`, has had only `make test`.

@@ -595,6 +595,8 @@ The first four are from [the repeated check](promise-checks.md#the-check-repeate
 - **A machine is never emptied** (`sql`, seeds 603041143 and 605340261). In the first, a swap is the last change of members, and two nodes keep asking another.
 - **A tenant is never repaired** (`split`, seed 602221660).
 - **`lookups_fanned_out` fell by one** (chaos on two cells, seed 76057), though the counters of `db show` only grow.
+- **`faults_under_load_break_no_promise` can fail at its restores.** Once in four runs, `db restore` was refused because the fleet was short of CPU. The restore asks for the tenant's own rate
+  while the load still runs, so the refusal may be right and the check wrong. Neither has been changed.
 - **The wait for every node to be `up` has reached 66 s in chaos,** of the 90 that it allows ([promise-checks.md](promise-checks.md#the-check-at-7a1dbf3)). The cause is not known.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.

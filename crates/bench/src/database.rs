@@ -1,6 +1,7 @@
 //! Connections to a PostgreSQL URL, and what their errors say about a transaction.
 
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -8,6 +9,8 @@ use tokio::task::AbortHandle;
 use tokio_postgres::config::{Host, LoadBalanceHosts};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Error, NoTls};
+
+use crate::resolver::Resolver;
 
 const DEFAULT_PORT: u16 = 5432;
 /// How long a machine may leave a packet unanswered, if there are others to turn to.
@@ -17,17 +20,23 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Clone)]
 pub struct Database {
     config: Config,
+    /// Asked for the host's address before the system is.
+    resolver: Option<Arc<Resolver>>,
 }
 
 impl FromStr for Database {
     type Err = Error;
 
     fn from_str(url: &str) -> Result<Database, Error> {
-        Ok(Database { config: url.parse()? })
+        Ok(Database { config: url.parse()?, resolver: None })
     }
 }
 
 impl Database {
+    pub fn resolved_by(self, resolver: Option<Arc<Resolver>>) -> Database {
+        Database { resolver, ..self }
+    }
+
     /// The same database and credentials behind another `host:port`.
     pub fn at(&self, address: &str) -> Result<Database> {
         self.behind(&[address])
@@ -43,20 +52,26 @@ impl Database {
         }
         if addresses.len() > 1 {
             config.load_balance_hosts(LoadBalanceHosts::Random);
-            config.connect_timeout(SILENCE_MAX).tcp_user_timeout(2 * SILENCE_MAX);
-            config.keepalives_idle(2 * SILENCE_MAX).keepalives_interval(SILENCE_MAX);
         }
         config.user(self.config.get_user().unwrap_or_default());
         config.password(self.config.get_password().unwrap_or_default());
         config.dbname(self.config.get_dbname().unwrap_or_default());
-        Ok(Database { config })
+        let database = Database { config, resolver: None };
+        Ok(if addresses.len() > 1 { database.giving_up_on_silence() } else { database })
+    }
+
+    /// For a client that has other machines to turn to.
+    pub fn giving_up_on_silence(mut self) -> Database {
+        self.config.connect_timeout(SILENCE_MAX).tcp_user_timeout(2 * SILENCE_MAX);
+        self.config.keepalives_idle(2 * SILENCE_MAX).keepalives_interval(SILENCE_MAX);
+        self
     }
 
     /// Another database of the same server, for another user with the same password.
     pub fn sibling(&self, user: &str, name: &str) -> Database {
         let mut config = self.config.clone();
         config.user(user).dbname(name);
-        Database { config }
+        Database { config, ..self.clone() }
     }
 
     pub async fn connect(&self) -> Result<Client> {
@@ -65,7 +80,13 @@ impl Database {
 
     /// A client, and the means to hang up on it at any moment.
     pub async fn open(&self) -> Result<(Client, AbortHandle), Error> {
-        let (client, socket) = self.config.connect(NoTls).await?;
+        let mut config = self.config.clone();
+        if let (Some(resolver), [Host::Tcp(host)]) = (&self.resolver, self.config.get_hosts())
+            && let Some(address) = resolver.look_up(host).await
+        {
+            config.hostaddr(address);
+        }
+        let (client, socket) = config.connect(NoTls).await?;
         Ok((client, tokio::spawn(socket).abort_handle()))
     }
 

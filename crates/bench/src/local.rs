@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +14,7 @@ use tokio::process::Command;
 
 use crate::database::Database;
 use crate::process::Processes;
+use crate::resolver::Resolver;
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(120);
@@ -151,7 +153,8 @@ impl Status {
     }
 
     pub fn api(&self) -> Api {
-        Api::new(&self.api, &self.token)
+        let name_servers = self.nodes.iter().filter_map(|node| node.dns).collect();
+        Api::new(&self.api, &self.token).with_name_servers(name_servers)
     }
 }
 
@@ -164,6 +167,8 @@ pub struct Node {
     pub data_dir: PathBuf,
     /// Its own address, which serves every tenant.
     pub sql: String,
+    /// Its name server, if the cluster has a zone.
+    pub dns: Option<SocketAddr>,
     /// The URL of its own HTTP API.
     pub api: String,
     /// Where the other nodes reach it.
@@ -208,6 +213,7 @@ pub struct Api {
     agent: ureq::Agent,
     databases: String,
     authorization: String,
+    resolver: Option<Arc<Resolver>>,
 }
 
 type Response = ureq::http::Response<ureq::Body>;
@@ -222,13 +228,22 @@ impl Api {
             agent: config.build().into(),
             databases: format!("{}/v1/databases", url.trim_end_matches('/')),
             authorization: format!("Bearer {token}"),
+            resolver: None,
         }
     }
 
+    /// Has the hosts of its databases looked up at these, if there are any.
+    pub fn with_name_servers(self, servers: Vec<SocketAddr>) -> Api {
+        Api { resolver: (!servers.is_empty()).then(|| Arc::new(Resolver::new(servers))), ..self }
+    }
+
+    fn database(&self, url: &str) -> Result<Database> {
+        Ok(url.parse::<Database>()?.resolved_by(self.resolver.clone()))
+    }
+
     pub fn create(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
-        Ok(self
-            .create_under(&rand::random::<u128>().to_string(), name, size_bytes, tps)?
-            .parse()?)
+        let key = rand::random::<u128>().to_string();
+        self.database(&self.create_under(&key, name, size_bytes, tps)?)
     }
 
     /// With so many calls at once. Returns each database, and how long its call took.
@@ -259,7 +274,7 @@ impl Api {
 
     /// Creates the database, or finds the one that an earlier call made.
     pub fn obtain(&self, name: &str, size_bytes: u64, tps: u32) -> Result<Database> {
-        Ok(self.obtain_url(name, size_bytes, tps)?.parse()?)
+        self.database(&self.obtain_url(name, size_bytes, tps)?)
     }
 
     pub fn obtain_url(&self, name: &str, size_bytes: u64, tps: u32) -> Result<String> {
@@ -301,6 +316,12 @@ impl Api {
     fn show(&self, name: &str) -> Result<serde_json::Value> {
         let request = self.agent.get(format!("{}/{name}", self.databases));
         decode(request.header("authorization", &self.authorization).call()?)
+    }
+
+    /// What any cluster calls the node that leads the tenant's first partition, if one does.
+    pub fn leader_name(&self, name: &str) -> Result<Option<String>> {
+        let leader = self.show(name)?["partitions"][0]["leader"].take();
+        Ok((!leader.is_null()).then(|| leader.to_string().trim_matches('"').to_owned()))
     }
 
     /// The index of the node that leads the tenant's first partition.

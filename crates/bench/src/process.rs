@@ -1,11 +1,26 @@
-//! What server processes cost, as /proc tells it.
+//! Running other programs, and what server processes cost, as /proc tells it.
 
+use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use procfs::process::{Process, Stat, all_processes};
 
 use crate::local::{LocalCluster, Program};
+
+pub fn pinned(cores: &str, program: &Path) -> Command {
+    let mut command = Command::new("taskset");
+    command.args(["--cpu-list", cores]).arg(program);
+    command
+}
+
+/// Runs it to its end. If it fails, the error is what it complained of.
+pub fn printed(command: &mut Command) -> Result<Vec<u8>> {
+    let output = command.output().with_context(|| format!("run {:?}", command.get_program()))?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(output.stdout)
+}
 
 /// Which processes to charge for a workload.
 #[derive(clap::Args)]

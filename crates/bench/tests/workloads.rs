@@ -81,6 +81,15 @@ fn sleeping_tenants_keep_their_own_rows_across_a_restart() {
 }
 
 #[test]
+fn a_fleet_finds_its_tenants_by_their_names() {
+    let cluster = Cluster::start_with("--node-cores 2 --dns-zone db.invalid");
+    let run = "fleet run --mix steady=3@50 --seconds 1 --warmup-seconds 0";
+    let report = passes(&format!("{run} {}", cluster.dir()));
+    assert_eq!(report["classes"][0]["active"], 3);
+    assert!(report["tenants"][0]["leader"].is_string(), "{report}");
+}
+
+#[test]
 fn the_parts_of_a_fleet_check_their_tenants_and_make_one_report() {
     let cluster = Cluster::start();
     let mix = "--tenants 30 --mix orders=0,flooding=0,steady=2@50,sorting=1 --bulk-rows 2000";
@@ -201,6 +210,10 @@ struct Cluster {
 
 impl Cluster {
     fn start() -> Cluster {
+        Cluster::start_with("--node-cores 2")
+    }
+
+    fn start_with(flags: &str) -> Cluster {
         let claim = |block: u16| {
             let claim = TcpListener::bind(("127.0.0.1", block)).ok()?;
             let is_unused = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
@@ -209,7 +222,7 @@ impl Cluster {
         let blocks = (10_000..20_000).step_by(PORTS_PER_BLOCK.into());
         let (port, claim) = blocks.rev().find_map(claim).expect("a free block of ports");
         let cluster = Cluster { dir: TempDir::new().unwrap(), _claim: claim };
-        success(&mut rookery(&format!("local up --port {port} --node-cores 2 {}", cluster.dir())));
+        success(&mut rookery(&format!("local up --port {port} {flags} {}", cluster.dir())));
         cluster
     }
 

@@ -5,15 +5,19 @@
 //! [`abuse`]. Afterwards every tenant's data is compared with what it was told, and the [`verdict`]
 //! holds each against the limit. docs/benchmarks.md has the recipes.
 //!
+//! The [`side`] that hosts them is Rookery or PostgreSQL, and [`machines`] says how noisy those were.
 //! Tenants are created and filled if they do not exist, and are otherwise taken as they are, so a
 //! fleet can be run many times. Several processes can each take a part of one fleet.
 
 mod abuse;
+mod machines;
 mod roll;
 mod shop;
+mod side;
 mod traffic;
 mod verdict;
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -25,8 +29,10 @@ use tokio::time::{Instant, sleep_until};
 use tokio_postgres::error::SqlState;
 
 use self::abuse::Abuser;
+use self::machines::Machine;
 use self::roll::{Class, Roll, Tenant};
 use self::shop::{Books, Teller};
+use self::side::{PostgresMachine, Side};
 use self::traffic::{Clock, Traffic};
 use self::verdict::Report;
 use crate::database::Database;
@@ -53,6 +59,13 @@ pub enum Options {
         #[arg(required = true)]
         reports: Vec<PathBuf>,
     },
+    /// Be one machine of the PostgreSQL side, until stopped. It lets anybody in.
+    Postgres(PostgresMachine),
+    /// Tell runs how busy this machine is, until stopped.
+    Probe {
+        #[arg(long, default_value = "0.0.0.0:7100", value_name = "ADDRESS")]
+        listen: SocketAddr,
+    },
 }
 
 #[derive(clap::Args)]
@@ -60,7 +73,7 @@ pub struct Fleet {
     #[command(flatten)]
     roll: Roll,
     /// The directory of a local cluster, whose CPU is then reported too.
-    #[arg(long, required_unless_present = "api")]
+    #[arg(long, required_unless_present_any = ["api", "postgres"])]
     dir: Option<PathBuf>,
     #[command(flatten)]
     rookery: Program,
@@ -69,6 +82,12 @@ pub struct Fleet {
     api: Option<String>,
     #[arg(long, env = "ROOKERY_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// Look the tenants' hosts up at these name servers [default: a local cluster's, or the system's]
+    #[arg(long, value_delimiter = ',', value_name = "IP:PORT,...")]
+    name_servers: Vec<SocketAddr>,
+    /// Run on these primaries of `fleet postgres`, instead of on Rookery.
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    postgres: Vec<String>,
     /// Connect to any of these SQL addresses, instead of the one in the tenants' URLs.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
     gateways: Vec<String>,
@@ -99,6 +118,9 @@ pub struct Run {
     /// Leave out TPC-C's consistency conditions, which read every table. Its totals are still checked.
     #[arg(long)]
     skip_conditions: bool,
+    /// Report on the servers' machines, each of which runs `fleet probe`. The first part does it.
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    probes: Vec<String>,
     /// Write the report to this file too, as JSON.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
@@ -124,8 +146,10 @@ impl FromStr for Part {
 pub async fn run(options: Options, format: Format) -> Result<()> {
     match options {
         Options::Plan(roll) => format.publish(&roll.call()),
-        Options::Load(fleet) => fleet.settle().await.map(drop),
+        Options::Load(fleet) => fleet.settle(&fleet.side().await?).await.map(drop),
         Options::Run(run) => format.publish(&run.measure().await?),
+        Options::Postgres(machine) => machine.serve().await,
+        Options::Probe { listen } => machines::serve_probe(listen).await,
         Options::Merge { reports } => {
             let mut merged = Report::default();
             for path in reports {
@@ -142,19 +166,27 @@ impl Fleet {
         Some(LocalCluster { dir: self.dir.clone()?, rookery: self.rookery.clone() })
     }
 
-    /// This part's tenants, each with its database ready.
-    async fn settle(&self) -> Result<Vec<Resident>> {
+    async fn side(&self) -> Result<Side> {
         let api = match (self.local(), &self.api, &self.token) {
+            _ if !self.postgres.is_empty() => {
+                return Ok(Side::postgres(&self.postgres, &self.roll.call().tenants));
+            }
             (Some(cluster), ..) => cluster.status().await?.api(),
-            (None, Some(url), Some(token)) => Api::new(url, token),
+            (None, Some(url), Some(token)) => {
+                Api::new(url, token).with_name_servers(self.name_servers.clone())
+            }
             (None, ..) => anyhow::bail!("give --dir, or --api and --token"),
         };
+        Ok(Side::Rookery { api, gateways: self.gateways.clone() })
+    }
+
+    /// This part's tenants, each with its database ready.
+    async fn settle(&self, side: &Side) -> Result<Vec<Resident>> {
         let tenants = self.roll.call().tenants.into_iter();
         let mine = tenants.skip(self.part.index).step_by(self.part.count);
         let residents = mine.map(|tenant| {
             let context = format!("settle {}", tenant.name);
-            let settling =
-                tokio::spawn(Resident::settle(api.clone(), tenant, self.gateways.clone()));
+            let settling = tokio::spawn(Resident::settle(side.clone(), tenant));
             async { settling.await?.context(context) }
         });
         stream::iter(residents).buffer_unordered(AT_ONCE).try_collect().await
@@ -168,7 +200,8 @@ impl Fleet {
 
 impl Run {
     async fn measure(&self) -> Result<Report> {
-        let residents = self.fleet.settle().await?;
+        let side = self.fleet.side().await?;
+        let residents = self.fleet.settle(&side).await?;
         let servers = self.fleet.servers().await?;
         let crews = stream::iter(&residents).map(|it| it.crew(self.batched)).buffered(AT_ONCE);
         let crews: Vec<Crew> = crews.try_collect().await?;
@@ -186,11 +219,17 @@ impl Run {
                 samples.with_context(|| tenant.name.clone())
             });
         let running: stream::FuturesOrdered<_> = running.collect();
-        let (samples, cpu): (Vec<_>, _) =
-            tokio::try_join!(running.try_collect(), cpu_used(&servers, clock))?;
+        let (samples, cpu, machines, leaders): (Vec<_>, _, _, _) = tokio::try_join!(
+            running.try_collect(),
+            cpu_used(&servers, clock),
+            self.watch_machines(clock),
+            leaders(&side, &residents, clock),
+        )?;
 
-        let mut report = Report::new(self.seconds, (!servers.is_empty()).then_some(cpu));
-        residents.iter().zip(samples).for_each(|(it, samples)| report.add(&it.tenant, samples));
+        let mut report = Report::new(self.seconds, (!servers.is_empty()).then_some(cpu), machines);
+        for ((resident, leader), samples) in residents.iter().zip(leaders).zip(samples) {
+            report.add(&resident.tenant, leader, samples);
+        }
         for abuser in abusers {
             report.abuses.push(abuser.finish().await?);
         }
@@ -201,6 +240,15 @@ impl Run {
             std::fs::write(path, serde_json::to_vec(&report)?)?;
         }
         Ok(report)
+    }
+
+    async fn watch_machines(&self, clock: Clock) -> Result<Vec<Machine>> {
+        let part = self.fleet.part.index;
+        let probes = self.probes.iter().filter(|_| part == 0);
+        let servers = futures::future::join_all(probes.map(|probe| Machine::watch(probe, clock)));
+        let own = Machine::watch_own(format!("client {part}"), clock);
+        let (servers, own) = tokio::join!(servers, own);
+        Ok(servers.into_iter().flatten().chain([own?]).collect())
     }
 
     /// Waits until it is time to begin.
@@ -231,6 +279,18 @@ async fn cpu_used(servers: &Processes, clock: Clock) -> Result<Duration> {
     Ok(after.into_iter().zip(before).map(|(after, before)| after.saturating_sub(before)).sum())
 }
 
+/// Of each tenant with lasting traffic, as the measuring starts, if that can be told.
+async fn leaders(side: &Side, residents: &[Resident], clock: Clock) -> Result<Vec<Option<String>>> {
+    sleep_until(clock.start).await;
+    let leaders =
+        stream::iter(residents).then(async |Resident { tenant, .. }| match tenant.class {
+            Class::Idle | Class::Waking => None,
+            _ if Instant::now() > clock.end => None,
+            _ => side.leader(tenant.name.clone()).await.ok().flatten(),
+        });
+    Ok(leaders.collect().await)
+}
+
 /// A tenant that has moved in.
 struct Resident {
     tenant: Tenant,
@@ -250,14 +310,8 @@ enum Crew {
 }
 
 impl Resident {
-    async fn settle(api: Api, tenant: Tenant, gateways: Vec<String>) -> Result<Resident> {
-        let Tenant { name, size_bytes, tps, .. } = tenant.clone();
-        let creating = tokio::task::spawn_blocking(move || api.obtain(&name, size_bytes, tps));
-        let database = creating.await??;
-        let database = if gateways.is_empty() { database } else { database.behind(&gateways)? };
-        // A server that holds a load back looks silent, so a load keeps to one and waits for it.
-        let gateway = (tenant.seed as usize).checked_rem(gateways.len()).map(|it| &gateways[it]);
-        let loading = gateway.map_or(Ok(database.clone()), |it| database.at(it))?;
+    async fn settle(side: Side, tenant: Tenant) -> Result<Resident> {
+        let (database, loading) = side.obtain(&tenant).await?;
         let client = loading.connect_within(CONNECT_PATIENCE).await?;
         match client.batch_execute("SELECT 1 FROM filled").await {
             Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {

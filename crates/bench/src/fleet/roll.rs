@@ -23,9 +23,8 @@ const WAREHOUSE_BYTES: u64 = 100_000_000;
 const LARKSPUR_TENANTS: u64 = 9_000;
 /// A flood is this many times the declared rate.
 const FLOOD_FACTOR: f64 = 50.0;
-/// A tenant has connections enough for every transaction to take this long at its peak.
-const POOL_SECONDS: f64 = 0.05;
-const POOL_MAX: u32 = 256;
+/// Of `--shops`: how many are large, how many small, and the large ones' share of the traffic.
+const SHOPS: (u64, u64, f64) = (40, 480, 0.8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -55,6 +54,8 @@ pub enum Class {
     Loading,
     /// Steady, and opens connections as fast as it can.
     Storming,
+    /// A large shop, at a level rate.
+    Large,
 }
 
 impl Class {
@@ -69,13 +70,14 @@ impl Class {
             Class::Waking => (1_800, 3.0),
             Class::Idle => (0, 0.0),
             Class::Flooding => (1, 50.0),
+            Class::Large => (0, 1_000.0),
             _ => (0, 50.0),
         }
     }
 
     /// Only these are promised the limit.
     pub fn keeps_to_target(self) -> bool {
-        self < Class::Flooding
+        !(Class::Flooding..=Class::Storming).contains(&self)
     }
 }
 
@@ -88,12 +90,20 @@ impl fmt::Display for Class {
 #[derive(clap::Args)]
 pub struct Roll {
     /// Larkspur's mix of classes, scaled to this many tenants.
-    #[arg(long, required_unless_present = "mix")]
+    #[arg(long, required_unless_present_any = ["mix", "shops"])]
     tenants: Option<u64>,
+    /// Instead of Larkspur's classes with lasting traffic: 40 large shops and 480 steady ones, of
+    /// uneven sizes, that together peak at this rate. Two fifths of it are payments, and each pool
+    /// holds 30 ms of traffic and at most 128 connections.
+    #[arg(long, value_name = "TPS")]
+    shops: Option<f64>,
+    /// Every tenant sends only this share of its peak, and declares the same plan.
+    #[arg(long, default_value_t = 100.0)]
+    load_percent: f64,
     /// Classes to have besides, or in other numbers, such as steady=20,log-heavy=20@40,flooding=0.
     /// With @TPS all of the class peak at exactly that rate, and with ~TPS unevenly around it. The
     /// classes: orders, steady, daily, peaking, log-heavy, waking, idle, claiming, flooding,
-    /// scanning, sorting, loading, storming.
+    /// scanning, sorting, loading, storming, large.
     #[arg(long, value_delimiter = ',', value_name = "CLASS=COUNT[@TPS],...")]
     mix: Vec<Group>,
     /// Multiplies the rates that --mix does not state.
@@ -143,6 +153,21 @@ impl FromStr for Group {
     }
 }
 
+/// What all the tenants of a fleet have in common.
+#[derive(Clone, Copy)]
+pub struct Habits {
+    /// Of a shop's transactions. The rest are look-ups.
+    pub payments_percent: u32,
+    /// A tenant has connections enough for every transaction to take this long at its peak.
+    pool_seconds: f64,
+    pool_max: u32,
+}
+
+impl Habits {
+    const LARKSPUR: Habits = Habits { payments_percent: 50, pool_seconds: 0.05, pool_max: 256 };
+    const SHOPS: Habits = Habits { payments_percent: 40, pool_seconds: 0.03, pool_max: 128 };
+}
+
 #[derive(Clone, Serialize)]
 pub struct Tenant {
     pub name: String,
@@ -154,6 +179,9 @@ pub struct Tenant {
     /// The size that it declares.
     pub size_bytes: u64,
     pub warehouses: i32,
+    pub accounts: usize,
+    #[serde(skip)]
+    pub habits: Habits,
     pub document_bytes: usize,
     pub bulk_rows: i32,
     #[serde(skip)]
@@ -166,7 +194,8 @@ impl Tenant {
             Class::Idle => 0,
             Class::Waking => 1,
             _ => {
-                let pool = (2 + (self.peak_tps * POOL_SECONDS) as u32).min(POOL_MAX);
+                let Habits { pool_seconds, pool_max, .. } = self.habits;
+                let pool = (2 + (self.peak_tps * pool_seconds) as u32).min(pool_max);
                 // Each terminal keeps to one warehouse.
                 pool.next_multiple_of(self.warehouses.max(1).unsigned_abs())
             }
@@ -188,19 +217,40 @@ impl Roll {
             count => group(class, (count * total).div_ceil(LARKSPUR_TENANTS)),
         };
         let mut groups: BTreeMap<_, _> = Class::value_variants().iter().map(scaled).collect();
+        if let Some(tps) = self.shops {
+            let (large, small, large_share) = SHOPS;
+            groups.retain(|&class, _| class == Class::Waking);
+            groups.extend([
+                self.group_that_sends(Class::Large, large, tps * large_share),
+                self.group_that_sends(Class::Steady, small, tps * (1.0 - large_share)),
+            ]);
+        }
         let busy: u64 = groups.values().map(|group| group.count).sum();
         groups.extend([group(Class::Idle, total.saturating_sub(busy))]);
         groups.extend(self.mix.iter().map(|group| (group.class, *group)));
         groups
     }
 
-    fn tenant(&self, group: Group, number: u64) -> Tenant {
+    /// Uneven tenants, whose peaks add up to `tps` exactly.
+    fn group_that_sends(&self, class: Class, count: u64, tps: f64) -> (Class, Group) {
+        let group = Group { class, count, mean_tps: None, is_even: false };
+        let weights: f64 = (0..count).map(|number| self.draw(group, number).0).sum();
+        (class, Group { mean_tps: Some(tps / weights), ..group })
+    }
+
+    /// A tenant's size beside the mean of its group, and the seed of its traffic.
+    fn draw(&self, group: Group, number: u64) -> (f64, u64) {
         let class = group.class;
         let mut random = SmallRng::seed_from_u64(self.seed << 40 ^ (class as u64) << 32 ^ number);
-        let is_even = group.is_even || class >= Class::Claiming;
+        let is_even = group.is_even || (Class::Claiming..=Class::Storming).contains(&class);
         // The largest of a class is some forty times the smallest, or ten times among the large.
-        let spread = if class == Class::Orders { 1.2 } else { 1.8 };
+        let spread = if matches!(class, Class::Orders | Class::Large) { 1.2 } else { 1.8 };
         let weight = if is_even { 1.0 } else { log_uniform(&mut random, spread) };
+        (weight, random.random())
+    }
+
+    fn tenant(&self, group: Group, number: u64) -> Tenant {
+        let (class, (weight, seed)) = (group.class, self.draw(group, number));
         let usual_tps = class.in_larkspur().1 * if class < Class::Waking { self.pace } else { 1.0 };
         let honest_tps = weight * group.mean_tps.unwrap_or(usual_tps);
         let tps = PLANS_TPS.into_iter().find(|&plan| f64::from(plan) >= honest_tps);
@@ -212,24 +262,28 @@ impl Roll {
         let document_bytes = if class == Class::LogHeavy { self.document_kib << 10 } else { 0 };
         let is_bulky = matches!(class, Class::Scanning | Class::Sorting | Class::Loading);
         let bulk_rows = if is_bulky { self.bulk_rows } else { 0 };
+        let accounts = if class == Class::Large { shop::LARGE_ACCOUNTS } else { shop::ACCOUNTS };
         let bytes = warehouses as u64 * WAREHOUSE_BYTES
-            + u64::from(document_bytes) * shop::ACCOUNTS as u64
+            + u64::from(document_bytes) * accounts as u64
             + bulk_rows as u64 * abuse::ROW_BYTES;
         // With room to grow while it runs.
         let size_bytes = PLANS_BYTES.into_iter().find(|&plan| plan >= 2 * bytes);
+        let peak_tps = match class {
+            Class::Flooding => FLOOD_FACTOR * f64::from(tps),
+            _ => honest_tps,
+        };
         Tenant {
             name: format!("{}_{class}_{number}", self.prefix).replace('-', "_"),
             class,
-            peak_tps: match class {
-                Class::Flooding => FLOOD_FACTOR * f64::from(tps),
-                _ => honest_tps,
-            },
+            peak_tps: peak_tps * self.load_percent / 100.0,
             tps,
             size_bytes: size_bytes.unwrap_or(2 * bytes),
             warehouses,
+            accounts,
+            habits: if self.shops.is_some() { Habits::SHOPS } else { Habits::LARKSPUR },
             document_bytes: document_bytes as usize,
             bulk_rows,
-            seed: random.random(),
+            seed,
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::database::{Database, Setback};
 use crate::driver::{self, Attempt};
 
 pub const ACCOUNTS: usize = 200;
-const PAYMENTS_PERCENT: u32 = 50;
+pub const LARGE_ACCOUNTS: usize = 20_000;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 
 /// Documents are cut from this, so that they do not compress and need not be remembered.
@@ -35,16 +35,14 @@ fn document(account: usize, payments: i64, bytes: usize) -> &'static [u8] {
 }
 
 pub async fn fill(client: &Client, tenant: &Tenant) -> Result<()> {
-    let Tenant { name, document_bytes, .. } = tenant;
-    let accounts: Vec<_> = (0..ACCOUNTS).map(|id| format!("({id}, '{name}', 0, 0)")).collect();
+    let Tenant { name, accounts, document_bytes, .. } = tenant;
     let script = format!(
         "DROP TABLE IF EXISTS accounts, payments, documents;
         CREATE TABLE accounts (id integer PRIMARY KEY, owner text NOT NULL,
             balance bigint NOT NULL, payments bigint NOT NULL);
         CREATE TABLE payments (id bigint PRIMARY KEY, account integer NOT NULL,
             amount bigint NOT NULL);
-        INSERT INTO accounts VALUES {}",
-        accounts.join(", ")
+        INSERT INTO accounts SELECT id, '{name}', 0, 0 FROM generate_series(0, {accounts} - 1) id"
     );
     client.batch_execute(&script).await?;
     if *document_bytes > 0 {
@@ -71,6 +69,8 @@ pub struct Payment {
 
 pub struct Books {
     owner: String,
+    accounts: usize,
+    payments_percent: u32,
     document_bytes: usize,
     pages: Mutex<Pages>,
 }
@@ -96,17 +96,22 @@ impl Pages {
 
 impl Books {
     pub async fn open(client: &Client, tenant: &Tenant) -> Result<Books> {
-        let expected = accounts(client, &tenant.name).await?;
+        let expected = accounts(client, &tenant.name, tenant.accounts).await?;
         let last = client.query_typed_one("SELECT coalesce(max(id), 0) FROM payments", &[]).await?;
         let pages = Pages {
             seen: expected.iter().map(|account| account.payments).collect(),
             expected,
-            rewritten: vec![false; ACCOUNTS],
+            rewritten: vec![false; tenant.accounts],
             last_id: last.try_get(0)?,
             in_doubt: Vec::new(),
         };
-        let (owner, document_bytes) = (tenant.name.clone(), tenant.document_bytes);
-        Ok(Books { owner, document_bytes, pages: Mutex::new(pages) })
+        Ok(Books {
+            owner: tenant.name.clone(),
+            accounts: tenant.accounts,
+            payments_percent: tenant.habits.payments_percent,
+            document_bytes: tenant.document_bytes,
+            pages: Mutex::new(pages),
+        })
     }
 
     /// Settles what is in doubt, and adds to `wrong` whatever the database has otherwise.
@@ -119,13 +124,13 @@ impl Books {
                 pages.enter(payment);
             }
         }
-        let mut paid = vec![Account::default(); ACCOUNTS];
+        let mut paid = vec![Account::default(); self.accounts];
         let query = "SELECT account, sum(amount)::bigint, count(*) FROM payments GROUP BY 1";
         for row in client.query_typed(query, &[]).await? {
             let account = Account { balance: row.try_get(1)?, payments: row.try_get(2)? };
             paid[row.try_get::<_, i32>(0)? as usize] = account;
         }
-        let found = accounts(client, &self.owner).await?;
+        let found = accounts(client, &self.owner, self.accounts).await?;
         for (id, expected) in pages.expected.iter().enumerate() {
             let (found, paid) = (found[id], paid[id]);
             if [found, paid] != [*expected; 2] {
@@ -159,11 +164,11 @@ impl Books {
     }
 }
 
-async fn accounts(client: &Client, owner: &str) -> Result<Vec<Account>> {
+async fn accounts(client: &Client, owner: &str, count: usize) -> Result<Vec<Account>> {
     let query =
         format!("SELECT balance, payments FROM accounts WHERE owner = '{owner}' ORDER BY id");
     let rows = client.query_typed(&query, &[]).await?;
-    ensure!(rows.len() == ACCOUNTS, "it has {} of its {ACCOUNTS} accounts", rows.len());
+    ensure!(rows.len() == count, "it has {} of its {count} accounts", rows.len());
     rows.iter()
         .map(|it| Ok(Account { balance: it.try_get(0)?, payments: it.try_get(1)? }))
         .collect()
@@ -259,8 +264,9 @@ impl driver::Client for Teller {
 
     fn next_request(&mut self) -> Request {
         // The first accounts are the busiest.
-        let account = (self.random.random::<f64>().powf(1.5) * ACCOUNTS as f64) as usize;
-        if self.books.document_bytes == 0 && !self.random.random_ratio(PAYMENTS_PERCENT, 100) {
+        let Books { accounts, payments_percent, document_bytes, .. } = *self.books;
+        let account = (self.random.random::<f64>().powf(1.5) * accounts as f64) as usize;
+        if document_bytes == 0 && !self.random.random_ratio(payments_percent, 100) {
             return Request::LookUp { account };
         }
         let last_id = &mut self.books.pages.lock().last_id;

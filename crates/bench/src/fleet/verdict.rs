@@ -4,6 +4,7 @@
 //! or a maximum over tenants. That is what lets reports be merged. With fewer than a hundred
 //! transactions, a tenant's p99 is its slowest.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::abuse::Abuse;
+use super::machines::Machine;
 use super::roll::{Class, Tenant};
 use super::traffic::{PATIENCE, Sample};
 use crate::report;
@@ -25,6 +27,7 @@ pub struct Report {
     #[serde(flatten)]
     summary: Summary,
     server_cpu_seconds: Option<f64>,
+    machines: Vec<Machine>,
     pub abuses: Vec<Abuse>,
     pub wrong: Vec<String>,
     /// Of the tenants that keep to their targets, by the second in which a transaction was due.
@@ -59,6 +62,8 @@ struct Second {
 struct Standing {
     name: String,
     class: Class,
+    /// As the measuring started.
+    leader: Option<String>,
     declared_tps: u32,
     due: usize,
     done: usize,
@@ -67,6 +72,8 @@ struct Standing {
     p50_ms: f64,
     p99_ms: f64,
     max_ms: f64,
+    /// The first second from which to the end it is within the limit.
+    within_limit_from_second: Option<usize>,
 }
 
 impl Standing {
@@ -103,23 +110,26 @@ fn percentile<T: Copy + Default>(sorted: &[T], percent: usize) -> T {
 }
 
 impl Report {
-    pub fn new(seconds: u16, server_cpu: Option<Duration>) -> Report {
+    pub fn new(seconds: u16, server_cpu: Option<Duration>, machines: Vec<Machine>) -> Report {
         Report {
+            machines,
             timeline: vec![Second::default(); seconds.into()],
             server_cpu_seconds: server_cpu.map(|cpu| cpu.as_secs_f64()),
             ..Report::default()
         }
     }
 
-    pub fn add(&mut self, tenant: &Tenant, samples: Vec<Sample>) {
-        if tenant.class.keeps_to_target() && !samples.is_empty() {
-            self.add_to_timeline(&samples);
+    pub fn add(&mut self, tenant: &Tenant, leader: Option<String>, samples: Vec<Sample>) {
+        let own = timeline_of(&samples, self.timeline.len());
+        if tenant.class.keeps_to_target() {
+            self.timeline.iter_mut().zip(&own).for_each(|(all, own)| all.merge(own));
         }
         let mut micros: Vec<u32> = samples.iter().map(|sample| sample.micros).collect();
         micros.sort_unstable();
         self.tenants.push(Standing {
             name: tenant.name.clone(),
             class: tenant.class,
+            leader,
             declared_tps: tenant.tps,
             due: samples.len(),
             done: samples.iter().filter(|sample| sample.is_done).count(),
@@ -127,22 +137,8 @@ impl Report {
             p50_ms: millis(percentile(&micros, 50)),
             p99_ms: millis(percentile(&micros, 99)),
             max_ms: millis(percentile(&micros, 100)),
+            within_limit_from_second: within_limit_from(&own),
         });
-    }
-
-    fn add_to_timeline(&mut self, samples: &[Sample]) {
-        let mut own = vec![Second::default(); self.timeline.len()];
-        for sample in samples {
-            let (late, slowest_ms) = ((sample.micros > LIMIT_MICROS).into(), millis(sample.micros));
-            let one = Second { due: 1, late, slowest_ms, tenants_over_from_here: 0 };
-            own[usize::from(sample.second)].merge(&one);
-        }
-        let (mut due, mut late) = (0, 0);
-        for (second, all) in own.iter_mut().zip(&mut self.timeline).rev() {
-            (due, late) = (due + second.due, late + second.late);
-            second.tenants_over_from_here = (late * 100 > due).into();
-            all.merge(second);
-        }
     }
 
     pub fn merge(&mut self, part: Report) -> Result<()> {
@@ -153,6 +149,7 @@ impl Report {
         self.timeline.iter_mut().zip(&part.timeline).for_each(|(all, part)| all.merge(part));
         // Parts that measured the servers all measured the same ones.
         self.server_cpu_seconds = self.server_cpu_seconds.or(part.server_cpu_seconds);
+        self.machines.extend(part.machines);
         self.abuses.extend(part.abuses);
         self.wrong.extend(part.wrong);
         self.tenants.extend(part.tenants);
@@ -170,14 +167,32 @@ impl Report {
             within_limit: tenants_over_limit == 0,
             tenants_over_limit,
             worst: judged.max_by(|a, b| a.p99_ms.total_cmp(&b.p99_ms)).cloned(),
-            within_limit_from_second: (self.timeline.iter())
-                .position(|second| second.tenants_over_from_here == 0),
+            within_limit_from_second: within_limit_from(&self.timeline),
             done_tps: done / seconds,
             server_cpu_micros_each: self.server_cpu_seconds.map(|cpu| cpu * 1e6 / done.max(1.0)),
             classes: classes.map(|tenants| ClassFigures::of(tenants, seconds)).collect(),
         };
         self
     }
+}
+
+fn timeline_of(samples: &[Sample], seconds: usize) -> Vec<Second> {
+    let mut timeline = vec![Second::default(); seconds];
+    for sample in samples {
+        let (late, slowest_ms) = ((sample.micros > LIMIT_MICROS).into(), millis(sample.micros));
+        let one = Second { due: 1, late, slowest_ms, tenants_over_from_here: 0 };
+        timeline[usize::from(sample.second)].merge(&one);
+    }
+    let (mut due, mut late) = (0, 0);
+    for second in timeline.iter_mut().rev() {
+        (due, late) = (due + second.due, late + second.late);
+        second.tenants_over_from_here = (late * 100 > due).into();
+    }
+    timeline
+}
+
+fn within_limit_from(timeline: &[Second]) -> Option<usize> {
+    timeline.iter().position(|second| second.tenants_over_from_here == 0)
 }
 
 impl Second {
@@ -232,6 +247,38 @@ impl fmt::Display for ClassFigures {
     }
 }
 
+impl Report {
+    fn write_machines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", Machine::HEADING)?;
+        self.machines.iter().try_for_each(|machine| writeln!(f, "{machine}"))?;
+        let servers = self.machines.iter().filter(|it| it.round_trip_ms.is_some());
+        let cores: f64 = servers.clone().map(|it| it.busy_cores).sum();
+        let segments: f64 = servers.map(|it| it.segments_per_second).sum();
+        if cores > 0.0 {
+            let each = segments / self.summary.done_tps;
+            writeln!(
+                f,
+                "The servers used {cores:.1} cores, and {each:.1} segments a transaction."
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_leaders(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut led: BTreeMap<&str, Vec<&Standing>> = BTreeMap::new();
+        for tenant in &self.tenants {
+            tenant.leader.iter().for_each(|leader| led.entry(leader).or_default().push(tenant));
+        }
+        write!(f, "By leader at the start (over the limit of tenants, tps):")?;
+        for (leader, tenants) in led {
+            let over = tenants.iter().filter(|it| it.is_over_limit()).count();
+            let tps = tenants.iter().map(|it| it.due).sum::<usize>() / self.timeline.len();
+            write!(f, " {leader}: {over} of {}, {tps};", tenants.len())?;
+        }
+        writeln!(f)
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Report { summary, timeline, .. } = self;
@@ -245,6 +292,8 @@ impl fmt::Display for Report {
         write!(f, "class      tenants active declared      due     done  missed")?;
         writeln!(f, "      p50      p99      p99  over")?;
         summary.classes.iter().try_for_each(|class| writeln!(f, "{class}"))?;
+        self.write_machines(f)?;
+        self.write_leaders(f)?;
         for Abuse { tenant, endings } in &self.abuses {
             writeln!(f, "The offences of {tenant}: {endings:?}")?;
         }

@@ -17,10 +17,11 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use tokio_postgres::Client;
 
+use super::Side;
 use super::stage::{Stage, await_quiet};
-use super::{Side, printed};
 use crate::database::Database;
 use crate::process::Processes;
+use crate::process::printed;
 use crate::report;
 
 const CHUNK_ROWS: usize = 1000;

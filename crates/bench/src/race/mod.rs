@@ -11,12 +11,11 @@ mod peer;
 pub(crate) mod stage;
 mod workload;
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::PathBuf;
 use std::time::Instant;
 use std::{fmt, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::ValueEnum;
 use serde::Serialize;
 use serde_json::Value;
@@ -25,7 +24,7 @@ use self::peer::Peer;
 use self::stage::{Stage, await_quiet};
 use self::workload::{Run, Workload};
 use crate::local::Status;
-use crate::process::Processes;
+use crate::process::{Processes, pinned, printed};
 use crate::report;
 
 /// The open-loop runs are at this share of the peer's best throughput.
@@ -192,18 +191,6 @@ impl<'a> Contest<'a> {
         };
         Ok(format!("{url}?sslmode=disable"))
     }
-}
-
-fn pinned(cores: &str, program: &Path) -> Command {
-    let mut command = Command::new("taskset");
-    command.args(["--cpu-list", cores]).arg(program);
-    command
-}
-
-fn printed(command: &mut Command) -> Result<Vec<u8>> {
-    let output = command.output().with_context(|| format!("run {:?}", command.get_program()))?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(output.stdout)
 }
 
 #[derive(Default, Serialize)]

@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 use super::peer::Peer;
-use super::{pinned, printed};
 use crate::local::{LocalCluster, Program, Status};
-use crate::process::Processes;
+use crate::process::{Processes, pinned, printed};
 
 const QUIET_PERIOD: Duration = Duration::from_millis(250);
 const QUIET_PATIENCE: Duration = Duration::from_secs(30);

@@ -1,0 +1,58 @@
+//! Looks databases' host names up at a cluster's own name servers, as a caching resolver would: an
+//! answer is kept for as long as it says, and a server that fails or is silent is passed over.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hickory_proto::op::{Message, MessageType, OpCode, Query};
+use hickory_proto::rr::{Name, RecordType};
+use parking_lot::Mutex;
+use tokio::net::UdpSocket;
+use tokio::time::{Instant, timeout};
+
+const REPLY_PATIENCE: Duration = Duration::from_millis(500);
+const REPLY_BYTES_MAX: usize = 512;
+
+pub struct Resolver {
+    servers: Vec<SocketAddr>,
+    /// Each host's address, and when that expires.
+    cache: Mutex<HashMap<String, (IpAddr, Instant)>>,
+}
+
+impl Resolver {
+    pub fn new(servers: Vec<SocketAddr>) -> Resolver {
+        Resolver { servers, cache: Mutex::default() }
+    }
+
+    /// `None` if no server gives an address.
+    pub async fn look_up(&self, host: &str) -> Option<IpAddr> {
+        let cached = self.cache.lock().get(host).copied();
+        if let Some((address, _)) = cached.filter(|&(_, expiry)| Instant::now() < expiry) {
+            return Some(address);
+        }
+        let first = usize::from(rand::random::<u16>()).checked_rem(self.servers.len())?;
+        for &server in self.servers.iter().cycle().skip(first).take(self.servers.len()) {
+            if let Ok(Ok((address, life))) = timeout(REPLY_PATIENCE, ask(server, host)).await {
+                self.cache.lock().insert(host.to_owned(), (address, Instant::now() + life));
+                return Some(address);
+            }
+        }
+        None
+    }
+}
+
+async fn ask(server: SocketAddr, host: &str) -> Result<(IpAddr, Duration)> {
+    let mut query = Message::new(rand::random(), MessageType::Query, OpCode::Query);
+    query.add_query(Query::query(Name::from_ascii(format!("{host}."))?, RecordType::A));
+    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?;
+    socket.connect(server).await?;
+    socket.send(&query.to_vec()?).await?;
+    let mut reply = [0; REPLY_BYTES_MAX];
+    let bytes = socket.recv(&mut reply).await?;
+    let reply = Message::from_vec(&reply[..bytes])?;
+    let answer = reply.answers.first().context("there is no answer")?;
+    let address = answer.data.ip_addr().context("the answer is no address")?;
+    Ok((address, Duration::from_secs(answer.ttl.into())))
+}

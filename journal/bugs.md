@@ -553,7 +553,8 @@ of `VARIADIC ARRAY[1, '2']` kept their own types (`functions.slt`). See also [un
 **Found** once, in about ten runs of `make regress`, while eight clients created, split and dropped tenants on a busy machine. The node that led the directory stopped for good:
 `Mirror::take` waited for the write lock, and 32 threads waited behind it in `Mirror::read`, 26 of them from `Office::fleet`. The API answered 503 for about a minute, until the
 other two went on without it. **Cause:** `db show` read the mirror again while it held a read lock, and so queued behind a writer that waited for it.
-**Now** reads may be nested (9656af0). It has no test of its own: without the fix, chaos froze a node in eight runs of ten.
+**Now** reads may be nested (9656af0). Without the fix, chaos froze a node in eight runs of ten.
+`a_second_read_does_not_queue_behind_a_writer_that_waits_for_the_first`.
 
 ## Half a row was sent before an error
 **Found** by the siege's generator, as a statement that could not be cancelled: its client was waiting for the rest of a message. **Cause:** the
@@ -588,23 +589,32 @@ length. Only the siege shows it.
 - **A client's error did not name the node that was waited for,** in about one run of six. A node that was introduced before this one had joined a cell counted as another cell's for good.
   `a_node_that_was_introduced_before_its_cell_was_joined_is_not_foreign`.
 
+## Five that the repeated check had left open
+- **A statement changed a row twice if the first update changed no value.** Whether another `WITH` part had written a row was told by comparing values. So an upsert or a `MERGE` missed
+  its 21000, and an `UPDATE` or `DELETE` did not skip the row. All four now ask one set of keys (`sql/src/write/changed.rs`). The end of `on_conflict.slt`.
+- **A stored `regproc` changed meaning when a build added functions,** since an oid was a position in their list. The 791 that existed keep their numbers, in a list that is closed, and any
+  other's is a hash of its signature. Storing names would have needed a second encoding of the type, and a list that grows would have to be edited with every function.
+  `a_function_keeps_its_oid_when_others_are_added`.
+- **`lookups_fanned_out` fell by one** (chaos on two cells, seed 76057). The cause was found by reading, and then reproduced in the simulator, though not from that seed. A merge adds the tally of
+  the leaving partition to the home's. Until it commits, that partition is still reported, and can count more, since no fence stops a reader of a snapshot. `db show` could show such a count, and the
+  merge dropped it. Closing that one gap would have left the next to be found. So the home now keeps the highest value reported of every counter, as it did for `moves_done`, and that goes with it
+  through crashes and between cells. `no_counter_falls_when_a_partition_that_still_counts_is_merged_away`.
+- **A clock years ahead at the directory's leader billed the hours between,** and later usage went to that future month. Bills now go by the median of the cell's clocks (`control/src/clock.rs`).
+  The steady clock alone would lose the calendar in any outage, and taking hours back when a clock returns would let one that is behind erase true ones. If most clocks are wrong alike,
+  the hours are still billed, but usage returns to the present month with them. `a_wrong_clock_at_the_directory_s_leader_changes_no_bill`.
+- **`db restore` was refused for want of CPU,** once in four runs of `faults_under_load_break_no_promise`. The test was right: docs/backups.md promises that a listed backup restores. A restore was admitted
+  like any new database, and once recent load had used up a resource, no rate however low got in. A restore is now granted its backup's rate; only more than that, or space, can be refused.
+  `a_backup_restores_at_its_own_rate_on_a_fleet_that_is_too_busy_for_a_new_database`.
+
 ## Still open
-The first four are from [the repeated check](promise-checks.md#the-check-repeated-after-those-fixes). Their seeds replay at 421d864. No cause is known for any.
+The first three are from [the repeated check](promise-checks.md#the-check-repeated-after-those-fixes). Their seeds replay at 421d864. No cause is known for any.
 
 - **A node never catches up** (`cells`, seeds 600460807 and 601960145). It keeps asking about a partition that has been dropped.
 - **A machine is never emptied** (`sql`, seeds 603041143 and 605340261). In the first, a swap is the last change of members, and two nodes keep asking another.
 - **A tenant is never repaired** (`split`, seed 602221660).
-- **`lookups_fanned_out` fell by one** (chaos on two cells, seed 76057), though the counters of `db show` only grow.
-- **`faults_under_load_break_no_promise` can fail at its restores.** Once in four runs, `db restore` was refused because the fleet was short of CPU. The restore asks for the tenant's own rate
-  while the load still runs, so the refusal may be right and the check wrong. Neither has been changed.
 - **The wait for every node to be `up` has reached 66 s in chaos,** of the 90 that it allows ([promise-checks.md](promise-checks.md#the-check-at-7a1dbf3)). The cause is not known.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
-- **A clock that is years ahead at the directory's leader bills the hours between,** and later usage is booked to that future month.
-- **An upsert misses an update that changed no value.** If another `WITH` part of the same statement has updated the row to what it already was,
-  `ON CONFLICT DO UPDATE` goes ahead, where PostgreSQL raises 21000. It compares values, and nothing records which rows the other part wrote.
-- **A stored `regproc` value changes meaning when a build adds functions.** The oids in `pg_proc` are positions in the list of functions, so after an
-  upgrade such a column may name another function. Store the name as text instead.
 - **A stale replica of a cell's directory is not traced.** A node asks around only about tenants' replicas. If it missed its removal from the directory, and
   the members that it knew are gone, it can keep that replica.
 - **Two cells that both lose all their contacts at once stay apart.** Each then knows only nodes of the other that are gone. If only one side loses them, they find each other again.

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use rookery_cluster::{Bar, Cluster, DiskOrigin, Status};
 use rookery_layout::PartitionId;
 use rookery_runtime::format::Format;
-use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, format};
+use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, UnixMicros, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::api::AuditQuery;
 use crate::cells::Joining;
+use crate::clock::CellClock;
 use crate::directory::reply;
 use crate::founding::Founder;
 use crate::machine::{LastReading, Machine};
@@ -61,6 +62,8 @@ pub enum Request {
     Members(Vec<PartitionId>),
     /// `Vec<u64>`: for each, the index that made the latest members that this node knows.
     MembersSince(Vec<PartitionId>),
+    /// `UnixMicros`: its wall clock. With the cell's time, if the asker knows it.
+    Clock(Option<UnixMicros>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -94,6 +97,7 @@ pub struct Agent {
     pub founder: Founder,
     pub joining: Joining,
     pub machine: Arc<dyn Machine>,
+    pub clock: CellClock,
     pub last_reading: Mutex<LastReading>,
     /// Its files began as copies, and it has not been up since.
     pub is_on_copy: AtomicBool,
@@ -125,6 +129,7 @@ impl Service for Agent {
             Ok(Request::Require(format)) => reply(self.require(format).await),
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
+            Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
             Ok(Request::Readings) => reply(Ok(self.readings().await)),
             Ok(Request::Audited(query)) => {
                 let machine = self.machine.clone();
@@ -157,6 +162,7 @@ impl Agent {
             founder,
             joining,
             machine,
+            clock: CellClock::default(),
             last_reading,
             is_on_copy,
             may_hold_alone: true.into(),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::RwLockReadGuard;
 use rookery_cluster::Cluster;
 use rookery_guard::TokenId;
 use rookery_layout::{PartitionId, TenantId};
@@ -23,6 +23,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::api::Totals;
 use crate::directory::{self, NEWS_WAIT, Page, Request};
 use crate::names::Label;
+use crate::nested_lock::NestedLock;
 use crate::record::{
     CUSTOMER_QUOTA_DEFAULT, CellRecord, Change, Charter, Member, Subject, TenantRecord,
     TokenRecord, Version,
@@ -43,7 +44,7 @@ pub struct Mirror {
     cluster: Arc<Cluster>,
     shelf: Shelf,
     owner: Owner,
-    state: RwLock<State>,
+    state: NestedLock<State>,
     generation: AtomicU64,
     has_caught_up: AtomicBool,
     /// Whether it may still be just what this run found on the disk.
@@ -193,7 +194,7 @@ impl Mirror {
             cluster,
             shelf,
             owner,
-            state: RwLock::new(state),
+            state: NestedLock::new(state),
             generation: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
             is_unchecked: AtomicBool::new(cursor != Version::default()),
@@ -207,10 +208,9 @@ impl Mirror {
         Ok(mirror)
     }
 
-    /// A caller may read again while it holds this, as looking up a node's name does. An ordinary
-    /// read would then queue behind a writer that is waiting for the first.
+    /// A caller may read again while it holds this, as looking up a node's name does.
     pub fn read(&self) -> RwLockReadGuard<'_, State> {
-        self.state.read_recursive()
+        self.state.read()
     }
 
     pub fn tenant(&self, name: &str) -> Option<Arc<TenantRecord>> {

@@ -10,7 +10,7 @@ use rookery_cluster::LeaderService;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
 use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::{Caller, NodeId, Service, format};
-use rookery_transaction::{Drawn, Insistence, Leader, Owner, Tally};
+use rookery_transaction::{Counters, Drawn, Insistence, Leader, Owner, Tally};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -47,7 +47,7 @@ pub(crate) enum Request {
     SequenceSet(SequenceId, SequenceState),
     StatusOf(TransactionId),
     Relayout(Scheme, u64, Insistence),
-    TellMoves(u64),
+    RaiseCounters(Counters),
     // And this to a partition that has rows to give up.
     Move {
         version: LayoutVersion,
@@ -152,7 +152,7 @@ impl LeaderService for Services {
             Request::Relayout(target, order, insistence) => {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
-            Request::TellMoves(known) => reply(leader.tell_moves(known).await),
+            Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
             Request::Move { .. } if leader.is_draining() => {
                 reply(Err::<(), _>(kv::Error::LeaderLost))
             }

@@ -9,7 +9,7 @@ use rookery_cluster::RouteError;
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::{Layout, PartitionId};
 use rookery_runtime::NodeId;
-use rookery_transaction::Tally;
+use rookery_transaction::{Counters, Tally};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -84,14 +84,14 @@ impl Coordinator {
         Some(Report { layout, partitions })
     }
 
-    /// How many moves to say that a tenant has had: `known`, unless more have been spoken of before.
-    pub async fn tell_moves(
+    /// The counters to report for a tenant: as `known`, but none lower than was reported before.
+    pub async fn raise_counters(
         &self,
         home: PartitionId,
-        known: u64,
+        known: Counters,
         patience: Duration,
-    ) -> Option<u64> {
-        Some(self.insist(home, &[], &Request::TellMoves(known), patience).await?.1)
+    ) -> Option<Counters> {
+        Some(self.insist(home, &[], &Request::RaiseCounters(known), patience).await?.1)
     }
 
     /// A leader that is deposed while it answers has a successor to ask.

@@ -94,6 +94,20 @@ pub struct Tally {
     pub lock_wait_micros: u64,
 }
 
+impl Tally {
+    /// The greater of each count.
+    pub fn max(self, other: Tally) -> Tally {
+        Tally {
+            committed: self.committed.max(other.committed),
+            cross_partition: self.cross_partition.max(other.cross_partition),
+            cross_node: self.cross_node.max(other.cross_node),
+            lookups_fanned_out: self.lookups_fanned_out.max(other.lookups_fanned_out),
+            lock_waits: self.lock_waits.max(other.lock_waits),
+            lock_wait_micros: self.lock_wait_micros.max(other.lock_wait_micros),
+        }
+    }
+}
+
 impl std::ops::AddAssign for Tally {
     fn add_assign(&mut self, other: Tally) {
         self.committed += other.committed;

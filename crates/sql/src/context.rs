@@ -53,8 +53,6 @@ pub struct TransactionState {
     /// Those that have yet to be locked.
     pub(crate) lookups: Lookups,
     pub(crate) duties: Duties,
-    /// The tables that the parts of the present statement have begun to write.
-    pub(crate) written: SmallVec<[Oid; 4]>,
     /// Whether any statement has set out to write rows.
     pub(crate) has_written: bool,
     pub(crate) advisory: BTreeSet<AdvisoryLock>,

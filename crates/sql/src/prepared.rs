@@ -190,7 +190,6 @@ impl Context<'_> {
             return Err(Error::new(SqlState::PROTOCOL_VIOLATION, message));
         }
         self.kv.begin_statement();
-        self.state.written.clear();
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
         if let Some(command) = prepared.writing_command() {

@@ -98,7 +98,7 @@ impl Control {
         let order =
             CreateDatabase { name, customer, size_bytes, tps: tps.unwrap_or(manifest.quota.tps) };
         let chore = Chore::Restore { source, partitions: manifest.parts.len() };
-        self.create(scope, order, request_key, Some(Box::new(chore))).await
+        self.create(scope, order, request_key, Some(Box::new(chore)), manifest.quota.tps).await
     }
 
     /// A name means the database that has it now, unless that is the one being made. A customer can

@@ -9,6 +9,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use rookery_coordinator::{PartitionReport, Report};
 use rookery_layout::{PartitionId, Quota};
 use rookery_runtime::{CellId, NodeId};
+use rookery_transaction::{Counters, Tally};
 
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::api::{
@@ -17,7 +18,7 @@ use crate::api::{
 };
 use crate::cells::Errand;
 use crate::credentials::Password;
-use crate::directory::{self, Request};
+use crate::directory::{self, NewTenant, Request};
 use crate::record::{Chore, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
@@ -36,7 +37,7 @@ impl Control {
         order: CreateDatabase,
         request_key: Option<&[u8]>,
     ) -> Result<CreatedDatabase> {
-        self.create(scope, order, request_key, None).await
+        self.create(scope, order, request_key, None, 0).await
     }
 
     pub(crate) async fn create(
@@ -45,6 +46,7 @@ impl Control {
         order: CreateDatabase,
         request_key: Option<&[u8]>,
         chore: Option<Box<Chore>>,
+        granted_tps: u32,
     ) -> Result<CreatedDatabase> {
         let CreateDatabase { name, size_bytes, tps, customer } = order;
         let customer = scope.owner(customer)?;
@@ -62,14 +64,15 @@ impl Control {
         );
         let (text, verifier) =
             env.offload(move || (password.text.clone(), password.verifier())).await;
-        let request = Request::Create {
+        let request = Request::Create(NewTenant {
             name: name.clone(),
             customer,
             quota: Quota { size_bytes, tps },
+            granted_tps,
             verifier,
             chore,
             check: self.quota_check(scope).await?,
-        };
+        });
         let (cell, record) = self.create_somewhere(&name, &request).await?;
         let introduce = Errand::Introduce(record.home().replicas.clone());
         _ = self.agent.ask_cell::<usize>(cell, &introduce, REPORT_PATIENCE).await;
@@ -126,14 +129,15 @@ impl Control {
         };
         let (home, leaderless) = (record.home().id, |id| self.leaderless(&record, id));
         let report = self.report(&record).await.ok_or_else(|| leaderless(home))?;
-        let moves_done = self.coordinator.tell_moves(home, record.moves_done, REPORT_PATIENCE);
-        let moves_done = moves_done.await.ok_or_else(|| leaderless(home))?;
-        let mut reports = BTreeMap::new();
+        let (mut reports, mut tally) = (BTreeMap::new(), Tally::default());
         for (id, seen) in report.partitions {
-            reports.insert(id, seen.ok_or_else(|| leaderless(id))?);
+            let (leader, report) = seen.ok_or_else(|| leaderless(id))?;
+            tally += report.tally;
+            reports.insert(id, (leader, report));
         }
-        let sum =
-            |count: fn(&PartitionReport) -> u64| reports.values().map(|it| count(&it.1)).sum();
+        let known = Counters { moves_done: record.moves_done, tally };
+        let raised = self.coordinator.raise_counters(home, known, REPORT_PATIENCE).await;
+        let Counters { moves_done, tally } = raised.ok_or_else(|| leaderless(home))?;
         let progress =
             if record.splitting { reports[&home].1.progress } else { Default::default() };
         let describe =
@@ -150,14 +154,14 @@ impl Control {
             database: Database { moves_done, ..summary(&record) },
             suspended,
             cell: self.cell().unwrap_or(CellId::FIRST).0,
-            used_bytes: sum(|it| it.used_bytes),
+            used_bytes: reports.values().map(|it| it.1.used_bytes).sum(),
             partitions: reports.iter().map(describe).collect(),
-            committed: sum(|it| it.tally.committed),
-            committed_cross_partition: sum(|it| it.tally.cross_partition),
-            committed_cross_node: sum(|it| it.tally.cross_node),
-            lookups_fanned_out: sum(|it| it.tally.lookups_fanned_out),
-            lock_waits: sum(|it| it.tally.lock_waits),
-            lock_wait_micros: sum(|it| it.tally.lock_wait_micros),
+            committed: tally.committed,
+            committed_cross_partition: tally.cross_partition,
+            committed_cross_node: tally.cross_node,
+            lookups_fanned_out: tally.lookups_fanned_out,
+            lock_waits: tally.lock_waits,
+            lock_wait_micros: tally.lock_wait_micros,
             split_rows_done: progress.rows_seen,
             split_rows: progress.rows,
         })

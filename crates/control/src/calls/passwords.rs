@@ -8,7 +8,7 @@ use super::CHANGE_PATIENCE;
 use super::databases::{check_name, summary};
 use crate::api::{CreatedDatabase, Database};
 use crate::credentials::Password;
-use crate::directory::{self, Request};
+use crate::directory::{self, NewTenant, Request};
 use crate::{Control, Result, Scope, agent};
 
 impl Control {
@@ -17,14 +17,15 @@ impl Control {
     pub async fn create_without_password(&self, name: &str, quota: Quota) -> Result<Database> {
         check_name("database", name)?;
         let verifier = Default::default();
-        let request = Request::Create {
+        let request = Request::Create(NewTenant {
             name: name.to_owned(),
             customer: None,
             quota,
+            granted_tps: 0,
             verifier,
             chore: None,
             check: None,
-        };
+        });
         Ok(summary(&self.create_somewhere(name, &request).await?.1))
     }
 

@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use rookery_backup::Backups;
 use rookery_cluster::{Cluster, LeaderService};
 use rookery_coordinator::Coordinator;
-use rookery_layout::{PartitionId, Quota, Scheme, TenantId};
+use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, ServiceId, format};
 use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
@@ -41,6 +41,7 @@ use serde::{Deserialize, Serialize};
 
 pub use feed::{NEWS_WAIT, Page};
 pub use passage::Destination;
+pub use provision::NewTenant;
 pub use root::{Deed, RootRequest};
 pub use watching::Question;
 
@@ -51,7 +52,7 @@ use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
 use crate::placement::Fleet;
 use crate::record::{
-    Amendment, Author, Change, Chore, Member, Provenance, TenantRecord, TokenRecord, Version,
+    Amendment, Author, Change, Member, Provenance, TenantRecord, TokenRecord, Version,
 };
 use crate::{Error, Result};
 use archivist::Calendar;
@@ -72,14 +73,7 @@ pub enum Request {
     /// `bool`: whether there may be changes. Waits up to [`NEWS_WAIT`] for some.
     AwaitNews { after: Version },
     /// `TenantRecord`. A tenant that has this very verifier was made by this very request.
-    Create {
-        name: String,
-        customer: Option<String>,
-        quota: Quota,
-        verifier: Verifier,
-        chore: Option<Box<Chore>>,
-        check: Option<QuotaCheck>,
-    },
+    Create(NewTenant),
     /// `TenantRecord`
     Resize { name: String, id: TenantId, resize: ResizeDatabase, check: Option<QuotaCheck> },
     /// `()`. It names the id, so that a repeat cannot drop a successor of the same name.
@@ -260,9 +254,7 @@ impl LeaderService for Service {
 
             Ok(Request::Changes { after }) => reply(office.changes(after).await),
             Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),
-            Ok(Request::Create { name, customer, quota, verifier, chore, check }) => {
-                reply(office.create(&name, customer, quota, verifier, chore, check).await)
-            }
+            Ok(Request::Create(tenant)) => reply(office.create(tenant).await),
             Ok(Request::Resize { name, id, resize, check }) => {
                 reply(office.resize(&name, id, resize, check).await)
             }

@@ -15,6 +15,7 @@ use rookery_cluster::ReshapeError;
 use rookery_layout::{PartitionId, Quota, TenantId};
 use rookery_packer::Demand;
 use rookery_runtime::NodeId;
+use serde::{Deserialize, Serialize};
 
 use super::Office;
 use super::reservation::Reservation;
@@ -28,16 +29,23 @@ use crate::{Error, Result};
 
 const CREATE_PATIENCE: Duration = Duration::from_secs(4);
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NewTenant {
+    pub name: String,
+    pub customer: Option<String>,
+    pub quota: Quota,
+    /// So much of its rate is granted however busy the fleet is. A restore is granted its backup's,
+    /// since a load that passes must not keep anyone from their data.
+    pub granted_tps: u32,
+    pub verifier: Verifier,
+    pub chore: Option<Box<Chore>>,
+    pub check: Option<QuotaCheck>,
+}
+
 impl Office {
-    pub(super) async fn create(
-        &self,
-        name: &str,
-        customer: Option<String>,
-        quota: Quota,
-        verifier: Verifier,
-        chore: Option<Box<Chore>>,
-        check: Option<QuotaCheck>,
-    ) -> Result<TenantRecord> {
+    pub(super) async fn create(&self, tenant: NewTenant) -> Result<TenantRecord> {
+        let NewTenant { name, customer, quota, granted_tps, verifier, chore, check } = tenant;
+        let name = name.as_str();
         let mut rows = Rows::locking(&self.leader).await?;
         if let Some(existing) = rows.tenant(name).await? {
             let duplicate =
@@ -45,7 +53,8 @@ impl Office {
             let is_ours = existing.verifier == verifier;
             return rows.conclude(is_ours.then_some(existing).ok_or_else(duplicate)).await;
         }
-        let has_room = self.admit(None, quota).map_err(|it| Error::Full(it.to_string()));
+        let asked = Quota { tps: quota.tps.saturating_sub(granted_tps), ..quota };
+        let has_room = self.admit(None, asked).map_err(|it| Error::Full(it.to_string()));
         if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             // An earlier attempt may have left a deed, which would keep the name from other cells.
             rows.confirm().await?;

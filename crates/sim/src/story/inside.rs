@@ -9,7 +9,7 @@ use rookery_cluster::Zones;
 use rookery_history::{Counter, Step};
 use rookery_kv::{Access, IndexId, Transaction, TransactionStatus, Wait, cells};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
-use rookery_transaction::{Insistence, Leader, Tally};
+use rookery_transaction::{Counters, Insistence, Leader, Tally};
 
 use super::{HOME, Schedule, Stage, perform, reshape, schedules, split, spread, with_crowd};
 use crate::fleet::Fleet;
@@ -203,9 +203,10 @@ fn an_index_that_is_dropped_during_a_split_is_not_copied() {
 #[test]
 fn the_count_of_moves_that_is_told_does_not_fall_with_a_mirror_that_is_behind() {
     on_stage(async |fleet| {
-        assert_eq!(leader(&fleet).await.tell_moves(5).await, Ok(5));
+        let moves = |moves_done| Counters { moves_done, ..Counters::default() };
+        assert_eq!(leader(&fleet).await.raise_counters(moves(5)).await, Ok(moves(5)));
         fleet.crash(0);
-        assert_eq!(leader(&fleet).await.tell_moves(3).await, Ok(5));
+        assert_eq!(leader(&fleet).await.raise_counters(moves(3)).await, Ok(moves(5)));
         fleet.start(0);
     });
 }

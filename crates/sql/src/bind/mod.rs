@@ -166,6 +166,11 @@ impl<'a> Binder<'a> {
         self.catalog
     }
 
+    /// Notes that one more part of the statement writes `table`.
+    pub fn note_target(&mut self, table: Oid) {
+        self.shape.targets.push(table);
+    }
+
     /// How many of the WITH queries that write have been mentioned so far.
     pub fn writes_mentioned(&self) -> usize {
         self.shape.writes.iter().filter(|(cache, _)| self.writes_read.contains(cache)).count()

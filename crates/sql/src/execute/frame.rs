@@ -10,11 +10,12 @@ use rookery_value::{Result, Value};
 use rustc_hash::FxHashMap;
 
 use super::source::Kept;
+use crate::catalog::Oid;
 use crate::context::Context;
 use crate::error::memory_error;
 use crate::expr::{Slot, is_identical};
 use crate::plan::{CacheId, TableRow};
-use crate::write::Write;
+use crate::write::{ChangedRows, Write};
 
 /// What all the sorts, hash tables and groups of one statement may hold together.
 const STATEMENT_MEMORY_BYTES_MAX: usize = 512 << 20;
@@ -33,6 +34,8 @@ pub struct Shape {
     pub nodes: usize,
     /// The WITH queries that change data, and where to keep the rows that they return.
     pub writes: Vec<(CacheId, Arc<Write>)>,
+    /// The table of each part that writes.
+    pub targets: Vec<Oid>,
 }
 
 pub struct Frame {
@@ -47,6 +50,7 @@ pub struct Frame {
     rounds: i64,
     /// For EXPLAIN ANALYZE: the rows that each step has given.
     pub(super) counts: Option<FxHashMap<usize, u64>>,
+    pub(crate) changed: ChangedRows,
 }
 
 struct Cached {
@@ -92,6 +96,7 @@ impl Frame {
             row_steps: shape.nodes.max(ROW_STEPS_MIN),
             rounds: 0,
             counts: None,
+            changed: ChangedRows::new(&shape.targets),
         }
     }
 

@@ -4,7 +4,7 @@ use rookery_budget::Lazy;
 use rookery_function::{is_aggregate, is_set_returning, signatures};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
-use super::{Sheet, SystemTable, fixed, query, values, whole};
+use super::{Sheet, SystemTable, fixed, procedure_oids, query, values, whole};
 use crate::Context;
 use crate::catalog::{Method, Oid};
 use crate::expr::Effect;
@@ -28,7 +28,6 @@ const OTHER_CLASSES: [(u32, &str, Type); 4] = [
     (4219, "bpchar_pattern_ops", Type::Bpchar),
 ];
 
-const FIRST_PROCEDURE: u32 = 7000;
 const FIRST_OPERATOR_CLASS: u32 = 10000;
 const CODECS: [&str; 4] = ["in", "out", "recv", "send"];
 
@@ -351,15 +350,13 @@ pub static PROCEDURES: Lazy<Vec<Procedure>> = Lazy::new(|| {
             declared(one.result_type()),
         )
     });
-    let numbered = codecs.into_iter().chain(callable).zip(FIRST_PROCEDURE..);
-    numbered
-        .map(|((name, parameters, result), oid)| Procedure {
-            oid: Oid(oid),
-            name,
-            parameters,
-            result,
-        })
-        .collect()
+    let unnumbered =
+        |(name, parameters, result)| Procedure { oid: Oid(0), name, parameters, result };
+    let mut all = Vec::from_iter(codecs.into_iter().chain(callable).map(unnumbered));
+    let oids = procedure_oids::assign(&Vec::from_iter(all.iter().map(Procedure::signature)));
+    all.iter_mut().zip(oids).for_each(|(procedure, oid)| procedure.oid = oid);
+    all.sort_by_key(|procedure| procedure.oid);
+    all
 });
 
 /// The name, parameters and result of each of a type's [`CODECS`].
@@ -384,10 +381,14 @@ fn codecs_of(ty: Type) -> [(String, Vec<Declared>, Declared); 4] {
 }
 
 pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
-    PROCEDURES.get(oid.0.checked_sub(FIRST_PROCEDURE)? as usize)
+    Some(&PROCEDURES[PROCEDURES.binary_search_by_key(&oid, |procedure| procedure.oid).ok()?])
 }
 
 impl Procedure {
+    pub fn signature(&self) -> String {
+        format!("{}({})", self.name, self.arguments(","))
+    }
+
     pub fn arguments(&self, separator: &str) -> String {
         self.parameters.iter().map(|ty| ty.name()).collect::<Vec<_>>().join(separator)
     }

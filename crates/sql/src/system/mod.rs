@@ -25,6 +25,7 @@ mod information_schema;
 pub mod monitoring;
 mod name;
 mod privilege;
+mod procedure_oids;
 mod relation;
 mod spelling;
 mod types;

@@ -92,8 +92,7 @@ impl Context<'_> {
             Type::Regtype if let Some(pseudo) = Declared::pseudo(oid) => pseudo.name(),
             Type::Regtype => names.with_type_names(&names.type_of(oid)?.to_string()),
             Type::Regproc => builtin::procedure(oid)?.name.clone(),
-            _ => builtin::procedure(oid)
-                .map(|found| format!("{}({})", found.name, found.arguments(",")))?,
+            _ => builtin::procedure(oid)?.signature(),
         })
     }
 

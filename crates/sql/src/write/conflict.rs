@@ -5,8 +5,6 @@
 //! upserts of a new key deadlock on the upgrade. So the probe write-locks a column that no table
 //! has, which holds back other probes and nobody else.
 
-use std::collections::BTreeSet;
-
 use rookery_kv::{Access, ColumnId, ColumnSet, Sees};
 use rookery_syntax::ast::{self, OnConflictAction};
 use rookery_value::{Error, Result, SqlState};
@@ -42,12 +40,10 @@ struct Upsert {
     runs_writes: bool,
 }
 
-/// The rows that the statement has updated, since it may not do so twice.
+/// What one INSERT has done so far.
 #[derive(Default)]
-pub struct Touched {
-    keys: BTreeSet<Vec<u8>>,
-    /// Whether it has written at all. A row that it added is told by being absent before it.
-    any: bool,
+pub struct Progress {
+    has_written: bool,
     /// Whether it has come to DO UPDATE before.
     has_met_conflict: bool,
 }
@@ -105,7 +101,7 @@ impl OnConflict {
         frame: &mut Frame,
         writer: &TableWriter,
         target: &TableRow,
-        touched: &mut Touched,
+        progress: &mut Progress,
         buffers: &mut Buffers,
     ) -> Result<bool> {
         let mut holder = None;
@@ -117,27 +113,23 @@ impl OnConflict {
         }
         let Some(key) = holder else {
             writer.insert(context, frame.row(target), buffers).await?;
-            touched.any = true;
+            progress.has_written = true;
             return Ok(true);
         };
         let Some(upsert) = &self.update else { return Ok(false) };
         let rows = writer.table.rows;
         let stored = context.kv.get(rows, &key, upsert.access, Sees::Everything).await.sql()?;
         let stored = stored.ok_or_else(|| Error::internal("an index entry has no row"))?;
-        let is_first = !std::mem::replace(&mut touched.has_met_conflict, true);
-        if context.state.written.len() > 1 {
-            let before = context.kv.get(rows, &key, upsert.access, Sees::EarlierStatements).await;
-            match before.sql()? {
-                Some(before) if before == stored => {}
-                // The WITH query updated it under this very update, which is then dropped.
-                Some(_) if is_first && upsert.runs_writes => return Ok(false),
-                _ => return Err(second_time()),
-            }
-        }
-        if touched.any {
+        let is_first = !std::mem::replace(&mut progress.has_met_conflict, true);
+        let table = writer.table.oid;
+        if progress.has_written || frame.changed.is_shared(table) {
+            // A row that the statement added, or gave this key, was absent before it.
             let before = context.kv.get(rows, &key, Access::EXISTS, Sees::EarlierStatements).await;
-            if before.sql()?.is_none() || touched.contains(&key) {
-                return Err(second_time());
+            match (before.sql()?, frame.changed.contains(table, &key)) {
+                (Some(_), false) => {}
+                // The WITH query updated it under this very update, which is then dropped.
+                (Some(_), true) if is_first && upsert.runs_writes => return Ok(false),
+                _ => return Err(second_time()),
             }
         }
         let mut new = frame.row(target).to_vec();
@@ -152,8 +144,8 @@ impl OnConflict {
         let old = Found { key: &key, stored: &stored, values: frame.row(target) };
         writer.update(context, &upsert.set.change, old, &mut new, buffers).await?;
         frame.row_mut(target).swap_with_slice(&mut new);
-        frame.hold(key.capacity() + 2 * size_of_val(&key))?;
-        touched.add(key);
+        frame.record_change(table, key)?;
+        progress.has_written = true;
         Ok(true)
     }
 
@@ -183,17 +175,6 @@ impl OnConflict {
         let found =
             context.kv.get(index.index.entries, &key, access, Sees::Everything).await.sql()?;
         Ok(found.map(|entry| if is_row { key } else { row::pointer(&entry).to_vec() }))
-    }
-}
-
-impl Touched {
-    pub fn contains(&self, key: &[u8]) -> bool {
-        self.keys.contains(key)
-    }
-
-    pub fn add(&mut self, key: Vec<u8>) {
-        self.any = true;
-        self.keys.insert(key);
     }
 }
 

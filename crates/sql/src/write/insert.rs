@@ -5,7 +5,7 @@ use rookery_value::key::{self, Order};
 use rookery_value::{Error, Result, SqlState, Value};
 
 use super::batch::{Batch, is_conflict};
-use super::conflict::{OnConflict, Touched};
+use super::conflict::{OnConflict, Progress};
 use super::{
     Buffers, Bulk, TableWriter, Tally, WRITE_STEPS, bind_returning, default_of, target_positions,
 };
@@ -87,9 +87,8 @@ impl Insert {
         frame: &mut Frame,
         tally: &mut Tally<'_>,
     ) -> Result<()> {
-        let (mut buffers, mut touched) = (Buffers::default(), Touched::default());
+        let (mut buffers, mut progress) = (Buffers::default(), Progress::default());
         let mut source = Source { cursor: self.query.as_ref().map(Plan::open), taken: 0 };
-        context.state.written.push(self.writer.table.oid);
         let is_lone = self.query.is_none() && self.rows.len() == 1;
         // RETURNING could tell that later rows were computed first, by asking for `currval`.
         if context
@@ -110,7 +109,7 @@ impl Insert {
                 Some(clause) => {
                     let (writer, target) = (&self.writer, &self.target);
                     let upsert =
-                        clause.write(context, frame, writer, target, &mut touched, &mut buffers);
+                        clause.write(context, frame, writer, target, &mut progress, &mut buffers);
                     Box::pin(upsert).await?
                 }
             };

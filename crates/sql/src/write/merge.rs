@@ -8,7 +8,6 @@ use rookery_syntax::ast::{self, CmdType, MergeMatchKind};
 use rookery_value::{Error, Result, SqlState};
 
 use super::assignment::Assignments;
-use super::conflict::Touched;
 use super::insert::Listed;
 use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, default_of, need};
@@ -95,13 +94,11 @@ impl Merge {
         frame: &mut Frame,
         tally: &mut Tally<'_>,
     ) -> Result<()> {
-        let (mut cursor, mut buffers, mut touched) =
-            (self.plan.open(), Buffers::default(), Touched::default());
-        context.state.written.push(self.writer.table.oid);
+        let (mut cursor, mut buffers) = (self.plan.open(), Buffers::default());
         while cursor.next(context, frame).await? {
             if !frame[self.target.key()].is_null() {
                 let Some(change) = choose(&self.matched, context, frame).await? else { continue };
-                self.change(change, context, frame, &mut touched, &mut buffers).await?;
+                self.change(change, context, frame, &mut buffers).await?;
             } else {
                 let Some(exprs) = choose(&self.unmatched, context, frame).await? else { continue };
                 let mut values = Vec::with_capacity(exprs.len());
@@ -121,18 +118,14 @@ impl Merge {
         change: &Change,
         context: &mut Context<'_>,
         frame: &mut Frame,
-        touched: &mut Touched,
         buffers: &mut Buffers,
     ) -> Result<()> {
         let (key, mut new) = (frame.key(&self.target).to_vec(), Vec::new());
         let access =
             if let Change::Update(set) = change { set.change.access } else { Access::EXCLUSIVE };
-        let rows = self.writer.table.rows;
-        let before = context.kv.get(rows, &key, access, Sees::EarlierStatements).await.sql()?;
+        let (table, rows) = (self.writer.table.oid, self.writer.table.rows);
         let stored = context.kv.get(rows, &key, access, Sees::Everything).await.sql()?;
-        // A WITH query of the statement may have written it, too.
-        let is_rewritten = context.state.written.len() > 1 && before != stored;
-        let Some(stored) = stored.filter(|_| !is_rewritten && !touched.contains(&key)) else {
+        let Some(stored) = stored.filter(|_| !frame.changed.contains(table, &key)) else {
             let error = Error::new(
                 SqlState::CARDINALITY_VIOLATION,
                 "MERGE command cannot affect row a second time",
@@ -151,9 +144,7 @@ impl Merge {
             }
             Change::Delete => self.writer.delete(context, old, buffers).await?,
         }
-        frame.hold(key.capacity() + 2 * size_of_val(&key))?;
-        touched.add(key);
-        Ok(())
+        frame.record_change(table, key)
     }
 }
 

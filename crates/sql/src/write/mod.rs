@@ -10,6 +10,7 @@
 mod assignment;
 mod batch;
 mod bulk;
+mod changed;
 mod conflict;
 mod duty;
 mod entry;
@@ -31,6 +32,7 @@ use rookery_value::{Error, Result, Value};
 pub use assignment::{default_of, target_positions};
 pub use batch::Batch;
 pub use bulk::Bulk;
+pub use changed::ChangedRows;
 pub use duty::Duties;
 pub use entry::{IndexWriter, Uniqueness};
 pub use link::{KnownParents, Link};
@@ -70,7 +72,9 @@ pub fn bind(binder: &mut Binder<'_>, statement: &NodeEnum) -> Result<Write> {
         NodeEnum::MergeStmt(merge) => Kind::Merge(Box::new(Merge::bind(binder, merge)?)),
         _ => return Err(Error::unsupported("this kind of statement here")),
     };
-    Ok(Write { kind, afterwards: binder.take_unread_writes() })
+    let write = Write { kind, afterwards: binder.take_unread_writes() };
+    binder.note_target(write.source().0.oid);
+    Ok(write)
 }
 
 impl Write {

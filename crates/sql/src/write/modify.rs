@@ -1,6 +1,6 @@
 //! UPDATE and DELETE. The planner finds the rows, and locks each for writing as it first reads it.
 
-use rookery_kv::{Access, ColumnSet, Sees};
+use rookery_kv::ColumnSet;
 use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result};
 
@@ -10,7 +10,6 @@ use super::writer::Found;
 use super::{Buffers, TableWriter, Tally, bind_returning, need};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::plan::{Output, Plan, TableRow};
 use crate::tree;
@@ -103,11 +102,14 @@ impl Modify {
         tally: &mut Tally<'_>,
     ) -> Result<()> {
         let (mut cursor, mut buffers, mut new) = (self.plan.open(), Buffers::default(), Vec::new());
-        let is_contested = context.state.written.contains(&self.writer.table.oid);
-        context.state.written.push(self.writer.table.oid);
+        let table = self.writer.table.oid;
+        let is_shared = frame.changed.is_shared(table);
         while cursor.next(context, frame).await? {
-            if is_contested && Box::pin(self.is_taken(context, frame.key(&self.target))).await? {
-                continue;
+            if is_shared {
+                if frame.changed.contains(table, frame.key(&self.target)) {
+                    continue;
+                }
+                frame.record_change(table, frame.key(&self.target).to_vec())?;
             }
             let Some(set) = &self.assignments else {
                 self.writer.delete(context, self.found(frame), &mut buffers).await?;
@@ -129,13 +131,6 @@ impl Modify {
             }
         }
         Ok(())
-    }
-
-    /// Whether a WITH query of the same statement has written the row, which then stays as it is.
-    async fn is_taken(&self, context: &mut Context<'_>, key: &[u8]) -> Result<bool> {
-        let (rows, access) = (self.writer.table.rows, Access::EXCLUSIVE);
-        let before = context.kv.get(rows, key, access, Sees::EarlierStatements).await.sql()?;
-        Ok(before != context.kv.get(rows, key, access, Sees::Everything).await.sql()?)
     }
 
     fn found<'a>(&self, frame: &'a Frame) -> Found<'a> {

@@ -18,7 +18,10 @@ const LEDGERS_PER_COMMIT_MAX: usize = 128;
 impl Office {
     /// Runs until the term ends.
     pub(in crate::directory) async fn keep_books(&self) {
+        // The first comparison then has a result to hand on.
+        self.agent().cell_time().await;
         loop {
+            self.agent().compare_clocks().await;
             self.cluster().env().sleep(BOOKING_PAUSE).await;
             if let Err(error) = self.book_all().await {
                 tracing::info!(%error, "some usage was not booked");
@@ -59,25 +62,25 @@ impl Office {
         let ledger = self.take_booked(&mut rows, &record).await?;
         rows.put_ledger(&ledger).await?;
         rows.commit().await?;
-        self.usage_in(vec![ledger], month)
+        self.usage_in(vec![ledger], month).await
     }
 
     pub(super) async fn all_usage(&self, month: Option<String>) -> Result<UsageReport> {
         self.book_all().await?;
         let mut rows = Rows::snapshot(&self.leader)?;
         let ledgers = rows.ledgers().await?;
-        rows.conclude(self.usage_in(ledgers, month)).await
+        rows.conclude(self.usage_in(ledgers, month).await).await
     }
 
-    fn usage_in(&self, ledgers: Vec<Ledger>, month: Option<String>) -> Result<UsageReport> {
-        let now = self.cluster().env().wall_clock();
+    async fn usage_in(&self, ledgers: Vec<Ledger>, month: Option<String>) -> Result<UsageReport> {
+        let now = self.agent().cell_time().await;
         let month = month.map_or(Ok(Month::of(now)), |text| text.parse())?;
         let databases = ledgers.into_iter().filter_map(|ledger| ledger.report(month, now));
         Ok(UsageReport { month: month.to_string(), databases: databases.collect() })
     }
 
     async fn take_booked(&self, rows: &mut Rows, record: &TenantRecord) -> Result<Ledger> {
-        let now = self.cluster().env().wall_clock();
+        let now = self.agent().cell_time().await;
         let ledger = rows.take_ledger(record.id).await?;
         let mut ledger = ledger.unwrap_or_else(|| {
             Ledger::new(record.id, record.name.clone(), record.customer.clone(), now)

@@ -126,7 +126,8 @@ impl Ledger {
         let news = known.saturating_sub(self.transactions_booked);
         self.transactions_booked += news;
 
-        let month = self.months.entry(Month::of(self.as_of)).or_default();
+        // Not the month of `as_of`, which stays ahead if most clocks once were.
+        let month = self.months.entry(Month::of(now)).or_default();
         month.transactions += news;
         month.log_bytes += entry.usage.log_bytes;
         month.cpu_seconds += entry.usage.cpu_seconds;
@@ -251,6 +252,16 @@ mod tests {
         ledger.book(&tenant(1, &[1]), entry(0, &[]), at("2251-04-10T00:00"));
         assert_eq!(usage(&ledger, "2031-04", now).unwrap().transactions, 30);
         assert_eq!(ledger.months.len(), MONTHS_MAX + 1, "those with hours, and the one after");
+    }
+
+    #[test]
+    fn usage_is_booked_to_the_present_month_once_the_clocks_are_right_again() {
+        let now = "2031-04-10T00:00";
+        let mut ledger = Ledger::new(TenantId(1), "shop".into(), None, at(now));
+        ledger.book(&tenant(1, &[1]), entry(30, &[]), at(now));
+        ledger.book(&tenant(1, &[1]), entry(0, &[]), at("2051-04-10T00:00"));
+        ledger.book(&tenant(1, &[1]), entry(5, &[]), at(now));
+        assert_eq!(usage(&ledger, "2031-04", now).unwrap().transactions, 35);
     }
 
     #[test]

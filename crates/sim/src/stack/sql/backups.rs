@@ -460,3 +460,27 @@ fn a_tenant_that_sleeps_is_neither_copied_again_nor_woken_to_find_that_out() {
     };
     play(0, story, |_, _| {});
 }
+
+#[test]
+fn a_backup_restores_at_its_own_rate_on_a_fleet_that_is_too_busy_for_a_new_database() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(2).await;
+        let transfers = bank.back_up().await;
+        bank.stack
+            .listing
+            .machines
+            .lock()
+            .values()
+            .for_each(|it| it.is_squeezed.store(true, Relaxed));
+        bank.fleet.outside.sleep(Duration::from_secs(30)).await;
+        let tps = Some(2 * bank.show(0).await.tps);
+        let order =
+            RestoreDatabase { name: name(1), from: name(0), size_bytes: None, tps, customer: None };
+        let faster =
+            |it: Arc<Control>| async move { it.restore_database(&Operator, order, None).await };
+        let refusal = bank.stack.control(&bank.fleet, faster).await.unwrap().unwrap_err();
+        assert!(refusal.to_string().contains("the fleet has no room"), "{refusal}");
+        bank.copy(1, transfers).await;
+    };
+    play(0, story, |_, _| {});
+}

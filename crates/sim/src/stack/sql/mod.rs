@@ -7,6 +7,8 @@ mod anchors;
 mod backups;
 mod cells;
 #[cfg(test)]
+mod counting;
+#[cfg(test)]
 mod logins;
 mod machine;
 #[cfg(test)]

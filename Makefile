@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients suites s3 upgrade formats sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege bench demo prerequisites
+.PHONY: build test console clients pools suites s3 upgrade formats sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -18,6 +18,10 @@ console: build
 # Real drivers and ORMs, in their own languages. For some: make clients CLIENTS="pgx django"
 clients: build
 	@scripts/clients $(CLIENTS)
+
+# Real pools while leaders move, and the errors that their applications see. For some: make pools POOLS="pgx hikari"
+pools: build
+	@scripts/pools $(POOLS)
 
 # SQLAlchemy's and Django's own tests, scored against PostgreSQL. For some: make suites SUITES=schema
 suites: build

@@ -39,6 +39,8 @@ const MEMORY_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Open {
     pub leader: Arc<Leader>,
     pub link: Link,
+    /// Its session is at this node.
+    is_local: bool,
     began: Moment,
     pub kv: Traced,
     _listed: Listed,
@@ -314,6 +316,7 @@ impl Backend {
             cache: leader.attachment(),
             leader: leader.clone(),
             link: caller.link.clone(),
+            is_local: caller.node == self.network.me(),
             began,
             state: sql::TransactionState::counted_against(tab.allowance().clone()),
             budget: tab.budget().clone(),
@@ -370,6 +373,7 @@ impl Backend {
             Reply { fate, ..Reply::failure(kv_error(error)) }.append_to(&mut reply);
         } else {
             open.leader.meter().latencies().count(now - open.began);
+            open.leader.meter().count_commit(open.is_local);
             self.latencies.count(now - open.began);
         }
         reply

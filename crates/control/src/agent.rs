@@ -19,8 +19,10 @@ use serde::{Deserialize, Serialize};
 use crate::api::AuditQuery;
 use crate::cells::Joining;
 use crate::clock::CellClock;
+use crate::connections::{ConnectionCounts, Connections};
 use crate::directory::reply;
 use crate::founding::Founder;
+use crate::isolation::Isolation;
 use crate::machine::{LastReading, Machine};
 use crate::mirror::Mirror;
 use crate::placement::{Health, REPLICAS};
@@ -75,6 +77,7 @@ pub struct Report {
     pub replicas: usize,
     pub leaders: usize,
     pub holds_directory: bool,
+    pub connections: ConnectionCounts,
 }
 
 pub async fn ask<T: DeserializeOwned>(
@@ -98,6 +101,8 @@ pub struct Agent {
     pub joining: Joining,
     pub machine: Arc<dyn Machine>,
     pub clock: CellClock,
+    pub connections: Arc<Connections>,
+    pub isolation: Isolation,
     pub last_reading: Mutex<LastReading>,
     /// Its files began as copies, and it has not been up since.
     pub is_on_copy: AtomicBool,
@@ -163,6 +168,8 @@ impl Agent {
             joining,
             machine,
             clock: CellClock::default(),
+            connections: Arc::default(),
+            isolation: Isolation::default(),
             last_reading,
             is_on_copy,
             may_hold_alone: true.into(),
@@ -254,7 +261,8 @@ impl Agent {
         }
         let blocked_by = self.blockers(&status);
         let Status { replicas, leaders, holds_directory, .. } = status;
-        Report { waiting_for, blocked_by, replicas, leaders, holds_directory }
+        let connections = self.connections.counts();
+        Report { waiting_for, blocked_by, replicas, leaders, holds_directory, connections }
     }
 
     /// What the directory counts on this node for, and its replicas cannot know of.

@@ -216,6 +216,10 @@ pub struct PartitionDetail {
     pub copied_bytes: u64,
     /// The transactions that ran here. The first partition takes over the count of any that leave.
     pub committed: u64,
+    /// Of those under its present leader, the ones whose clients were connected to that node.
+    pub entered_at_leader: u64,
+    /// The others, each statement of which cost another round trip.
+    pub entered_elsewhere: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -223,7 +227,7 @@ pub struct FleetStatus {
     /// What to do, if partitions wait for nodes that may never answer.
     pub advice: Option<String>,
     pub nodes: Vec<NodeStatus>,
-    /// The nodes that hold a replica. The others can be switched off.
+    /// The nodes that hold a replica or have a client. The others can be switched off.
     pub nodes_in_use: usize,
 }
 
@@ -239,6 +243,14 @@ pub struct NodeStatus {
     pub cell: Option<u16>,
     pub replicas: usize,
     pub leaders: usize,
+    /// Its clients' connections.
+    pub sessions: u64,
+    /// How many it has ended since it started, so that their pools would connect to the leader.
+    pub sessions_retired: u64,
+    /// The commits of whole databases that its clients have made since then, and that it led.
+    pub entered_at_leader: u64,
+    /// Those that it forwarded.
+    pub entered_elsewhere: u64,
     pub draining: bool,
     pub holds_directory: bool,
     /// Why it is not up.

@@ -18,11 +18,13 @@ pub mod api;
 mod calls;
 mod cells;
 mod clock;
+mod connections;
 mod credentials;
 mod directory;
 mod error;
 mod founding;
 pub mod http;
+mod isolation;
 mod lost_disks;
 mod machine;
 mod mirror;
@@ -50,9 +52,10 @@ use rookery_storage::Store;
 
 pub use calls::{Bearer, Gauge, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
+pub use connections::Connections;
 pub use error::{Error, Result};
 pub use machine::{Commons, Machine};
-pub use names::{NameSettings, Names};
+pub use names::{NAME_LIFETIME, NameSettings, Names};
 pub use strikes::Strikes;
 pub use tenants::{Edition, Tenant, Tenants};
 
@@ -121,6 +124,7 @@ impl Control {
         cluster.serve(ServiceId::Directory, directory);
         cluster.env().spawn(upkeep::run(agent.clone()));
         cluster.env().spawn(lost_disks::watch(agent.clone()));
+        cluster.env().spawn(isolation::watch(agent.clone()));
         cells::start(&agent);
         let control = Arc::new(Control {
             tenants: Arc::new(Tenants::new(agent.clone())),
@@ -144,6 +148,10 @@ impl Control {
     fn names(&self) -> Result<&Names> {
         let refusal = || Error::Unavailable("the node has no --dns-zone; give all the same".into());
         self.names.as_deref().ok_or_else(refusal)
+    }
+
+    pub fn connections(&self) -> Arc<Connections> {
+        self.agent.connections.clone()
     }
 
     pub fn tenants(&self) -> Arc<Tenants> {

@@ -28,8 +28,13 @@ use crate::agent::Agent;
 use crate::cells::Errand;
 use crate::placement::REPLICAS;
 use crate::record::TenantRecord;
-use crate::{Error, Result};
+use crate::{Error, Result, Tenant};
 
+/// How long a resolver may keep an answer.
+pub const NAME_LIFETIME: Duration = Duration::from_secs(5);
+/// Some clients keep it longer all the same: Java's, for 30 seconds.
+const CLIENT_CACHE_MAX: Duration = Duration::from_secs(40);
+const NAMED_PARTITIONS_MAX: usize = 1 << 17;
 /// However often a label is asked for, it is looked up once in this time.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(250);
 const ANSWERS_MAX: usize = 16_384;
@@ -127,6 +132,8 @@ struct Cache {
     foreign: BTreeMap<Label, CellId>,
     /// Of the nodes that answered when they were last asked.
     addresses: BTreeMap<NodeId, IpAddr>,
+    /// When this node was last offered as the answer for each home.
+    named_at: BTreeMap<PartitionId, Moment>,
     searches_paid_until: Moment,
 }
 
@@ -164,6 +171,33 @@ impl Names {
         has_company && !self.is_withdrawn.load(Ordering::Relaxed)
     }
 
+    /// Whether the database's name leads to this node, or to one that would serve it no better.
+    /// It sends no message.
+    pub fn leads_here(&self, database: &str) -> bool {
+        let (cluster, me) = (&self.agent.cluster, self.agent.cluster.network().me());
+        self.agent.mirror.tenant(database).is_some_and(|record| {
+            let home = record.home();
+            record.serving().any(|partition| cluster.leader(partition.id).is_some())
+                || cluster.asks_itself_first(home.id) && home.holders().any(|node| node == me)
+        })
+    }
+
+    pub fn is_cut_off_from(&self, database: &str) -> bool {
+        let replicas = || self.agent.mirror.tenant(database).map(|it| it.home().replicas.clone());
+        self.agent.is_cut_off_from(|| replicas().unwrap_or_default())
+    }
+
+    /// Whether a client that has just logged in may have found this node by the tenant's name.
+    /// `server_name` is the host that it asked for, if it said.
+    pub fn may_have_led_here(&self, tenant: &Tenant, server_name: Option<&str>) -> bool {
+        let is_in_zone =
+            |host: &str| host.split_once('.').is_some_and(|it| it.1 == self.settings.zone);
+        let named_at = self.cache.lock().named_at.get(&tenant.home).copied();
+        let is_recent = |at| self.agent.cluster.env().now() - at < CLIENT_CACHE_MAX;
+        server_name.is_none_or(is_in_zone)
+            && named_at.is_some_and(|at| is_recent(at) || self.leads_here(&tenant.name))
+    }
+
     /// `None` if this node cannot tell, and another name server should be asked.
     pub async fn resolve(&self, label: &[u8]) -> Option<IpAddr> {
         if !self.can_serve() {
@@ -180,7 +214,9 @@ impl Names {
             (is_real || cache.admits_search(env.now()))
                 .then(|| cache.answers.entry(label).or_default().clone())
         };
-        let Some(cached) = cached else { return Some(self.remembered_decoy(label)) };
+        let Some(cached) = cached else {
+            return (!self.withholds_decoy(label)).then(|| self.remembered_decoy(label));
+        };
         let mut cached = cached.lock().await;
         if cached.is_none_or(|(at, _)| env.now() - at >= ANSWER_LIFETIME) {
             let found = if is_here {
@@ -220,17 +256,18 @@ impl Names {
     pub(crate) async fn resolve_here(&self, label: Label) -> Result<Resolution> {
         self.check_serving()?;
         let Some(record) = self.agent.mirror.labelled(label) else {
-            return Ok(self.decoy(label).await);
+            return if self.withholds_decoy(label) {
+                Err(beyond_reach())
+            } else {
+                Ok(self.decoy(label).await)
+            };
         };
         let (home, mates) = (record.home(), self.agent.mates());
         let reachable = |id| mates.iter().chain(record.visitors()).find(|node| node.id == id);
         let holders: Vec<NodeInfo> = home.holders().filter_map(reachable).cloned().collect();
         let candidates = self.poll(&holders, Some(home.id)).await;
-        let is_minority = mates.len() * 2 <= self.agent.mirror.read().members.len();
-        if is_minority && candidates.len() * 2 <= home.replicas.len() {
-            return Err(Error::Unavailable(
-                "the database may be beyond a network partition".into(),
-            ));
+        if candidates.len() * 2 <= home.replicas.len() && self.agent.is_in_minority() {
+            return Err(beyond_reach());
         }
         // Of equals this takes the first, as a gateway would.
         let Some((node, best)) = candidates.into_iter().min_by_key(|it| Reverse(it.1.role)) else {
@@ -253,7 +290,21 @@ impl Names {
             None if cluster.asks_itself_first(partition) => Role::AsksItselfFirst,
             None => Role::Other,
         });
+        if let Some(partition) = partition.filter(|_| role != Role::Other) {
+            self.note_named(partition);
+        }
         Ok(Candidacy { address: self.settings.sql.ip(), role })
+    }
+
+    /// The partition has no leader, and its name now leads here.
+    pub(crate) fn expect_clients(&self, partition: PartitionId) {
+        self.agent.cluster.ask_itself_first(partition);
+        self.note_named(partition);
+    }
+
+    fn note_named(&self, partition: PartitionId) {
+        let now = self.agent.cluster.env().now();
+        insert_bounded(&mut self.cache.lock().named_at, NAMED_PARTITIONS_MAX, partition, now);
     }
 
     fn check_serving(&self) -> Result<()> {
@@ -291,6 +342,17 @@ impl Names {
         Resolution { address, decoy: Some(label.affinity(node)) }
     }
 
+    /// In a minority, real names fail if their replicas are out of reach. So must others, or that
+    /// would show which are real.
+    fn withholds_decoy(&self, label: Label) -> bool {
+        self.agent.is_in_minority() && {
+            let mut members = Vec::from_iter(self.agent.mirror.read().members.keys().copied());
+            members.sort_by_cached_key(|&node| Reverse(label.affinity(node)));
+            members.truncate(REPLICAS);
+            self.agent.misses_most_of(&members)
+        }
+    }
+
     fn remembered_decoy(&self, label: Label) -> IpAddr {
         let (nodes, cache) = (self.decoy_order(label), self.cache.lock());
         let address = nodes.iter().find_map(|node| cache.addresses.get(&node.id).copied());
@@ -305,6 +367,10 @@ impl Names {
         nodes.sort_by_cached_key(|node| Reverse(label.affinity(node.id)));
         nodes
     }
+}
+
+fn beyond_reach() -> Error {
+    Error::Unavailable("the database may be beyond a network partition".into())
 }
 
 /// The keys are random, so the first is as good to lose as any.

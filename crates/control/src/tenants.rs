@@ -150,6 +150,11 @@ impl Tenants {
         self.agent.explain_outage(replicas)
     }
 
+    /// Whether this node is on the small side of a network partition, and most of the replicas are not.
+    pub fn is_cut_off_from(&self, tenant: &Tenant, partition: PartitionId) -> bool {
+        self.agent.is_cut_off_from(|| tenant.replicas.get(&partition).cloned().unwrap_or_default())
+    }
+
     /// For each other cell that `is_wanted`, the nodes through which to reach it.
     pub fn ways_abroad(&self, is_wanted: impl Fn(CellId) -> bool) -> Vec<Vec<NodeInfo>> {
         let cells = self.agent.other_cells().into_iter().filter(|&cell| is_wanted(cell));

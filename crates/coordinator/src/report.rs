@@ -32,6 +32,8 @@ pub struct PartitionReport {
     pub used_bytes: u64,
     /// Sent by the present leader to new replicas.
     pub copied_bytes: u64,
+    /// The commits under the present leader whose sessions were at its node, and the others.
+    pub entered: (u64, u64),
     pub sizes: BTreeMap<IndexId, IndexSize>,
     pub tally: Tally,
     /// Of the move under way, at the home.
@@ -56,6 +58,7 @@ pub(crate) async fn own(site: &Site) -> kv::Result<PartitionReport> {
         voters: state.members.voters.clone(),
         used_bytes: state.used_bytes(),
         copied_bytes: leader.meter().copied_bytes(),
+        entered: leader.meter().entered(),
         sizes: state.index_sizes(),
         tally: state.tally,
         progress: site.pursuit.lock().progress,

@@ -169,6 +169,11 @@ impl Client {
         })
     }
 
+    /// Whether nothing has arrived that has not been taken, not even part of a frame.
+    pub fn is_silent(&self) -> bool {
+        self.input.is_empty()
+    }
+
     /// Reads ahead, to notice a client that leaves while its statement runs.
     pub fn poll_hung_up(&mut self, context: &mut Context<'_>) -> Poll<Error> {
         while self.input.len() < AHEAD_BYTES_MAX {

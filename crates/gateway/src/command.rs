@@ -86,7 +86,11 @@ impl Session {
     ) -> Result<Option<PortalId>> {
         let (text, began) = (query.text, self.gateway.env.now());
         self.rows = 0;
+        self.retire_at_check(class, as_written)?;
         let rest = self.dispatch(class, query, wanted, last).await?;
+        if let Some(retirement) = &mut self.retirement {
+            retirement.note_statement(class, text, as_written, self.settings.lasting());
+        }
         if *class != Class::Empty {
             self.recorder.record(text, as_written, self.gateway.env.now() - began, self.rows);
         }

@@ -32,6 +32,7 @@ impl Session {
         if name.is_empty() {
             self.statements.remove("");
         }
+        self.retirement.iter_mut().for_each(|it| it.note_statement_name(&name));
         self.show_running(&query);
         let statement = self.parse_new(&query, rookery_syntax::parse).await?;
         self.block.admit(&statement.class)?;

@@ -6,6 +6,8 @@
 //! else goes to a partition's leader in one round trip (`atlas` says which), and `outcome` sees to
 //! it that the client is told the truth about it, whatever fails meanwhile.
 //!
+//! A connection whose tenant has moved away meets its `retirement`, if its pool can absorb that.
+//!
 //! Each session shows its `status` and adds to its tenant's `statistics`, which a `survey` gathers.
 //!
 //! All of a session's state is here, so it survives the death of any other node. This crate knows
@@ -24,6 +26,7 @@ mod outcome;
 mod parsing;
 mod portal;
 mod prepared;
+mod retirement;
 mod roster;
 mod scram;
 mod session;
@@ -43,7 +46,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use rookery_backend::Owners;
 use rookery_cluster::Cluster;
-use rookery_control::{Strikes, Tenants};
+use rookery_control::{Connections, Control, Strikes, Tenants};
 use rookery_guard::{Certificates, Lobby, Origin};
 use rookery_runtime::{ServiceId, SharedEnv};
 use rookery_share::Shares;
@@ -53,6 +56,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use atlas::Atlas;
 use client::Client;
 use lanes::Lanes;
+use retirement::Pools;
 use roster::Roster;
 use session::Session;
 use statistics::Statistics;
@@ -81,6 +85,9 @@ pub struct Gateway {
     tls: Option<Certificates>,
     shares: Arc<Shares>,
     strikes: Arc<Strikes>,
+    connections: Arc<Connections>,
+    /// Only where databases have names.
+    pools: Option<Arc<Pools>>,
     lobby: Arc<Lobby>,
     roster: Arc<Roster>,
     statistics: Arc<Statistics>,
@@ -95,17 +102,19 @@ impl Gateway {
     /// Without `tls`, a client that asks for it is told no.
     pub fn start(
         cluster: Arc<Cluster>,
-        tenants: Arc<Tenants>,
+        control: &Control,
         shares: Arc<Shares>,
-        strikes: Arc<Strikes>,
         owners: Arc<Owners>,
         tls: Option<Certificates>,
     ) -> Arc<Gateway> {
-        let env = cluster.env().clone();
+        let (env, tenants) = (cluster.env().clone(), control.tenants());
+        let connections = control.connections();
         let sessions_max = shares.resources().memory_bytes / MEMORY_BYTES_PER_SESSION;
         let sessions_max = sessions_max.min(SESSIONS_MAX) as usize;
         let boot = env.random_u64();
-        let roster = Arc::new(Roster::new(cluster.network().clone(), sessions_max, boot));
+        let roster =
+            Roster::new(cluster.network().clone(), connections.clone(), sessions_max, boot);
+        let roster = Arc::new(roster);
         cluster.network().serve(ServiceId::Gateway, roster.clone());
         env.spawn(enforce_suspensions(tenants.clone(), roster.clone()));
         let statistics_bytes_max = shares.resources().memory_bytes / MEMORY_PER_STATISTICS;
@@ -123,7 +132,9 @@ impl Gateway {
             tls,
             lobby: Lobby::new(env.clone(), sessions_max / SESSIONS_PER_STRANGER, boot),
             shares,
-            strikes,
+            strikes: control.strikes.clone(),
+            connections,
+            pools: control.names.clone().map(|names| Pools::start(env.clone(), names)),
             statistics,
             lanes: Lanes::new(boot),
             boot,

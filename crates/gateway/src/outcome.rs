@@ -10,6 +10,8 @@
 //!     the transaction, so nothing that it has seen can change.
 //!     One that was lost with its leader is sent again once, marked, and gets a small budget.
 //! O6. A request is never abandoned. To stop a step, the leader is asked to, and its answer awaited.
+//! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then
+//!     keeps nobody waiting: neither O3's half minute nor O5's retries apply.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -194,7 +196,7 @@ impl Remote {
             let next = better.or(self.locks_at);
             (self.anchor, step.loose) = (next.unwrap_or(self.tenant.home), next.is_none());
             let now = self.gateway.env.now();
-            if now >= *give_up.get_or_insert(now + RETRY_LIMIT) {
+            if now >= *give_up.get_or_insert(now + RETRY_LIMIT) || self.is_cut_off() {
                 return Ok(reply);
             }
             if !pause.is_zero() {
@@ -307,12 +309,7 @@ impl Remote {
             Err(RouteError::Gone) if self.anchor != self.tenant.home => (None, failed_over()),
             Err(RouteError::Gone) => (None, Reply::failure(self.dropped())),
             Err(RouteError::Unavailable) if self.is_begun() => (None, failed_over()),
-            Err(RouteError::Unavailable) => {
-                let replicas = self.tenant.replicas.get(&self.anchor);
-                let why = self.gateway.tenants.explain_outage(replicas.map_or(&[], Vec::as_slice));
-                let message = format!("the database has no leader just now. {why}");
-                (None, Reply::failure(retryable(&message)))
-            }
+            Err(RouteError::Unavailable) => (None, Reply::failure(self.leaderless())),
         };
         if reply.fate == Fate::Unknown {
             reply = match ticket {
@@ -326,6 +323,11 @@ impl Remote {
         }
         if let Err(error) = &mut reply.result {
             explain(error, alarm, watch);
+        }
+        if reply.fate == Fate::Committed && self.tenant.replicas.len() == 1 {
+            self.gateway
+                .connections
+                .count_commit(node == Some(self.gateway.cluster.network().me()));
         }
         if let Some(holds) = reply.effects.holds_locks {
             self.locks_at = holds.then_some(self.anchor);
@@ -366,6 +368,7 @@ impl Remote {
                     // It was merged away, long enough ago that its tickets have gone with it.
                     Err(RouteError::Gone) if self.anchor != self.tenant.home => return None,
                     Err(RouteError::Gone) => return Some(Reply::failure(self.dropped())),
+                    Err(RouteError::Unavailable) if self.is_cut_off() => return None,
                     Err(RouteError::Lost | RouteError::Unavailable) => {}
                 }
                 self.gateway.env.sleep(PAUSE_MAX).await;
@@ -395,10 +398,12 @@ impl Remote {
     async fn call_leader(&self, action: Action<&Step<'_>>) -> Result<(NodeId, Bytes), RouteError> {
         let request = self.encode(action);
         let hints = self.tenant.replicas.get(&self.anchor).map_or(&[][..], Vec::as_slice);
-        self.gateway
-            .cluster
-            .call(self.anchor, hints, ServiceId::Backend, request, SEARCH_LIMIT)
-            .await
+        let patience = if self.is_cut_off() { Duration::ZERO } else { SEARCH_LIMIT };
+        self.gateway.cluster.call(self.anchor, hints, ServiceId::Backend, request, patience).await
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.gateway.tenants.is_cut_off_from(&self.tenant, self.anchor)
     }
 
     fn encode(&self, action: Action<&Step<'_>>) -> Bytes {
@@ -415,6 +420,12 @@ impl Remote {
             (self.tenant, self.edition) = (tenant, Some(edition));
         }
         Ok(())
+    }
+
+    fn leaderless(&self) -> Error {
+        let replicas = self.tenant.replicas.get(&self.anchor);
+        let why = self.gateway.tenants.explain_outage(replicas.map_or(&[], Vec::as_slice));
+        retryable(&format!("the database has no leader just now. {why}"))
     }
 
     fn dropped(&self) -> Error {

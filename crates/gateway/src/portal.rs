@@ -120,6 +120,11 @@ impl Portals {
         }
     }
 
+    /// Between transactions, whether there is a cursor WITH HOLD.
+    pub fn holds_rows(&self) -> bool {
+        self.by_name.values().any(|portal| matches!(portal.rows, Rows::Held(_)))
+    }
+
     pub fn end_transaction(&mut self, committed: bool) {
         self.by_name.retain(|_, portal| {
             let is_new = portal.depth.take().is_some();

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_backend::survey::{Interruption, SessionStatus};
 use rookery_budget::Budget;
-use rookery_control::Tenants;
+use rookery_control::{Connections, Tenants};
 use rookery_layout::TenantId;
 use rookery_runtime::{
     Caller, CellId, NodeId, NodeInfo, Service, ServiceId, SharedNetwork, UnixMicros, format,
@@ -36,6 +36,7 @@ const CELL_BITS: u32 = 31 - NODE_BITS - SERIAL_BITS;
 
 pub struct Roster {
     network: SharedNetwork,
+    connections: Arc<Connections>,
     sessions_max: usize,
     state: Mutex<State>,
     emptying: Notify,
@@ -115,9 +116,20 @@ impl State {
 
 impl Roster {
     /// Serials start at `random`, so that a process id is unlikely to be one from before a restart.
-    pub fn new(network: SharedNetwork, sessions_max: usize, random: u64) -> Roster {
+    pub fn new(
+        network: SharedNetwork,
+        connections: Arc<Connections>,
+        sessions_max: usize,
+        random: u64,
+    ) -> Roster {
         let state = State { serial: (random % (1 << SERIAL_BITS)) as i32, ..State::default() };
-        Roster { network, sessions_max, state: Mutex::new(state), emptying: Notify::new() }
+        Roster {
+            network,
+            connections,
+            sessions_max,
+            state: Mutex::new(state),
+            emptying: Notify::new(),
+        }
     }
 
     pub fn seat(
@@ -148,6 +160,7 @@ impl Roster {
         let status = Arc::new(Status::new(pid, client, now));
         let entry = Entry { tenant, secret, signal: signal.clone(), status: status.clone() };
         state.signals.insert(pid, entry);
+        self.connections.set_sessions(state.signals.len());
         Ok(Seat { pid, secret, signal, status, tenant, roster: self.clone() })
     }
 
@@ -253,6 +266,7 @@ impl Drop for Seat {
     fn drop(&mut self) {
         let mut state = self.roster.state.lock();
         state.signals.remove(&self.pid);
+        self.roster.connections.set_sessions(state.signals.len());
         if let Some(sessions @ 2..) = state.sessions.remove(&self.tenant) {
             state.sessions.insert(self.tenant, sessions - 1);
         }

@@ -10,7 +10,7 @@ use rookery_backend::protocol::{Drawn, Sequel};
 use rookery_backend::wire::{Formats, Preface};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_share::SessionShare;
-use rookery_syntax::{Piece, parse_script};
+use rookery_syntax::{Class, Piece, parse_script};
 use rookery_value::{Error, Notice, Result, Severity, SqlState};
 
 use crate::Gateway;
@@ -21,6 +21,7 @@ use crate::message::{self, Output};
 use crate::outcome::Remote;
 use crate::portal::Portals;
 use crate::prepared::Statements;
+use crate::retirement::Retirement;
 use crate::roster::Seat;
 use crate::settings::Layers;
 use crate::startup::Admission;
@@ -40,6 +41,8 @@ pub struct Session {
     /// That of the password with which it logged in.
     verifier: String,
     pub remote: Remote,
+    /// Only if it came by the name.
+    pub retirement: Option<Box<Retirement>>,
     pub block: Block,
     pub settings: Layers,
     pub drawn: Drawn,
@@ -63,7 +66,7 @@ pub struct Session {
 
 impl Session {
     pub fn new(gateway: Arc<Gateway>, client: Client, admission: Admission) -> Session {
-        let Admission { tenant, settings, seat, share, verifier } = admission;
+        let Admission { tenant, settings, seat, share, verifier, pool } = admission;
         Session {
             database: tenant.name.clone(),
             user: tenant.user.clone(),
@@ -71,6 +74,7 @@ impl Session {
             recorder: Recorder::new(gateway.statistics.clone(), tenant.account.tenant),
             rows: 0,
             remote: Remote::new(gateway.clone(), tenant),
+            retirement: pool.map(Retirement::new),
             block: Block::default(),
             settings: Layers::new(settings),
             drawn: Drawn::default(),
@@ -100,6 +104,7 @@ impl Session {
         let mut skipping = false;
         loop {
             let Frame { tag, body } = self.next_frame().await?;
+            self.retirement.iter_mut().for_each(|it| it.note_message());
             self.check_login().await?;
             self.is_extended = tag != b'Q';
             let result = match tag {
@@ -182,23 +187,31 @@ impl Session {
             ),
             false => ("idle_session_timeout", SqlState::IDLE_SESSION_TIMEOUT, "idle-session"),
         };
+        let limit = self.settings.current().timeout(setting);
+        let env = limit.map(|_| self.gateway.env.clone());
         let frame = poll_fn(|context| {
             if !self.block.is_under_way() && self.seat.signal.poll_closed(context).is_ready() {
                 let message = "terminating connection because this node is shutting down";
                 return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message)).into();
             }
-            self.client.poll_frame(context)
+            let frame = self.client.poll_frame(context);
+            if frame.is_pending() {
+                self.retire_when_idle()?;
+            }
+            frame
         });
-        let Some(limit) = self.settings.current().timeout(setting) else { return frame.await };
+        let Some((limit, env)) = limit.zip(env) else { return frame.await };
         let elapsed =
             |_| Error::new(state, format!("terminating connection due to {idle} timeout"));
-        self.gateway.env.timeout(limit, frame).await.map_err(elapsed)?
+        env.timeout(limit, frame).await.map_err(elapsed)?
     }
 
     async fn ready(&mut self) -> Result<()> {
         self.show_idle();
         self.settings.report(&mut self.client.output);
-        self.client.output.send(ReadyForQuery::new(self.block.status()));
+        let status = self.reported_status();
+        self.client.output.send(ReadyForQuery::new(status));
+        self.retire_when_ready()?;
         self.client.flush().await?;
         self.client.shrink();
         Ok(())
@@ -267,6 +280,11 @@ impl Session {
         self.close_portal("");
         let pieces = self.parse_new(script, parse_script).await?;
         if pieces.is_empty() {
+            self.retire_at_check(&Class::Empty, script)?;
+            let settings = self.settings.lasting();
+            self.retirement
+                .iter_mut()
+                .for_each(|it| it.note_statement(&Class::Empty, "", "", settings));
             self.client.output.send(EmptyQueryResponse::new());
         }
         for (index, piece) in pieces.iter().enumerate() {

@@ -43,6 +43,11 @@ impl Layers {
         &self.now.current
     }
 
+    /// Without what SET LOCAL has added.
+    pub fn lasting(&self) -> &Settings {
+        &self.now.lasting
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         self.now.clone()
     }

@@ -17,6 +17,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::Gateway;
 use crate::client::{Client, violation};
 use crate::message::{self, Output};
+use crate::retirement::Membership;
 use crate::roster::Seat;
 use crate::scram::{self, Refusal, Verifier};
 
@@ -32,6 +33,7 @@ pub struct Admission {
     pub share: SessionShare,
     /// That of the password which it knew.
     pub verifier: String,
+    pub pool: Option<Membership>,
 }
 
 /// `None` if the connection is over, because it was refused or was only a cancel request.
@@ -41,7 +43,7 @@ pub async fn host(
     origin: Origin,
 ) -> Option<(Client, Admission)> {
     let visit = gateway.lobby.enter(origin.address);
-    let stranger = Stranger { gateway, origin, visit: &visit, tls: None };
+    let stranger = Stranger { gateway, origin, visit: &visit, tls: None, server_name: None };
     let Some(admission) = visit.host(stranger.admit(&mut client)).await else {
         let error = Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients are logging in");
         client.part(&*gateway.env, Some(error.with_hint("Try again, or use a pool."))).await;
@@ -56,6 +58,8 @@ struct Stranger<'a> {
     visit: &'a Visit,
     /// What it was shown, if it has asked for TLS.
     tls: Option<Arc<Certificate>>,
+    /// The host that it named in its TLS handshake.
+    server_name: Option<String>,
 }
 
 impl Stranger<'_> {
@@ -74,8 +78,9 @@ impl Stranger<'_> {
                     client.flush().await.ok()?;
                     if let Some(certificate) = &self.tls {
                         let tls = TlsAcceptor::from(certificate.sql_server.clone());
-                        *client =
-                            Client::new(Box::new(tls.accept(client.take_stream()?).await.ok()?));
+                        let stream = tls.accept(client.take_stream()?).await.ok()?;
+                        self.server_name = stream.get_ref().1.server_name().map(String::from);
+                        *client = Client::new(Box::new(stream));
                     }
                 }
                 GSSENC_REQUEST if !std::mem::replace(&mut asked_gss, true) => {
@@ -138,7 +143,16 @@ impl Stranger<'_> {
         client.charge_to(share.budget().clone());
         // Only now has anyone paid for the handshake.
         self.visit.welcome();
-        Ok(Admission { tenant, settings, seat, share, verifier })
+        let pools = gateway.pools.as_ref().filter(|_| !self.origin.is_balanced);
+        let pool = pools.and_then(|pools| {
+            pools.join(&tenant, address, self.server_name.as_deref(), seat.pid, seat.signal.clone())
+        });
+        if pool.is_some() && gateway.tenants.is_cut_off_from(&tenant, tenant.home) {
+            let message = "this node is cut off from the database's replicas";
+            return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+                .with_hint("Connect again. Its name leads elsewhere within seconds."));
+        }
+        Ok(Admission { tenant, settings, seat, share, verifier, pool })
     }
 
     async fn explain(&self, refusal: Error) -> Error {

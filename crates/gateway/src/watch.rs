@@ -65,6 +65,11 @@ impl Signal {
         self.waker.wake();
     }
 
+    /// Has a session that waits for its client look at its situation again.
+    pub fn wake(&self) {
+        self.waker.wake();
+    }
+
     pub fn poll_closed(&self, context: &Context<'_>) -> Poll<()> {
         self.poll(&self.closed, context)
     }

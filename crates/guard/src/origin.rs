@@ -7,6 +7,8 @@ use std::str::FromStr;
 pub struct Origin {
     pub address: IpAddr,
     pub needs_tls: bool,
+    /// It is known to have come by an address that several nodes serve.
+    pub is_balanced: bool,
 }
 
 /// Some of the world's addresses. Each circle includes those before it.
@@ -32,7 +34,7 @@ impl Circle {
             IpAddr::V6(it) if it.is_unique_local() || it.is_unicast_link_local() => Circle::Private,
             _ => Circle::Anyone,
         };
-        Origin { address, needs_tls: self < smallest }
+        Origin { address, needs_tls: self < smallest, is_balanced: false }
     }
 }
 

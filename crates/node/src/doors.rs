@@ -43,7 +43,7 @@ pub struct Reception {
 impl Doors {
     /// Dropping this closes the ports, and leaves the connections that they accepted.
     pub async fn serve(self, reception: Arc<Reception>) -> Result<Infallible> {
-        Ok(reception.serve(self.sql.open()?, self.api.open()?).await)
+        Ok(reception.serve(self.sql.open()?, self.api.open()?, false).await)
     }
 }
 
@@ -53,11 +53,12 @@ impl Reception {
         self: Arc<Self>,
         mut sql: L,
         mut api: L,
+        is_shared: bool,
     ) -> Infallible {
         // Bounded by the number of sockets that the process may have.
         let (arrivals, queue) = mpsc::unbounded_channel();
         let (env, reception) = (self.node.cluster.env().clone(), self.clone());
-        let serve = move |stream| reception.clone().serve_sql(stream);
+        let serve = move |stream| reception.clone().serve_sql(stream, is_shared);
         self.node.cluster.env().spawn(usher(queue, serve, move |task| env.spawn_boxed(task)));
         loop {
             tokio::select! {
@@ -67,8 +68,9 @@ impl Reception {
         }
     }
 
-    async fn serve_sql(self: Arc<Self>, mut stream: TcpStream) {
-        if let Some(origin) = self.origin(&mut stream, self.plaintext.sql).await {
+    async fn serve_sql(self: Arc<Self>, mut stream: TcpStream, is_shared: bool) {
+        if let Some(mut origin) = self.origin(&mut stream, self.plaintext.sql).await {
+            origin.is_balanced |= is_shared;
             self.node.gateway.clone().serve(self.latency.to_client(stream), origin).await;
         }
     }
@@ -87,7 +89,8 @@ impl Reception {
         }
         let client = timeout(PROXY_PATIENCE, proxied_client(stream)).await.ok()?.ok()?;
         let client = plaintext.exempting(client.unwrap_or(last_hop.address), here);
-        Some(Origin { needs_tls: client.needs_tls || last_hop.needs_tls, ..client })
+        let needs_tls = client.needs_tls || last_hop.needs_tls;
+        Some(Origin { needs_tls, is_balanced: true, ..client })
     }
 }
 

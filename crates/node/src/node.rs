@@ -52,14 +52,7 @@ impl Node {
             parts.is_tracing,
         );
         let control = Control::start(cluster.clone(), coordinator.clone(), store, settings)?;
-        let gateway = Gateway::start(
-            cluster.clone(),
-            control.tenants(),
-            shares.clone(),
-            control.strikes.clone(),
-            owners,
-            tls,
-        );
+        let gateway = Gateway::start(cluster.clone(), &control, shares.clone(), owners, tls);
         Ok(Node { cluster, coordinator, control, gateway, shares })
     }
 

@@ -174,7 +174,7 @@ impl Server {
             if let Some((server, sockets)) = name_server.as_ref().zip(dns_sockets) {
                 server.serve(sockets, Readers::AllNodes);
             }
-            tokio::spawn(reception.clone().serve(sql, api));
+            tokio::spawn(reception.clone().serve(sql, api, true));
             pending::<Result<Infallible>>().await
         };
         tokio::select! {

@@ -27,6 +27,8 @@ pub struct Meter {
     cache_misses: AtomicU64,
     copied_bytes: AtomicU64,
     crossings: AtomicU64,
+    entered_here: AtomicU64,
+    entered_elsewhere: AtomicU64,
     latencies: LatencyCounter,
     pub(crate) working_set: WorkingSet,
     last_reading: Mutex<Option<Usage>>,
@@ -90,6 +92,16 @@ impl Meter {
     /// Of the tenant's transactions that were anchored here and committed.
     pub fn latencies(&self) -> &LatencyCounter {
         &self.latencies
+    }
+
+    /// How many of those came from sessions at this node, and how many from others.
+    pub fn entered(&self) -> (u64, u64) {
+        (self.entered_here.load(Relaxed), self.entered_elsewhere.load(Relaxed))
+    }
+
+    pub fn count_commit(&self, has_entered_here: bool) {
+        let count = if has_entered_here { &self.entered_here } else { &self.entered_elsewhere };
+        count.fetch_add(1, Relaxed);
     }
 
     /// How many of those have needed another partition since the last call.

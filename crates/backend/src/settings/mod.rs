@@ -18,6 +18,7 @@ pub use rookery_function::absent::setting as unrecognized;
 pub use table::REPORTED;
 
 pub const IDEMPOTENCY_KEY: &str = "rookery.idempotency_key";
+pub const RETIRE_CONNECTION: &str = "rookery.retire_connection";
 const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

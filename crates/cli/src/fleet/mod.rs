@@ -147,10 +147,11 @@ fn describe(fleet: &FleetStatus) -> Output {
             or_dash(node.zone.as_ref()),
             replicas,
             leaders,
+            node.sessions.to_string(),
             state,
         ]
     };
-    let headings = ["NODE", "CELL", "ZONE", "REPLICAS", "LEADERS", "STATE"];
+    let headings = ["NODE", "CELL", "ZONE", "REPLICAS", "LEADERS", "SESSIONS", "STATE"];
     let advice = fleet.advice.as_ref().map_or(String::new(), |it| format!("\n\n{it}."));
     Output::new(fleet, table(headings, fleet.nodes.iter().map(row)) + &advice)
 }

@@ -10,7 +10,7 @@ use hickory_proto::rr::{Name, RecordType};
 
 use crate::harness::{Cluster, eventually, sql, text};
 
-const ZONE: &str = "db.example.com";
+pub const ZONE: &str = "db.example.com";
 
 fn query(name: &str, kind: RecordType) -> Message {
     let mut message = Message::new(7, MessageType::Query, OpCode::Query);
@@ -33,18 +33,18 @@ fn ask(server: &str, name: &str, kind: RecordType) -> Message {
     send(server, &query(name, kind).to_vec().unwrap())
 }
 
-fn resolve(server: &str, host: &str) -> Option<String> {
+pub fn resolve(server: &str, host: &str) -> Option<String> {
     let reply = ask(server, host, RecordType::A);
     let answer = reply.answers.first()?;
     assert!(reply.metadata.authoritative && reply.answers.len() == 1 && answer.ttl <= 5);
     Some(answer.data.to_string())
 }
 
-fn host_of(url: &str) -> &str {
+pub fn host_of(url: &str) -> &str {
     url.split_once('@').unwrap().1.split_once(':').unwrap().0
 }
 
-fn ip_of(cluster: &Cluster, node: usize) -> String {
+pub fn ip_of(cluster: &Cluster, node: usize) -> String {
     text(&cluster.node(node)["sql"]).split_once(':').unwrap().0.to_owned()
 }
 

@@ -24,6 +24,7 @@ mod names;
 mod operating;
 mod overflow;
 mod packing;
+mod pools;
 mod protocol;
 mod random;
 mod reference;

@@ -148,6 +148,8 @@ impl Control {
                 bytes: report.used_bytes,
                 copied_bytes: report.copied_bytes,
                 committed: report.tally.committed,
+                entered_at_leader: report.entered.0,
+                entered_elsewhere: report.entered.1,
             };
         let suspended = self.mirror.read().suspended.contains(&record.id);
         Ok(DatabaseDetail {

@@ -79,6 +79,9 @@ impl Control {
         page.gauge("uptime_seconds", "How long its process has run", self.cluster.env().now().0.as_secs_f64());
         page.gauge("disk_free_bytes", "How much more its disk can hold", room_bytes as f64);
         page.0.register("cpu_seconds", "The processor time that its process has used", cpu_seconds);
+        page.0.register("sessions_retired", "Connections ended so that their pools would connect to the leader", ConstCounter::new(report.connections.retired));
+        page.0.register("entered_at_leader", "Commits of whole databases by its clients, which it led", ConstCounter::new(report.connections.entered_at_leader));
+        page.0.register("entered_elsewhere", "Commits of whole databases by its clients, which it forwarded", ConstCounter::new(report.connections.entered_elsewhere));
         page.0.register("transaction_seconds", "Transactions committed here, from first statement to commit", latencies);
     }
 

@@ -68,7 +68,10 @@ impl Control {
             reports.into_iter().map(NodeStatus::from).map(|it| (it.id.clone(), it)).collect();
         let nodes: Vec<NodeStatus> = by_name.into_values().collect();
         FleetStatus {
-            nodes_in_use: nodes.iter().filter(|node| node.replicas > 0).count(),
+            nodes_in_use: nodes
+                .iter()
+                .filter(|node| node.replicas > 0 || node.sessions > 0)
+                .count(),
             nodes,
             advice,
         }
@@ -193,6 +196,7 @@ impl Control {
             replicas: mirror.load.get(&node.id).copied().unwrap_or_default(),
             leaders: 0,
             holds_directory: false,
+            connections: Default::default(),
         });
         let draining = mirror.members.get(&node.id).is_some_and(|member| member.draining);
         NodeReport { node, answers, draining, report }
@@ -209,6 +213,10 @@ impl From<NodeReport> for NodeStatus {
             cell: node.cell.map(|cell| cell.0),
             replicas: report.replicas,
             leaders: report.leaders,
+            sessions: report.connections.sessions,
+            sessions_retired: report.connections.retired,
+            entered_at_leader: report.connections.entered_at_leader,
+            entered_elsewhere: report.connections.entered_elsewhere,
             draining,
             holds_directory: report.holds_directory,
             waiting_for: report.waiting_for,

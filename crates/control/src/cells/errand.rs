@@ -102,10 +102,7 @@ impl Service for Runner {
                 reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)
             }
             Ok(Errand::Candidacy(id)) => reply(control.names().and_then(|it| it.candidacy(id))),
-            Ok(Errand::ExpectClients(partition)) => {
-                agent.cluster.ask_itself_first(partition);
-                reply(Ok(()))
-            }
+            Ok(Errand::ExpectClients(id)) => reply(control.names().map(|it| it.expect_clients(id))),
             Ok(Errand::Call(parcel)) => reply(Box::pin(parcel.deliver(control.clone())).await),
         }
     }

@@ -10,10 +10,10 @@ use hickory_proto::op::{
 use hickory_proto::rr::rdata::{NS, SOA};
 use hickory_proto::rr::{DNSClass, Name, RData, Record, RecordType};
 use hickory_proto::serialize::binary::BinDecodable;
-use rookery_control::Names;
+use rookery_control::{NAME_LIFETIME, Names};
 
 /// Of every record, and of the word that there is none.
-const TTL_SECONDS: u32 = 5;
+const TTL_SECONDS: u32 = NAME_LIFETIME.as_secs() as u32;
 /// Each leads to some live node, as any unknown label does.
 const SERVER_LABELS: [&str; 3] = ["ns1", "ns2", "ns3"];
 /// Refresh, retry and expiry. They are for secondaries, of which there are none.

@@ -9,6 +9,8 @@ mod cells;
 #[cfg(test)]
 mod counting;
 #[cfg(test)]
+mod isolation;
+#[cfg(test)]
 mod logins;
 mod machine;
 #[cfg(test)]
@@ -86,7 +88,8 @@ impl Listing {
     pub fn dial(&self, fleet: &Fleet, machine: usize) -> Option<DuplexStream> {
         let (near, far) = tokio::io::duplex(STREAM_BYTES);
         let process = fleet.node(machine)?.process;
-        let origin = Origin { address: [127, 0, 0, 1].into(), needs_tls: false };
+        let origin =
+            Origin { address: [127, 0, 0, 1].into(), needs_tls: false, is_balanced: false };
         process.run(self.nodes.lock()[&machine].gateway.clone().serve(far, origin));
         Some(near)
     }

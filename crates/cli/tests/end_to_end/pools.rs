@@ -1,0 +1,143 @@
+//! Connections that came by a database's name are retired when its leader moves, if nothing is lost by that.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::dns::{ZONE, host_of, ip_of, resolve};
+use crate::harness::{Cluster, eventually, sql, text};
+use crate::wire::Wire;
+
+const RETIRED: &str = "FATAL 57P01 | closed";
+const CHECKED: &str = "empty | ready I";
+const ORDER: &str = "UPDATE account SET balance = balance + 1";
+const READ: &str = "SELECT FROM account";
+
+struct Shop {
+    cluster: Cluster,
+    url: String,
+}
+
+impl Shop {
+    fn open() -> Shop {
+        let cluster = Cluster::start_with(&format!("--dns-zone {ZONE}"));
+        cluster.run("fleet autopilot off");
+        let shop = Shop { url: cluster.create("shop"), cluster };
+        sql(&shop.by_name(), "CREATE TABLE account AS SELECT 0 AS balance");
+        shop
+    }
+
+    fn by_name(&self) -> String {
+        let server = text(&self.cluster.json("local status")["dns"]);
+        self.at(&eventually("an address", || resolve(&server, host_of(&self.url))))
+    }
+
+    fn at(&self, address: &str) -> String {
+        self.url.replace(host_of(&self.url), address)
+    }
+
+    fn move_leader(&self, to: usize) {
+        let partition = self.cluster.show("shop")["partitions"][0]["id"].take();
+        self.cluster.run(&format!("db move shop --partition {partition} --to {to} --wait"));
+    }
+}
+
+/// A session that has begun its work, by a statement with that name.
+fn session(url: &str, statement: &str) -> Wire {
+    let mut wire = Wire::open(url);
+    wire.say(&[
+        &format!("parse {statement} {READ}"),
+        &format!("bind - {statement}"),
+        "execute -",
+        "sync",
+    ]);
+    assert!(wire.hear().ends_with("SELECT 1 | ready I"));
+    wire
+}
+
+fn order(wire: &mut Wire) -> String {
+    ["BEGIN", ORDER, "COMMIT"].map(|statement| wire.query(statement))[2].clone()
+}
+
+#[test]
+fn each_kind_of_pool_loses_a_misplaced_connection_in_the_way_that_it_absorbs_and_others_stay() {
+    let shop = Shop::open();
+    let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));
+    let [mut checked, mut plain, mut pgx] = ["-", "-", "stmtcache_1"].map(|it| session(&url, it));
+    let [mut tokio, mut going_on] = ["s0", "s1"].map(|it| session(&url, it));
+    let states = [
+        "SET statement_timeout = '1h'",
+        "CREATE TEMP TABLE scratch ()",
+        "PREPARE mine AS SELECT 2",
+        "DECLARE rest CURSOR WITH HOLD FOR SELECT 2",
+        "BEGIN",
+    ];
+    let mut staying = Vec::from(states.map(|state| {
+        let mut wire = session(&url, "-");
+        assert!(!wire.query(state).contains("ERROR"));
+        wire
+    }));
+    staying.push(Wire::open_with(&url, &["rookery.retire_connection", "off"]).unwrap());
+    for address in ["127.0.0.1".to_owned(), ip_of(&shop.cluster, (former + 2) % 3)] {
+        staying.extend([(); 2].map(|()| session(&shop.at(&address), "-")));
+    }
+
+    shop.move_leader((former + 1) % 3);
+    staying.push(session(&url, "-"));
+    assert!(!staying.last_mut().unwrap().query("SELECT pg_advisory_lock(1)").contains("ERROR"));
+    let mut work_on = || {
+        staying.iter_mut().for_each(|wire| assert!(wire.query("").starts_with("empty | ready")));
+        assert_eq!(order(&mut plain), "COMMIT | ready I");
+        assert_eq!(order(&mut going_on), "COMMIT | ready I");
+        assert!(going_on.query(READ).ends_with("ready I"), "it goes on after each commit");
+    };
+    assert_eq!(checked.query(""), CHECKED, "resolvers may still have the old answer");
+    assert_eq!(order(&mut tokio), "COMMIT | ready I");
+    let answer = eventually("a check that fails", || {
+        work_on();
+        tokio.query(READ);
+        Some(checked.query("")).filter(|answer| answer != CHECKED)
+    });
+    assert_eq!(answer, RETIRED);
+    eventually("a false status", || {
+        work_on();
+        tokio.query(READ);
+        pgx.query(READ).ends_with("ready T").then_some(())
+    });
+    eventually("a closing behind a commit", || {
+        work_on();
+        let answer = tokio.query("BEGIN");
+        if answer != RETIRED {
+            tokio.query(ORDER);
+            assert_eq!(tokio.query("COMMIT"), "COMMIT | ready I");
+        }
+        (answer == RETIRED).then_some(())
+    });
+    for _ in 0..10 {
+        work_on();
+        sleep(Duration::from_millis(100));
+    }
+
+    let fleet = shop.cluster.json("fleet status");
+    assert_eq!(fleet["nodes"][former]["sessions_retired"], 3);
+    assert!(fleet["nodes"][former]["entered_elsewhere"].as_u64() > Some(20));
+    sql(&shop.by_name(), ORDER);
+    let partition = shop.cluster.show("shop")["partitions"][0].take();
+    assert_eq!(partition["entered_at_leader"], 1);
+    assert!(partition["entered_elsewhere"].as_u64() > Some(20));
+}
+
+#[test]
+fn a_node_that_is_cut_off_ends_the_sessions_that_came_by_the_name() {
+    let shop = Shop::open();
+    let (url, leader) = (shop.by_name(), shop.cluster.leader("shop"));
+    let mut idle = session(&url, "-");
+    let signal_others =
+        |signal| [1, 2].map(|step| shop.cluster.signal((leader + step) % 3, signal));
+    signal_others(Signal::STOP);
+    assert_eq!(idle.hear(), RETIRED);
+    assert_eq!(Wire::open_with(&url, &[]).err().as_deref(), Some("FATAL 57P03"));
+    signal_others(Signal::CONT);
+    eventually("a login", || Wire::open_with(&url, &[]).ok());
+}

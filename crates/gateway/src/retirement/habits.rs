@@ -1,0 +1,126 @@
+//! What a session's traffic shows of its driver and its pool.
+
+use std::hash::BuildHasher;
+
+use rookery_syntax::{Class, TransactionControl};
+use rustc_hash::FxBuildHasher;
+
+use crate::command::is_remote;
+
+/// `SELECT 1` is taken for a pool's check once it has alternated with other work this often.
+const ALTERNATIONS_MIN: u32 = 3;
+const ENDINGS_MAX: usize = 32;
+
+/// As told by how it names its prepared statements.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Driver {
+    Pgx,
+    TokioPostgres,
+    Other,
+}
+
+/// A hash of a statement's text.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct TextId(u64);
+
+#[derive(Default)]
+pub struct Habits {
+    pub driver: Option<Driver>,
+    latest: Latest,
+    /// How often work has followed a check.
+    alternations: u32,
+    /// The first and the last statement of the block that is open, or has just been committed.
+    block: Option<(TextId, TextId)>,
+    /// For each last statement of a block, what has always come next, if it has always been the same.
+    endings: Vec<(TextId, Option<TextId>)>,
+    committed: Option<(TextId, TextId)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Latest {
+    Check,
+    Commit,
+    #[default]
+    Other,
+}
+
+pub fn is_check(class: &Class, text: &str) -> bool {
+    *class == Class::Empty || text.trim_end_matches(';').eq_ignore_ascii_case("SELECT 1")
+}
+
+impl Habits {
+    pub fn note_statement_name(&mut self, name: &str) {
+        if self.driver.is_none() && !name.is_empty() {
+            self.driver = Some(match name.strip_prefix('s').map(str::parse::<u64>) {
+                Some(Ok(_)) => Driver::TokioPostgres,
+                _ if name.starts_with("stmtcache_") => Driver::Pgx,
+                _ => Driver::Other,
+            });
+        }
+    }
+
+    /// For a statement that has succeeded.
+    pub fn note_statement(&mut self, class: &Class, text: &str) {
+        let latest = match class {
+            _ if is_check(class, text) => Latest::Check,
+            Class::Transaction(TransactionControl::Commit { .. }) => Latest::Commit,
+            _ => Latest::Other,
+        };
+        if (self.latest, latest) == (Latest::Check, Latest::Other) {
+            self.alternations = self.alternations.saturating_add(1);
+        }
+        self.latest = latest;
+    }
+
+    /// Learns which blocks end a checkout.
+    pub fn note_sequence(&mut self, class: &Class, text: &str) {
+        match class {
+            Class::Transaction(TransactionControl::Begin { .. }) => self.block = None,
+            Class::Transaction(TransactionControl::Commit { .. }) => {
+                self.committed = self.block.take();
+            }
+            _ if is_remote(class) => {
+                let this = TextId(FxBuildHasher.hash_one(text));
+                self.block = Some((self.block.map_or(this, |(first, _)| first), this));
+                if let Some((first, last)) = self.committed.take() {
+                    self.note_follower(last, Some(this).filter(|&this| this != first));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn note_follower(&mut self, last: TextId, follower: Option<TextId>) {
+        let has_room = self.endings.len() < ENDINGS_MAX;
+        match self.endings.iter_mut().find(|(ending, _)| *ending == last) {
+            Some((_, always)) => *always = follower.filter(|_| follower == *always),
+            None if has_room => self.endings.push((last, follower)),
+            None => {}
+        }
+    }
+
+    /// Whether a COMMIT has succeeded since the last call, and nothing after it.
+    pub fn take_commit(&mut self) -> bool {
+        let has_committed = self.latest == Latest::Commit;
+        if has_committed {
+            self.latest = Latest::Other;
+        }
+        has_committed
+    }
+
+    /// Whether the block that was just committed is likely to be the last of its checkout. Code that
+    /// goes on with the connection sends the same statement next each time, and a pool's next user does not.
+    pub fn ends_checkout(&self) -> bool {
+        self.committed.is_some_and(|(_, last)| self.endings.contains(&(last, None)))
+    }
+
+    /// Whether its pool has ever checked it.
+    pub fn is_checked(&self) -> bool {
+        self.alternations > 0
+    }
+
+    /// An application may well send `SELECT 1` itself, but hardly an empty query.
+    pub fn is_pools_check(&self, class: &Class, text: &str) -> bool {
+        is_check(class, text) && (*class == Class::Empty || self.alternations >= ALTERNATIONS_MIN)
+    }
+}

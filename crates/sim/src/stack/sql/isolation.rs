@@ -1,0 +1,90 @@
+//! What the clients of a node see when it is cut off from its peers, and not from them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rookery_history::Failure;
+
+use super::{SqlSession, SqlStack};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::world::{Process, World};
+
+const MACHINES: usize = 6;
+const TENANTS: usize = 6;
+const ZONES: usize = 3;
+const BEAT: &str = "UPDATE beat SET n = n + 1";
+
+/// Cuts these machines off for so long. Returns, for a session of every tenant at each, how its write
+/// ended and when. The write is sent `delay` after the cut.
+fn cut_off(
+    machines: &'static [usize],
+    lasting: Duration,
+    delay: Duration,
+) -> Vec<(Result<(), Failure>, Duration)> {
+    let (world, stack) = (World::new(0), SqlStack::new(TENANTS, MACHINES).in_zones(ZONES));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    let running = fleet.clone();
+    let outcomes = world.block_on(&outside, async move {
+        let (fleet, env) = (&running, &running.outside);
+        let sessions = connect(fleet, &stack, machines).await;
+        let others = fleet.machines().filter(|other| !machines.contains(other));
+        let pairs = others
+            .flat_map(|other| machines.iter().flat_map(move |&it| [(it, other), (other, it)]));
+        let (pairs, began) = (Vec::from_iter(pairs), env.now());
+        pairs.iter().for_each(|&(from, to)| fleet.wires.cut(from, to));
+        let mend = async {
+            env.sleep(lasting).await;
+            pairs.iter().for_each(|&(from, to)| fleet.wires.mend(from, to));
+        };
+        let write = |mut session: SqlSession| async move {
+            env.sleep(delay).await;
+            (session.run_script(BEAT).await, env.now() - began - delay)
+        };
+        futures::join!(mend, join_all(sessions.into_iter().map(write))).1
+    });
+    run::end(&fleet);
+    outcomes
+}
+
+async fn connect(fleet: &Arc<Fleet>, stack: &SqlStack, machines: &[usize]) -> Vec<SqlSession> {
+    run::start(fleet).await;
+    fleet.stack.found(fleet).await;
+    let mut sessions = Vec::new();
+    for tenant in 0..TENANTS {
+        let session = || SqlSession::new(fleet, &stack.listing, tenant);
+        session().run_script("CREATE TABLE beat AS SELECT 0 AS n").await.unwrap();
+        for &machine in machines {
+            let mut session = session();
+            crate::stack::Session::enter_by(&mut session, machine);
+            session.run_script(BEAT).await.unwrap();
+            sessions.push(session);
+        }
+    }
+    fleet.outside.sleep(Duration::from_secs(1)).await;
+    sessions
+}
+
+#[test]
+fn a_node_or_a_zone_that_is_cut_off_keeps_nobody_waiting() {
+    let seconds = Duration::from_secs;
+    for machines in [&[0][..], &[0, ZONES]] {
+        for (outcome, waited) in cut_off(machines, seconds(20), Duration::ZERO) {
+            assert!(outcome.is_err() && waited < seconds(4), "{outcome:?} after {waited:?}");
+        }
+        for (outcome, waited) in cut_off(machines, seconds(20), seconds(4)) {
+            let is_retryable = matches!(outcome, Err(Failure::Refused(_)));
+            assert!(is_retryable && waited < seconds(1), "{outcome:?} after {waited:?}");
+        }
+    }
+}
+
+/// It is long enough for every link to be given up.
+#[test]
+fn a_short_cut_fails_nothing() {
+    for (outcome, _) in cut_off(&[0], Duration::from_millis(1600), Duration::ZERO) {
+        outcome.unwrap();
+    }
+}

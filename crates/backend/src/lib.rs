@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use rookery_cluster::{Cluster, LeaderService, Pace};
+use rookery_cluster::{Cluster, Delays, LeaderService, Pace};
 use rookery_coordinator::Coordinator;
 use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
 use rookery_share::Shares;
@@ -56,6 +56,7 @@ pub struct Backend {
     shelf: Arc<Shelf>,
     pace: Arc<Pace>,
     latencies: Arc<LatencyCounter>,
+    delays: Arc<Delays>,
     waiters: advisory::Waiters,
     owners: Arc<Owners>,
     network: SharedNetwork,
@@ -89,6 +90,7 @@ impl Backend {
             shelf,
             pace,
             latencies: cluster.latencies().clone(),
+            delays: cluster.delays().clone(),
             waiters,
             owners: owners.clone(),
             network,

@@ -362,10 +362,14 @@ impl Backend {
     /// `reply` is what the gateway hears if the commit succeeds, from us or from the receipt.
     async fn commit(&self, open: Box<Open>, ticket: Ticket, mut reply: Vec<u8>) -> Vec<u8> {
         let receipt = open.kv.has_writes().then(|| Receipt { ticket, note: reply.clone() });
-        let timed = open.tab.filter(|_| receipt.is_some()).map(|tab| (tab, self.env.now()));
+        let (tab, writes, began) =
+            (open.tab.filter(Tab::is_small), receipt.is_some(), self.env.now());
         let outcome = open.kv.commit(receipt, &open.state).await;
         let now = self.env.now();
-        timed.inspect(|(tab, began)| tab.committed(now - *began));
+        if let Some(tab) = tab {
+            self.delays.commits.count(now - began);
+            writes.then(|| tab.committed(now - began));
+        }
         if let Err(error) = outcome {
             let fate =
                 if error == kv::Error::OutcomeUnknown { Fate::Unknown } else { Fate::RolledBack };

@@ -137,9 +137,12 @@ impl Cluster {
     }
 
     fn run(self: &Arc<Self>, job: Job, disk: Disk) {
-        let cluster = self.clone();
+        let (cluster, began) = (self.clone(), job.writes_log().then(|| self.env.now()));
         self.env.offload_boxed(Box::new(move || match job.run(&*disk.log, &*disk.store) {
-            Ok(done) => cluster.tell(Event::Done(done)),
+            Ok(done) => {
+                began.inspect(|&began| cluster.delays.log_writes.count(cluster.env.now() - began));
+                cluster.tell(Event::Done(done));
+            }
             Err(error) => cluster.fail(error),
         }));
     }

@@ -41,6 +41,14 @@ const RETIRING_DRAIN_MAX: Duration = Duration::from_secs(1);
 const RETIRING_INTERVAL: Duration = Duration::from_micros(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
+/// The waits that all of a node's tenants have alike. The autopilot takes them every few seconds.
+#[derive(Default)]
+pub struct Delays {
+    pub log_writes: LatencyCounter,
+    /// From asking to commit until that is durable or confirmed, for transactions of ordinary size.
+    pub commits: LatencyCounter,
+}
+
 /// One node's part in the cluster.
 pub struct Cluster {
     env: SharedEnv,
@@ -58,6 +66,7 @@ pub struct Cluster {
     call_lost: Notify,
     pace: Arc<Pace>,
     latencies: Arc<LatencyCounter>,
+    delays: Arc<Delays>,
     disk: driver::Disk,
     origin: DiskOrigin,
     format: AtomicU8,
@@ -90,6 +99,7 @@ impl Cluster {
             call_lost: Notify::new(),
             pace: Arc::default(),
             latencies: Arc::default(),
+            delays: Arc::default(),
             disk: disk.clone(),
             origin,
             format: Format::FIRST.0.into(),
@@ -112,6 +122,10 @@ impl Cluster {
     /// Of every transaction that has committed at this node since it started.
     pub fn latencies(&self) -> &Arc<LatencyCounter> {
         &self.latencies
+    }
+
+    pub fn delays(&self) -> &Arc<Delays> {
+        &self.delays
     }
 
     /// The newest format that this node knows to be in force, and so may store and send.

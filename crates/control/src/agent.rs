@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rookery_cluster::{Bar, Cluster, DiskOrigin, Status};
 use rookery_layout::PartitionId;
 use rookery_runtime::format::Format;
-use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, Service, ServiceId, UnixMicros, format};
+use rookery_runtime::{Caller, CellId, Moment, NodeId, NodeInfo, Service, ServiceId, UnixMicros, format};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -23,9 +23,10 @@ use crate::connections::{ConnectionCounts, Connections};
 use crate::directory::reply;
 use crate::founding::Founder;
 use crate::isolation::Isolation;
-use crate::machine::{LastReading, Machine};
+use crate::machine::{Briefing, LastReading, Machine};
 use crate::mirror::Mirror;
 use crate::placement::{Health, REPLICAS};
+use crate::probes::Probes;
 use crate::record::Version;
 use crate::shelf::{Drawer, Shelf};
 use crate::upkeep::PATIENCE;
@@ -55,7 +56,7 @@ pub enum Request {
     /// `Option<(Vec<Change>, Version)>`: this node's whole mirror, if it has come further.
     Mirror { beyond: Version },
     /// `Readings`
-    Readings,
+    Readings(Briefing),
     /// `Vec<AuditEntry>`
     Audited(AuditQuery),
     /// `Formats`, once this node requires that one.
@@ -66,6 +67,8 @@ pub enum Request {
     MembersSince(Vec<PartitionId>),
     /// `UnixMicros`: its wall clock. With the cell's time, if the asker knows it.
     Clock(Option<UnixMicros>),
+    /// `()`, at once.
+    Probe,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,6 +107,9 @@ pub struct Agent {
     pub connections: Arc<Connections>,
     pub isolation: Isolation,
     pub last_reading: Mutex<LastReading>,
+    pub probes: Arc<Probes>,
+    /// The nodes that the autopilot holds slow, and when it last said so.
+    pub slow_nodes: Mutex<(Vec<NodeId>, Moment)>,
     /// Its files began as copies, and it has not been up since.
     pub is_on_copy: AtomicBool,
     /// It may have salvaged a partition, in this run or the last, and not told the directory.
@@ -135,7 +141,8 @@ impl Service for Agent {
             Ok(Request::Canvass) => reply(Ok(self.knowledge().await)),
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
             Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
-            Ok(Request::Readings) => reply(Ok(self.readings().await)),
+            Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
+            Ok(Request::Probe) => reply(Ok(())),
             Ok(Request::Audited(query)) => {
                 let machine = self.machine.clone();
                 reply(Ok(self.cluster.env().offload(move || machine.audited(&query)).await))
@@ -171,6 +178,8 @@ impl Agent {
             connections: Arc::default(),
             isolation: Isolation::default(),
             last_reading,
+            probes: Arc::default(),
+            slow_nodes: Mutex::default(),
             is_on_copy,
             may_hold_alone: true.into(),
             forgotten,

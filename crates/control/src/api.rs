@@ -229,6 +229,8 @@ pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
     /// The nodes that hold a replica or have a client. The others can be switched off.
     pub nodes_in_use: usize,
+    /// The sum over the nodes.
+    pub tenants_over_limit: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -255,6 +257,36 @@ pub struct NodeStatus {
     pub holds_directory: bool,
     /// Why it is not up.
     pub waiting_for: Option<String>,
+    /// `None` if the directory has not measured it, or does not answer.
+    pub load: Option<NodeLoad>,
+}
+
+/// What the autopilot has measured of a node. It is of the last few seconds, unless it says otherwise.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct NodeLoad {
+    /// Why leaders are kept off it.
+    pub slow: Option<String>,
+    /// It keeps tenants over the limit, and is no slower than its peers.
+    pub strained: bool,
+    /// The share of its cores that is in use, by anything on the machine.
+    pub utilization: f32,
+    /// The cores that its own process uses.
+    pub own_cores: f32,
+    pub stolen_share: f32,
+    /// How many of its threads were waiting for a processor, on average.
+    pub waiting_threads: f32,
+    /// The cores of this machine that are used for each core of a profile.
+    pub price: f32,
+    /// The mean of its peers' probes, with the wait for one of its threads.
+    pub round_trip_ms: Option<f32>,
+    /// The median write of its log.
+    pub flush_ms: Option<f32>,
+    /// The p99 of a transaction of four round trips that waits for no lock and no client.
+    pub service_p99_ms: Option<f32>,
+    /// The partitions that it leads and that committed anything in the last half minute or so.
+    pub tenants_active: usize,
+    /// Those of them whose p99 was over 50 ms, for whatever reason.
+    pub tenants_over_limit: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -31,6 +31,7 @@ mod mirror;
 mod names;
 mod nested_lock;
 mod placement;
+mod probes;
 mod record;
 mod salvage;
 mod shelf;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rookery_layout::{PartitionId, TenantId};
-use rookery_packer::Capacity;
-use rookery_runtime::Moment;
+use rookery_packer::{Capacity, CpuUse};
 use rookery_runtime::format::{Format, Formats};
+use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::{Latencies, Tally, Usage};
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +16,18 @@ use crate::agent::Agent;
 use crate::api::{AuditEntry, AuditQuery};
 use crate::record::TenantRecord;
 
+/// A node that hears no more from the directory forgets which nodes were slow.
+const BRIEFING_LASTS: Duration = Duration::from_secs(10);
+
 /// The computer that a node runs on.
 pub trait Machine: Send + Sync + 'static {
     /// All the processor time that the node's process has used.
     fn cpu_time(&self) -> Duration;
+
+    /// Since the last call, if the system tells. It may block briefly.
+    fn cpu_use(&self) -> Option<CpuUse> {
+        None
+    }
 
     /// How much more its disk can hold. It may block.
     fn room_bytes(&self) -> u64;
@@ -65,18 +73,33 @@ impl Commons {
     }
 }
 
+/// What the autopilot tells each node as it asks for readings.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Briefing {
+    /// Some tenant of the cell is active, so nodes are to probe each other.
+    pub is_active: bool,
+    pub slow_nodes: Vec<NodeId>,
+}
+
 /// Whatever has changed since the node was last asked. If it is lost, profiles have a gap.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Readings {
     pub elapsed: Duration,
     pub cpu_time: Duration,
     pub capacity: Option<Capacity>,
+    pub cpu_use: Option<CpuUse>,
+    /// The mean seconds of its probes to each of a few peers.
+    pub round_trips: Vec<(NodeId, f32)>,
+    pub log_writes: Latencies,
+    /// See [`rookery_cluster::Delays`].
+    pub commits: Latencies,
     pub partitions: Vec<Reading>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reading {
     pub partition: PartitionId,
+    pub voters: Vec<NodeId>,
     pub usage: Usage,
     /// Of the transactions that committed, and how many of them needed another partition.
     pub latencies: Latencies,
@@ -98,15 +121,27 @@ pub struct LastReading {
 }
 
 impl Agent {
-    pub async fn readings(&self) -> Readings {
+    /// Whether the autopilot has lately said that it takes leaders off `node`.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        let (nodes, said_at) = &*self.slow_nodes.lock();
+        nodes.contains(&node) && self.cluster.env().now() - *said_at < BRIEFING_LASTS
+    }
+
+    pub async fn readings(&self, briefing: Briefing) -> Readings {
+        *self.slow_nodes.lock() = (briefing.slow_nodes, self.cluster.env().now());
+        if briefing.is_active {
+            self.probes.continue_among(&self.cluster, self.mates());
+        }
         let machine = self.machine.clone();
-        let capacity = self.cluster.env().offload(move || machine.capacity()).await;
+        let measure = move || (machine.capacity(), machine.cpu_use());
+        let (capacity, cpu_use) = self.cluster.env().offload(measure).await;
         let now = LastReading { at: self.cluster.env().now(), cpu_time: self.machine.cpu_time() };
         let last = std::mem::replace(&mut *self.last_reading.lock(), now);
         let partitions = self.cluster.leaders().into_iter().filter_map(|leader| {
             let (usage, state) = (leader.meter().read()?, leader.state());
             Some(Reading {
                 partition: leader.partition(),
+                voters: state.members.voters.clone(),
                 usage,
                 latencies: leader.meter().latencies().take(),
                 crossed: leader.meter().take_crossings(),
@@ -121,6 +156,10 @@ impl Agent {
             elapsed: now.at - last.at,
             cpu_time: now.cpu_time.saturating_sub(last.cpu_time),
             capacity,
+            cpu_use,
+            round_trips: self.probes.take_means(),
+            log_writes: self.cluster.delays().log_writes.take(),
+            commits: self.cluster.delays().commits.take(),
             partitions: partitions.collect(),
         }
     }

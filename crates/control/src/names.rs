@@ -99,6 +99,8 @@ pub struct Candidacy {
 /// Later ones make better answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Role {
+    /// It is held slow, so it should not be elected.
+    Slow,
     Other,
     /// Its gateway asks its own replica first, which is then elected if the group has no leader.
     AsksItselfFirst,
@@ -287,6 +289,7 @@ impl Names {
         let cluster = &self.agent.cluster;
         let role = partition.map_or(Role::Other, |partition| match cluster.leader(partition) {
             Some(leader) => Role::Leader { term: leader.term() },
+            None if self.agent.is_slow(cluster.network().me()) => Role::Slow,
             None if cluster.asks_itself_first(partition) => Role::AsksItselfFirst,
             None => Role::Other,
         });

@@ -15,6 +15,8 @@ use crate::record::{Member, Move, PartitionRecord};
 use crate::{Error, Result};
 
 pub const REPLICAS: usize = 3;
+/// So a node talks to four peers, and its leaders can be spread over as many.
+const COPYSETS_PER_NODE: usize = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fleet {
@@ -164,19 +166,40 @@ impl Fleet {
         Ok(voters)
     }
 
-    /// One of `copysets` that is nearly as good as `ideal`. Each further set of nodes that holds a
-    /// partition is one more way for three failures to lose data.
+    /// A set of nodes to use in place of `ideal`, which are the best three. Each further set is one
+    /// more way for three failures to lose data, and more peers among which a node's messages are
+    /// divided. So the best node founds a set only until it has [`COPYSETS_PER_NODE`].
     fn copyset_like(&self, ideal: &[NodeId], copysets: &[[NodeId; 3]]) -> Option<Vec<NodeId>> {
         let load = |set: &[NodeId]| self.known(set).map(|node| node.load as u128).sum::<u128>();
         let strain = |set: &[NodeId]| self.known(set).map(|node| node.strain).sum::<usize>();
+        let spares = |set: &[NodeId]| self.known(set).filter(|node| node.is_spare).count();
         let is_sound = |set: &[NodeId]| {
             let is_apart = |node: &Node| self.crowding(node, &without(set, node.id())) == 0;
             let sound = self.known(set).filter(|it| it.is_open() && it.is_alive() && !it.is_full);
             sound.filter(|node| is_apart(node)).count() == REPLICAS
+                && strain(set) <= strain(ideal)
+                && spares(set) <= spares(ideal)
         };
-        let sets = copysets.iter().filter(|set| is_sound(*set) && strain(*set) <= strain(ideal));
-        let best = sets.min_by_key(|set| load(*set))?;
-        (load(best) * 10 <= load(ideal) * 11).then(|| best.to_vec())
+        let (first, sound) =
+            (*ideal.first()?, Vec::from_iter(copysets.iter().filter(|it| is_sound(*it))));
+        let sets_of = |node: NodeId| sound.iter().filter(move |set| set.contains(&node));
+        if sets_of(first).count() >= COPYSETS_PER_NODE {
+            return sets_of(first).min_by_key(|set| load(**set)).map(|set| set.to_vec());
+        }
+        let mut set = vec![first];
+        while set.len() < REPLICAS {
+            let is_partner =
+                |node: NodeId| sets_of(node).any(|it| set.iter().any(|id| it.contains(id)));
+            let rank =
+                |node: NodeId| (sets_of(node).count() >= COPYSETS_PER_NODE, is_partner(node));
+            let fits = |node: &Node| {
+                node.is_alive() && !node.is_full && !node.is_spare && self.crowding(node, &set) == 0
+            };
+            let ranks = [(false, false), (false, true), (true, false), (true, true)];
+            let best = |wanted| self.best(&set, |node| fits(node) && rank(node.id()) == wanted);
+            set.push(ranks.into_iter().find_map(best)?);
+        }
+        is_sound(&set).then_some(set)
     }
 
     /// `voters`, with those that are leaving replaced where that is possible, and topped up.
@@ -396,14 +419,43 @@ mod tests {
         );
     }
 
+    /// Returns the sets that were used.
+    fn place_many(
+        fleet: &mut Fleet,
+        count: u64,
+        mut copysets: Vec<[NodeId; 3]>,
+    ) -> Vec<[NodeId; 3]> {
+        for id in 0..count {
+            let mut set: [NodeId; 3] =
+                fleet.place(PartitionId(id), &copysets).unwrap().try_into().unwrap();
+            fleet.nodes_mut().filter(|it| set.contains(&it.id())).for_each(|it| it.load += 1);
+            set.sort();
+            if !copysets.contains(&set) {
+                copysets.push(set);
+            }
+        }
+        copysets
+    }
+
     #[test]
-    fn a_set_of_nodes_that_is_already_used_is_used_again_unless_it_is_clearly_worse() {
-        let placed = |lines: &[&str]| {
-            sorted(fleet(lines).place(PartitionId(1), &[[1, 2, 3].map(NodeId)]).unwrap())
-        };
-        assert_eq!(placed(&["a - 100", "b - 100", "c - 100", "d - 90"]), [1, 2, 3]);
-        assert_eq!(placed(&["a - 100", "b - 100", "c - 100", "d - 10"]), [1, 2, 4]);
-        assert_eq!(placed(&["a - 100", "b - 100", "c - 100 silent", "d - 100"]), [1, 2, 4]);
+    fn a_thousand_partitions_lie_evenly_on_few_sets_of_nodes() {
+        for (nodes, zones) in [(12, 3), (12, 0), (7, 0), (10, 3), (100, 4)] {
+            let zone = |at: usize| at.checked_rem(zones).map_or("-".into(), |it| it.to_string());
+            let lines =
+                Vec::from_iter((0..nodes).map(|at| format!("n{at} {} {}", zone(at), at * 7 % 5)));
+            let mut fleet = fleet(&Vec::from_iter(lines.iter().map(String::as_str)));
+            let copysets = place_many(&mut fleet, 1000, Vec::new());
+            assert!((nodes * 2 / 3..=nodes * 4 / 5 + 1).contains(&copysets.len()), "{copysets:?}");
+            let loads = Vec::from_iter(fleet.nodes().map(|node| node.load * nodes / 30));
+            assert!(loads.iter().all(|percent| (70..=135).contains(percent)), "{loads:?}");
+        }
+    }
+
+    #[test]
+    fn a_set_of_nodes_is_not_used_again_while_one_of_them_is_down() {
+        let fleet = fleet(&["a - 1", "b - 100", "c - 100 silent", "d - 100", "e - 101"]);
+        let copysets = [[1, 2, 3], [1, 3, 5]].map(|set| set.map(NodeId));
+        assert_eq!(sorted(fleet.place(PartitionId(1), &copysets).unwrap()), [1, 2, 4]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod api;
 mod audit;
 mod backstop;
 mod config;
+mod cpu;
 mod credentials;
 mod cutter;
 mod data_dir;

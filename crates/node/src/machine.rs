@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rookery_control::Machine;
 use rookery_control::api::{AuditEntry, AuditQuery};
-use rookery_packer::{Capacity, DiskLearner, Lessons, Written};
+use rookery_packer::{Capacity, CpuUse, DiskLearner, Lessons, Written};
 use rookery_runtime::format::{self, Format, Formats};
 use rookery_storage::{DiskActivity, DiskGauge, DiskProbe};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::audit::Audit;
+use crate::cpu::CpuMeter;
 use crate::data_dir::DataDir;
 
 const LESSONS_FILE: &str = "disk-lessons";
@@ -23,7 +24,7 @@ const PROBE_PAUSES: [Duration; 3] =
     [Duration::from_millis(300), Duration::from_secs(2), Duration::from_secs(6)];
 
 pub struct RealMachine {
-    cores: usize,
+    cpu: CpuMeter,
     cache_bytes: u64,
     data_dir: Arc<DataDir>,
     /// Of a simulated disk, which holds the data directory and nothing else.
@@ -44,7 +45,7 @@ impl RealMachine {
         let learner = Mutex::new((DiskLearner::default(), Instant::now()));
         let audit = Audit::new(data_dir.path().join("audit"));
         let machine = Arc::new(RealMachine {
-            cores,
+            cpu: CpuMeter::new(cores),
             cache_bytes,
             data_dir,
             disk_bytes,
@@ -118,6 +119,10 @@ impl Machine for RealMachine {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }
 
+    fn cpu_use(&self) -> Option<CpuUse> {
+        self.cpu.take(self.cpu_time())
+    }
+
     fn capacity(&self) -> Option<Capacity> {
         let (learner, since) = &mut *self.learner.lock();
         let DiskActivity { flush_seconds, log_bytes, bulk_bytes, squared_bytes, all_bytes } =
@@ -127,7 +132,7 @@ impl Machine for RealMachine {
         tracing::trace!(seconds, ?written, ?flush_seconds);
         learner.observe(seconds, &flush_seconds, written);
         Some(Capacity {
-            cores: self.cores as f32,
+            cores: self.cpu.cores(),
             cache_bytes: self.cache_bytes,
             free_bytes: self.room_bytes(),
             disk: learner.model()?,

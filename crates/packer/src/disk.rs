@@ -14,7 +14,9 @@
 //! entries, its compactions, and the copies that it takes.
 //!
 //! Left out: a bulk load, unless it goes on for minutes. It writes as fast as the disk allows and then
-//! pauses, so its waits are long at any mean load, and say nothing of where the knee is.
+//! pauses, so its waits are long at any mean load, and say nothing of where the knee is. And a bad
+//! spell: waits that are too long at under half the knee are the machine's and not the load's. They are
+//! believed only once they have gone on for ten minutes, and then only for an hour.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -41,6 +43,10 @@ const LOAD_BYTES_MIN: f64 = 128e3;
 /// A period is spoiled if this share of its log is bulk, and so is the next, in which the store settles.
 const BULK_SHARE: f64 = 0.2;
 const SPOILED_PERIODS_MAX: u32 = 18;
+/// Waits that are too long below this share of the knee are taken for a bad spell, so many times.
+const SPELL_SHARE_OF_KNEE: f64 = 0.5;
+const SPELL_PERIODS_MAX: u32 = 60;
+const SPELL_MEMORY_SECONDS: f64 = 3600.0;
 const LEVELS_PER_OCTAVE: f64 = 4.0;
 const PERIODS_PER_LEVEL_MAX: usize = 7;
 /// So many periods at one level, and all above it, are believed whatever the curve says.
@@ -97,6 +103,11 @@ impl DiskModel {
         DiskModel { floor_seconds, ..self }
     }
 
+    fn is_spell(&self, point: &Point) -> bool {
+        point.wait_seconds > self.limit_seconds
+            && point.load_bytes < SPELL_SHARE_OF_KNEE * self.knee_bytes()
+    }
+
     /// The knee of the curve that has this wait at this load.
     fn knee_through(self, Point { load_bytes, wait_seconds, .. }: Point) -> f64 {
         let floor_seconds = wait_seconds * (1.0 - load_bytes / self.saturation_bytes()).max(0.05);
@@ -132,6 +143,7 @@ pub struct DiskLearner {
     period: Period,
     was_bulk: bool,
     spoiled_in_a_row: u32,
+    spell_periods: u32,
     age_seconds: f64,
 }
 
@@ -197,12 +209,18 @@ impl DiskLearner {
         }
         let period = std::mem::take(period);
         self.age_seconds += period.seconds;
-        self.lessons.forget(self.age_seconds - MEMORY_SECONDS);
+        self.lessons.forget(self.age_seconds);
         let is_bulk = period.bulk_bytes > BULK_SHARE * period.log_bytes;
         let is_spoiled = std::mem::replace(&mut self.was_bulk, is_bulk) || is_bulk;
         self.spoiled_in_a_row = if is_spoiled { self.spoiled_in_a_row + 1 } else { 0 };
-        if !(1..=SPOILED_PERIODS_MAX).contains(&self.spoiled_in_a_row) {
-            self.lessons.learn(&period, self.age_seconds);
+        let (load_bytes, wait_seconds) = (period.log_bytes / period.seconds, period.wait_seconds());
+        let point = Point { load_bytes, wait_seconds, at_seconds: self.age_seconds };
+        let is_spell = !is_spoiled && self.lessons.expected().is_some_and(|it| it.is_spell(&point));
+        self.spell_periods = if is_spell { self.spell_periods + 1 } else { 0 };
+        if !(1..=SPOILED_PERIODS_MAX).contains(&self.spoiled_in_a_row)
+            && !(1..=SPELL_PERIODS_MAX).contains(&self.spell_periods)
+        {
+            self.lessons.learn(&period, point);
         }
     }
 
@@ -224,13 +242,19 @@ impl Lessons {
             && self.levels.values().all(|points| !points.is_empty())
     }
 
-    fn forget(&mut self, before_seconds: f64) {
-        self.levels.values_mut().for_each(|it| it.retain(|it| it.at_seconds > before_seconds));
+    fn forget(&mut self, now_seconds: f64) {
+        let expected = self.expected();
+        let is_kept = |point: &Point| {
+            let is_spell = expected.is_some_and(|it| it.is_spell(point));
+            let memory_seconds = if is_spell { SPELL_MEMORY_SECONDS } else { MEMORY_SECONDS };
+            now_seconds - point.at_seconds < memory_seconds
+        };
+        self.levels.values_mut().for_each(|points| points.retain(is_kept));
         self.levels.retain(|_, points| !points.is_empty());
     }
 
-    fn learn(&mut self, period: &Period, at_seconds: f64) {
-        let load_bytes = period.log_bytes / period.seconds;
+    fn learn(&mut self, period: &Period, point: Point) {
+        let load_bytes = point.load_bytes;
         let Some((speed, _)) = self.probed.as_mut().filter(|_| load_bytes >= LOAD_BYTES_MIN) else {
             return;
         };
@@ -240,24 +264,34 @@ impl Lessons {
         self.log_bytes = self.log_bytes * kept + weight * period.log_bytes;
         self.all_bytes = self.all_bytes * kept + weight * period.all_bytes;
         let points = self.levels.entry((load_bytes.log2() * LEVELS_PER_OCTAVE) as u32).or_default();
-        points.push_front(Point { load_bytes, wait_seconds: period.wait_seconds(), at_seconds });
+        points.push_front(point);
         points.truncate(PERIODS_PER_LEVEL_MAX);
     }
 
     fn model(&self) -> Option<DiskModel> {
+        let probed = self.probed()?;
+        Some(probed.with_knee(self.fitted_knee(probed).min(self.proven_knee(probed))))
+    }
+
+    /// The curve alone, whatever has been seen to contradict it.
+    fn expected(&self) -> Option<DiskModel> {
+        let probed = self.probed()?;
+        Some(probed.with_knee(self.fitted_knee(probed)))
+    }
+
+    fn probed(&self) -> Option<DiskModel> {
         let (bytes_per_second, busy_flush_seconds) = self.probed?;
         let guessed_bytes = bytes_per_second * FIRST_GUESS_SECONDS;
         let amplification = (self.all_bytes + guessed_bytes)
             / (self.log_bytes + guessed_bytes / AMPLIFICATION_AT_FIRST);
         // A commit waits out the flush that is under way, and then its own.
         let floor_seconds = 2.0 * busy_flush_seconds;
-        let probed = DiskModel {
+        Some(DiskModel {
             bytes_per_second,
             amplification: amplification.clamp(1.0, AMPLIFICATION_MAX),
             floor_seconds,
             limit_seconds: WAIT_SECONDS_MAX.max(floor_seconds * HOPELESS_SLOWDOWN),
-        };
-        Some(probed.with_knee(self.fitted_knee(probed).min(self.proven_knee(probed))))
+        })
     }
 
     fn fitted_knee(&self, probed: DiskModel) -> f64 {
@@ -364,15 +398,18 @@ mod tests {
     }
 
     #[test]
-    fn a_hiccup_teaches_nothing_but_a_disk_that_keeps_failing_is_believed() {
+    fn a_bad_spell_teaches_nothing_but_a_disk_that_keeps_failing_is_believed() {
         let mut learner = probed();
         carry(&mut learner, 2.0 * MB, 2.2, 0.011, 4);
-        carry(&mut learner, 2.0 * MB, 2.2, 0.9, 2);
-        assert!(knee(&learner) > 0.95 * knee(&probed()));
-        carry(&mut learner, 2.0 * MB, 2.2, 0.9, 3);
+        for _ in 0..3 {
+            carry(&mut learner, 2.0 * MB, 2.2, 0.9, 50);
+            assert!(knee(&learner) > 0.95 * knee(&probed()));
+            carry(&mut learner, 2.0 * MB, 2.2, 0.011, 1);
+        }
+        carry(&mut learner, 2.0 * MB, 2.2, 0.9, 63);
         assert!(knee(&learner) <= 2.001);
-        carry(&mut learner, 0.0, 2.2, 1.0, 9000);
-        assert!(knee(&learner) > 0.95 * knee(&probed()), "and is forgiven after a day");
+        carry(&mut learner, 0.0, 2.2, 1.0, 361);
+        assert!(knee(&learner) > 0.95 * knee(&probed()), "and is forgiven after an hour");
     }
 
     #[test]

@@ -4,6 +4,8 @@
 //! A `profile` is what a partition has used over time, and its `demand` what that asks of a leader
 //! and of a follower. Each node has a capacity, in which the `disk` counts by what it has been seen
 //! to do. [`plan`] starts from the present placement and changes as little as it must (`search`).
+//! What a load costs on each machine is measured (`processor`), and tenants' latency limits how tightly
+//! they are packed (`slack`). Between plans, `leaders` are handed over, for balance and for `health`.
 //!
 //! Everything here is a pure function of measurements, and knows nothing of the cluster.
 //!
@@ -15,9 +17,13 @@ mod board;
 mod bounds;
 mod demand;
 mod disk;
+mod health;
+mod leaders;
 mod level;
+mod processor;
 mod profile;
 mod search;
+mod slack;
 
 use std::collections::BTreeMap;
 
@@ -28,14 +34,22 @@ use board::Board;
 pub use bounds::Bounds;
 pub use demand::{Amounts, Capacity, Demand, Resource};
 pub use disk::{DiskLearner, DiskModel, Lessons, Written};
+pub use health::{Health, Slowness, Symptom, Vitals, round_trips};
+pub use leaders::{Condition, Handover, Host, Led, Mobility, Motive, handovers};
+pub use processor::{CpuUse, Processor, Processors};
 pub use profile::{Estate, Load, Profile, RECENT_SLOTS, SLOTS, Second};
 pub use search::FILL;
+pub use slack::{Busy, Derating, LIMIT_SECONDS, nodes_min};
 
 pub struct Fleet {
     pub nodes: Vec<Node>,
     pub partitions: Vec<Partition>,
     /// Enough has been seen, and for long enough, to move things that need not be moved.
     pub is_calm: bool,
+    /// No node is chosen for emptying that would leave fewer in use. See [`nodes_min`].
+    pub nodes_min: usize,
+    /// See [`Derating`].
+    pub derating: f32,
 }
 
 pub struct Node {
@@ -43,6 +57,7 @@ pub struct Node {
     pub zone: Option<String>,
     /// `None` for a node that must be neither given anything nor counted on.
     pub capacity: Option<Capacity>,
+    pub processor: Processor,
     /// An earlier plan set out to empty it.
     pub is_spare: bool,
 }
@@ -99,6 +114,8 @@ pub struct Outlook {
     /// Without the bursts.
     pub lasting_use: Amounts,
     pub fullness: Amounts,
+    /// Only of load that has lasted until now, or comes round each day.
+    pub pressure: Amounts,
     pub planned_fullness: Amounts,
     pub replicas: usize,
     pub planned_replicas: usize,
@@ -123,7 +140,11 @@ impl Fleet {
                 .for_each(|&it| *stored.entry(it).or_default() += demand.stored_bytes as f64);
         }
         let ceilings = |node: &Node| {
-            node.capacity.as_ref()?.ceilings(stored.get(&node.id).map_or(0.0, |&it| it as f32))
+            let stored = stored.get(&node.id).map_or(0.0, |&it| it as f32);
+            let Amounts([cores, disk, cache, storage, replicas]) =
+                node.capacity.as_ref()?.ceilings(stored)?;
+            let cores = (cores - node.processor.background_cores) / node.processor.price;
+            Some(Amounts([cores * self.derating, disk * self.derating, cache, storage, replicas]))
         };
         self.nodes.iter().map(ceilings).collect()
     }
@@ -145,6 +166,7 @@ pub fn plan(fleet: &Fleet) -> Plan {
         in_use: before.in_use(1),
         lasting_use: before.in_use(RECENT_SLOTS),
         fullness: before.fullness(),
+        pressure: before.pressure(),
         planned_fullness: after.fullness(),
         replicas: before.partitions.len(),
         planned_replicas: after.partitions.len(),

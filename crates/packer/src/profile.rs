@@ -123,6 +123,13 @@ impl Profile {
         sum * (1.0 / windows as f32)
     }
 
+    /// Whether it has load now, and for longer than one short visit would last.
+    pub fn is_in_use(&self, now: Second) -> bool {
+        let windows = || self.windows.0.iter().filter(|(_, load)| load.transactions > 0.0);
+        let is_recent = |&(number, _): &(u32, Load)| number + 3 >= now.period(WINDOW_SECONDS);
+        windows().count() >= 3 && windows().any(is_recent)
+    }
+
     /// The most of each amount in any slot.
     pub fn peak(&self, now: Second) -> Load {
         self.slots(now).map(|(_, load)| load).fold(Load::default(), Load::max)

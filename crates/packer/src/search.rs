@@ -32,6 +32,11 @@ impl Board<'_> {
         let pressed =
             (0..self.bins.len()).map(|node| (node, self.bins[node].pressure().greatest()));
         let mut pressed: Vec<_> = pressed.filter(|(_, (_, share))| *share > 1.0).collect();
+        // With all processors full, each move would only be undone by the next waver of the load.
+        let room = |node: usize| FILL - self.bins[node].pressure().of(Resource::Processor);
+        if self.open_nodes().map(room).sum::<f32>() < 0.0 {
+            pressed.retain(|(_, (resource, _))| *resource != Resource::Processor);
+        }
         pressed.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
         for limit in [FILL, BRIM] {
             for &(node, (resource, share)) in &pressed {
@@ -120,7 +125,8 @@ impl Board<'_> {
     }
 
     /// Empties as many nodes as the others can stand in for, those with the least to copy first.
-    pub fn consolidate(&mut self, nodes_min: usize) {
+    /// While an earlier choice of nodes is being emptied, no other is added to it.
+    pub fn consolidate(&mut self, mut nodes_min: usize) {
         let mut victims: Vec<_> = self.open_nodes().filter(|&it| self.is_in_use(it)).collect();
         let cost = |node: usize| {
             let bin = &self.bins[node];
@@ -129,6 +135,11 @@ impl Board<'_> {
         };
         victims.sort_by_key(|&node| cost(node));
         let (mut in_use, mut failures) = (victims.len(), 0);
+        if victims.iter().any(|&node| self.fleet.nodes[node].is_spare) {
+            victims.retain(|&node| self.fleet.nodes[node].is_spare);
+        } else {
+            nodes_min = nodes_min.max(self.fleet.nodes_min);
+        }
         for victim in victims {
             if in_use <= nodes_min || failures == FAILURES_MAX {
                 return;

@@ -101,6 +101,10 @@ impl Job {
         }
     }
 
+    pub fn writes_log(&self) -> bool {
+        matches!(self.0, Work::WriteLog(_))
+    }
+
     /// An error means that the disk cannot be trusted, and the node must stop.
     pub fn run(self, log: &dyn Log, store: &dyn Store) -> storage::Result<Done> {
         Ok(Done(match self.0 {

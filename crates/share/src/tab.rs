@@ -198,11 +198,14 @@ impl Tab {
         bill
     }
 
-    /// Notes how long a commit that wrote took. A large one says nothing about the node.
+    /// How long a large transaction takes to commit says nothing about the node.
+    pub fn is_small(&self) -> bool {
+        self.credits_spent <= 1.0
+    }
+
+    /// Notes how long a small commit that wrote took.
     pub fn committed(&self, took: Duration) {
-        if self.credits_spent <= 1.0 {
-            self.share.shares.commits.note(took);
-        }
+        self.share.shares.commits.note(took);
     }
 
     async fn wait_to_buy(&self, purchase: Purchase) {

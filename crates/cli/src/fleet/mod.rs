@@ -138,7 +138,10 @@ fn describe(fleet: &FleetStatus) -> Output {
         let state = match &node.waiting_for {
             Some(what) => format!("waiting for {what}"),
             None if node.draining => "up, draining".to_owned(),
-            None => "up".to_owned(),
+            None => match node.load.as_ref().and_then(|load| load.slow.as_ref()) {
+                Some(why) => format!("up, and slow: {why}"),
+                None => "up".to_owned(),
+            },
         };
         let (replicas, leaders) = (node.replicas.to_string(), node.leaders.to_string());
         [

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::CHANGE_PATIENCE;
 use crate::agent::{Report, Request};
 use crate::api::{
-    Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeName, NodeStatus,
+    Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeLoad, NodeName, NodeStatus,
 };
 use crate::cells::Errand;
 use crate::lost_disks::advice;
@@ -29,6 +29,7 @@ pub struct NodeReport {
     answers: bool,
     draining: bool,
     report: Report,
+    load: Option<NodeLoad>,
 }
 
 /// The disks that a cell's nodes have heard of.
@@ -72,6 +73,9 @@ impl Control {
                 .iter()
                 .filter(|node| node.replicas > 0 || node.sessions > 0)
                 .count(),
+            tenants_over_limit: (nodes.iter().flat_map(|node| &node.load))
+                .map(|load| load.tenants_over_limit)
+                .sum(),
             nodes,
             advice,
         }
@@ -80,16 +84,19 @@ impl Control {
     /// The disks that answer come last.
     pub(crate) async fn status_here(&self) -> Vec<NodeReport> {
         // Without the directory, the mirror's roster is the best there is.
-        let (_, reports) = tokio::join!(
+        let (_, loads, reports) = tokio::join!(
             biased;
             self.mirror.catch_up(STATUS_PATIENCE),
+            directory::ask(&self.cluster, &directory::Request::Loads, STATUS_PATIENCE),
             self.agent.ask_all(&Request::Report, STATUS_PATIENCE)
         );
         let mut members: Vec<_> = self.mirror.read().members.values().cloned().collect();
         members.sort_by_key(|member| member.arrival);
         let silent = members.into_iter().map(|member| self.report_on(member.info, None));
         let linked = reports.into_iter().map(|(node, report)| self.report_on(node, report.ok()));
-        silent.chain(linked).collect()
+        let loads: BTreeMap<NodeId, NodeLoad> = loads.unwrap_or_default();
+        let with_load = |it: NodeReport| NodeReport { load: loads.get(&it.node.id).cloned(), ..it };
+        silent.chain(linked.map(with_load)).collect()
     }
 
     /// Returns once it is recorded that the node is to hold nothing, or may hold replicas again.
@@ -199,12 +206,12 @@ impl Control {
             connections: Default::default(),
         });
         let draining = mirror.members.get(&node.id).is_some_and(|member| member.draining);
-        NodeReport { node, answers, draining, report }
+        NodeReport { node, answers, draining, report, load: None }
     }
 }
 
 impl From<NodeReport> for NodeStatus {
-    fn from(NodeReport { node, answers, draining, report }: NodeReport) -> NodeStatus {
+    fn from(NodeReport { node, answers, draining, report, load }: NodeReport) -> NodeStatus {
         NodeStatus {
             id: node.name.as_str().into(),
             up: report.waiting_for.is_none(),
@@ -220,6 +227,7 @@ impl From<NodeReport> for NodeStatus {
             draining,
             holds_directory: report.holds_directory,
             waiting_for: report.waiting_for,
+            load,
         }
     }
 }

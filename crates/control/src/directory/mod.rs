@@ -56,7 +56,7 @@ use crate::record::{
 };
 use crate::{Error, Result};
 use archivist::Calendar;
-use autopilot::{Census, Packing};
+use autopilot::{Census, Monitor, Packing};
 use feed::Feed;
 use rows::Rows;
 use steward::Steward;
@@ -132,6 +132,8 @@ pub enum Request {
     SetQuota(SetQuota),
     /// `()`
     Suspend { tenant: TenantId, is_suspended: bool },
+    /// `BTreeMap<NodeId, NodeLoad>`
+    Loads,
 }
 
 /// Asks the leader of this cell's directory, whoever that is or becomes within `patience`.
@@ -202,6 +204,7 @@ pub struct Directory {
     /// Of the present term.
     census: Mutex<Census>,
     packing: Mutex<Packing>,
+    monitor: Mutex<Monitor>,
     watching: Watching,
     root: Mutex<root::Root>,
     /// Held while fleet-wide records are copied.
@@ -235,6 +238,7 @@ impl Directory {
             steward,
             census,
             packing,
+            monitor: Mutex::default(),
             watching: Watching::default(),
             root: Mutex::default(),
             copying: Default::default(),
@@ -277,6 +281,7 @@ impl LeaderService for Service {
                 reply(office.set_suspended(tenant, is_suspended).await)
             }
             Ok(Request::Plan) => reply(office.fleet_plan().await),
+            Ok(Request::Loads) => reply(Ok(office.loads())),
             Ok(Request::Watch(question)) => office.answer_watcher(question).await,
             Ok(Request::AddPassword { name, id, verifier }) => {
                 reply(office.add_password(&name, id, verifier).await)

@@ -97,7 +97,7 @@ impl Office {
         fleet: &Fleet,
     ) -> Result<(PartitionRecord, Reservation)> {
         let id = rows.add_partition().await?;
-        let replicas = fleet.place(id, &self.packing().copysets)?;
+        let replicas = self.packing().place(fleet, id)?;
         let reservation = Reservation::new(self.clone(), replicas.clone());
         Ok((
             PartitionRecord { id, replicas, moving: None, abandoned: Vec::new(), retired_at: None },

@@ -103,6 +103,7 @@ impl Office {
         let last_term = std::mem::replace(&mut *self.steward().term.lock(), this_term.clone());
         if !last_term.ptr_eq(&this_term) {
             (*self.directory.census.lock(), *self.packing()) = Default::default();
+            *self.monitor() = Default::default();
             self.begin_watching();
             let office = self.clone();
             self.spawn_for_term(async move {

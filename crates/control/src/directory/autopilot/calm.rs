@@ -33,6 +33,8 @@ pub struct Need {
     /// The sum over the nodes.
     pub fullness: f32,
     pub unmovable: usize,
+    /// The fewest that its tenants' latency allows.
+    pub nodes_min: usize,
 }
 
 #[derive(Debug, Default)]
@@ -59,12 +61,23 @@ impl Calm {
         (self.from, self.rest) = (now + CALM_AFTER.max(self.lull(now) / LULL_GROWTH), None);
     }
 
+    /// A tenant is too near the limit.
+    pub fn postpone(&mut self, now: Moment) {
+        self.from = self.from.max(now + RELIEF_PAUSE);
+    }
+
     /// A node that is at `pressure` times its ceiling is being relieved.
     pub fn relieve(&mut self, now: Moment, pressure: f32) {
-        self.from = self.from.max(now + RELIEF_PAUSE);
+        self.postpone(now);
         if pressure >= GRAVE_PRESSURE {
             self.disturb(now);
         }
+    }
+
+    /// Nodes that were being emptied are to stay in use after all.
+    pub fn regret(&mut self, now: Moment) {
+        (self.regrets, self.emptied_at) = ((self.regrets(now) + 1, now), None);
+        self.disturb(now);
     }
 
     pub fn rest(&mut self, now: Moment, need: Need) {
@@ -79,12 +92,13 @@ impl Calm {
             && now < self.from
             && self.emptied_at.take().is_some_and(|at| now - at < REGRET_WITHIN)
         {
-            self.regrets = (self.regrets(now) + 1, now);
-            self.disturb(now);
+            self.regret(now);
         }
         let lull = self.lull(now);
         self.rest.take_if(|rest| {
-            if need.fullness > LULL_SHARE * rest.need.fullness {
+            let was_bound_by_latency = rest.need.nodes_min >= rest.need.nodes;
+            let has_slack = was_bound_by_latency && need.nodes_min + 1 < need.nodes;
+            if need.fullness > LULL_SHARE * rest.need.fullness && !has_slack {
                 rest.needed_at = now;
             }
             now - rest.needed_at >= lull
@@ -123,7 +137,8 @@ mod tests {
         calm.disturb(Moment::default());
         for second in 0..1800 {
             let (now, fullness) = (Moment(Duration::from_secs(second)), load(second));
-            let (need, wanted) = (Need { nodes, fullness, unmovable: 0 }, fullness / 0.85);
+            let (need, wanted) =
+                (Need { nodes, fullness, unmovable: 0, nodes_min: 0 }, fullness / 0.85);
             calm.observe(now, need);
             if fullness > nodes as f32 {
                 calm.relieve(now, fullness / nodes as f32);

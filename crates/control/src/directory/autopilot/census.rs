@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rookery_layout::{PartitionId, TenantId};
-use rookery_packer::{Capacity, Estate, Load, Profile, Second};
+use rookery_packer::{Capacity, Estate, Load, Processor, Processors, Profile, Second};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::Usage;
 
@@ -19,7 +19,7 @@ use super::Division;
 use crate::api::{DatabaseProfile, PartitionProfile};
 use crate::directory::Office;
 use crate::directory::rows::Rows;
-use crate::machine::{Reading, Readings};
+use crate::machine::{Briefing, Reading, Readings};
 use crate::{Error, Result, agent};
 
 const READING_PATIENCE: Duration = Duration::from_secs(1);
@@ -49,6 +49,7 @@ pub struct Census {
     now: Second,
     /// What each node last said of itself.
     capacities: BTreeMap<NodeId, Capacity>,
+    processors: Processors,
     /// When any tenant last did anything.
     stirred_at: Second,
     /// Of the tenants whose rows are being moved.
@@ -118,15 +119,20 @@ impl Census {
         self.capacities.get(&node).cloned()
     }
 
+    pub fn processor(&self, node: NodeId) -> Processor {
+        self.processors.of(node)
+    }
+
     /// Whether the latest slots of every profile are empty.
     pub fn is_quiet(&self) -> bool {
         self.now.0 - self.stirred_at.0 > PRESENT_SECONDS
     }
 
-    fn count(&mut self, now: Second, nodes: Vec<(NodeId, Readings)>) {
+    /// Returns the cores that each node's replicas asked of it.
+    fn count(&mut self, now: Second, nodes: &[(NodeId, Readings)]) -> BTreeMap<NodeId, f32> {
         (self.spent_seconds, self.timed_seconds) =
             (self.spent_seconds * MEMORY, self.timed_seconds * MEMORY);
-        for (_, readings) in &nodes {
+        for (_, readings) in nodes {
             self.spent_seconds += readings.cpu_time.as_secs_f64();
             for Reading { usage, .. } in &readings.partitions {
                 self.timed_seconds += usage.busy.as_secs_f64() + REPLICAS * replica_seconds(usage);
@@ -134,26 +140,35 @@ impl Census {
         }
         let overhead = self.spent_seconds / self.timed_seconds.max(f64::EPSILON);
         let overhead = overhead.clamp(*OVERHEAD.start(), *OVERHEAD.end());
-        for (node, Readings { elapsed, cpu_time, capacity, partitions, .. }) in nodes {
+        let mut asked = BTreeMap::<NodeId, f32>::new();
+        for &(node, Readings { elapsed, cpu_time, ref capacity, ref partitions, .. }) in nodes {
             let busy: Duration = partitions.iter().map(|it| it.usage.busy).sum();
             let most = cpu_time.div_duration_f64(busy) * SPENT_ELSEWHERE_MAX;
             let overhead = overhead.min(most).max(*OVERHEAD.start());
             match capacity {
-                Some(capacity) => self.capacities.insert(node, capacity),
+                Some(capacity) => self.capacities.insert(node, capacity.clone()),
                 None => self.capacities.remove(&node),
             };
-            for reading in partitions.into_iter().filter(|it| !it.partition.is_directory()) {
+            for reading in partitions.iter().filter(|it| !it.partition.is_directory()) {
                 self.stirred_at = now;
                 self.unsaved.insert(reading.partition);
                 let counted = self.partitions.entry(reading.partition).or_default();
                 counted.leader = Some(node);
-                counted.take(now, elapsed.as_secs_f64().max(1e-3), &reading, overhead);
+                let load = counted.take(now, elapsed.as_secs_f64().max(1e-3), reading, overhead);
+                *asked.entry(node).or_default() += load.leader_cores;
+                for &voter in &reading.voters {
+                    *asked.entry(voter).or_default() += load.replica_cores;
+                }
             }
+        }
+        for (node, cpu) in nodes.iter().filter_map(|(node, it)| Some((*node, it.cpu_use?))) {
+            self.processors.observe(node, asked.get(&node).copied().unwrap_or_default(), cpu);
         }
         self.now = now;
         let divisions = std::mem::take(&mut self.divisions);
         divisions.values().for_each(|division| division.provide_for_newborn(self));
         self.divisions = divisions;
+        asked
     }
 }
 
@@ -164,7 +179,7 @@ fn replica_seconds(usage: &Usage) -> f64 {
 }
 
 impl Counted {
-    fn take(&mut self, now: Second, seconds: f64, reading: &Reading, overhead: f64) {
+    fn take(&mut self, now: Second, seconds: f64, reading: &Reading, overhead: f64) -> Load {
         let Reading { usage, tally, stored_bytes, working_set_bytes, .. } = *reading;
         let tally = (tally.committed, tally.cross_partition);
         let before = self.tally.replace(tally).unwrap_or(tally);
@@ -193,6 +208,7 @@ impl Counted {
             rows_written: rate(usage.rows_written as f64),
         };
         profile.record(now, seconds, load);
+        load
     }
 }
 
@@ -206,11 +222,15 @@ impl Office {
             *census.lock() = Census { partitions, is_loaded: true, ..Census::default() };
         }
         let now = Second(env.wall_clock().0 as f64 / 1e6);
-        let answers = self.agent().ask_all(&agent::Request::Readings, READING_PATIENCE).await;
+        let is_active = !census.lock().is_quiet();
+        let slow_nodes = self.monitor().health.slow().map(|(node, _)| node).collect();
+        let request = agent::Request::Readings(Briefing { is_active, slow_nodes });
+        let answers = self.agent().ask_all(&request, READING_PATIENCE).await;
         let answers = answers.into_iter().filter_map(|(node, it)| Some((node.id, it.ok()?)));
         let answers: Vec<_> = answers.collect();
         self.watch(&answers);
-        census.lock().count(now, answers);
+        let asked = census.lock().count(now, &answers);
+        self.take_vitals(&answers, &asked);
         if env.now() - census.lock().saved_at >= SAVE_PAUSE {
             census.lock().saved_at = env.now();
             self.save_profiles().await?;
@@ -243,13 +263,14 @@ impl Office {
             tenants.iter().flat_map(|record| &record.partitions).map(|it| it.id).collect();
         let changed: Vec<_> = {
             let members = self.agent().roster();
-            let Census { partitions, capacities, unsaved, now, divisions, .. } =
+            let Census { partitions, capacities, processors, unsaved, now, divisions, .. } =
                 &mut *self.directory.census.lock();
             divisions.retain(|id, division| {
                 !division.is_older_than(*now, SAVE_PAUSE)
                     || tenants.iter().any(|record| record.id == *id && record.splitting)
             });
             capacities.retain(|&node, _| members.iter().any(|member| member.id == node));
+            processors.retain(|node| capacities.contains_key(&node));
             let before = |id: &PartitionId| known.last().is_some_and(|newest| id < newest);
             partitions.retain(|id, counted| {
                 counted.profile.forget(*now);

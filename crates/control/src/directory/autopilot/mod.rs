@@ -1,13 +1,17 @@
 //! The task at the directory's leader that splits, merges and places tenants unasked.
 //!
 //! Each round it takes a `census` of what partitions have used, whether it is switched on or not.
-//! If it is on, it then decides, and writes what it did and why in its `logbook`. It only records
+//! From the same readings come each tenant's `latency`, and the `vitals` by which a node is found slow.
+//! If it is on, it then decides, first on `handovers` of leaders and then on the `packing` of replicas,
+//! and writes what it did and why in its `logbook`. It only records
 //! the same orders as an operator would, and the steward carries them out. So a bad decision costs
 //! speed and never an answer, and nothing here need outlive a term.
 
 mod calm;
 mod census;
 mod division;
+mod handovers;
+mod latency;
 mod logbook;
 mod packing;
 mod reasons;
@@ -15,6 +19,7 @@ mod resizing;
 mod room;
 mod shedding;
 mod sizing;
+mod vitals;
 
 use std::time::Duration;
 
@@ -25,6 +30,7 @@ use crate::Result;
 pub use census::Census;
 pub use division::Division;
 pub use packing::Packing;
+pub use vitals::Monitor;
 
 const ROUND_PAUSE: Duration = Duration::from_secs(2);
 
@@ -46,11 +52,13 @@ impl Office {
 
     async fn autopilot_round(&self, plan_at: &mut Moment) -> Result<()> {
         self.take_census().await?;
-        let now = self.cluster().env().now();
-        if now < *plan_at {
+        let (now, is_on) = (self.cluster().env().now(), self.is_autopilot_on().await?);
+        // The packer would plan from leaders that are about to change.
+        let has_handed_over = is_on && self.hand_over_leaders().await?;
+        if has_handed_over || now < *plan_at {
             return Ok(());
         }
         *plan_at = now + self.agent().mirror.survey_pause();
-        self.pack(self.is_autopilot_on().await?).await
+        self.pack(is_on).await
     }
 }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::{PartitionId, TenantId};
-use rookery_packer::{self as packer, Bounds, Capacity, Demand, Outlook, Plan, Reason, Resource};
+use rookery_packer::{
+    self as packer, Bounds, Capacity, Demand, Derating, Outlook, Plan, Reason, Resource,
+};
 use rookery_runtime::{Moment, NodeId};
 
 use super::Census;
@@ -17,6 +19,7 @@ use super::calm::{Calm, Need};
 use crate::Result;
 use crate::directory::Office;
 use crate::directory::rows::{Rows, SHARED, Single};
+use crate::placement::{Fleet, Node};
 use crate::record::{Change, Move, PartitionRecord, TenantRecord};
 
 /// An aim is logged again if it has been part of no plan for this long.
@@ -29,7 +32,7 @@ const BUSY_MOVE_WEIGHT: u64 = 16;
 const CORES_PER_WEIGHT: f32 = 0.003;
 const BYTES_PER_WEIGHT: u64 = 4 << 20;
 const ROUSED_MAX: usize = 16;
-const CROSSING_MIN: f32 = 0.05;
+pub(super) const CROSSING_MIN: f32 = 0.05;
 /// Moving the directory interrupts the autopilot, so it counts as this large.
 const DIRECTORY_BYTES: u64 = 64 << 20;
 
@@ -40,14 +43,29 @@ pub struct Packing {
     pub spare: BTreeSet<NodeId>,
     pub outlooks: BTreeMap<NodeId, (Capacity, Outlook)>,
     pub bounds: Option<Bounds>,
-    pub copysets: Vec<[NodeId; 3]>,
+    copysets: Vec<[NodeId; 3]>,
     pub(super) calm: Calm,
+    pub(super) derating: Derating,
+    /// What tenants' latency last allowed.
+    nodes_min: usize,
     /// The nodes that took part in the last plan. `None` before the term's first.
     open: Option<BTreeSet<NodeId>>,
     /// When the last plan was made and in what circumstances, if it had nothing to do.
     settled: Option<(Moment, (u64, bool, bool))>,
     /// When each aim was last part of a plan.
     announced: BTreeMap<String, Moment>,
+}
+
+impl Packing {
+    /// Chooses the voters of a new partition. Their set counts as in use from now on.
+    pub fn place(&mut self, fleet: &Fleet, partition: PartitionId) -> Result<Vec<NodeId>> {
+        let voters = fleet.place(partition, &self.copysets)?;
+        let is_same = |set: &[NodeId; 3]| set.iter().all(|node| voters.contains(node));
+        if !self.copysets.iter().any(is_same) {
+            self.copysets.extend(<[NodeId; 3]>::try_from(&voters[..]));
+        }
+        Ok(voters)
+    }
 }
 
 /// The fleet as the packer sees it, and what it makes of that.
@@ -62,6 +80,7 @@ impl Office {
     /// Plans even while the autopilot is off, since new tenants are placed by the outlook.
     pub(super) async fn pack(&self, is_on: bool) -> Result<()> {
         let (now, generation) = (self.cluster().env().now(), self.agent().mirror.generation());
+        self.heed_latency(now, is_on).await?;
         let is_calm = self.note_nodes(now);
         let circumstances = (generation, is_calm, is_on);
         let is_quiet = |(at, then)| then == circumstances && now - at < QUIET_PAUSE;
@@ -72,7 +91,11 @@ impl Office {
         self.note_plan(&picture, now);
         self.packing().settled =
             (picture.plan.moves.is_empty() || !is_on).then_some((now, circumstances));
-        self.keep_spare(if is_on { self.spare_after(&picture) } else { BTreeSet::new() }).await?;
+        let spare = if is_on { self.spare_after(&picture) } else { BTreeSet::new() };
+        if picture.fleet.is_calm && self.being_emptied().iter().any(|it| !spare.contains(it)) {
+            self.packing().calm.regret(now);
+        }
+        self.keep_spare(spare).await?;
         if is_on {
             self.announce(&picture).await?;
             self.begin_moves(&picture).await;
@@ -93,6 +116,42 @@ impl Office {
         Ok(())
     }
 
+    /// The spare nodes that still hold replicas.
+    pub(super) fn being_emptied(&self) -> Vec<NodeId> {
+        let Packing { spare, outlooks, .. } = &*self.packing();
+        let is_in_use = |node: &NodeId| outlooks.get(node).is_some_and(|it| it.1.replicas > 0);
+        spare.iter().copied().filter(is_in_use).collect()
+    }
+
+    /// Puts packing off while a tenant is near the limit, and undoes some while tenants are over it.
+    async fn heed_latency(&self, now: Moment, is_on: bool) -> Result<()> {
+        let (nodes_min, strained) = (self.nodes_min(), self.most_strained().filter(|_| is_on));
+        let (lowered, share) = {
+            let packing = &mut *self.packing();
+            match nodes_min {
+                Some(nodes_min) => packing.nodes_min = nodes_min,
+                None => packing.calm.postpone(now),
+            }
+            (packing.derating.observe(now, strained.map(|it| it.1)), packing.derating.share)
+        };
+        let Some((node, _)) = strained else { return Ok(()) };
+        let reason =
+            || format!("tenants of node {} are over the limit", self.agent().name_of(node));
+        let unfinished = self.being_emptied();
+        if !unfinished.is_empty() {
+            let mut spare = self.packing().spare.clone();
+            spare.retain(|node| !unfinished.contains(node));
+            self.keep_spare(spare).await?;
+            self.packing().calm.regret(now);
+            self.log_decision("stop emptying nodes".into(), reason()).await?;
+        }
+        if lowered {
+            let action = format!("hold nodes to {:.0}% of their ceilings", share * 100.0);
+            self.log_decision(action, reason()).await?;
+        }
+        Ok(())
+    }
+
     /// Returns whether it is time to try for fewer nodes.
     fn note_nodes(&self, now: Moment) -> bool {
         let open = self.nodes_to_pack().into_iter().filter(|node| node.capacity.is_some());
@@ -106,13 +165,16 @@ impl Office {
 
     pub(super) fn nodes_to_pack(&self) -> Vec<packer::Node> {
         let fleet = self.mirrored_fleet();
+        let slow = BTreeSet::from_iter(self.monitor().health.slow().map(|(node, _)| node));
+        let is_fit = |node: &Node| node.is_alive() && node.is_open() && !slow.contains(&node.id());
         let census = self.directory.census.lock();
         let mut nodes: Vec<_> = fleet.nodes().collect();
         nodes.sort_by_key(|node| node.member.arrival);
         let nodes = nodes.into_iter().map(|node| packer::Node {
             id: node.id(),
             zone: node.member.info.zone.clone(),
-            capacity: census.capacity(node.id()).filter(|_| node.is_alive() && node.is_open()),
+            capacity: census.capacity(node.id()).filter(|_| is_fit(node)),
+            processor: census.processor(node.id()),
             is_spare: node.is_spare,
         });
         nodes.collect()
@@ -120,10 +182,11 @@ impl Office {
 
     pub(super) async fn picture(&self, is_calm: bool) -> Picture {
         let (office, nodes) = (self.clone(), self.nodes_to_pack());
+        let Packing { nodes_min, derating: Derating { share: derating, .. }, .. } = *self.packing();
         let draw = move || {
             let (mut partitions, owners) = office.partitions_to_pack();
             partitions.push(office.directory_to_pack());
-            let fleet = packer::Fleet { nodes, partitions, is_calm };
+            let fleet = packer::Fleet { nodes, partitions, is_calm, nodes_min, derating };
             Picture { plan: packer::plan(&fleet), fleet, owners }
         };
         self.cluster().env().offload(draw).await
@@ -131,6 +194,7 @@ impl Office {
 
     fn partitions_to_pack(&self) -> (Vec<packer::Partition>, Vec<Arc<TenantRecord>>) {
         let (tenants, now) = (self.agent().mirror.tenants(), self.cluster().env().wall_clock());
+        let balanced = self.monitor().handovers.lately_balanced(self.cluster().env().now());
         let census = self.directory.census.lock();
         let each =
             tenants.iter().flat_map(|record| record.partitions.iter().map(move |it| (record, it)));
@@ -139,7 +203,8 @@ impl Office {
                 || record.passage.is_some()
                 || partition.retired_at.is_some()
                 || census.is_loading(partition.id)
-                || census.is_spared(partition.id);
+                || census.is_spared(partition.id)
+                || balanced.contains(&partition.id);
             let profile = census.profile(partition.id);
             let partition = packer::Partition {
                 id: partition.id,
@@ -185,6 +250,7 @@ impl Office {
             nodes: nodes.filter(|(node, outlook)| outlook.replicas > 0 && !node.is_spare).count(),
             fullness: plan.nodes.iter().map(|it| it.fullness.greatest().1).sum(),
             unmovable: fleet.partitions.iter().filter(|it| !it.is_movable()).count(),
+            nodes_min: fleet.nodes_min,
         };
         packing.calm.observe(now, need);
         if fleet.is_calm && plan.moves.is_empty() && !owners.iter().any(|it| it.is_moving()) {
@@ -192,13 +258,15 @@ impl Office {
         }
     }
 
-    fn spare_after(&self, Picture { fleet, plan, .. }: &Picture) -> BTreeSet<NodeId> {
+    fn spare_after(&self, Picture { fleet, plan, owners }: &Picture) -> BTreeSet<NodeId> {
+        // A node cannot be planned empty while one of its partitions is moving for another reason.
+        let is_decided = fleet.is_calm && !owners.iter().any(|it| it.is_moving());
         let nodes = fleet.nodes.iter().zip(&plan.nodes);
-        let spare =
-            nodes.filter(|(node, outlook)| match fleet.is_calm && node.capacity.is_some() {
-                true => outlook.planned_replicas == 0,
-                false => node.is_spare && outlook.planned_replicas <= outlook.replicas,
-            });
+        let spare = nodes.filter(|(node, outlook)| match node.capacity {
+            Some(_) if fleet.is_calm && outlook.planned_replicas == 0 => true,
+            Some(_) if is_decided => false,
+            _ => node.is_spare && outlook.planned_replicas <= outlook.replicas,
+        });
         spare.map(|(node, _)| node.id).collect()
     }
 
@@ -262,7 +330,7 @@ impl Office {
     }
 
     /// Records a move, unless anything that the plan took for granted has changed.
-    async fn order_packing(
+    pub(super) async fn order_packing(
         &self,
         seen: &TenantRecord,
         id: PartitionId,
@@ -304,7 +372,7 @@ impl Office {
 }
 
 /// The leader first, and then in the order in which gateways would ask the others to lead.
-fn seats(census: &Census, partition: &PartitionRecord) -> Vec<NodeId> {
+pub(super) fn seats(census: &Census, partition: &PartitionRecord) -> Vec<NodeId> {
     let planned = partition.moving.as_ref().and_then(|moving| moving.lead);
     let (leader, mut voters) =
         (planned.or(census.leader(partition.id)), partition.destined().to_vec());

@@ -89,6 +89,11 @@ impl Office {
         let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
             return Vec::new();
         };
+        let room = |resource| {
+            let outlooks = &self.packing().outlooks;
+            outlooks.values().map(|(_, it)| (1.0 - it.pressure.of(resource)).max(0.0)).sum()
+        };
+        let room = Amounts(Resource::ALL.map(room));
         let (tenants, census) = (self.agent().mirror.tenants(), self.directory.census.lock());
         let is_busy = |record: &&Arc<TenantRecord>| {
             let profiles = record.serving().filter_map(|it| census.profile(it.id));
@@ -104,8 +109,9 @@ impl Office {
         let is_crowded = tenants.iter().filter(is_busy).nth(1).is_some();
         let remarkable = |record: Arc<TenantRecord>| {
             let (nodes, is_held) = (capacities.len(), record.is_held(now));
-            let measures =
-                Measures { nodes, is_held, ..measure(&census, &record, ceilings, is_crowded)? };
+            let measures = measure(&census, &record, ceilings, is_crowded)?;
+            let room = room.of(measures.tightest.0);
+            let measures = Measures { nodes, room, is_held, ..measures };
             measures.is_remarkable().then_some((record, measures))
         };
         tenants.into_iter().filter_map(remarkable).collect()
@@ -196,6 +202,7 @@ fn measure(
     Some(Measures {
         partitions: profiles.len(),
         nodes: 0,
+        room: 0.0,
         is_held: false,
         tightest: strains.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1))?,
         strain: strains.iter().map(|it| it.1).sum(),

@@ -41,6 +41,8 @@ pub struct Measures {
     pub partitions: usize,
     /// The nodes that could take a replica.
     pub nodes: usize,
+    /// The strain that the fleet's nodes could still take, of the resource that is tightest.
+    pub room: f32,
     /// An operator has lately chosen the number of partitions.
     pub is_held: bool,
     /// The resource that one of its partitions is shortest of, and that partition's strain.
@@ -101,7 +103,8 @@ impl Measures {
             && self.tightest.0 == Resource::Processor
             && self.strain >= MEAN_STRAIN_MAX * self.partitions as f32;
         let is_due = self.tightest.1 >= STRAIN_MAX || are_nodes_full;
-        (is_due && wanted > self.partitions).then_some(wanted)
+        let leaving = self.strain * (1.0 - self.partitions as f32 / wanted.max(1) as f32);
+        (is_due && wanted > self.partitions && leaving <= self.room).then_some(wanted)
     }
 
     fn narrower(&self) -> Option<usize> {
@@ -169,6 +172,7 @@ mod tests {
         Measures {
             partitions,
             nodes: 12,
+            room: 12.0,
             is_held: false,
             tightest: (Resource::Processor, strain),
             strain: all,
@@ -207,6 +211,12 @@ mod tests {
         let large = Measures { tightest: (Resource::Storage, 1.0), ..tenant(1, 1.0, 0.0) };
         assert_eq!(first(large), Some((15, Advice::Split(3))));
         assert_eq!(first(Measures { nodes: 3, ..large }), None);
+    }
+
+    #[test]
+    fn it_is_not_split_where_no_node_has_room_for_the_parts() {
+        assert_eq!(first(Measures { room: 0.5, ..tenant(1, 1.25, 0.0) }), None);
+        assert!(first(Measures { room: 1.0, ..tenant(1, 1.25, 0.0) }).is_some());
     }
 
     #[test]

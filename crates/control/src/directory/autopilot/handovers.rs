@@ -1,0 +1,198 @@
+//! Putting the partitions that are in use before the packer's `leaders`, and ordering what it chooses.
+//!
+//! Idle partitions are left alone, even on a slow node: to move them would wake them (R8), and their
+//! names lead elsewhere once they have left memory. So is the directory, which no commit waits for (R12).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rookery_layout::PartitionId;
+use rookery_packer::{self as packer, Condition, Handover, Host, Led, Mobility, Motive};
+use rookery_runtime::{Moment, NodeId};
+
+use super::packing::{CROSSING_MIN, seats};
+use crate::Result;
+use crate::directory::Office;
+use crate::record::TenantRecord;
+
+/// Between one balancing and the next, so that each is measured before another is made.
+const BALANCING_PAUSE: Duration = Duration::from_secs(10);
+/// After a handover, until the census has surely seen the new leader.
+const SETTLING: Duration = Duration::from_secs(5);
+/// A partition is not moved for balance or relief so soon after a handover.
+const REST: Duration = Duration::from_secs(90);
+const DISPLACEMENT_MEMORY: Duration = Duration::from_secs(3600);
+/// In one round.
+const HANDOVERS_MAX: usize = 512;
+
+/// What has been ordered lately.
+#[derive(Default)]
+pub struct Handovers {
+    partitions: BTreeMap<PartitionId, Handed>,
+    balance_at: Moment,
+    /// The nodes that have been announced as slow.
+    announced: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy)]
+struct Handed {
+    at: Moment,
+    displaced_from: Option<NodeId>,
+}
+
+type Owner = (Arc<TenantRecord>, PartitionId);
+
+impl Handovers {
+    pub(super) fn lately_balanced(&self, now: Moment) -> BTreeSet<PartitionId> {
+        self.partitions.iter().filter(|(_, it)| now - it.at < REST).map(|(&id, _)| id).collect()
+    }
+}
+
+impl Office {
+    /// Returns whether it ordered any.
+    pub(super) async fn hand_over_leaders(&self) -> Result<bool> {
+        self.announce_slow_nodes().await?;
+        let (now, is_emptying) = (self.cluster().env().now(), !self.being_emptied().is_empty());
+        let (may_balance, is_any_slow) = {
+            let super::Monitor { health, handovers, .. } = &mut *self.monitor();
+            let memory = |it: &Handed| it.displaced_from.map_or(REST, |_| DISPLACEMENT_MEMORY);
+            handovers.partitions.retain(|_, it| now - it.at < memory(it));
+            let may_balance = health.is_informed() && now >= handovers.balance_at && !is_emptying;
+            (may_balance, health.slow().next().is_some())
+        };
+        if !may_balance && !is_any_slow || self.directory.census.lock().is_quiet() {
+            return Ok(false);
+        }
+        let office = self.clone();
+        let choose = move || {
+            let (led, owners) = office.partitions_in_use(now);
+            (packer::handovers(&office.hosts(), &led, may_balance), owners)
+        };
+        let (mut chosen, owners) = self.cluster().env().offload(choose).await;
+        chosen.truncate(HANDOVERS_MAX);
+        if chosen.is_empty() {
+            return Ok(false);
+        }
+        self.note_handovers(&chosen, &owners, now);
+        let orders = chosen.iter().map(|Handover { partition, voters, .. }| {
+            let (record, id) = &owners[*partition];
+            self.order_packing(record, *id, voters.clone())
+        });
+        for error in join_all(orders).await.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "a handover will be planned again");
+        }
+        self.nudge_steward();
+        for (action, reason) in self.explain_handovers(&chosen) {
+            self.log_decision(action, reason).await?;
+        }
+        Ok(true)
+    }
+
+    fn hosts(&self) -> BTreeMap<NodeId, Host> {
+        let fleet = self.mirrored_fleet();
+        let hosts = fleet.nodes().filter(|it| it.is_alive() && it.is_open()).filter_map(|node| {
+            let (capacity, processor) = {
+                let census = self.directory.census.lock();
+                (census.capacity(node.id())?, census.processor(node.id()))
+            };
+            let health = &self.monitor().health;
+            let condition = match () {
+                () if health.slowness(node.id()).is_some() => Condition::Slow,
+                () if health.is_suspect(node.id()) => Condition::Suspect,
+                () if node.is_spare => Condition::Spare,
+                () => Condition::Sound,
+            };
+            let (background, per_core) =
+                (processor.background_cores / capacity.cores, processor.price / capacity.cores);
+            Some((node.id(), Host { condition, background, per_core }))
+        });
+        hosts.collect()
+    }
+
+    fn partitions_in_use(&self, now: Moment) -> (Vec<Led>, Vec<Owner>) {
+        let (tenants, wall) = (self.agent().mirror.tenants(), self.cluster().env().wall_clock());
+        let (census, monitor) = (self.directory.census.lock(), self.monitor());
+        let each = tenants.iter().flat_map(|record| record.serving().map(move |it| (record, it)));
+        let in_use = each.filter_map(|(record, partition)| {
+            let (id, profile) = (partition.id, census.profile(partition.id)?);
+            let leader = census.leader(id).filter(|_| profile.is_in_use(census.now()))?;
+            let handed = monitor.handovers.partitions.get(&id);
+            let is_handed_within = |time| handed.is_some_and(|it| now - it.at < time);
+            let displaced_from = handed.and_then(|it| it.displaced_from);
+            let is_busy = partition.moving.is_some()
+                || record.passage.is_some()
+                || record.splitting
+                || census.is_loading(id)
+                || census.is_spared(id)
+                || is_handed_within(SETTLING);
+            // An operator's choice of leader yields only to the limit, and is then restored.
+            let round_trip = monitor.usual_round_trip(leader);
+            let yields = || {
+                displaced_from.is_some() || monitor.latency.is_over_limit(leader, id, round_trip)
+            };
+            let mobility = match () {
+                () if is_busy || record.is_held(wall) && !yields() => Mobility::Fixed,
+                () if record.is_held(wall) || is_handed_within(REST) => Mobility::Reluctant,
+                () if profile.crossing >= CROSSING_MIN => Mobility::Reluctant,
+                () => Mobility::Free,
+            };
+            let (voters, load) = (seats(&census, partition), census.present(profile));
+            let (leader_cores, replica_cores) = (load.leader_cores, load.replica_cores);
+            let led = Led { voters, leader_cores, replica_cores, mobility, displaced_from };
+            Some((led, (record.clone(), id)))
+        });
+        in_use.unzip()
+    }
+
+    fn note_handovers(&self, chosen: &[Handover], owners: &[Owner], now: Moment) {
+        self.packing().calm.disturb(now);
+        let Handovers { partitions, balance_at, .. } = &mut self.monitor().handovers;
+        *balance_at = now + BALANCING_PAUSE;
+        for handover in chosen {
+            let (_, id) = owners[handover.partition];
+            let first = partitions.get(&id).and_then(|it| it.displaced_from);
+            let displaced_from = first
+                .or(Some(handover.from))
+                .filter(|&node| handover.motive == Motive::Evacuate && node != handover.voters[0]);
+            partitions.insert(id, Handed { at: now, displaced_from });
+        }
+    }
+
+    async fn announce_slow_nodes(&self) -> Result<()> {
+        let slow = BTreeMap::from_iter(self.monitor().health.slow());
+        let nodes = slow.keys().copied().collect();
+        let announced = std::mem::replace(&mut self.monitor().handovers.announced, nodes);
+        for (&node, slowness) in slow.iter().filter(|(node, _)| !announced.contains(node)) {
+            let action = format!("keep leaders off node {}", self.agent().name_of(node));
+            self.log_decision(action, slowness.to_string()).await?;
+        }
+        for &node in announced.iter().filter(|node| !slow.contains_key(node)) {
+            let action = format!("let node {} lead again", self.agent().name_of(node));
+            self.log_decision(action, "it is no longer found slow".into()).await?;
+        }
+        Ok(())
+    }
+
+    /// One line for each node and motive.
+    fn explain_handovers(&self, chosen: &[Handover]) -> Vec<(String, String)> {
+        let mut groups = BTreeMap::<String, (usize, String)>::new();
+        for handover in chosen {
+            let [from, to] = [handover.from, handover.voters[0]].map(|it| self.agent().name_of(it));
+            let (way, reason) = match handover.motive {
+                Motive::Evacuate => (format!("off node {from}"), "it is slow".into()),
+                Motive::Return => (format!("back to node {to}"), "it has recovered".into()),
+                Motive::Balance { from: busier, to: idler } => (
+                    format!("from node {from} to node {to}"),
+                    format!("they are {:.0}% and {:.0}% busy", busier * 100.0, idler * 100.0),
+                ),
+            };
+            groups.entry(way).or_insert((0, reason)).0 += 1;
+        }
+        let line = |(way, (count, reason))| {
+            (format!("hand {count} leader{} {way}", if count == 1 { "" } else { "s" }), reason)
+        };
+        groups.into_iter().map(line).collect()
+    }
+}

@@ -120,6 +120,11 @@ impl Bin {
         self.shares(self.series().map(lasting), 0.0, 0)
     }
 
+    pub fn present_fullness(&self) -> Amounts {
+        let Amounts([cores, disk, cache, ..]) = self.in_use(2);
+        self.shares([cores, disk, cache], 0.0, 0)
+    }
+
     /// What has been in use throughout the latest `windows`.
     pub fn in_use(&self, windows: usize) -> Amounts {
         let least = |series: Series| series.0[..windows].iter().copied().fold(f32::MAX, f32::min);

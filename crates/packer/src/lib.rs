@@ -114,8 +114,8 @@ pub struct Outlook {
     /// Without the bursts.
     pub lasting_use: Amounts,
     pub fullness: Amounts,
-    /// Only of load that has lasted until now, or comes round each day.
-    pub pressure: Amounts,
+    /// Only of what it has carried for the last few seconds, and with no node failed.
+    pub present_fullness: Amounts,
     pub planned_fullness: Amounts,
     pub replicas: usize,
     pub planned_replicas: usize,
@@ -166,7 +166,7 @@ pub fn plan(fleet: &Fleet) -> Plan {
         in_use: before.in_use(1),
         lasting_use: before.in_use(RECENT_SLOTS),
         fullness: before.fullness(),
-        pressure: before.pressure(),
+        present_fullness: before.present_fullness(),
         planned_fullness: after.fullness(),
         replicas: before.partitions.len(),
         planned_replicas: after.partitions.len(),

@@ -19,6 +19,8 @@ const FILL_TO_FINISH: f32 = 0.92;
 /// On paper, and until smaller replicas have made way.
 const CRAMMED: f32 = 1.0;
 const DESPERATE: f32 = 1.2;
+/// Above this, and with what it would inherit from a peer, a node has little room to give.
+const ROOMY: f32 = 0.6;
 /// A move must take this share of a ceiling off a node to be worth its disturbance.
 const RELIEF_MIN: f32 = 0.002;
 /// What moving a replica costs besides its bytes, in bytes.
@@ -32,9 +34,9 @@ impl Board<'_> {
         let pressed =
             (0..self.bins.len()).map(|node| (node, self.bins[node].pressure().greatest()));
         let mut pressed: Vec<_> = pressed.filter(|(_, (_, share))| *share > 1.0).collect();
-        // With all processors full, each move would only be undone by the next waver of the load.
-        let room = |node: usize| FILL - self.bins[node].pressure().of(Resource::Processor);
-        if self.open_nodes().map(room).sum::<f32>() < 0.0 {
+        // With all processors nearly full, each move would only be undone by the next waver of the load.
+        let busy = |node: usize| self.bins[node].present_fullness().of(Resource::Processor);
+        if self.open_nodes().all(|node| busy(node) > ROOMY) {
             pressed.retain(|(_, (resource, _))| *resource != Resource::Processor);
         }
         pressed.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));

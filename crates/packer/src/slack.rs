@@ -16,7 +16,7 @@ const AIM_SECONDS: f32 = 0.8 * LIMIT_SECONDS;
 /// A node with less of its ceilings in use than this is not slow for want of capacity.
 const DERATING_MIN: f32 = 0.4;
 /// A node that is strained is made to count as this full, so that it is relieved.
-const STRAINED_PRESSURE: f32 = 1.1;
+const STRAINED_PRESSURE: f32 = 1.05;
 /// Long enough for relief to show.
 const LOWERING_PAUSE: Duration = Duration::from_secs(30);
 const RAISING_PAUSE: Duration = Duration::from_secs(600);

@@ -1,6 +1,9 @@
 //! What the packer does with small fleets, and how well it does with a large one.
 
+mod health;
 mod larkspur;
+mod leaders;
+mod limit;
 mod stage;
 
 use rookery_layout::TenantId;

@@ -52,6 +52,8 @@ struct State {
     weather: Weather,
     /// Nothing gets from the first machine to the second.
     cuts: BTreeSet<(usize, usize)>,
+    /// Added to all that a machine sends to others.
+    lags: BTreeMap<usize, Duration>,
     /// The latest process on each machine, alive or not.
     ports: BTreeMap<usize, Arc<Port>>,
     machines: BTreeMap<NodeId, usize>,
@@ -148,6 +150,11 @@ impl Wires {
         self.state.lock().weather = weather;
     }
 
+    #[cfg(test)]
+    pub fn set_lag(&self, machine: usize, lag: Duration) {
+        self.state.lock().lags.insert(machine, lag);
+    }
+
     pub fn set_garbling(&self, odds: u32) {
         self.state.lock().garbling_odds = odds;
     }
@@ -210,9 +217,10 @@ impl Wires {
         !self.state.lock().cuts.contains(&(from, to))
     }
 
-    fn latency(&self) -> Duration {
+    fn latency(&self, from: usize) -> Duration {
         let dice = &self.world.dice;
-        dice.spread(if dice.one_in(self.state.lock().weather.long_delay) {
+        let lag = self.state.lock().lags.get(&from).copied().unwrap_or_default();
+        lag + dice.spread(if dice.one_in(self.state.lock().weather.long_delay) {
             LONG_DELAY
         } else {
             LATENCY
@@ -222,7 +230,7 @@ impl Wires {
     /// Carries one frame of a connection, which outlasts a short cut as TCP does.
     async fn carry(&self, from: usize, to: usize) {
         if from != to {
-            self.world.sleep(self.latency()).await;
+            self.world.sleep(self.latency(from)).await;
             while !self.is_open(from, to) {
                 self.world.sleep(UPKEEP_INTERVAL).await;
             }
@@ -272,7 +280,7 @@ impl Port {
     /// Connects to a node that was introduced, if it answers.
     async fn reach(self: &Arc<Self>, node: NodeId) -> Option<End> {
         self.introduced.lock().get(&node)?;
-        self.wires.world.sleep(self.wires.latency()).await;
+        self.wires.world.sleep(self.wires.latency(self.machine)).await;
         let peer = self.wires.port_of(node).filter(|peer| self.can_reach(peer))?;
         if !self.is_connected_to(node) {
             self.connect(&peer);
@@ -431,7 +439,12 @@ impl Network for Handle {
         if dice.one_in(weather.repeat) {
             port.post(to, service, message.clone(), dice.spread(LONG_DELAY));
         }
-        port.post(to, service, port.wires.garble(message, to != self.me()), port.wires.latency());
+        port.post(
+            to,
+            service,
+            port.wires.garble(message, to != self.me()),
+            port.wires.latency(port.machine),
+        );
     }
 
     async fn call(&self, to: NodeId, id: ServiceId, request: Bytes) -> Result<Bytes, CallError> {

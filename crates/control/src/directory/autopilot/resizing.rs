@@ -89,11 +89,8 @@ impl Office {
         let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
             return Vec::new();
         };
-        let room = |resource| {
-            let outlooks = &self.packing().outlooks;
-            outlooks.values().map(|(_, it)| (1.0 - it.pressure.of(resource)).max(0.0)).sum()
-        };
-        let room = Amounts(Resource::ALL.map(room));
+        let fullness =
+            Vec::from_iter(self.packing().outlooks.values().map(|it| it.1.present_fullness));
         let (tenants, census) = (self.agent().mirror.tenants(), self.directory.census.lock());
         let is_busy = |record: &&Arc<TenantRecord>| {
             let profiles = record.serving().filter_map(|it| census.profile(it.id));
@@ -110,7 +107,8 @@ impl Office {
         let remarkable = |record: Arc<TenantRecord>| {
             let (nodes, is_held) = (capacities.len(), record.is_held(now));
             let measures = measure(&census, &record, ceilings, is_crowded)?;
-            let room = room.of(measures.tightest.0);
+            let room =
+                fullness.iter().map(|it| 1.0 - it.of(measures.tightest.0)).fold(0.0, f32::max);
             let measures = Measures { nodes, room, is_held, ..measures };
             measures.is_remarkable().then_some((record, measures))
         };

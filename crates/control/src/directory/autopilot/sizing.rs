@@ -41,7 +41,7 @@ pub struct Measures {
     pub partitions: usize,
     /// The nodes that could take a replica.
     pub nodes: usize,
-    /// The strain that the fleet's nodes could still take, of the resource that is tightest.
+    /// The strain that the emptiest node could still take, of the resource that is tightest.
     pub room: f32,
     /// An operator has lately chosen the number of partitions.
     pub is_held: bool,
@@ -103,8 +103,7 @@ impl Measures {
             && self.tightest.0 == Resource::Processor
             && self.strain >= MEAN_STRAIN_MAX * self.partitions as f32;
         let is_due = self.tightest.1 >= STRAIN_MAX || are_nodes_full;
-        let leaving = self.strain * (1.0 - self.partitions as f32 / wanted.max(1) as f32);
-        (is_due && wanted > self.partitions && leaving <= self.room).then_some(wanted)
+        (is_due && wanted > self.partitions && self.room >= STRAIN_AFTER_SPLIT).then_some(wanted)
     }
 
     fn narrower(&self) -> Option<usize> {
@@ -172,7 +171,7 @@ mod tests {
         Measures {
             partitions,
             nodes: 12,
-            room: 12.0,
+            room: 1.0,
             is_held: false,
             tightest: (Resource::Processor, strain),
             strain: all,
@@ -214,9 +213,9 @@ mod tests {
     }
 
     #[test]
-    fn it_is_not_split_where_no_node_has_room_for_the_parts() {
-        assert_eq!(first(Measures { room: 0.5, ..tenant(1, 1.25, 0.0) }), None);
-        assert!(first(Measures { room: 1.0, ..tenant(1, 1.25, 0.0) }).is_some());
+    fn it_is_not_split_where_no_node_has_room_for_a_part() {
+        assert_eq!(first(Measures { room: 0.3, ..tenant(1, 1.25, 0.0) }), None);
+        assert!(first(Measures { room: 0.4, ..tenant(1, 1.25, 0.0) }).is_some());
     }
 
     #[test]

@@ -95,7 +95,8 @@ impl Office {
     /// The fullest node that is strained, and its share of its ceiling for processor or disk.
     pub(super) fn most_strained(&self) -> Option<(NodeId, f32)> {
         let pressures = Vec::from_iter(self.packing().outlooks.iter().map(|(&node, (_, it))| {
-            (node, it.pressure.of(Resource::Processor).max(it.pressure.of(Resource::DiskWrites)))
+            let [processor, disk, ..] = it.present_fullness.0;
+            (node, processor.max(disk))
         }));
         let strained = pressures.into_iter().filter(|it| self.monitor().health.is_strained(it.0));
         strained.max_by(|one, other| one.1.total_cmp(&other.1))

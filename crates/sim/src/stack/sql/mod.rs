@@ -24,6 +24,8 @@ mod schema;
 mod session;
 #[cfg(test)]
 mod sizing;
+#[cfg(test)]
+mod slow_nodes;
 mod steps;
 #[cfg(test)]
 mod upgrade;

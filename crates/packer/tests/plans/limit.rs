@@ -1,0 +1,106 @@
+//! How what machines and tenants are measured to have bounds the packing.
+
+use std::time::Duration;
+
+use rookery_packer::{Busy, CpuUse, Derating, Processor, Processors, nodes_min};
+use rookery_runtime::{Moment, NodeId};
+
+use crate::stage::{Stage, cpu};
+use crate::{nodes, spread_over_nine};
+
+fn in_use_after(change: impl Fn(&mut Stage)) -> usize {
+    let mut stage = spread_over_nine(|_, _| cpu(0.1));
+    change(&mut stage);
+    stage.act();
+    stage.in_use().len()
+}
+
+#[test]
+fn the_nearer_a_tenant_is_to_the_limit_the_fewer_nodes_may_be_emptied() {
+    let allowed = |tail_seconds| {
+        let mut nodes = [Busy { tenants: 0.25, background: 0.0, tail_seconds: 0.005 }; 12];
+        nodes[7].tail_seconds = tail_seconds;
+        nodes_min(&nodes)
+    };
+    let expected = [Some(4), Some(5), Some(9), None, None];
+    assert_eq!([0.01, 0.02, 0.035, 0.045, 0.2].map(allowed), expected);
+    assert_eq!([0, 7].map(|least| in_use_after(|it| it.fleet.nodes_min = least)), [3, 7]);
+}
+
+#[test]
+fn a_load_that_costs_the_machines_more_than_the_process_keeps_more_of_them() {
+    let at = |processor: Processor| {
+        in_use_after(|it| it.fleet.nodes.iter_mut().for_each(|node| node.processor = processor))
+    };
+    assert!(at(Processor { price: 2.5, background_cores: 0.0 }) >= 4);
+    assert!(at(Processor { price: 1.0, background_cores: 1.6 }) >= 4);
+}
+
+#[test]
+fn a_machine_is_as_busy_as_all_its_work_makes_it_unless_the_node_never_waits_for_that() {
+    let utilization = |cores, idle_cores, waiting_threads| {
+        CpuUse { cores, own_cores: 1.0, idle_cores, stolen_share: 0.0, waiting_threads }
+            .utilization()
+    };
+    assert_eq!(utilization(4.0, 1.0, 0.5), 0.75, "a tunnel takes two cores");
+    assert_eq!(utilization(2.0, 20.0, 0.0), 0.5, "it is given two cores of a large machine");
+    assert_eq!(utilization(4.0, 0.0, 0.0), 0.5, "the other work gives way");
+    assert_eq!(utilization(4.0, 0.0, 2.0), 1.0);
+}
+
+#[test]
+fn each_machine_has_its_own_price_and_an_idle_one_has_the_fleets() {
+    let mut processors = Processors::default();
+    for (node, profiled_cores, used) in [(0, 1.0, 1.5), (1, 1.0, 1.5), (2, 1.0, 3.0), (3, 0.0, 1.0)]
+    {
+        let cpu =
+            CpuUse { cores: 4.0, own_cores: used, idle_cores: 4.0 - used, ..CpuUse::default() };
+        processors.observe(NodeId(node), profiled_cores, cpu);
+    }
+    let tenths = |node| (processors.of(NodeId(node)).price * 10.0).round();
+    assert_eq!([0, 2, 3].map(tenths), [15.0, 29.0, 20.0]);
+    assert_eq!(processors.of(NodeId(3)).background_cores, 1.0);
+}
+
+#[test]
+fn tenants_that_are_over_the_limit_below_the_ceilings_are_spread_onto_idle_nodes() {
+    let mut stage = nodes(6, 0);
+    for tenant in 0..30 {
+        stage.add([0, 1, 2].map(|seat| (tenant + seat) % 3), |_| cpu(0.14));
+    }
+    let pressure = stage.act().nodes[0].present_fullness.greatest().1;
+    assert_eq!(stage.in_use().len(), 3);
+
+    let (mut derating, at) = (Derating::default(), |second| Moment(Duration::from_secs(second)));
+    assert!(!derating.observe(at(0), Some(0.2)), "an idle node is not slow for want of capacity");
+    assert!(derating.observe(at(2), Some(pressure)));
+    assert!(!derating.observe(at(4), Some(0.9)), "relief is given time");
+    stage.fleet.derating = derating.share;
+    (0..5).for_each(|_| _ = stage.act());
+    assert!(stage.in_use().len() > 3, "and they are not packed again");
+
+    (5..7200).for_each(|second| _ = derating.observe(at(second), None));
+    assert_eq!(derating.share, 1.0);
+}
+
+#[test]
+fn a_fleet_whose_processors_are_all_but_full_copies_nothing() {
+    let mut stage = nodes(6, 0);
+    for (leader, count) in (0..6).zip([60, 34, 34, 34, 34, 34]) {
+        for _ in 0..count {
+            stage.add([0, 1, 2].map(|seat| (leader + seat) % 6), |_| cpu(0.06));
+        }
+    }
+    stage.fleet.is_calm = false;
+    assert!(stage.act().moves.is_empty());
+}
+
+#[test]
+fn the_nodes_that_are_being_emptied_are_finished_before_others_are_chosen() {
+    let mut stage = spread_over_nine(|_, _| cpu(0.01));
+    stage.fleet.nodes[4].is_spare = true;
+    stage.act();
+    assert_eq!(stage.in_use(), [0, 1, 2, 3, 5, 6, 7, 8]);
+    stage.act();
+    assert_eq!(stage.in_use().len(), 3);
+}

@@ -27,6 +27,7 @@ const LASTING_SECONDS: f64 = 90.0;
 const BULK_ROWS: f32 = 500.0;
 /// A tenant with fewer transactions a second is nobody's neighbour.
 const NEIGHBOUR_RATE_MIN: f32 = 1.0;
+const CHANCE_DEVIATIONS: f32 = 2.0;
 
 type Watches = BTreeMap<TenantId, Watch>;
 
@@ -197,6 +198,8 @@ fn measure(
     let strains: Vec<_> = profiles.iter().map(present).collect();
     let (busiest, all) =
         (profiles.iter().map(|it| rate(it)).fold(0.0, f32::max), transactions.max(1.0));
+    // Arrivals are random, and in a light load one partition is often well ahead by chance.
+    let busiest = busiest - CHANCE_DEVIATIONS * (busiest / PRESENT_SECONDS as f32).sqrt();
     Some(Measures {
         partitions: profiles.len(),
         nodes: 0,

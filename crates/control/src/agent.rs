@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use rookery_cluster::{Bar, Cluster, DiskOrigin, Status};
 use rookery_layout::PartitionId;
 use rookery_runtime::format::Format;
-use rookery_runtime::{Caller, CellId, Moment, NodeId, NodeInfo, Service, ServiceId, UnixMicros, format};
+use rookery_runtime::{
+    Caller, CellId, Moment, NodeId, NodeInfo, Service, ServiceId, UnixMicros, format,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

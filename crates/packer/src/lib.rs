@@ -113,6 +113,8 @@ pub struct Outlook {
     pub in_use: Amounts,
     /// Without the bursts.
     pub lasting_use: Amounts,
+    /// In the worst slot, and after the worst failure of another node.
+    pub peak_use: Amounts,
     pub fullness: Amounts,
     /// Only of what it has carried for the last few seconds, and with no node failed.
     pub present_fullness: Amounts,
@@ -165,6 +167,7 @@ pub fn plan(fleet: &Fleet) -> Plan {
     let nodes = start.bins.iter().zip(&end.bins).map(|(before, after)| Outlook {
         in_use: before.in_use(1),
         lasting_use: before.in_use(RECENT_SLOTS),
+        peak_use: before.peaks(),
         fullness: before.fullness(),
         present_fullness: before.present_fullness(),
         planned_fullness: after.fullness(),

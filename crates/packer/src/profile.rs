@@ -19,6 +19,8 @@ pub const SLOTS: usize = RECENT_SLOTS + HOURS as usize;
 /// An hour below both of these is not worth its memory. Nodes keep room for tenants that wake.
 const NEGLIGIBLE_CORES: f32 = 2e-5;
 const NEGLIGIBLE_LOG_BYTES: f32 = 50.0;
+/// As a mean over one window.
+const VISIT_TPS_MAX: f32 = 20.0;
 
 /// A reading of the wall clock, in seconds since 1970.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
@@ -123,11 +125,14 @@ impl Profile {
         sum * (1.0 / windows as f32)
     }
 
-    /// Whether it has load now, and for longer than one short visit would last.
+    /// Whether it has load now, and more or for longer than one short visit would bring.
     pub fn is_in_use(&self, now: Second) -> bool {
         let windows = || self.windows.0.iter().filter(|(_, load)| load.transactions > 0.0);
-        let is_recent = |&(number, _): &(u32, Load)| number + 3 >= now.period(WINDOW_SECONDS);
-        windows().count() >= 3 && windows().any(is_recent)
+        let is_recent = |&&(number, _): &&(u32, Load)| number + 3 >= now.period(WINDOW_SECONDS);
+        let is_lasting = windows().count() >= 3;
+        windows()
+            .filter(is_recent)
+            .any(|(_, load)| is_lasting || load.transactions >= VISIT_TPS_MAX)
     }
 
     /// The most of each amount in any slot.

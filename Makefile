@@ -27,6 +27,12 @@ pools: build
 suites: build
 	@scripts/suites $(SUITES)
 
+.PHONY: shops
+
+# Real shops check out, beside PostgreSQL. For some of it: make shops SHOPS="oscar --checkouts 200"
+shops: build
+	@scripts/shops $(SHOPS)
+
 # The tests of backups once more, with a real S3 server in place of a directory.
 s3: build
 	@scripts/backups-to-s3

@@ -31,6 +31,7 @@ pub mod report;
 pub mod resolver;
 pub mod scatter;
 pub mod schema;
+pub mod shops;
 pub mod siege;
 pub mod tenants;
 pub mod tpcc;

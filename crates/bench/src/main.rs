@@ -8,7 +8,7 @@ use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
     cells, chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, regress,
-    scatter, siege, tenants, tpcc,
+    scatter, shops, siege, tenants, tpcc,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -32,6 +32,8 @@ enum Command {
     Load(race::load::Options),
     /// A tenant with many times its nodes' memory: stalls, memory and disk under a skewed load.
     Overflow(race::overflow::Options),
+    /// Checkouts in real shops, on whole and split tenants and on PostgreSQL. See `make shops`.
+    Shops(shops::Options),
     /// One load, scattered over more and more tenants.
     Scatter(scatter::Options),
     /// TPC-C, with interactive statements and no think time.
@@ -84,6 +86,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Race(options) => format.publish(&race::run(options).await?),
         Command::Load(options) => format.publish(&race::load::run(options).await?),
         Command::Overflow(options) => format.publish(&race::overflow::run(options).await?),
+        Command::Shops(options) => format.publish(&shops::run(options).await?),
         Command::Scatter(options) => format.publish(&scatter::run(options).await?),
         Command::Pgbench(options) => format.publish(&pgbench::run(options).await?),
         Command::Tpcc(options) => format.publish(&tpcc::run(*options).await?),

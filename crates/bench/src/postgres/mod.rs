@@ -1,6 +1,8 @@
 //! PostgreSQL servers to compare with: primaries with quorum commit, and their standbys, on a disk
 //! that flushes no faster than Rookery's simulated one. They let anybody in without a password.
 
+mod delay;
+
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::process::CommandExt;
@@ -12,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 
 use crate::process::{pinned, printed};
+pub use delay::delayed;
 
 /// A primary commits once it and either of these have flushed.
 pub const STANDBYS: [&str; 2] = ["first", "second"];

@@ -21,7 +21,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 use self::peer::Peer;
-use self::stage::{Stage, await_quiet};
+pub(crate) use self::stage::Stage;
+use self::stage::await_quiet;
 use self::workload::{Run, Workload};
 use crate::local::Status;
 use crate::process::{Processes, pinned, printed};

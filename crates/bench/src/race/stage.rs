@@ -43,7 +43,7 @@ impl Stage {
     ) -> Result<T> {
         let Stage { dir, port, server_cores, flush_micros, rookery, .. } = self;
         fs::create_dir(dir).with_context(|| format!("create {}", dir.display()))?;
-        let cluster = LocalCluster { dir: dir.join("rookery"), rookery: rookery.clone() };
+        let cluster = self.cluster();
         let outcome = async {
             let words = format!("local up --port {port} --disk fsync={flush_micros}us --dir");
             let mut up = pinned(server_cores, &rookery.path()?);
@@ -56,8 +56,17 @@ impl Stage {
         outcome.and_then(|outcome| stopped.map(|()| outcome))
     }
 
+    pub fn cluster(&self) -> LocalCluster {
+        LocalCluster { dir: self.dir.join("rookery"), rookery: self.rookery.clone() }
+    }
+
+    /// The first of ten.
+    pub fn peer_port(&self) -> u16 {
+        self.port + 90
+    }
+
     pub fn start_peer(&self, pools: bool) -> Result<Peer> {
-        Peer::start(self, self.port + 90, pools)
+        Peer::start(self, self.peer_port(), pools)
     }
 
     /// For a benchmark that is its own client.

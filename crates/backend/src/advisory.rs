@@ -226,7 +226,12 @@ impl Keeper<'_> {
         while let Some(wanted) = unexplored.pop() {
             for (next, _) in others.extract_if(.., |(_, theirs)| blocks(theirs, wanted)) {
                 if blocks(&held, *next) {
-                    return Err(kv_error(kv::Error::Deadlock { among_writers: true }));
+                    let (among_writers, is_upgrade, other_statement) = (true, false, None);
+                    return Err(kv_error(kv::Error::Deadlock {
+                        among_writers,
+                        is_upgrade,
+                        other_statement,
+                    }));
                 }
                 unexplored.push(*next);
             }

@@ -67,7 +67,7 @@ impl Backend {
             }
         };
         open.tab = Some(tab);
-        agrees.ok_or_else(|| kv_error(kv::Error::StaleRead))
+        agrees.ok_or_else(|| kv_error(kv::Error::StaleRead(None)))
     }
 }
 

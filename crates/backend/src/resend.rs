@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rookery_budget::{Budget, Stop};
 use rookery_runtime::Env;
-use rookery_value::{Error, SqlState};
+use rookery_value::{AbortCause, Error};
 
 const MEMORY_BYTES_MAX: u64 = 16 << 20;
 /// Of holding a thread. Waiting for locks or the disk is free.
@@ -51,7 +51,5 @@ impl Resent {
 
 pub(crate) fn too_large() -> Error {
     let message = "the statement was lost in a failover, and is too large to be run again unasked";
-    Error::new(SqlState::SERIALIZATION_FAILURE, message)
-        .with_hint("The transaction might succeed if retried.")
-        .with_routine("resent_statement")
+    Error::aborted(AbortCause::Failover, message).with_routine("resent_statement")
 }

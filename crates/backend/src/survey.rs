@@ -14,7 +14,7 @@ use rookery_runtime::{Network, NodeInfo, ServiceId, format};
 use rookery_sql::activity::{Activity, Lock, LockWait};
 pub use rookery_sql::activity::{Interruption, SessionState, SessionStatus, StatementStatistics};
 use rookery_transaction::{ListedLock, Owner};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Abort, Error, Result, SqlState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,17 @@ pub enum SurveyQuestion {
     ResetStatements,
     /// `bool`: whether the tenant has a session there with this process id.
     Interrupt(i32, Interruption),
+    /// `Vec<AbortCount>`
+    Aborts,
+}
+
+/// How often clients were told to retry, for one reason and at one statement.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AbortCount {
+    pub abort: Abort,
+    /// Without its constants. It is empty if it is not known, or there was no room for it.
+    pub statement: String,
+    pub count: u64,
 }
 
 /// Who is to answer.
@@ -115,6 +126,24 @@ impl Survey<'_> {
         statements.sort_by_key(|statement| Reverse(statement.total_nanos));
         statements.truncate(STATEMENTS_MAX);
         Ok(statements)
+    }
+
+    /// The commonest first, each with the text of the statement on the other side, if that is known.
+    pub async fn aborts(self) -> Result<Vec<(AbortCount, Option<String>)>> {
+        let mut sums = BTreeMap::<_, u64>::new();
+        for count in self.ask::<Vec<AbortCount>>(SurveyQuestion::Aborts).await?.flat_map(|it| it.1)
+        {
+            *sums.entry((count.abort, count.statement)).or_default() += count.count;
+        }
+        let has_conflicts = sums.keys().any(|(abort, _)| abort.other_statement.is_some());
+        let statements = if has_conflicts { self.statements().await? } else { Vec::new() };
+        let texts = BTreeMap::from_iter(statements.into_iter().map(|it| (it.id, it.query)));
+        let mut counts = Vec::from_iter(sums.into_iter().map(|((abort, statement), count)| {
+            let other = abort.other_statement.and_then(|id| texts.get(&id).cloned());
+            (AbortCount { abort, statement, count }, other)
+        }));
+        counts.sort_by_key(|(it, _)| Reverse(it.count));
+        Ok(counts)
     }
 
     pub(crate) async fn reset_statements(self) -> Result<()> {

@@ -162,6 +162,7 @@ impl Worker<'_, '_, '_> {
         }
         self.session.effects.is_adrift = prepared.is_pure_read();
         self.open.kv.name_statement(query.text);
+        self.open.kv.advise(rookery_kv::Advice { statement: Some(prepared.id()) });
         let outcome = self.sql().0.execute(&prepared, arguments).await?;
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };

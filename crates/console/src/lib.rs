@@ -23,6 +23,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("style.css", "text/css", include_str!("../web/style.css")),
     ("rook.svg", "image/svg+xml", include_str!("../web/rook.svg")),
     ("libraries.js", SCRIPT, include_str!("../vendor/libraries.js")),
+    ("aborts.js", SCRIPT, include_str!("../web/aborts.js")),
     ("api.js", SCRIPT, include_str!("../web/api.js")),
     ("charts.js", SCRIPT, include_str!("../web/charts.js")),
     ("database.js", SCRIPT, include_str!("../web/database.js")),

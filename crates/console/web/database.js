@@ -4,6 +4,7 @@
 // from the database itself and wake it, so they are asked for only when they may have changed.
 // Customers never hear of either.
 
+import { Aborts } from "./aborts.js";
 import { databasePath, useLive } from "./api.js";
 import { Graph, Timeline, hue } from "./charts.js";
 import {
@@ -73,6 +74,7 @@ export function DatabasePage({ name, isOperator }) {
     <${Figures} ...${activity.now} />
     <${Traffic} activity=${activity} />
     <${Sessions} ...${sessions} />
+    <${Aborts} name=${name} />
     ${isOperator ? inside : html`<${Usage} name=${name} />`}
     ${Dialog && html`<${Dialog} database=${database} onClose=${() => setDialog(null)} />`}`;
 }

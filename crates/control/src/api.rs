@@ -88,6 +88,22 @@ pub struct Explained {
     pub crossings: Vec<Crossing>,
     /// A small part of it, without keys.
     pub graph: Sketch,
+    pub aborts: Vec<Aborts>,
+}
+
+/// Transactions that failed with 40001 or 40P01, for one reason and at one statement. They are
+/// counted as `pg_stat_statements` is: in the nodes' memory, and until that is reset.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Aborts {
+    /// `upgrade_deadlock`, `order_deadlock`, `stale_read`, `schema_change`, `move`, `failover`,
+    /// `overload` or `cancellation`.
+    pub cause: String,
+    pub count: u64,
+    /// The one that failed, without its constants. There is none for a commit at Sync, or once
+    /// too many kinds have failed.
+    pub statement: Option<String>,
+    /// The one that it conflicted with.
+    pub other_statement: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]

@@ -56,6 +56,8 @@ pub(crate) struct Member {
     pub queue: Vec<Op>,
     pub queue_bytes: usize,
     flight: Option<Flight>,
+    /// The last that it was sent.
+    pub advice: kv::Advice,
     /// The transaction depends on this partition. Reading a copy at the anchor does not count.
     pub touched: bool,
     /// The present statement has looked for rows there, or written some.
@@ -77,7 +79,19 @@ impl Member {
     pub fn new(place: Place) -> Member {
         let (queue, queue_bytes, flight, touched, visited, wrote, confirmed) = Default::default();
         let read = matches!(place, Place::Here(_));
-        Member { place, queue, queue_bytes, flight, touched, visited, wrote, read, confirmed }
+        let advice = kv::Advice::default();
+        Member {
+            place,
+            advice,
+            queue,
+            queue_bytes,
+            flight,
+            touched,
+            visited,
+            wrote,
+            read,
+            confirmed,
+        }
     }
 
     /// Undoing a write counts as one: the member must hear of that too before it prepares.

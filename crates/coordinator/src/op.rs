@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rookery_kv::{
-    self as kv, Access, IndexId, KeyRange, Pair, Savepoint, Scan, Sees, SequenceId, SequenceState,
-    Transaction, TransactionId, Wait,
+    self as kv, Access, Advice, IndexId, KeyRange, Pair, Savepoint, Scan, Sees, SequenceId,
+    SequenceState, Transaction, TransactionId, Wait,
 };
 use rookery_layout::Layout;
 use rookery_transaction::LocalTransaction;
@@ -25,6 +25,7 @@ pub(crate) enum Mark {
     RollbackTo(Savepoint),
     Release(Savepoint),
     LockTimeout(Option<Duration>),
+    Advise(Advice),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -161,6 +162,7 @@ impl Mark {
             Mark::RollbackTo(savepoint) => transaction.rollback_to(savepoint),
             Mark::Release(savepoint) => transaction.release(savepoint),
             Mark::LockTimeout(limit) => transaction.set_lock_timeout(limit),
+            Mark::Advise(advice) => transaction.advise(advice),
         }
     }
 }

@@ -38,6 +38,8 @@ pub(crate) struct Party {
     /// The savepoints and the setting that a new member must start with.
     savepoints: usize,
     lock_timeout: Option<Duration>,
+    /// A member hears it only if it is asked something meanwhile.
+    advice: kv::Advice,
     /// A call was dropped before all its answers were in.
     interrupted: bool,
     /// What to count when it commits.
@@ -74,6 +76,7 @@ impl Party {
             signals: Arc::default(),
             savepoints: 0,
             lock_timeout: None,
+            advice: kv::Advice::default(),
             interrupted: false,
             tally: Tally { committed: u64::from(account.is_some()), ..Tally::default() },
             doom: None,
@@ -98,13 +101,18 @@ impl Party {
     }
 
     fn member(&mut self, partition: PartitionId) -> &mut Member {
-        self.members.entry(partition).or_insert_with(|| {
+        let member = self.members.entry(partition).or_insert_with(|| {
             let mut member = Member::new(Place::Unjoined);
             member.queue.extend(std::iter::repeat_n(Op::Mark(Mark::Savepoint), self.savepoints));
             member.queue.extend(self.lock_timeout.map(|it| Op::Mark(Mark::LockTimeout(Some(it)))));
             member.queue.extend((self.mode == Mode::Writing).then_some(Op::IntendToWrite));
             member
-        })
+        });
+        if !matches!(member.place, Place::Here(_)) && member.advice != self.advice {
+            member.advice = self.advice;
+            member.queue.push(Op::Mark(Mark::Advise(self.advice)));
+        }
+        member
     }
 
     pub fn mark(&mut self, mark: Mark) {
@@ -115,6 +123,10 @@ impl Party {
             Mark::Release(savepoint) => self.savepoints = savepoint.0 - 1,
             Mark::LockTimeout(limit) if limit == self.lock_timeout => return,
             Mark::LockTimeout(limit) => self.lock_timeout = limit,
+            Mark::Advise(advice) => {
+                self.advice = advice;
+                return drop(self.here().map(|here| here.advise(advice)));
+            }
         }
         for member in self.members.values_mut() {
             let repeated = matches!(

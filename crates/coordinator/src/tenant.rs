@@ -133,6 +133,13 @@ impl TenantTransaction {
         }
     }
 
+    pub fn advise(&mut self, advice: kv::Advice) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.advise(advice),
+            Kind::Split(split) => split.mark(Mark::Advise(advice)),
+        }
+    }
+
     pub async fn claim_idempotency_key(&mut self, key: &str) -> kv::Result<()> {
         match &mut self.0 {
             Kind::Whole(whole) => whole.claim_idempotency_key(key).await,

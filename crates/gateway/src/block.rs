@@ -201,7 +201,8 @@ impl Session {
     fn rollback_to(&mut self, name: &str) -> Result<()> {
         self.block.require("ROLLBACK TO SAVEPOINT")?;
         let depth = self.block.find(name)?;
-        self.remote.check_not_lost()?;
+        // This succeeds even if the transaction was lost, whose next statement or commit then fails.
+        // An ORM that cannot return to its savepoint may never roll back, and so lose its connection.
         // If the leader has not heard of the savepoint, nothing was done under it.
         if depth < self.remote.backlog.savepoints_kept {
             self.remote.backlog.rollback_to = Some(depth);

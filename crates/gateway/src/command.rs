@@ -87,7 +87,11 @@ impl Session {
         let (text, began) = (query.text, self.gateway.env.now());
         self.rows = 0;
         self.retire_at_check(class, as_written)?;
-        let rest = self.dispatch(class, query, wanted, last).await?;
+        let mut rest = self.dispatch(class, query, wanted, last).await;
+        if let Err(error) = &mut rest {
+            self.recorder.record_abort(error, as_written);
+        }
+        let rest = rest?;
         if let Some(retirement) = &mut self.retirement {
             retirement.note_statement(class, text, as_written, self.settings.lasting());
         }

@@ -27,7 +27,7 @@ use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, ServiceId, format};
 use rookery_transaction::Ticket;
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{AbortCause, Error, Result, SqlState};
 
 use crate::Gateway;
 use crate::atlas::Bearing;
@@ -128,9 +128,11 @@ impl Remote {
         }
     }
 
-    pub fn check_not_lost(&self) -> Result<()> {
+    fn check_not_lost(&self) -> Result<()> {
         if self.state == State::Lost {
-            Err(retryable("the transaction was aborted"))
+            let message = "the transaction was aborted";
+            Err(Error::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Roll it back, and begin it again."))
         } else {
             Ok(())
         }
@@ -425,7 +427,7 @@ impl Remote {
     fn leaderless(&self) -> Error {
         let replicas = self.tenant.replicas.get(&self.anchor);
         let why = self.gateway.tenants.explain_outage(replicas.map_or(&[], Vec::as_slice));
-        retryable(&format!("the database has no leader just now. {why}"))
+        Error::aborted(AbortCause::Failover, format!("the database has no leader just now. {why}"))
     }
 
     fn dropped(&self) -> Error {
@@ -448,13 +450,8 @@ fn is_retryable(error: &Error) -> bool {
     [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED].contains(&error.state)
 }
 
-fn retryable(message: &str) -> Error {
-    Error::new(SqlState::SERIALIZATION_FAILURE, message)
-        .with_hint("The transaction might succeed if retried.")
-}
-
 fn failed_over() -> Reply {
-    Reply::failure(retryable("the transaction was lost in a failover"))
+    Reply::failure(Error::aborted(AbortCause::Failover, "the transaction was lost in a failover"))
 }
 
 fn unknown() -> Reply {

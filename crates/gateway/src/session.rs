@@ -225,7 +225,7 @@ impl Session {
     }
 
     /// Reports an error and fails the transaction, or passes on one that ends the connection.
-    async fn fail(&mut self, error: Error) -> Result<()> {
+    async fn fail(&mut self, mut error: Error) -> Result<()> {
         if [SqlState::CONNECTION_FAILURE, SqlState::DATABASE_DROPPED, SqlState::ADMIN_SHUTDOWN]
             .contains(&error.state)
         {
@@ -235,6 +235,7 @@ impl Session {
             return Err(rookery_budget::Stop::Evicted.into());
         }
         self.gateway.note_error(&self.database, &error);
+        self.recorder.record_abort(&mut error, "");
         self.unvouched_parse = None;
         self.client.output.error("ERROR", &error);
         self.abort().await;

@@ -1,4 +1,5 @@
-//! How often each of a tenant's statements has run through this node, and for how long.
+//! How often each of a tenant's statements has run through this node, and for how long,
+//! and how often it was aborted.
 //!
 //! A session remembers the counters of the texts that it has sent, so counting a statement is a hash
 //! of its text and a few atomic operations. Only a text that is new to the session is normalised, and
@@ -12,18 +13,19 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_backend::survey::StatementStatistics;
+use rookery_backend::survey::{AbortCount, StatementStatistics};
 use rookery_layout::TenantId;
 use rookery_runtime::SharedEnv;
-use rookery_syntax::{Normalized, normalize};
+use rookery_syntax::{COMPARED_BYTES_MAX, Normalized, normalize};
+use rookery_value::{Abort, Error};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::status::{QUERY_BYTES_MAX, start_of};
 
 const TENANT_STATEMENTS_MAX: usize = 1000;
 const SESSION_TEXTS_MAX: usize = 200;
-/// Statements that agree this far are counted as one.
-const COMPARED_BYTES_MAX: usize = 16 << 10;
+/// Beyond this, aborts are counted by their cause alone.
+const TENANT_ABORTS_MAX: usize = 64;
 /// What a statement takes besides its text.
 const ENTRY_BYTES: usize = 160;
 /// A tenant that has run nothing here from one sweep to the next is forgotten (R8).
@@ -45,6 +47,7 @@ struct State {
 #[derive(Default)]
 struct Table {
     by_id: BTreeMap<i64, Entry>,
+    aborts: Vec<AbortCount>,
     bytes: usize,
     calls_at_last_sweep: u64,
 }
@@ -85,7 +88,7 @@ impl Recorder {
         if let Some(counters) = self.by_hash.get(&hash).filter(|it| !it.is_dropped.load(Relaxed)) {
             return counters.add(took, rows);
         }
-        let normalized = normalize(start_of(wrote, COMPARED_BYTES_MAX));
+        let normalized = normalize(wrote);
         let counters =
             rookery_budget::uncharged(|| self.statistics.enter(self.tenant, &normalized));
         counters.add(took, rows);
@@ -93,6 +96,17 @@ impl Recorder {
             self.by_hash.clear();
         }
         self.by_hash.insert(hash, counters);
+    }
+
+    /// Counts an error once, if it is an abort.
+    pub fn record_abort(&self, error: &mut Error, wrote: &str) {
+        let Some(abort) = error.take_abort() else { return };
+        let statement = normalize(wrote);
+        rookery_budget::uncharged(|| {
+            // This makes room, and has the tenant swept.
+            self.statistics.enter(self.tenant, &statement);
+            self.statistics.state.lock().count_abort(self.tenant, abort, &statement.text);
+        });
     }
 }
 
@@ -132,6 +146,10 @@ impl Statistics {
             sum_of_squared_nanos: f64::from_bits(counters.sum_of_squared_nanos.load(Relaxed)),
         };
         entries.map(read).filter(|statement| statement.calls > 0).collect()
+    }
+
+    pub fn aborts_of(&self, tenant: TenantId) -> Vec<AbortCount> {
+        self.state.lock().tenants.get(&tenant).map_or(Vec::new(), |table| table.aborts.clone())
     }
 
     pub fn reset(&self, tenant: TenantId) {
@@ -190,6 +208,24 @@ impl State {
         counters
     }
 
+    fn count_abort(&mut self, tenant: TenantId, mut abort: Abort, statement: &str) {
+        let Some(table) = self.tenants.get_mut(&tenant) else { return };
+        let mut statement = start_of(statement, QUERY_BYTES_MAX);
+        let is_listed =
+            table.aborts.iter().any(|it| it.abort == abort && it.statement == statement);
+        if !is_listed && table.aborts.len() >= TENANT_ABORTS_MAX {
+            (abort.other_statement, statement) = (None, "");
+        }
+        match table.aborts.iter_mut().find(|it| it.abort == abort && it.statement == statement) {
+            Some(listed) => listed.count += 1,
+            None => {
+                table.aborts.push(AbortCount { abort, statement: statement.to_owned(), count: 1 });
+                table.bytes += ENTRY_BYTES + statement.len();
+                self.bytes += ENTRY_BYTES + statement.len();
+            }
+        }
+    }
+
     /// Drops the quarter of a tenant's statements that have run least often.
     fn trim(&mut self, tenant: TenantId) {
         let Some(table) = self.tenants.get_mut(&tenant) else { return };
@@ -202,6 +238,7 @@ impl State {
             self.bytes -= bytes;
         }
         if table.by_id.is_empty() {
+            self.bytes -= table.bytes;
             self.tenants.remove(&tenant);
         }
     }
@@ -254,6 +291,19 @@ mod tests {
             }
             assert!(!neighbours.is_dropped.load(Relaxed) && !frequent.is_dropped.load(Relaxed));
         }
+    }
+
+    #[test]
+    fn aborts_at_too_many_statements_are_still_counted_by_their_cause() {
+        let mut state = State::default();
+        run(&mut state, GREEDY, "SELECT a", usize::MAX);
+        let abort = Abort { cause: rookery_value::AbortCause::StaleRead, other_statement: Some(7) };
+        (0..1000).for_each(|number| state.count_abort(GREEDY, abort, &format!("SELECT a{number}")));
+        let aborts = &state.tenants[&GREEDY].aborts;
+        assert_eq!(aborts.len(), TENANT_ABORTS_MAX + 1);
+        assert_eq!(aborts.iter().map(|it| it.count).sum::<u64>(), 1000);
+        state.trim(GREEDY);
+        assert_eq!((state.tenants.len(), state.bytes), (0, 0));
     }
 
     #[test]

@@ -176,6 +176,7 @@ impl Surveys {
                 format::encode(&self.activity(tenant, partitions))
             }
             SurveyQuestion::Statements => format::encode(&self.statistics.of(tenant)),
+            SurveyQuestion::Aborts => format::encode(&self.statistics.aborts_of(tenant)),
             SurveyQuestion::ResetStatements => {
                 self.statistics.reset(tenant);
                 format::encode(&())

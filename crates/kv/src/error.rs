@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::QueryId;
+
 pub type Result<T> = std::result::Result<T, Error>;
 
 /// Every one of these but `OutcomeUnknown` means that nothing was applied.
@@ -11,9 +13,14 @@ pub enum Error {
     Deadlock {
         /// The cycle is all writers waiting for writers, so PostgreSQL would have met it too.
         among_writers: bool,
+        /// The transaction was waiting to write what it had read.
+        is_upgrade: bool,
+        /// The statement that took the lock for which it waited.
+        other_statement: Option<QueryId>,
     },
+    /// With the statement to which the transaction gave way.
     #[error("could not serialize access: another transaction changed what this one read")]
-    StaleRead,
+    StaleRead(Option<QueryId>),
     #[error("the transaction was lost in a failover")]
     LeaderLost,
     #[error("the transaction was lost when a statement was cancelled at another partition")]
@@ -48,7 +55,7 @@ impl Error {
         matches!(
             self,
             Error::Deadlock { .. }
-                | Error::StaleRead
+                | Error::StaleRead(_)
                 | Error::LeaderLost
                 | Error::Interrupted
                 | Error::StaleLayout

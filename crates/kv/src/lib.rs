@@ -7,6 +7,7 @@
 //!
 //! [`Transaction`] is the whole interface between the SQL engine above and the partitions below.
 
+mod advice;
 pub mod cells;
 mod columns;
 mod error;
@@ -18,6 +19,7 @@ mod transaction;
 
 use serde::{Deserialize, Serialize};
 
+pub use advice::{Advice, QueryId};
 pub use columns::{Access, ColumnId, ColumnSet};
 pub use error::{Error, Result};
 pub use packed::PackedRows;

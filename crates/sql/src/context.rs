@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use rookery_function::Effort;
 use rookery_kv::{self as kv, Access, ColumnId, ColumnSet, IndexId, Transaction, Wait};
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{AbortCause, Error, Result, SqlState};
 use smallvec::SmallVec;
 
 use crate::bind::Binder;
@@ -240,7 +240,7 @@ impl Context<'_> {
         }
         Box::pin(self.rely_on_both(&[], &reads)).await?;
         if !reads.are_of(self.catalog()) {
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, OVERTAKEN));
+            return Err(Error::aborted(AbortCause::SchemaChange, OVERTAKEN));
         }
         Ok(())
     }

@@ -2,21 +2,31 @@
 
 use rookery_kv as kv;
 use rookery_memory::Shortage;
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Abort, AbortCause, Error, Result, SqlState};
+
+const DEPENDENCIES: &str =
+    "could not serialize access due to read/write dependencies among transactions";
 
 pub fn kv_error(error: kv::Error) -> Error {
+    use AbortCause::*;
     let state = match &error {
-        kv::Error::Deadlock { among_writers: true } => SqlState::DEADLOCK_DETECTED,
-        kv::Error::Deadlock { among_writers: false } => {
-            let message = "could not serialize access due to read/write dependencies among \
-                           transactions";
-            return retry(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        &kv::Error::Deadlock { among_writers, is_upgrade, other_statement } => {
+            let cause = if is_upgrade { UpgradeDeadlock } else { OrderDeadlock };
+            let mut reported = conflict(cause, DEPENDENCIES, other_statement);
+            if among_writers {
+                (reported.state, reported.message) =
+                    (SqlState::DEADLOCK_DETECTED, error.to_string());
+            }
+            return reported;
         }
-        kv::Error::StaleRead
-        | kv::Error::LeaderLost
-        | kv::Error::Interrupted
-        | kv::Error::StaleLayout
-        | kv::Error::Overloaded(_) => SqlState::SERIALIZATION_FAILURE,
+        &kv::Error::StaleRead(other) => return conflict(StaleRead, &error.to_string(), other),
+        kv::Error::LeaderLost => return Error::aborted(Failover, error.to_string()),
+        kv::Error::Interrupted => return Error::aborted(Cancellation, error.to_string()),
+        kv::Error::StaleLayout => return Error::aborted(Move, error.to_string()),
+        // The routine names the limit, for the operator.
+        kv::Error::Overloaded(_) => {
+            return Error::aborted(Overload, error.to_string()).with_routine("overloaded");
+        }
         kv::Error::LockTimeout => SqlState::LOCK_NOT_AVAILABLE,
         kv::Error::Full { .. } => SqlState::DISK_FULL,
         kv::Error::NoRoomToSpill(_) => {
@@ -33,10 +43,12 @@ pub fn kv_error(error: kv::Error) -> Error {
         kv::Error::Disk(_) => SqlState::IO_ERROR,
         kv::Error::OutcomeUnknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };
-    let mut reported = Error::new(state, error.to_string());
-    // The routine names the limit, for the operator.
-    reported.routine = matches!(error, kv::Error::Overloaded(_)).then(|| "overloaded".to_owned());
-    if error.is_retryable() { retry(reported) } else { reported }
+    Error::new(state, error.to_string())
+}
+
+fn conflict(cause: AbortCause, message: &str, other: Option<kv::QueryId>) -> Error {
+    Error::aborted(cause, message)
+        .with_abort(Abort { cause, other_statement: other.map(|it| it.0) })
 }
 
 pub fn memory_error(shortage: Shortage) -> Error {
@@ -48,10 +60,6 @@ pub fn memory_error(shortage: Shortage) -> Error {
             .with_detail(format!("A statement may hold {} MiB of rows.", bytes_max >> 20))
             .with_hint("Sort, group or join fewer rows at a time, or add an index."),
     }
-}
-
-fn retry(error: Error) -> Error {
-    error.with_hint("The transaction might succeed if retried.")
 }
 
 pub(crate) trait KvResult<T> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use rookery_kv::{IndexId, Transaction};
+use rookery_kv::{IndexId, QueryId, Transaction};
 use rookery_syntax::Statement;
 use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
@@ -29,6 +29,7 @@ const USES_BETWEEN_DRIFT_CHECKS: u32 = 32;
 /// A statement bound and planned against one catalog. Any transaction of the tenant may run it.
 pub struct Prepared {
     statement: Arc<Statement>,
+    id: QueryId,
     declared: Vec<Option<Type>>,
     search_path: Arc<[String]>,
     catalog: Arc<Catalog>,
@@ -63,6 +64,10 @@ pub struct OutputColumn {
 }
 
 impl Prepared {
+    pub fn id(&self) -> QueryId {
+        self.id
+    }
+
     pub fn parameters(&self) -> &[Type] {
         &self.bound.parameters
     }
@@ -347,6 +352,7 @@ impl Context<'_> {
         });
         Ok(Prepared {
             statement: statement.clone(),
+            id: QueryId(rookery_syntax::normalize(&statement.text).id),
             declared: declared.to_vec(),
             search_path: search_path.clone(),
             catalog: catalog.clone(),

@@ -23,7 +23,7 @@ pub use class::{
     Class, Direction, Discard, Excerpt, Isolation, Setting, TransactionControl, TransactionModes,
 };
 pub use lift::{Literal, LiteralKind};
-pub use normalize::{Normalized, normalize};
+pub use normalize::{COMPARED_BYTES_MAX, Normalized, normalize};
 pub use script::{Piece, parse_script};
 pub use statement::{Statement, parse};
 

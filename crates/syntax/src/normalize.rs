@@ -8,6 +8,8 @@ use std::hash::{DefaultHasher, Hasher};
 
 use crate::lexer::{Kind, Lexer, Token};
 
+/// Statements that agree this far are counted as one.
+pub const COMPARED_BYTES_MAX: usize = 16 << 10;
 /// The constants of other statements, such as the length of a column, are part of what they are.
 const VERBS: [&str; 8] =
     ["select", "insert", "update", "delete", "merge", "with", "values", "execute"];
@@ -22,6 +24,7 @@ pub struct Normalized {
 
 /// `text` is one statement, or the start of one.
 pub fn normalize(text: &str) -> Normalized {
+    let text = &text[..text.floor_char_boundary(COMPARED_BYTES_MAX)];
     let tokens = || Lexer::new(text).filter(|token| token.kind != Kind::Semicolon);
     let is_verb =
         |first: Token| first.kind == Kind::Open || VERBS.iter().any(|it| first.is_word(it));

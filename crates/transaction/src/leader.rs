@@ -70,6 +70,8 @@ pub struct Leader {
 pub(crate) struct Kept {
     pub view: Arc<View>,
     pub reads: Vec<Claim>,
+    /// The statement that it gave way to.
+    pub other_statement: Option<kv::QueryId>,
 }
 
 pub(crate) struct Shared {
@@ -421,10 +423,10 @@ impl Leader {
         while let Some((owner, verdict)) = shared.locks.verdicts.pop() {
             let result = match verdict {
                 Verdict::Granted => Ok(()),
-                Verdict::Deadlock { among_writers } => Err(kv::Error::Deadlock { among_writers }),
-                Verdict::GaveWay(reads) => {
+                Verdict::Deadlock(error) => Err(error),
+                Verdict::GaveWay(reads, other_statement) => {
                     let view = self.view(shared);
-                    shared.gave_way.insert(owner, Kept { view, reads });
+                    shared.gave_way.insert(owner, Kept { view, reads, other_statement });
                     shared.viewers.extend(shared.open.contains_key(&owner).then_some(owner));
                     shared.harbour.leave(owner);
                     Ok(())

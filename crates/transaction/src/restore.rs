@@ -43,7 +43,7 @@ impl Leader {
     ) -> kv::Result<()> {
         let mut transaction = self.begin(None)?;
         if transaction.lock_record(RESTORED, PAGES).await?.unwrap_or(0) != first {
-            return Err(kv::Error::StaleRead);
+            return Err(kv::Error::StaleRead(None));
         }
         transaction.put_record(RESTORED, PAGES, &(first + pages.len() as u64));
         for (index, rows) in pages {

@@ -7,9 +7,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_kv::{
-    self as kv, Access, ColumnSet, IndexId, IndexSize, KeyRange, PackedRows, Pair, Savepoint, Scan,
-    SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction, TransactionId,
-    TransactionStatus, Wait, cells,
+    self as kv, Access, Advice, ColumnSet, IndexId, IndexSize, KeyRange, PackedRows, Pair,
+    Savepoint, Scan, SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
+    TransactionId, TransactionStatus, Wait, cells,
 };
 use rookery_layout::Account;
 use rookery_partition::{Command, State, Tally, View};
@@ -66,6 +66,9 @@ pub struct LocalTransaction {
     glimpse: Option<Glimpse>,
     pub(crate) ahead: Option<Box<Ahead>>,
     lock_timeout: Option<Duration>,
+    advice: Advice,
+    /// The last statement behind which it gave up waiting.
+    held_up_by: Option<kv::QueryId>,
     confirmed: bool,
     /// Any later round of confirmation serves this transaction too.
     began_at_round: u64,
@@ -123,6 +126,8 @@ impl LocalTransaction {
             glimpse: None,
             ahead: None,
             lock_timeout: None,
+            advice: Advice::default(),
+            held_up_by: None,
             confirmed: false,
             used_sequence: false,
             calls: 0,
@@ -183,7 +188,9 @@ impl LocalTransaction {
         let view = self.candidate.take().ok_or(kv::Error::LeaderLost)?;
         let mut shared = self.leader.lock()?;
         shared.check_unwounded(self.owner)?;
-        self.mode = Mode::GaveWay(Kept { view, reads: shared.locks.surrender(self.owner) });
+        let other_statement = shared.locks.opposing_statement(self.owner).or(self.held_up_by);
+        let reads = shared.locks.surrender(self.owner);
+        self.mode = Mode::GaveWay(Kept { view, reads, other_statement });
         shared.viewers.insert(self.owner);
         self.leader.announce(&mut shared);
         Ok(())
@@ -195,6 +202,10 @@ impl LocalTransaction {
 
     pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
         self.lock_timeout = limit;
+    }
+
+    pub fn advise(&mut self, advice: Advice) {
+        self.advice = advice;
     }
 
     /// Must succeed before anything that the transaction has read reaches a client (R1, R3).
@@ -347,6 +358,7 @@ impl LocalTransaction {
             self.intend_to_write().await?;
         }
         let leader = self.leader.clone();
+        claim.statement = self.advice.statement;
         let to_write = (!claim.access.writes().is_empty()).then(|| claim.clone());
         loop {
             let (sender, verdict);
@@ -430,7 +442,8 @@ impl LocalTransaction {
         if !access.writes().is_empty() {
             self.intend_to_write().await?;
         }
-        let (leader, claim) = (self.leader.clone(), Claim::key(index, key, access));
+        let (leader, mut claim) = (self.leader.clone(), Claim::key(index, key, access));
+        claim.statement = self.advice.statement;
         let mut shared = leader.lock_for(self.owner)?;
         Ok(self.kept_view(&mut shared).is_some()
             || shared.locks.try_acquire(self.owner, claim).is_ok())
@@ -485,10 +498,11 @@ impl LocalTransaction {
                 return verdict.unwrap_or(Err(kv::Error::LeaderLost));
             }
             let overdue = self.lock_timeout.is_some_and(|limit| env.now() - began >= limit);
+            let mut shared = leader.lock()?;
             if if writing { overdue } else { self.tethered } {
+                self.held_up_by = shared.locks.opposing_statement(self.owner);
                 return Err(kv::Error::LockTimeout);
             }
-            let mut shared = leader.lock()?;
             if env.now() - began >= STUCK_AFTER && shared.waits_for_prepared(self.owner) {
                 return Err(kv::Error::LeaderLost);
             }
@@ -551,7 +565,7 @@ impl LocalTransaction {
             let (then, now) =
                 (self.reader(&kept.view, Sees::Everything), self.reader(&view, Sees::Everything));
             if !then.agrees_with(&now, claim).await? {
-                return Err(kv::Error::StaleRead);
+                return Err(kv::Error::StaleRead(kept.other_statement));
             }
         }
         Ok(())
@@ -691,7 +705,7 @@ impl Transaction for LocalTransaction {
         };
         let mut relocking = Relocking { transaction: self, kept: Some(kept) };
         let kept = relocking.kept.as_ref().filter(|kept| kept.reads.len() <= UNLOCKED_READS_MAX);
-        relocking.transaction.relock(kept.ok_or(kv::Error::StaleRead)?).await?;
+        relocking.transaction.relock(kept.ok_or(kv::Error::StaleRead(None))?).await?;
         relocking.kept = None;
         Ok(())
     }

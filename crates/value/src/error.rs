@@ -6,13 +6,13 @@ use std::ops::{Deref, DerefMut};
 use rookery_budget::Stop;
 use serde::{Deserialize, Serialize};
 
-use crate::SqlState;
+use crate::{Abort, AbortCause, SqlState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// A boxed [`Report`], so that a `Result` is no larger than its value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Error(Box<Report>);
+pub struct Error(Box<(Report, Option<Abort>)>);
 
 /// The fields of PostgreSQL's ErrorResponse and NoticeResponse.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,19 +46,39 @@ macro_rules! builders {
 impl Error {
     #[cold]
     pub fn new(state: SqlState, message: impl Into<String>) -> Error {
-        Error(Box::new(Report {
-            state,
-            message: message.into(),
-            detail: None,
-            hint: None,
-            position: None,
-            context: None,
-            schema: None,
-            table: None,
-            column: None,
-            constraint: None,
-            routine: None,
-        }))
+        Error(Box::new((
+            Report {
+                state,
+                message: message.into(),
+                detail: None,
+                hint: None,
+                position: None,
+                context: None,
+                schema: None,
+                table: None,
+                column: None,
+                constraint: None,
+                routine: None,
+            },
+            None,
+        )))
+    }
+
+    /// 40001: the transaction was not applied, and may be run again.
+    pub fn aborted(cause: AbortCause, message: impl Into<String>) -> Error {
+        Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("The transaction might succeed if retried.")
+            .with_abort(Abort { cause, other_statement: None })
+    }
+
+    #[must_use]
+    pub fn with_abort(mut self, abort: Abort) -> Self {
+        self.0.1 = Some(abort);
+        self
+    }
+
+    pub fn take_abort(&mut self) -> Option<Abort> {
+        self.0.1.take()
     }
 
     /// 0A000, reading "`feature` is not supported".
@@ -135,13 +155,13 @@ impl Deref for Error {
     type Target = Report;
 
     fn deref(&self) -> &Report {
-        &self.0
+        &self.0.0
     }
 }
 
 impl DerefMut for Error {
     fn deref_mut(&mut self) -> &mut Report {
-        &mut self.0
+        &mut self.0.0
     }
 }
 
@@ -177,7 +197,7 @@ impl Severity {
 
 impl Notice {
     pub fn new(state: SqlState, message: impl Into<String>) -> Notice {
-        Notice { severity: Severity::Notice, report: *Error::new(state, message).0 }
+        Notice { severity: Severity::Notice, report: Error::new(state, message).0.0 }
     }
 
     pub fn warning(state: SqlState, message: impl Into<String>) -> Notice {

@@ -6,6 +6,7 @@
 //! This crate knows nothing of SQL's grammar, the catalog, operators or functions. It leaves out
 //! arrays of several dimensions, and collations other than "C".
 
+mod abort;
 pub mod binary;
 pub mod cast;
 pub mod cell;
@@ -24,6 +25,7 @@ mod types;
 mod typmod;
 mod value;
 
+pub use abort::{Abort, AbortCause};
 pub use datetime::{
     DAYS_PER_MONTH, Date, Interval, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE,
     MICROS_PER_SECOND, Time, TimeZone, Timestamp, ZonedTime,

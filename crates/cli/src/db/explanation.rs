@@ -1,10 +1,42 @@
 //! What `rookery db explain` prints for people.
 
-use rookery_control::api::{Crossing, Explained, Rival, TableNote};
+use anyhow::Result;
+use rookery_control::api::{Aborts, Crossing, Explained, Rival, TableNote};
+use serde_json::json;
+use ureq::http::StatusCode;
 
+use super::sessions::one_line;
+use crate::client::Client;
 use crate::output::{Output, or_dash, table};
 
-pub fn describe(explained: &Explained) -> Output {
+/// Where rows lie is the operator's business, so a customer is shown only its aborts.
+pub fn show(client: &Client, name: &str) -> Result<Output> {
+    match client.get(&["databases", name, "explanation"]) {
+        Err(error) if error.has_status(StatusCode::FORBIDDEN) => {
+            let aborts: Vec<Aborts> = client.get(&["databases", name, "aborts"])?;
+            Ok(Output::new(&json!({ "name": name, "aborts": aborts }), describe_aborts(&aborts)))
+        }
+        explained => Ok(describe(&explained?)),
+    }
+}
+
+fn describe_aborts(aborts: &[Aborts]) -> String {
+    if aborts.is_empty() {
+        return "No client has lately been told to retry a transaction.".into();
+    }
+    let text = |statement: &Option<String>| or_dash(statement.as_deref().map(one_line));
+    let row = |it: &Aborts| {
+        [
+            it.count.to_string(),
+            it.cause.replace('_', " "),
+            text(&it.statement),
+            text(&it.other_statement),
+        ]
+    };
+    table(["ABORTS", "CAUSE", "AT THIS STATEMENT", "AGAINST THIS ONE"], aborts.iter().map(row))
+}
+
+fn describe(explained: &Explained) -> Output {
     let Explained { summary, tables, rivals, crossings, .. } = explained;
     let note =
         |it: &TableNote| [it.name.clone(), it.placement.clone(), or_dash(it.reason.as_ref())];
@@ -29,6 +61,7 @@ pub fn describe(explained: &Explained) -> Output {
         };
         parts.push(table(["TRIED", "WOULD CROSS", "BUSIEST PARTITION"], rivals.iter().map(rival)));
     }
+    parts.push(describe_aborts(&explained.aborts));
     Output::new(explained, parts.join("\n\n"))
 }
 

@@ -40,7 +40,7 @@ pub enum Command {
     List,
     /// Show a database, and where its partitions are
     Show { name: String },
-    /// Say how a database's tables are placed, why, and what still crosses partitions
+    /// Say why a database's transactions had to be retried, and to an operator how its tables are placed
     Explain { name: String },
     /// Show what a database has used in a month, or what all have, for billing
     Usage {
@@ -143,9 +143,7 @@ impl Command {
                 Ok(Output::new(&databases, text))
             }
             Command::Show { name } => Ok(describe(&client.get(&["databases", &name])?)),
-            Command::Explain { name } => {
-                Ok(explanation::describe(&client.get(&["databases", &name, "explanation"])?))
-            }
+            Command::Explain { name } => explanation::show(client, &name),
             Command::Usage { name, month } => {
                 usage::show(client, name.as_deref(), month.as_deref())
             }

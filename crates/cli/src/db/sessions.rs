@@ -47,7 +47,7 @@ pub fn show(client: &Client, name: &str) -> Result<Output> {
 }
 
 /// A customer wrote it, and must not be able to drive the operator's terminal.
-fn one_line(text: &str) -> String {
+pub fn one_line(text: &str) -> String {
     let words = text.split(|it: char| it.is_whitespace() || it.is_control());
     let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
     words.join(" ").chars().take(TEXT_CHARACTERS_MAX).collect()

@@ -9,6 +9,7 @@ mod catalog;
 mod cells;
 mod clients;
 mod commands;
+mod contention;
 mod cuts;
 mod dns;
 mod dumps;

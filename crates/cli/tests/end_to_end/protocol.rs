@@ -184,8 +184,8 @@ fn a_session_outlives_its_leader() {
     assert_eq!(idle.query("execute add(2)"), "INSERT 0 1 | ready I");
     assert!(idle.query("select current_setting('application_name')").contains("row kept"));
     assert_eq!(busy.query("insert into t values (3)"), "ERROR 40001 | ready E");
-    assert_eq!(busy.query("rollback to s"), "ERROR 40001 | ready E");
-    assert_eq!(busy.query("commit"), "ROLLBACK | ready I");
+    assert_eq!(busy.query("rollback to s; select"), "ROLLBACK | ERROR 40001 | ready E");
+    assert_eq!(busy.query("rollback to s; commit"), "ROLLBACK | ERROR 40001 | ready I");
     assert_eq!(sql(&near, "select a from t"), "2");
 }
 

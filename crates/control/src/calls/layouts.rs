@@ -83,6 +83,7 @@ impl Control {
                 .then(|| crossed as f64 / committed as f64),
             measured_transactions: committed,
             crossings,
+            aborts: self.aborts_of(record.id).await?,
             graph: review.sketch.unwrap_or_default(),
         })
     }

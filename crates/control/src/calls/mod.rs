@@ -4,6 +4,7 @@
 //! nodes' agents or the tenant's own partitions. It keeps nothing, so after a crash it is simply made
 //! again somewhere else. Nothing here knows of HTTP.
 
+mod aborts;
 mod access;
 mod audit;
 mod backups;

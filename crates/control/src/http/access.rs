@@ -16,7 +16,7 @@ use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
 use crate::api::{AuditEntry, Failure};
 use crate::{Bearer, Control, Error, Result, Scope};
 
-const FOR_CUSTOMERS: [(&str, &str); 20] = [
+const FOR_CUSTOMERS: [(&str, &str); 21] = [
     ("GET", "/v1/databases"),
     ("POST", "/v1/databases"),
     ("GET", "/v1/databases/{name}"),
@@ -26,6 +26,7 @@ const FOR_CUSTOMERS: [(&str, &str); 20] = [
     ("DELETE", "/v1/databases/{name}/passwords"),
     ("GET", "/v1/databases/{name}/activity"),
     ("GET", "/v1/databases/{name}/sessions"),
+    ("GET", "/v1/databases/{name}/aborts"),
     ("GET", "/v1/databases/{name}/usage"),
     ("GET", "/v1/search"),
     ("GET", "/v1/databases/{name}/state"),

@@ -88,6 +88,7 @@ fn watching() -> Routes {
         .api_route("/v1/usage", get_with(all_usage, does("Show what every database used in a month")))
         .api_route("/v1/databases/{name}/usage", get_with(usage, does("Show what a database used in a month")))
         .api_route("/v1/databases/{name}/activity", get_with(activity, does("Show a database's rate and latency over time")))
+        .api_route("/v1/databases/{name}/aborts", get_with(aborts, does("Say why a database's transactions had to be retried")))
         .api_route("/v1/databases/{name}/sessions", get_with(sessions, does("Show a database's sessions on all nodes, without waking it")))
         .api_route("/metrics", get_with(metrics, |it| it.with(does("Show metrics")).response::<200, String>()))
 }
@@ -339,6 +340,14 @@ async fn activity(
     Path(name): Name,
 ) -> Answer<Activity> {
     control.activity(scope, &name).await.map(Json)
+}
+
+async fn aborts(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+) -> Answer<Vec<crate::api::Aborts>> {
+    control.aborts(&scope, &name).await.map(Json)
 }
 
 async fn sessions(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rookery_kv::{Access, IndexId, Sees, SequenceId, SequenceRule, Wait};
 use rookery_syntax::ast;
-use rookery_value::{Error, Notice, Result, SqlState};
+use rookery_value::{AbortCause, Error, Notice, Result, SqlState};
 
 use super::job::Job;
 use crate::Context;
@@ -131,7 +131,7 @@ impl<'a, 'c> Editor<'a, 'c> {
                 || !reads.agree(base, now)
                 || newer.any(interferes))
         {
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, OVERTAKEN));
+            return Err(Error::aborted(AbortCause::SchemaChange, OVERTAKEN));
         }
         self.catalog = now.overlaid(edited, changed);
         Ok(())

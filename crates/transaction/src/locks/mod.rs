@@ -12,7 +12,7 @@ mod listing;
 
 use std::collections::BTreeMap;
 
-use rookery_kv::{Access, ColumnSet, IndexId, KeyRange};
+use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange, QueryId};
 use rookery_layout::PartitionId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ const WEIGHT_MAX: usize = 8 * SPAN_WEIGHT;
 const KEY_BYTES_PER_WEIGHT: usize = 64;
 /// Ranges are searched one by one, so there may be far fewer of them.
 const RANGE_WEIGHT: usize = 256;
+const CLAIMS_SEARCHED_MAX: usize = 1024;
 
 pub(crate) type Key = SmallVec<[u8; 32]>;
 
@@ -69,6 +70,8 @@ pub(crate) struct Claim {
     pub access: Access,
     /// Whether it may pass the locks of those that lend.
     passes: bool,
+    /// The statement that asked for it.
+    pub statement: Option<QueryId>,
 }
 
 #[derive(Clone, Debug)]
@@ -80,11 +83,10 @@ pub(crate) enum Span {
 #[derive(Debug)]
 pub(crate) enum Verdict {
     Granted,
-    Deadlock {
-        among_writers: bool,
-    },
+    Deadlock(kv::Error),
     /// The owner, waiting or not, has lost these locks, and must keep the present view instead.
-    GaveWay(Vec<Claim>),
+    /// With them is the statement that it gave way to.
+    GaveWay(Vec<Claim>, Option<QueryId>),
     /// The owner should give way, and must arrange that with its other partitions first.
     Nudged,
 }
@@ -152,11 +154,17 @@ pub enum Reason {
 
 impl Claim {
     pub fn key(index: IndexId, key: &[u8], access: Access) -> Claim {
-        Claim { index, span: Span::Key(Key::from_slice(key)), access, passes: false }
+        Claim {
+            index,
+            span: Span::Key(Key::from_slice(key)),
+            access,
+            passes: false,
+            statement: None,
+        }
     }
 
     pub fn range(index: IndexId, range: KeyRange, access: Access) -> Claim {
-        Claim { index, span: Span::Range(range), access, passes: false }
+        Claim { index, span: Span::Range(range), access, passes: false, statement: None }
     }
 
     pub fn passing(self) -> Claim {
@@ -375,6 +383,25 @@ impl LockTable {
         self.conflicting(owner, claim).map(|it| (it.owner, self.is_writer(it.owner)))
     }
 
+    /// The statement that holds `owner` up, or else one that `owner` holds up.
+    pub fn opposing_statement(&self, owner: Owner) -> Option<QueryId> {
+        let Some(position) = self.position(owner) else {
+            let mut held_up =
+                self.waiters.iter().filter(|it| self.holds_against(owner, &it.claim).is_some());
+            return held_up.next()?.claim.statement;
+        };
+        let Waiter { claim, blocker, .. } = &self.waiters[position];
+        let queued = || Some(&self.waiters[self.position(blocker.owner)?].claim);
+        self.holds_against(blocker.owner, claim).or_else(queued)?.statement
+    }
+
+    /// One of `owner`'s locks that conflicts with `claim`. The whole node may be waiting for the
+    /// answer, which only explains an error, so the search is cut short.
+    fn holds_against(&self, owner: Owner, claim: &Claim) -> Option<&Claim> {
+        let claims = self.holdings.get(&owner)?.claims.iter();
+        claims.take(CLAIMS_SEARCHED_MAX).find(|held| held.conflicts_with(claim))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.holdings.is_empty() && self.waiters.is_empty()
     }
@@ -553,8 +580,8 @@ impl LockTable {
             self.verdicts.push((reader, Verdict::Nudged));
             return Vec::new();
         }
-        let claims = self.take_claims(reader);
-        self.verdicts.push((reader, Verdict::GaveWay(claims)));
+        let (other_statement, claims) = (self.opposing_statement(reader), self.take_claims(reader));
+        self.verdicts.push((reader, Verdict::GaveWay(claims, other_statement)));
         self.dequeue(reader)
     }
 
@@ -600,7 +627,10 @@ impl LockTable {
             *jumps_queue = true;
             return vec![owner];
         }
-        self.verdicts.push((owner, Verdict::Deadlock { among_writers }));
+        let is_upgrade = self.holds_against(owner, &self.waiters[position].claim).is_some();
+        let other_statement = self.opposing_statement(owner);
+        let deadlock = kv::Error::Deadlock { among_writers, is_upgrade, other_statement };
+        self.verdicts.push((owner, Verdict::Deadlock(deadlock)));
         self.dequeue(owner)
     }
 

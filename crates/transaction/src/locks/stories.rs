@@ -90,11 +90,11 @@ impl goldenscript::Runner for Runner {
         for (Owner { id, .. }, verdict) in self.0.verdicts.drain(..) {
             let verdict = match verdict {
                 Verdict::Granted => "locks",
-                Verdict::Deadlock { among_writers: true } => {
+                Verdict::Deadlock(kv::Error::Deadlock { among_writers: true, .. }) => {
                     "is deadlocked, as it would be in PostgreSQL"
                 }
-                Verdict::Deadlock { among_writers: false } => "is deadlocked",
-                Verdict::GaveWay(_) => "gives way",
+                Verdict::Deadlock(_) => "is deadlocked",
+                Verdict::GaveWay(..) => "gives way",
                 Verdict::Nudged => "is asked to give way",
             };
             writeln!(told, "{} {verdict}", id as u8 as char)?;

@@ -143,7 +143,8 @@ impl KvService {
         loop {
             only_reads &= order.step.as_ref().is_none_or(Step::only_reads);
             let result = obey(&mut running, order).await;
-            let conflict = matches!(result, Err(kv::Error::Deadlock { .. } | kv::Error::StaleRead));
+            let conflict =
+                matches!(result, Err(kv::Error::Deadlock { .. } | kv::Error::StaleRead(_)));
             assert!(!(only_reads && conflict), "a reader was aborted by a conflict: {result:?}");
             drop(reply.send(result));
             running.as_ref()?;

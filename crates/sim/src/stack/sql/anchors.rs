@@ -60,7 +60,10 @@ async fn redirect_twice(fleet: Arc<Fleet>, stack: SqlStack) {
     };
     let (answer, ()) = join(run("SELECT FROM items WHERE id = 1"), merging).await;
     assert_eq!(answer, Err(SqlState::QUERY_CANCELED));
-    assert_eq!(run("ROLLBACK TO read").await, Err(SqlState::T_R_SERIALIZATION_FAILURE));
+    for next in ["SELECT FROM families", "COMMIT"] {
+        run("ROLLBACK TO read").await.unwrap();
+        assert_eq!(run(next).await, Err(SqlState::T_R_SERIALIZATION_FAILURE));
+    }
 }
 
 #[test]

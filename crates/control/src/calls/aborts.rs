@@ -1,0 +1,30 @@
+//! Why a database's clients were told to retry.
+
+use rookery_backend::survey::{AbortCount, Survey, Surveyor};
+use rookery_layout::TenantId;
+
+use crate::api::Aborts;
+use crate::{Control, Error, Result, Scope};
+
+impl Control {
+    /// It wakes no partition, and needs no directory for a database that this node knows.
+    pub async fn aborts(&self, scope: &Scope, name: &str) -> Result<Vec<Aborts>> {
+        let tenant = match self.mirrored(scope, name) {
+            Some(record) => record.id,
+            None => self.current_in(scope, name).await?.id,
+        };
+        self.aborts_of(tenant).await
+    }
+
+    pub(super) async fn aborts_of(&self, tenant: TenantId) -> Result<Vec<Aborts>> {
+        let survey = Survey { network: &**self.cluster.network(), tenant, surveyor: Surveyor::Api };
+        let counts = survey.aborts().await.map_err(|it| Error::Unavailable(it.message.clone()))?;
+        let describe = |(AbortCount { abort, statement, count }, other_statement)| Aborts {
+            cause: abort.cause.name().to_owned(),
+            count,
+            statement: Some(statement).filter(|it: &String| !it.is_empty()),
+            other_statement,
+        };
+        Ok(counts.into_iter().map(describe).collect())
+    }
+}

@@ -1,13 +1,14 @@
 //! The task that owns the host: events in, effects out, and no decision of its own.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
 use rookery_layout::PartitionId;
 use rookery_partition::{DiskOrigin, Effect, Event, Host, Job, Purpose, Survey, TICK};
-use rookery_runtime::{Caller, NodeId, Service, ServiceId, format};
+use rookery_runtime::{Caller, Moment, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
 use rookery_transaction::Leader;
 use tokio::sync::mpsc;
@@ -17,6 +18,8 @@ use crate::door::Found;
 
 /// Events that share one round of effects, and so their envelopes and their log write.
 const BATCH_EVENTS_MAX: usize = 1024;
+/// A timer may end a little early, and is not set again for less than this.
+const ALARM_MIN: Duration = Duration::from_micros(20);
 const TICKS_PER_TENDING: u64 = 10;
 
 pub(crate) type Question = Box<dyn FnOnce(&Host) + Send>;
@@ -43,11 +46,16 @@ pub(crate) async fn run(
     cluster.network.serve(ServiceId::Replication, Arc::new(Inbox(cluster.clone())));
     env.spawn(tick(cluster.clone()));
     let mut batch = Vec::new();
+    let mut alarm: Option<(Moment, BoxFuture<'static, ()>)> = None;
     while cluster.failure.get().is_none() {
         tokio::select! {
             biased;
             Some(question) = questions.recv() => question(&host),
             _ = events.recv_many(&mut batch, BATCH_EVENTS_MAX) => {}
+            Some(()) = OptionFuture::from(alarm.as_mut().map(|(_, timer)| timer)) => {
+                alarm = None;
+                batch.push(Event::Alarm);
+            }
         }
         let now = env.now();
         for event in batch.drain(..) {
@@ -55,6 +63,12 @@ pub(crate) async fn run(
         }
         for effect in host.flush() {
             cluster.carry_out(effect, &disk);
+        }
+        // An alarm that is too early does no harm, so most deadlines need no timer of their own.
+        if let Some(deadline) = host.deadline()
+            && alarm.as_ref().is_none_or(|&(set_for, _)| deadline < set_for)
+        {
+            alarm = Some((deadline, env.sleep((deadline - now).max(ALARM_MIN))));
         }
     }
     for leader in std::mem::take(&mut *cluster.leaders.write()).values() {
@@ -101,10 +115,6 @@ impl Cluster {
                 }
                 None => self.run(job, disk.clone()),
             },
-            Effect::Alarm(after) => {
-                let (alarm, events) = (self.env.sleep(after), self.events.clone());
-                self.env.spawn(alarm.map(move |()| drop(events.send(Event::Alarm))));
-            }
             Effect::Leading { partition, term, state } => {
                 let (env, store, host) =
                     (self.env.clone(), disk.store.clone(), self.events.clone());

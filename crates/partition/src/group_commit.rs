@@ -27,7 +27,6 @@ pub(crate) struct GroupCommit {
     waiting: Vec<LogWrite>,
     /// When the most pressing of `waiting` should start.
     due: Option<Moment>,
-    pub alarm: Option<Moment>,
     /// The replicas to tell when `waiting`, and when the write in flight, is durable.
     waiting_for: Vec<PartitionId>,
     writing_for: Vec<PartitionId>,
@@ -77,11 +76,13 @@ impl GroupCommit {
         }
     }
 
+    /// When the next write is to start, unless that waits for the one under way.
+    pub fn deadline(&self) -> Option<Moment> {
+        self.due.filter(|_| self.writing_since.is_none() && !self.waiting.is_empty())
+    }
+
     pub fn start(&mut self, now: Moment) -> Option<Effect> {
-        let due = self.due.filter(|_| self.writing_since.is_none() && !self.waiting.is_empty())?;
-        if now < due {
-            return (self.alarm.replace(due) != Some(due)).then(|| Effect::Alarm(due - now));
-        }
+        self.deadline().filter(|&due| due <= now)?;
         self.started += 1;
         (self.writing_since, self.due) = (Some(now), None);
         self.writing_for = std::mem::take(&mut self.waiting_for);

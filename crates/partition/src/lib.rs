@@ -10,8 +10,8 @@
 //!   is ticked only while it has work unfinished, and leaves memory after a minute without any.
 //! - **Elections are on demand** (`replica::election`). A group whose leader died stays leaderless
 //!   until somebody wants it, so losing a node that led thousands of idle tenants causes no storm.
-//! - **Reads are confirmed outside the log** (`replica::leading`), in messages that share one
-//!   envelope with everything else bound for the same node.
+//! - **Reads are confirmed outside the log** (`replica::confirming`), in messages that share one
+//!   envelope with everything else bound for the same node (`outbox`).
 //! - **A restarted node trusts nothing on its disk** until its peers have told it what it once
 //!   promised (`recall`), or the disks that cannot answer are barred (`bars`).
 //!
@@ -29,11 +29,13 @@ mod host;
 mod job;
 mod members;
 mod message;
+mod outbox;
 mod outside;
 mod peers;
 mod recall;
 mod record;
 mod replica;
+mod round_trip;
 mod state;
 mod survey;
 mod tail;

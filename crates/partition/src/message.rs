@@ -11,6 +11,7 @@ use crate::bars::{Bars, Digest};
 use crate::peers::Incarnation;
 use crate::recall::Promise;
 use crate::record::Record;
+use crate::round_trip::Timestamps;
 use crate::{Members, Position, State};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -20,6 +21,7 @@ pub struct Envelope {
     pub(crate) to: Incarnation,
     /// The sender's, unless the receiver is known to have the same (BAR-2).
     pub(crate) bars: Option<Bars>,
+    pub(crate) timestamps: Timestamps,
     pub(crate) messages: Vec<Message>,
 }
 

@@ -1,6 +1,6 @@
 //! All that a replica can see of the node around it, and all that it can ask of it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
@@ -10,11 +10,9 @@ use crate::bars::{Bars, Digest};
 use crate::group_commit::GroupCommit;
 use crate::job::{Application, Work};
 use crate::message::{Envelope, Message};
+use crate::outbox::{self, Outbox};
 use crate::peers::{Incarnation, Peers};
 use crate::{Effect, Job, Members};
-
-/// An envelope is closed at about this size, so that none nears the network's limit.
-const ENVELOPE_BYTES: usize = 1 << 20;
 
 pub(crate) struct Outside {
     pub me: NodeId,
@@ -34,7 +32,9 @@ pub(crate) struct Outside {
     pub flush_wanted: bool,
     pub effects: Vec<Effect>,
     pub logger: slog::Logger,
-    outbox: BTreeMap<NodeId, (Vec<Message>, usize)>,
+    pub outbox: Outbox,
+    /// When each leader's round of confirmation will be late.
+    pub rounds_late_at: BTreeSet<(Moment, PartitionId)>,
     random: u64,
 }
 
@@ -55,7 +55,8 @@ impl Outside {
             flush_wanted: false,
             effects: Vec::new(),
             logger: slog::Logger::root(slog::Discard, slog::o!()),
-            outbox: BTreeMap::new(),
+            outbox: Outbox::default(),
+            rounds_late_at: BTreeSet::new(),
             random: seed | 1,
         }
     }
@@ -69,30 +70,28 @@ impl Outside {
     }
 
     pub fn send_sized(&mut self, to: NodeId, message: Message, size_bytes: usize) {
-        let (messages, bytes) = self.outbox.entry(to).or_default();
-        messages.push(message);
-        *bytes += size_bytes;
-        if *bytes >= ENVELOPE_BYTES {
+        let due = self.now + outbox::wait_max(self.peers.round_trip(to));
+        if self.outbox.push(to, message, size_bytes, due) {
             self.post(to);
         }
     }
 
     /// Drops what was meant for a run of `node` that has ended.
     pub fn unsend(&mut self, node: NodeId) {
-        self.outbox.remove(&node);
+        self.outbox.take(node);
     }
 
-    pub fn post_all(&mut self) {
-        while let Some((&to, _)) = self.outbox.first_key_value() {
+    pub fn post_due(&mut self) {
+        while let Some(to) = self.outbox.next_to_leave(self.now) {
             self.post(to);
         }
     }
 
     fn post(&mut self, to: NodeId) {
-        let (messages, _) = self.outbox.remove(&to).unwrap_or_default();
+        let (messages, timestamps) = (self.outbox.take(to), self.peers.stamp(to, self.now));
         let bars = (self.peers.bars(to) != self.bars_digest).then(|| self.bars.clone());
-        let envelope =
-            Envelope { from: self.incarnation, to: self.peers.incarnation(to), bars, messages };
+        let (from, receiver) = (self.incarnation, self.peers.incarnation(to));
+        let envelope = Envelope { from, to: receiver, bars, timestamps, messages };
         self.effects.push(Effect::Send { to, envelope });
     }
 

@@ -10,6 +10,7 @@ use rookery_runtime::{Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::bars::Digest;
+use crate::round_trip::{RoundTrip, Timestamps};
 
 pub(crate) const PULSE_INTERVAL: Duration = Duration::from_millis(200);
 const SILENCE_MAX: Duration = Duration::from_millis(1000);
@@ -33,6 +34,7 @@ struct Peer {
     fit: bool,
     quick: bool,
     bars: Digest,
+    round_trip: RoundTrip,
 }
 
 impl Peers {
@@ -50,6 +52,30 @@ impl Peers {
     pub fn pulse(&mut self, node: NodeId, hears_us: bool, fit: bool, quick: bool) {
         let peer = self.0.entry(node).or_default();
         (peer.hears_us, peer.fit, peer.quick) = (hears_us, fit, quick);
+    }
+
+    pub fn stamp(&mut self, node: NodeId, now: Moment) -> Timestamps {
+        self.0.get_mut(&node).map_or(&mut RoundTrip::default(), |it| &mut it.round_trip).stamp(now)
+    }
+
+    /// Only from an envelope that was meant for this run of ours, whose clock it echoes.
+    pub fn note_timestamps(&mut self, node: NodeId, timestamps: Timestamps, now: Moment) {
+        self.0.entry(node).or_default().round_trip.hear(timestamps, now);
+    }
+
+    /// A peer that has stalled gives no samples, so the wait so far is taken for one.
+    pub fn note_unanswered(&mut self, node: NodeId, waited: Duration) {
+        if let Some(peer) = self.0.get_mut(&node) {
+            peer.round_trip.add_sample(waited);
+        }
+    }
+
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.0.get(&node).map_or(Duration::ZERO, |peer| peer.round_trip.typical())
+    }
+
+    pub fn patience(&self, node: NodeId) -> Duration {
+        self.0.get(&node).map_or(Duration::ZERO, |peer| peer.round_trip.patience())
     }
 
     pub fn note_bars(&mut self, node: NodeId, bars: Digest) {

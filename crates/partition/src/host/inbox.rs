@@ -26,6 +26,7 @@ impl Host {
         }
         envelope.bars.inspect(|bars| self.merge_bars(bars));
         if envelope.to == self.out.incarnation {
+            self.out.peers.note_timestamps(from, envelope.timestamps, self.out.now);
             let is_barred = self.out.bars.on(from).is_some();
             for message in envelope.messages {
                 if !is_barred || matches!(message, Message::Pulse { .. }) {

@@ -52,6 +52,7 @@ pub enum Event {
         envelope: Envelope,
     },
     Done(Done),
+    /// The [`Host::deadline`] may have come.
     Alarm,
     /// Somebody needs the partition's leader. The answer is `Leading`, `Elsewhere`, `Gone`, or none.
     Want {
@@ -116,8 +117,6 @@ pub enum Effect {
     },
     /// Run the job, and pass its result back as [`Event::Done`].
     Run(Job),
-    /// Send [`Event::Alarm`] after this long, which is less than a tick.
-    Alarm(Duration),
     /// This node now serves the partition, whose store is at `state` until it proposes something.
     Leading {
         partition: PartitionId,
@@ -251,7 +250,7 @@ impl Host {
             Event::Tick { linked } => self.tick(&linked),
             Event::Received { from, envelope } => self.receive(from, envelope),
             Event::Done(Done(outcome)) => self.done(outcome),
-            Event::Alarm => self.out.log.alarm = None,
+            Event::Alarm => {}
             Event::Want { partition } => self.deliver(partition, Input::Want),
             Event::Propose { partition, term, command } => {
                 self.with(partition, |replica, _| replica.propose(term, command));
@@ -284,6 +283,24 @@ impl Host {
 
     /// Acts on the events since the last call. The more there were, the more they share.
     pub fn flush(&mut self) -> Vec<Effect> {
+        self.advance_touched();
+        // Only now, when the answers that came with the last events have been counted.
+        while let Some(&(late_at, partition)) = self.out.rounds_late_at.first()
+            && late_at <= self.out.now
+        {
+            self.out.rounds_late_at.pop_first();
+            if let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) {
+                replica.ask_the_rest(&mut self.out);
+            }
+        }
+        self.start_fetches();
+        self.out.post_due();
+        self.out.effects.extend(self.out.log.start(self.out.now));
+        self.start_applications();
+        std::mem::take(&mut self.out.effects)
+    }
+
+    fn advance_touched(&mut self) {
         while let Some(partition) = self.touched.pop_first() {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) else { continue };
             replica.advance(&mut self.out);
@@ -299,11 +316,12 @@ impl Host {
                 self.deliver(partition, Input::Members(members));
             }
         }
-        self.start_fetches();
-        self.out.post_all();
-        self.out.effects.extend(self.out.log.start(self.out.now));
-        self.start_applications();
-        std::mem::take(&mut self.out.effects)
+    }
+
+    /// When there will be more to do, if no other event comes first.
+    pub fn deadline(&self) -> Option<Moment> {
+        let late_at = self.out.rounds_late_at.first().map(|&(at, _)| at);
+        [self.out.log.deadline(), self.out.outbox.deadline(), late_at].into_iter().flatten().min()
     }
 
     pub fn status(&self) -> Status {

@@ -1,4 +1,4 @@
-//! What a leader does: take proposals, confirm that it still leads, and change the members.
+//! What a leader does: take proposals, hand over, and change the members.
 //!
 //! A leader *serves* once it has applied the empty entry that opens its term, and with it every
 //! commit of earlier terms. It serves at most once per term. So the layer above can keep locks and
@@ -14,7 +14,7 @@ use rookery_runtime::{Moment, NodeId};
 use rookery_storage::Entry;
 
 use super::Replica;
-use crate::message::ReplicaMessage;
+use super::confirming::Rounds;
 use crate::outside::Outside;
 use crate::peers::Incarnation;
 use crate::{Effect, Goal, MemberChange, Members, Progress};
@@ -28,10 +28,10 @@ const UNANSWERED_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Leadership {
-    term: u64,
+    pub term: u64,
     phase: Phase,
     proposals: Vec<Entry>,
-    rounds: Rounds,
+    pub rounds: Rounds,
     goal: Option<Box<Goal>>,
     /// The learner that this leader added, and which run of it.
     invited: Option<(NodeId, Incarnation)>,
@@ -50,23 +50,12 @@ enum Phase {
     },
 }
 
-/// Rounds of confirmation (R1). A round is numbered before it is sent, so a majority that answers
-/// it had seen no later term at some moment after the reader arrived. One is in flight at a time,
-/// and it answers for all who asked before it left.
-#[derive(Default)]
-struct Rounds {
-    wanted: u64,
-    sent: u64,
-    confirmed: u64,
-    answers: Vec<(NodeId, u64)>,
-}
-
 impl Replica {
     pub fn is_serving(&self) -> bool {
         self.leadership.as_ref().is_some_and(|it| it.phase == Phase::Serving)
     }
 
-    fn serving(&mut self, term: u64) -> Option<&mut Leadership> {
+    pub(super) fn serving(&mut self, term: u64) -> Option<&mut Leadership> {
         self.leadership.as_deref_mut().filter(|it| it.term == term && it.phase == Phase::Serving)
     }
 
@@ -74,20 +63,6 @@ impl Replica {
     pub fn propose(&mut self, term: u64, command: Bytes) {
         if let Some(leadership) = self.serving(term) {
             leadership.proposals.push(Entry { data: command, ..Entry::default() });
-        }
-    }
-
-    pub fn confirm(&mut self, term: u64, round: u64) {
-        if let Some(leadership) = self.serving(term) {
-            leadership.rounds.wanted = leadership.rounds.wanted.max(round);
-        }
-    }
-
-    pub(super) fn confirmed(&mut self, from: NodeId, term: u64, round: u64) {
-        let Some(Leadership { rounds, .. }) = self.serving(term) else { return };
-        match rounds.answers.iter_mut().find(|(node, _)| *node == from) {
-            Some((_, answered)) => *answered = round.max(*answered),
-            None => rounds.answers.push((from, round)),
         }
     }
 
@@ -193,40 +168,6 @@ impl Replica {
         self.advance_goal(out);
     }
 
-    fn advance_rounds(&mut self, out: &mut Outside) {
-        let members = &self.raft.store().record.members;
-        let Some(Leadership { rounds, .. }) = self.leadership.as_deref_mut() else { return };
-        let mut unsent = false;
-        while rounds.confirmed < rounds.wanted {
-            if rounds.sent == rounds.confirmed {
-                (rounds.sent, unsent) = (rounds.wanted, true);
-            }
-            let answered =
-                |voter| voter == out.me || rounds.answers.contains(&(voter, rounds.sent));
-            if !members.majority(answered) {
-                break;
-            }
-            rounds.confirmed = rounds.sent;
-            out.effects.push(Effect::Confirmed { partition: self.partition, round: rounds.sent });
-        }
-        if unsent {
-            self.send_round(out);
-        }
-    }
-
-    /// Sends the round in flight, and returns whether there is one.
-    fn send_round(&self, out: &mut Outside) -> bool {
-        let Some(Leadership { term, rounds, .. }) = self.leadership.as_deref() else {
-            return false;
-        };
-        let (term, round, me) = (*term, rounds.sent, out.me);
-        let in_flight = rounds.sent > rounds.confirmed;
-        for &voter in self.members().voters.iter().filter(|&&voter| in_flight && voter != me) {
-            self.send(voter, ReplicaMessage::Confirm { term, round }, out);
-        }
-        in_flight
-    }
-
     pub(super) fn vouches_for(&self, node: NodeId, out: &Outside) -> bool {
         let invited = self.leadership.as_ref().and_then(|leadership| leadership.invited);
         invited == Some((node, out.peers.incarnation(node)))
@@ -304,7 +245,7 @@ impl Replica {
                 || !out.is_alive(node)
         };
         leadership.phase == Phase::Serving
-            && leadership.rounds.confirmed == leadership.rounds.sent
+            && !leadership.rounds.is_in_flight()
             && log.committed == log.last_index()
             && members.swap.is_none()
             && self.followers().all(has_all)
@@ -329,7 +270,7 @@ impl Replica {
             out.is_alive(node) && (progress.matched < last || progress.committed_index < committed)
         });
         // A heartbeat finds what was lost, and tells a leader that has been replaced.
-        let unfinished = self.send_round(out) || lagging || committed < last;
+        let unfinished = self.ask_all(out) || lagging || committed < last;
         if unfinished {
             self.raft.ping();
         }

@@ -10,6 +10,7 @@
 //! D6. A replica's rows are erased only after its tombstone is durable. One with neither could not
 //!     vote, and could not say that it was removed.
 
+mod confirming;
 mod election;
 mod leading;
 mod transfer;

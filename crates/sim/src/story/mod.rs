@@ -11,6 +11,7 @@
 mod crash_points;
 mod delays;
 mod inside;
+mod packets;
 mod snapshots;
 mod unlocked;
 

@@ -38,6 +38,8 @@ fn a_snapshot_is_installed_though_a_recall_raises_the_term_meanwhile() {
             while world.block_on(outside, applied(node.clone())) < Some(owed) {
                 play(vec![Wait(0.5)]);
             }
+            // A checkpoint that began before the snapshot came could otherwise flush it.
+            node.process.set_jobs_held(true);
 
             // It has written the snapshot, and waits for the flush. Meanwhile the others begin a term,
             // and one of them restarts, so that machine 2 asks again and hears of it.
@@ -47,6 +49,7 @@ fn a_snapshot_is_installed_though_a_recall_raises_the_term_meanwhile() {
             play(vec![Crash(vec![1]), Start(vec![1]), Wait(2.0)]);
             assert!(node.store.unflushed_batches() > 0, "it is still switching");
 
+            node.process.set_jobs_held(false);
             node.process.set_job_time_max(Process::JOB_TIME_USUAL);
             play(vec![Wait(1.1 * HELD_JOB_MAX.as_secs_f64()), Read(0, 3, 0), Wait(2.0)]);
             assert!(play(vec![Status]).contains("2 has caught up"));

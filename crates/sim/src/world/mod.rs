@@ -37,6 +37,8 @@ pub struct World {
     pub dice: Dice,
     /// So many polls share the time of one.
     processors: u64,
+    /// No task is held back, and the clocks of new processes run true, so that delays can be counted.
+    is_punctual: AtomicBool,
     now_micros: AtomicU64,
     /// Numbers tasks and timers.
     serial: AtomicU64,
@@ -94,8 +96,20 @@ impl World {
     }
 
     pub fn with_processors(seed: u64, processors: u64) -> Arc<World> {
-        let (now_micros, serial, schedule) = Default::default();
-        Arc::new(World { dice: Dice::new(seed), processors, now_micros, serial, schedule })
+        let (is_punctual, now_micros, serial, schedule) = Default::default();
+        Arc::new(World {
+            dice: Dice::new(seed),
+            processors,
+            is_punctual,
+            now_micros,
+            serial,
+            schedule,
+        })
+    }
+
+    #[cfg(test)]
+    pub fn make_punctual(&self) {
+        self.is_punctual.store(true, Relaxed);
     }
 
     pub fn now(&self) -> Duration {
@@ -199,8 +213,13 @@ impl World {
         Turn::Task(task)
     }
 
+    fn is_punctual(&self) -> bool {
+        self.is_punctual.load(Relaxed)
+    }
+
     fn preemption(&self) -> Option<Duration> {
-        self.dice.one_in(PREEMPTION_ODDS).then(|| self.dice.spread(PREEMPTION))
+        let is_preempted = !self.is_punctual() && self.dice.one_in(PREEMPTION_ODDS);
+        is_preempted.then(|| self.dice.spread(PREEMPTION))
     }
 
     fn next_serial(&self) -> u64 {

@@ -50,6 +50,8 @@ pub struct Wires {
 struct State {
     garbling_odds: u32,
     weather: Weather,
+    /// Between any two machines, for figures of latency. Without it, every delay is drawn at random.
+    round_trip: Option<Duration>,
     /// Nothing gets from the first machine to the second.
     cuts: BTreeSet<(usize, usize)>,
     /// Added to all that a machine sends to others.
@@ -150,6 +152,10 @@ impl Wires {
         self.state.lock().weather = weather;
     }
 
+    pub fn set_round_trip(&self, round_trip: Option<Duration>) {
+        self.state.lock().round_trip = round_trip;
+    }
+
     #[cfg(test)]
     pub fn set_lag(&self, machine: usize, lag: Duration) {
         self.state.lock().lags.insert(machine, lag);
@@ -218,13 +224,13 @@ impl Wires {
     }
 
     fn latency(&self, from: usize) -> Duration {
-        let dice = &self.world.dice;
-        let lag = self.state.lock().lags.get(&from).copied().unwrap_or_default();
-        lag + dice.spread(if dice.one_in(self.state.lock().weather.long_delay) {
-            LONG_DELAY
-        } else {
-            LATENCY
-        })
+        let (dice, state) = (&self.world.dice, self.state.lock());
+        let latency = match state.round_trip {
+            _ if dice.one_in(state.weather.long_delay) => dice.spread(LONG_DELAY),
+            Some(round_trip) => round_trip / 2,
+            None => dice.spread(LATENCY),
+        };
+        latency + state.lags.get(&from).copied().unwrap_or_default()
     }
 
     /// Carries one frame of a connection, which outlasts a short cut as TCP does.

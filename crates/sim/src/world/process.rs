@@ -43,6 +43,7 @@ pub struct Effort {
 
 struct State {
     job_time_max: Duration,
+    are_jobs_held: bool,
     wall_clock_error_micros: i64,
 
     jobs_finished: u64,
@@ -53,14 +54,23 @@ impl Process {
 
     pub fn new(world: &Arc<World>, name: String) -> Arc<Process> {
         let job_time_max = Process::JOB_TIME_USUAL;
-        let state = State { job_time_max, wall_clock_error_micros: 0, jobs_finished: 0 };
+        let state = State {
+            job_time_max,
+            are_jobs_held: false,
+            wall_clock_error_micros: 0,
+            jobs_finished: 0,
+        };
         Arc::new_cyclic(|me| Process {
             name,
             world: world.clone(),
             effort: Mutex::default(),
             me: me.clone(),
             steady_start: world.dice.spread(Duration::from_micros(1)..Duration::from_secs(1000)),
-            steady_percent: 95 + world.dice.below(11) as u32,
+            steady_percent: if world.is_punctual() {
+                100
+            } else {
+                95 + world.dice.below(11) as u32
+            },
             job_finished: Notify::new(),
             alive: true.into(),
             paused: false.into(),
@@ -113,6 +123,12 @@ impl Process {
         self.state.lock().job_time_max = limit;
     }
 
+    /// While they are held, no disk job runs, not even one that was started before.
+    #[cfg(test)]
+    pub fn set_jobs_held(&self, are_held: bool) {
+        self.state.lock().are_jobs_held = are_held;
+    }
+
     pub fn set_wall_clock_error(&self, micros: i64) {
         self.state.lock().wall_clock_error_micros = micros;
     }
@@ -161,6 +177,9 @@ impl Env for Process {
         let process = self.me();
         self.spawn_boxed(Box::pin(async move {
             delay.await;
+            while process.state.lock().are_jobs_held {
+                process.world.sleep(Process::JOB_TIME_USUAL).await;
+            }
             job();
             process.state.lock().jobs_finished += 1;
             process.job_finished.notify_waiters();

@@ -76,9 +76,16 @@ impl Trial {
         let send =
             |it: Arc<Control>, name: String| async move { it.change_cell(&name, order).await };
         let mut lists = BTreeSet::new();
+        let first_voters = fleet.leader_of(self.home()).unwrap().1.voters();
         let watch = async {
-            while lists.len() <= changes {
-                lists.extend(fleet.leader_of(self.home()).map(|it| it.1.state().members.since));
+            // Two changes may be applied between two looks, so the last is also known by its voters.
+            let mut is_over = false;
+            while lists.len() <= changes && !is_over {
+                if let Some((_, leader)) = fleet.leader_of(self.home()) {
+                    let members = leader.state().members.clone();
+                    lists.insert(members.since);
+                    is_over = members.all().all(|node| !first_voters.contains(&node));
+                }
                 fleet.outside.sleep(Duration::from_micros(50)).await;
             }
             self.machines_in(zone).for_each(|machine| _ = fleet.wipe(machine));

@@ -50,6 +50,9 @@ pub struct Shape {
     pub tenants_per_node: usize,
     #[arg(long, default_value_t = CELL_NODES_DEFAULT, requires = "nodes")]
     pub cell_nodes: usize,
+    /// The round trip between any two nodes.
+    #[arg(long, default_value_t = 1, requires = "nodes")]
+    pub rtt_ms: u64,
 }
 
 #[derive(Default)]
@@ -72,7 +75,7 @@ struct Trial {
 }
 
 /// Prints a table, a row at a time. It panics if the fleet does not serve or does not recover.
-pub fn run(Shape { nodes, tenants_per_node, cell_nodes }: Shape, seed: u64) {
+pub fn run(Shape { nodes, tenants_per_node, cell_nodes, rtt_ms }: Shape, seed: u64) {
     let nodes = nodes.unwrap_or(cell_nodes);
     let world = World::with_processors(seed, nodes as u64);
     let thrift = Some(Thrift::new(CACHE_BYTES_PER_TENANT * tenants_per_node as u64));
@@ -81,6 +84,7 @@ pub fn run(Shape { nodes, tenants_per_node, cell_nodes }: Shape, seed: u64) {
         Process::new(&world, String::new()),
     );
     let fleet = Fleet::new(&outside, nodes, Box::new(stack.clone()));
+    fleet.wires.set_round_trip(Some(Duration::from_millis(rtt_ms)));
     let probes = Arc::new(Vec::from_iter((0..nodes / NODES_PER_PROBE).map(|_| Mutex::default())));
     let trial = Trial {
         fleet,

@@ -1,7 +1,8 @@
 //! The service at a partition's leader that runs statements for gateways.
 //!
 //! A gateway sends a transaction as a series of steps (`protocol`). Each step takes its
-//! transaction off the `shelf`, runs on it (`step`, `work`), and puts it back or ends it. Rows leave
+//! transaction off the `shelf`, runs on it (`step`, `work`), and puts it back or ends it. A step may hold a
+//! `pipeline` of statements. Rows leave
 //! as the bytes that the client will read (`rows`, `wire`), a bounded batch at a time. Some
 //! transactions leave a `trace` of the rows they touched, from which a layout is made (`cutting`).
 //!
@@ -19,6 +20,7 @@ mod cutting;
 mod declared;
 pub mod hint;
 mod owners;
+pub mod pipeline;
 pub mod prelude;
 pub mod protocol;
 mod resend;

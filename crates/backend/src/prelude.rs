@@ -89,7 +89,7 @@ async fn agrees(
             known_layout: step.layout,
         };
         worker.catch_up(step.backlog);
-        let progress = worker.work(step.work, Then::Stay).await;
+        let progress = worker.work(step.work, Some(Then::Stay)).await;
         (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
     }
     Some(())

@@ -5,6 +5,7 @@
 //! savepoints, closing a portal) rides on the next step, and a commit may ride on the last.
 
 use std::hash::{Hash, Hasher};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use rookery_layout::{Account, Declaration, LayoutVersion, PartitionId};
@@ -80,7 +81,19 @@ pub struct Step<'a> {
     pub backlog: Backlog,
     #[serde(borrow)]
     pub work: Work<'a>,
+    /// To be done next, for as long as all goes well: see [`crate::pipeline`].
+    #[serde(borrow)]
+    pub following: Vec<Work<'a>>,
+    /// It applies only if the last of the work is reached.
     pub then: Then,
+}
+
+impl<'a> Step<'a> {
+    /// The work that the reply's result is of.
+    pub fn last_begun(&self, reply: &Reply) -> &Work<'a> {
+        let position = reply.effects.finished.len().checked_sub(1);
+        position.and_then(|position| self.following.get(position)).unwrap_or(&self.work)
+    }
 }
 
 /// The session, as a statement sees it.
@@ -236,6 +249,18 @@ pub struct Effects {
     pub holds_locks: Option<bool>,
     /// To be sent back once the transaction has committed.
     pub sequel: Option<Box<Sequel>>,
+    /// The statements of the step that came before this one.
+    pub finished: Vec<Finished>,
+}
+
+/// A statement that succeeded, and was not the last of its step.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Finished {
+    /// How many of the reply's messages are its own.
+    pub wire_bytes: usize,
+    pub notices: Vec<Notice>,
+    pub tag: Text,
+    pub took: Duration,
 }
 
 /// A call of `set_config`.

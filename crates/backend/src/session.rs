@@ -67,6 +67,17 @@ impl<'a, 'k> Session<'a, 'k> {
         self.changed.as_ref().map_or(self.view.settings, Settings::borrowed)
     }
 
+    /// After one of the same step, which `took` this long.
+    pub fn begin_next_statement(&mut self, took: Duration) {
+        self.view.statement_start.0 += took.as_micros() as i64;
+        (self.activity, self.statements, self.effects.rejected) = (None, None, false);
+    }
+
+    /// Whether the session has held advisory locks during this step.
+    pub fn has_held_locks(&self) -> bool {
+        self.keeper.holds_any().is_some()
+    }
+
     fn survey(&self) -> Survey<'k> {
         let (network, tenant) = (&*self.keeper.backend.network, self.keeper.account.tenant);
         Survey { network, tenant, surveyor: Surveyor::Sql }

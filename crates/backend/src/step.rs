@@ -61,7 +61,7 @@ pub(crate) struct Open {
 impl Open {
     /// After a step that only read, and that `is_adrift` unless this finds otherwise. Returns the
     /// partition that the transaction has failed for want of.
-    fn moor(&mut self, result: &Result<Progress>, is_adrift: &mut bool) -> Option<PartitionId> {
+    pub fn moor(&mut self, result: &Result<Progress>, is_adrift: &mut bool) -> Option<PartitionId> {
         *is_adrift = *is_adrift
             && matches!(result, Ok(Progress::Done { .. }))
             && self.savepoints.is_empty()
@@ -135,10 +135,12 @@ impl Backend {
     async fn conclude(&self, keeper: &mut Keeper<'_>, step: Step<'_>) -> Vec<u8> {
         let mut wire = Vec::with_capacity(REPLY_BYTES);
         let (transaction, then) = (step.transaction.unwrap_or(step.id), step.then);
+        let following = step.following.len();
         let (mut open, mut reply) = match self.run(keeper, step, &mut wire).await {
             Ok(ran) => ran,
             Err(reply) => return encoded(&reply),
         };
+        let then = if reply.effects.finished.len() == following { then } else { Then::Stay };
         if let (Then::Commit(ticket), Ok(Progress::Done { .. } | Progress::Suspended { .. })) =
             (then, &reply.result)
         {
@@ -201,7 +203,7 @@ impl Backend {
             Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
         budget.charge(|| worker.catch_up(step.backlog));
         let work = AssertUnwindSafe(async {
-            let work = pin!(worker.work(step.work, step.then));
+            let work = pin!(worker.work_through(step.work, step.following, step.then));
             self.supervise(work, &budget, tab.as_mut(), resent.as_mut()).await
         });
         let result = {
@@ -213,7 +215,9 @@ impl Backend {
                 () = leader.loses(owner) => return Err(lost().into()),
             }
         };
-        let result = settle(result, resent.is_some(), wire).map_err(|it| failure(it, true))?;
+        let finished_bytes = session.effects.finished.iter().map(|it| it.wire_bytes).sum();
+        let result = settle(result, resent.is_some(), wire, finished_bytes)
+            .map_err(|it| failure(it, true))?;
         open.resent = resent;
         open.tab = open.tab.take().or(tab);
         if let Some(partition) = open.moor(&result, &mut session.effects.is_adrift) {
@@ -389,6 +393,7 @@ fn settle(
     outcome: Result<Result<Progress>, Stop>,
     is_resent: bool,
     wire: &mut Vec<u8>,
+    finished_bytes: usize,
 ) -> Result<Result<Progress>> {
     let is_beyond_limit = match &outcome {
         Ok(result) => result.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY),
@@ -400,7 +405,7 @@ fn settle(
         Err(Stop::Evicted) => Err(Stop::Evicted.into()),
         Err(stop) => {
             // The last message may be half written.
-            *wire = Vec::new();
+            *wire = wire[..finished_bytes].to_vec();
             Ok(Err(stop.into()))
         }
     }

@@ -20,7 +20,7 @@ pub(crate) struct Worker<'a, 's, 'k> {
     pub open: &'a mut Open,
     pub session: &'a mut Session<'s, 'k>,
     pub wire: &'a mut Vec<u8>,
-    /// This is the transaction's first step.
+    /// This is the transaction's first statement.
     pub begins: bool,
     /// The gateway's node, and the latest term of the anchor that it had seen when it sent the step.
     pub witness: Option<(NodeId, u64)>,
@@ -33,7 +33,9 @@ impl Worker<'_, '_, '_> {
         (sql::Context { kv: kv.kv(), cache, state, session: self.session }, self.wire)
     }
 
-    pub async fn work(mut self, work: Work<'_>, then: Then) -> Result<Progress> {
+    /// `then` is `None` if more work follows in the same step.
+    pub async fn work(&mut self, work: Work<'_>, then: Option<Then>) -> Result<Progress> {
+        let (is_followed, then) = (then.is_none(), then.unwrap_or(Then::Stay));
         let commits = matches!(then, Then::Commit(_));
         self.open.kv.set_lock_timeout(self.session.settings().timeout("lock_timeout"));
         self.open.kv.open_statement().await.map_err(kv_error)?;
@@ -56,7 +58,7 @@ impl Worker<'_, '_, '_> {
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.sql().0.before_commit().await?;
         }
-        self.open.kv.close_statement(commits).await.map_err(kv_error)?;
+        self.open.kv.close_statement(commits || is_followed).await.map_err(kv_error)?;
         Ok(progress)
     }
 

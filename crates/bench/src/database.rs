@@ -90,6 +90,15 @@ impl Database {
         Ok((client, tokio::spawn(socket).abort_handle()))
     }
 
+    /// The same at the address that its host has now.
+    pub async fn resolved(&self) -> Result<Database> {
+        let (Some(resolver), [Host::Tcp(host)]) = (&self.resolver, self.config.get_hosts()) else {
+            return Ok(self.clone());
+        };
+        let address = resolver.look_up(host).await.with_context(|| format!("resolve {host}"))?;
+        self.at(&format!("{address}:{}", self.config.get_ports().first().unwrap_or(&DEFAULT_PORT)))
+    }
+
     /// Keeps trying, for a server that may be restarting.
     pub async fn connect_within(&self, patience: Duration) -> Result<Client> {
         let deadline = Instant::now() + patience;

@@ -35,4 +35,5 @@ pub mod shops;
 pub mod siege;
 pub mod tenants;
 pub mod tpcc;
+pub mod trips;
 pub mod wire;

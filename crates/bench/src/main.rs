@@ -8,7 +8,7 @@ use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
     cells, chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, regress,
-    scatter, shops, siege, tenants, tpcc,
+    scatter, shops, siege, tenants, tpcc, trips,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -54,6 +54,8 @@ enum Command {
     Moves(moves::Options),
     /// What a commit at two partitions costs, beside one at a single partition.
     Commits(commits::Options),
+    /// Time the round trips that a read, a transaction and a pipeline take.
+    Trips(trips::Options),
     /// How long tenants wait when their leader is killed, paused, cut off or told to stop.
     Outage(outage::Options),
     /// Record what clients are told while faults strike, and hold it against every promise.
@@ -96,6 +98,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Chaos(options) => format.publish(&chaos::run(options).await?),
         Command::Moves(options) => format.publish(&moves::run(options).await?),
         Command::Commits(options) => format.publish(&commits::run(options).await?),
+        Command::Trips(options) => format.publish(&trips::run(options).await?),
         Command::Compare(options) => format.publish(&compare::run(*options).await?),
         Command::Regress(options) => format.publish(&regress::run(*options).await?),
         Command::Outage(options) => format.publish(&outage::run(options).await?),

@@ -122,9 +122,22 @@ impl Wire {
         protocol: Protocol,
         inputs: &[String],
     ) -> io::Result<Answer> {
-        let mut inputs = inputs.iter();
         let is_extended = protocol == Protocol::Extended && !sql.contains([';', '$']);
-        self.send(sql, is_extended)?;
+        match is_extended {
+            true => self.send_extended(&[sql])?,
+            false => frontend::query(sql, &mut self.outgoing)?,
+        }
+        self.hear(is_extended, inputs)
+    }
+
+    /// Sends them all at once, with one Sync. The last one's outcome counts.
+    pub fn ask_pipelined(&mut self, statements: &[&str]) -> io::Result<Answer> {
+        self.send_extended(statements)?;
+        self.hear(true, &[])
+    }
+
+    fn hear(&mut self, is_extended: bool, inputs: &[String]) -> io::Result<Answer> {
+        let mut inputs = inputs.iter();
         let (mut columns, mut rows) = (None, Vec::new());
         let mut answer = Answer::Done { tag: String::new(), columns: None, rows: Vec::new() };
         loop {
@@ -175,16 +188,15 @@ impl Wire {
         }
     }
 
-    fn send(&mut self, sql: &str, is_extended: bool) -> io::Result<()> {
+    fn send_extended(&mut self, statements: &[&str]) -> io::Result<()> {
         let out = &mut self.outgoing;
-        if !is_extended {
-            return frontend::query(sql, out);
+        for sql in statements {
+            frontend::parse("", sql, [], out)?;
+            let bound = frontend::bind("", "", [], [(); 0], |(), _| Ok(IsNull::Yes), [], out);
+            assert!(bound.is_ok());
+            frontend::describe(b'P', "", out)?;
+            frontend::execute("", 0, out)?;
         }
-        frontend::parse("", sql, [], out)?;
-        let bound = frontend::bind("", "", [], [(); 0], |(), _| Ok(IsNull::Yes), [], out);
-        assert!(bound.is_ok());
-        frontend::describe(b'P', "", out)?;
-        frontend::execute("", 0, out)?;
         frontend::sync(out);
         Ok(())
     }

@@ -159,13 +159,13 @@ impl TenantTransaction {
     }
 
     /// Waits for the statement's last writes, so that their waits and errors are the statement's.
-    /// Unless the transaction `commits` next, the same round does the work of confirming it.
-    pub async fn close_statement(&mut self, commits: bool) -> kv::Result<()> {
+    /// Unless the step `goes_on`, to a commit or a statement, the same round confirms the transaction.
+    pub async fn close_statement(&mut self, goes_on: bool) -> kv::Result<()> {
         let Kind::Split(split) = &mut self.0 else { return Ok(()) };
         Box::pin(async {
             split.give_back_spares().await;
             let mut party = split.party().await?;
-            if commits { party.flush().await } else { party.confirm().await }
+            if goes_on { party.flush().await } else { party.confirm().await }
         })
         .await
     }

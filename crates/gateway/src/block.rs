@@ -57,6 +57,11 @@ impl Block {
         self.start.is_some()
     }
 
+    /// A COMMIT that fails, or may have, ends the block all the same.
+    pub fn end_in_failure(&mut self) {
+        self.state = State::Implicit;
+    }
+
     /// How many savepoints there are.
     pub fn depth(&self) -> usize {
         self.savepoints.len()

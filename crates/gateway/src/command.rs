@@ -7,7 +7,7 @@ use futures::future::poll_fn;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use rookery_backend::protocol::{
-    self, Arguments, Effects, PortalId, Progress, Query, SessionView, Work,
+    self, Arguments, Effects, PortalId, Progress, Query, Reply, SessionView, Work,
 };
 use rookery_backend::wire::{self, Column, Formats, Preface};
 use rookery_syntax::{Class, Discard, Piece};
@@ -39,6 +39,10 @@ pub struct Wanted {
 }
 
 impl Wanted {
+    pub fn in_simple_query() -> Wanted {
+        Wanted { formats: Formats::default(), preface: Preface::Description, limit: None }
+    }
+
     pub fn of(self, portal: PortalId) -> protocol::Output {
         let Wanted { formats, preface, limit } = self;
         protocol::Output { portal, limit, formats, preface, skip: false }
@@ -63,11 +67,13 @@ pub fn lifted<'a>(piece: &'a Piece<'_>) -> Query<'a> {
 }
 
 /// The rows that were returned or changed, with which a tag ends.
+pub fn rows_in_tag(tag: &str) -> u64 {
+    tag.rsplit_once(' ').and_then(|(_, count)| count.parse().ok()).unwrap_or(0)
+}
+
 fn row_count(progress: &Progress) -> u64 {
     match progress {
-        Progress::Done { tag, .. } => {
-            tag.rsplit_once(' ').and_then(|(_, count)| count.parse().ok()).unwrap_or(0)
-        }
+        Progress::Done { tag, .. } => rows_in_tag(tag),
         Progress::Suspended { rows } => *rows,
         _ => 0,
     }
@@ -92,13 +98,22 @@ impl Session {
             self.recorder.record_abort(error, as_written);
         }
         let rest = rest?;
+        self.note_success(class, (text, as_written), self.gateway.env.now() - began);
+        Ok(rest)
+    }
+
+    pub fn note_success(
+        &mut self,
+        class: &Class,
+        (text, as_written): (&str, &str),
+        took: Duration,
+    ) {
         if let Some(retirement) = &mut self.retirement {
             retirement.note_statement(class, text, as_written, self.settings.lasting());
         }
         if *class != Class::Empty {
-            self.recorder.record(text, as_written, self.gateway.env.now() - began, self.rows);
+            self.recorder.record(text, as_written, took, self.rows);
         }
-        Ok(rest)
     }
 
     async fn dispatch(
@@ -222,9 +237,23 @@ impl Session {
         portal: PortalId,
         last: bool,
     ) -> Result<Option<PortalId>> {
-        let mut commits = last && !self.block.is_explicit();
-        let ending = if commits { Ending::Commit } else { Ending::Stay };
-        let mut progress = self.step(work, ending).await?;
+        let progress = self.step(work, self.ending(last)).await?;
+        self.deliver_rest(progress, portal, last).await
+    }
+
+    fn ending(&self, last: bool) -> Ending {
+        if last && !self.block.is_explicit() { Ending::Commit } else { Ending::Stay }
+    }
+
+    /// All that follows a statement's first step.
+    pub async fn deliver_rest(
+        &mut self,
+        mut progress: Progress,
+        portal: PortalId,
+        last: bool,
+    ) -> Result<Option<PortalId>> {
+        let ending = self.ending(last);
+        let mut commits = ending == Ending::Commit;
         if matches!(progress, Progress::BatchFull | Progress::AwaitsCopyData) {
             let is_copy = matches!(progress, Progress::AwaitsCopyData);
             progress = Box::pin(self.stream(progress, ending)).await?;
@@ -325,6 +354,16 @@ impl Session {
 
     /// One round trip to the leader. Its rows and notices go to the output.
     pub async fn step(&mut self, work: Work<'_>, ending: Ending) -> Result<Progress> {
+        let reply = self.ask_leader(work, Vec::new(), ending).await?;
+        self.absorb(reply)
+    }
+
+    pub async fn ask_leader(
+        &mut self,
+        work: Work<'_>,
+        following: Vec<Work<'_>>,
+        ending: Ending,
+    ) -> Result<Reply> {
         self.block.has_queried |= matches!(work, Work::Execute(..));
         let view = SessionView {
             database: &self.database,
@@ -341,7 +380,10 @@ impl Session {
         let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
         let watch = Watch { env, signal, deadline: self.statement_deadline };
         let client = (!self.has_parted).then_some(&mut self.client);
-        let reply = self.remote.step(view, work, ending, watch, client).await?;
+        self.remote.step(view, (work, following), ending, watch, client).await
+    }
+
+    pub fn absorb(&mut self, reply: Reply) -> Result<Progress> {
         let Effects { rejected, notices, settings, drawn, sequel, .. } = reply.effects;
         self.sequel = sequel.filter(|_| reply.result.is_ok());
         if let Some(parse_complete) = self.unvouched_parse.take().filter(|_| rejected) {

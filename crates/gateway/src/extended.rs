@@ -2,7 +2,8 @@
 //!
 //! Drivers send a statement's messages together, so each handler looks at what has already arrived
 //! behind it. Parse and Describe leave their work to an Execute that follows, and an Execute that
-//! Sync follows commits as well. So the whole series costs one round trip to the leader.
+//! Sync follows commits as well. So the whole series costs one round trip to the leader, and so does a
+//! `pipeline` of them.
 
 use bytes::BytesMut;
 use pgwire::messages::data::ParameterDescription;
@@ -18,6 +19,7 @@ use rookery_value::{Error, Result, Type};
 use crate::client::violation;
 use crate::command::{Wanted, is_remote};
 use crate::message::{self, Output};
+use crate::pipeline::{Next, Source};
 use crate::portal::{Portal, Rows, bound, cannot_run};
 use crate::prepared::Prepared;
 use crate::session::Session;
@@ -39,7 +41,7 @@ impl Session {
         let declared = type_oids.into_iter().map(declared_type).collect::<Result<_>>()?;
         let prepared = Prepared::new(&statement, declared);
         drop((statement, query));
-        if name.is_empty() && is_remote(&prepared.class) && self.unnamed_runs_next() {
+        if name.is_empty() && is_remote(&prepared.class) && runs_unnamed(self.client.ahead()) {
             self.unvouched_parse = Some(self.client.output.len());
         } else {
             self.start_statement();
@@ -48,16 +50,6 @@ impl Session {
         self.statements.insert(name, prepared)?;
         self.client.output.send(ParseComplete::new());
         Ok(())
-    }
-
-    /// Whether what has arrived binds the unnamed statement to the unnamed portal, and runs it.
-    fn unnamed_runs_next(&self) -> bool {
-        let mut ahead = self.client.ahead();
-        matches!(ahead.next(), Some((b'B', [0, 0, ..])))
-            && matches!(
-                (ahead.next(), ahead.next()),
-                (Some((b'E', [0, ..])), _) | (Some((b'D', b"P\0")), Some((b'E', [0, ..])))
-            )
     }
 
     pub fn bind(&mut self, body: BytesMut) -> Result<()> {
@@ -136,7 +128,18 @@ impl Session {
         let Execute { name, max_rows, .. } = message::decode(body)?;
         let name = name.unwrap_or_default();
         let limit = u64::try_from(max_rows).ok().filter(|limit| *limit > 0);
-        let prepared = self.portals.get(&name)?.prepared.clone();
+        let portal = self.portals.get(&name)?;
+        let prepared = portal.prepared.clone();
+        let is_followed = name.is_empty() && is_statement(self.client.ahead());
+        let joins = (is_followed || !self.queued.is_empty())
+            && portal.is_unrun()
+            && self.queued.takes(&prepared.class, prepared.text.len() + portal.argument_bytes());
+        if !joins {
+            let next =
+                if self.is_plain_commit(&prepared.class) { Next::Commit } else { Next::More };
+            let rest = self.run_queued(next).await?;
+            self.remote.backlog.closed.extend(rest);
+        }
         self.show_running(&prepared.text);
         self.start_statement();
         let portal = self.portals.get_mut(&name)?;
@@ -151,6 +154,15 @@ impl Session {
         let syncs_next = matches!(self.client.ahead().next(), Some((b'S', _)));
         let last = syncs_next && prepared.class != Class::CopyIn;
         let rest = match std::mem::replace(&mut portal.rows, Rows::Broken) {
+            Rows::Bound(arguments, formats) if joins => {
+                let mut queued = std::mem::take(&mut self.queued);
+                self.enqueue(&mut queued, Source::Bound(prepared, arguments, formats), wanted);
+                self.queued = queued;
+                if is_followed {
+                    return Ok(());
+                }
+                self.run_queued(if last { Next::End } else { Next::More }).await?
+            }
             Rows::Bound(arguments, formats) => {
                 let query = prepared.query(bound(&arguments, formats));
                 self.run(&prepared.class, query, &prepared.text, wanted, last).await?
@@ -190,6 +202,29 @@ impl Session {
         }
         self.client.output.send(CloseComplete::new());
         Ok(())
+    }
+}
+
+/// Whether these frames bind the unnamed statement to the unnamed portal, and run it.
+fn runs_unnamed<'a>(frames: impl Iterator<Item = (u8, &'a [u8])>) -> bool {
+    let mut frames = frames.peekable();
+    matches!(frames.peek(), Some((b'B', [0, 0, ..]))) && runs_unnamed_portal(frames)
+}
+
+fn runs_unnamed_portal<'a>(mut frames: impl Iterator<Item = (u8, &'a [u8])>) -> bool {
+    matches!(frames.next(), Some((b'B', [0, ..])))
+        && matches!(
+            (frames.next(), frames.next()),
+            (Some((b'E', [0, ..])), _) | (Some((b'D', b"P\0")), Some((b'E', [0, ..])))
+        )
+}
+
+/// Whether these frames begin with a whole statement that needs no answer before its Execute.
+fn is_statement<'a>(frames: impl Iterator<Item = (u8, &'a [u8])>) -> bool {
+    let mut frames = frames.peekable();
+    match frames.next_if(|frame| matches!(frame, (b'P', [0, ..]))) {
+        Some(_) => runs_unnamed(frames),
+        None => runs_unnamed_portal(frames),
     }
 }
 

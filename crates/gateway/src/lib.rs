@@ -24,6 +24,7 @@ mod limits;
 mod message;
 mod outcome;
 mod parsing;
+mod pipeline;
 mod portal;
 mod prepared;
 mod retirement;

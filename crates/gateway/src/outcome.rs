@@ -141,7 +141,7 @@ impl Remote {
     pub async fn step(
         &mut self,
         session: SessionView<'_>,
-        work: Work<'_>,
+        (work, following): (Work<'_>, Vec<Work<'_>>),
         ending: Ending,
         watch: Watch<'_>,
         mut client: Option<&mut Client>,
@@ -171,6 +171,7 @@ impl Remote {
             session,
             backlog,
             work,
+            following,
             then,
         };
         if transaction.is_none() {
@@ -252,7 +253,7 @@ impl Remote {
 
     fn learn(&self, step: &Step<'_>, reply: &mut Reply) {
         let hint = reply.effects.hint.take().map(|it| *it);
-        if let Work::Execute(query, _) = &step.work
+        if let Work::Execute(query, _) = step.last_begun(reply)
             && (hint.is_some() || matches!(reply.fate, Fate::Elsewhere(_)))
         {
             self.gateway.atlas.correct(self.tenant.account.tenant, query, hint);

@@ -51,10 +51,15 @@ impl Portal {
         matches!(self.rows, Rows::Bound(..))
     }
 
+    pub fn argument_bytes(&self) -> usize {
+        let Rows::Bound(arguments, _) = &self.rows else { return 0 };
+        arguments.iter().flatten().map(Bytes::len).sum()
+    }
+
     fn bytes(&self) -> usize {
         self.prepared.bytes()
             + match &self.rows {
-                Rows::Bound(arguments, _) => arguments.iter().flatten().map(Bytes::len).sum(),
+                Rows::Bound(..) => self.argument_bytes(),
                 Rows::Held(held) => held.bytes,
                 Rows::AtLeader(_) | Rows::Spent | Rows::Broken => 0,
             }

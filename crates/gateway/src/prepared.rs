@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use crate::command::{Wanted, is_remote};
 use crate::outcome::Ending;
+use crate::pipeline::Next;
 use crate::session::Session;
 
 /// What one session's statements may take, each counted as its text and `ENTRY_BYTES`.
@@ -93,6 +94,19 @@ impl Statements {
         Ok(())
     }
 
+    pub fn unnamed(&self) -> Option<Arc<Prepared>> {
+        self.by_name.get("").cloned()
+    }
+
+    /// Only for one that there has been room for.
+    pub fn set_unnamed(&mut self, unnamed: Option<Arc<Prepared>>) {
+        self.remove("");
+        if let Some(unnamed) = unnamed {
+            self.bytes += unnamed.bytes();
+            self.by_name.insert(String::new(), unnamed);
+        }
+    }
+
     pub fn remove(&mut self, name: &str) {
         if let Some(prepared) = self.by_name.remove(name) {
             self.bytes -= name.len() + prepared.bytes();
@@ -119,6 +133,7 @@ impl Session {
         text: &str,
         declared: &[Option<Type>],
     ) -> Result<Description> {
+        self.run_queued(Next::More).await?;
         let work = Work::Describe { text, declared: declared.to_vec() };
         match Box::pin(self.step(work, Ending::AsFound)).await? {
             Progress::Described(description) => Ok(description),

@@ -1,13 +1,14 @@
 //! One client's conversation: reading its messages in turn, and simple queries.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::future::poll_fn;
 use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
+use rookery_backend::pipeline::latest_start;
 use rookery_backend::protocol::{Drawn, Sequel};
-use rookery_backend::wire::{Formats, Preface};
 use rookery_runtime::{Moment, UnixMicros};
 use rookery_share::SessionShare;
 use rookery_syntax::{Class, Piece, parse_script};
@@ -19,6 +20,7 @@ use crate::client::{Client, Frame, violation};
 use crate::command::{Wanted, lifted};
 use crate::message::{self, Output};
 use crate::outcome::Remote;
+use crate::pipeline::{Next, Pipeline, Source};
 use crate::portal::Portals;
 use crate::prepared::Statements;
 use crate::retirement::Retirement;
@@ -53,6 +55,8 @@ pub struct Session {
     pub sequel: Option<Box<Sequel>>,
     pub statements: Statements,
     pub portals: Portals,
+    /// Statements that wait to go to the leader along with the next.
+    pub queued: Pipeline<'static>,
     pub recorder: Recorder,
     /// How many the last statement returned or changed.
     pub rows: u64,
@@ -83,6 +87,7 @@ impl Session {
             sequel: None,
             statements: Statements::default(),
             portals: Portals::default(),
+            queued: Pipeline::default(),
             statement_start: UnixMicros::default(),
             statement_deadline: None,
             unvouched_parse: None,
@@ -129,7 +134,8 @@ impl Session {
             };
             skipping = result.is_err();
             if let Err(error) = result {
-                Box::pin(self.fail(error)).await?;
+                let earlier = Box::pin(self.run_queued(Next::More)).await.err();
+                Box::pin(self.fail(earlier.unwrap_or(error))).await?;
             }
             if matches!(tag, b'S' | b'Q' | b'F') {
                 skipping = false;
@@ -217,8 +223,9 @@ impl Session {
         Ok(())
     }
 
-    async fn flush_if_full(&mut self) -> Result<()> {
-        if self.client.output.len() < OUTPUT_BYTES_MAX || self.unvouched_parse.is_some() {
+    pub async fn flush_if_full(&mut self) -> Result<()> {
+        let is_tentative = self.unvouched_parse.is_some() || !self.queued.is_empty();
+        if self.client.output.len() < OUTPUT_BYTES_MAX || is_tentative {
             return Ok(());
         }
         self.client.flush().await
@@ -262,7 +269,16 @@ impl Session {
 
     pub fn start_watch(&mut self) {
         self.seat.signal.forget_cancel();
+        self.set_time_limit(self.settings.current().timeout("statement_timeout"));
+    }
+
+    /// A step of several statements is timed as a whole, and its last must still get all its time.
+    pub fn allow_for_earlier_statements(&mut self) {
         let limit = self.settings.current().timeout("statement_timeout");
+        self.set_time_limit(limit.map(|it| it + latest_start(limit)));
+    }
+
+    fn set_time_limit(&mut self, limit: Option<Duration>) {
         self.statement_deadline = limit.map(|limit| self.gateway.env.now() + limit);
         self.share.budget().set_deadline(self.statement_deadline.map(|deadline| deadline.0));
     }
@@ -288,11 +304,16 @@ impl Session {
                 .for_each(|it| it.note_statement(&Class::Empty, "", "", settings));
             self.client.output.send(EmptyQueryResponse::new());
         }
-        for (index, piece) in pieces.iter().enumerate() {
-            let last = index + 1 == pieces.len();
+        let mut rest = &pieces[..];
+        while !rest.is_empty() {
             self.block.in_script = pieces.len() > 1;
-            self.run_piece(piece, last).await.map_err(|error| piece.locate(script, error))?;
-            if !last {
+            let has_run =
+                pieces.len() > 1 && Box::pin(self.run_together(script, &mut rest)).await?;
+            if !has_run && let Some(piece) = rest.split_off_first() {
+                let ran = self.run_piece(piece, rest.is_empty()).await;
+                ran.map_err(|error| piece.locate(script, error))?;
+            }
+            if !rest.is_empty() {
                 self.watch().check()?;
                 self.flush_if_full().await?;
             }
@@ -300,12 +321,38 @@ impl Session {
         self.end_implicit().await
     }
 
+    /// Runs the first statements of `rest` as a pipeline, and takes them off it, if any can be.
+    async fn run_together<'a>(
+        &mut self,
+        script: &'a str,
+        rest: &mut &'a [Piece<'a>],
+    ) -> Result<bool> {
+        let mut pipeline = Pipeline::default();
+        while let [piece, others @ ..] = *rest
+            && pipeline.takes(&piece.statement.class, piece.text.len())
+        {
+            self.block.admit(&piece.statement.class)?;
+            self.enqueue(&mut pipeline, Source::Piece(piece, script), Wanted::in_simple_query());
+            *rest = others;
+        }
+        match rest.first() {
+            _ if pipeline.is_empty() => return Ok(false),
+            None => drop(self.run_pipeline(pipeline, Next::End).await?),
+            Some(commit) if self.is_plain_commit(&commit.statement.class) => {
+                self.run_pipeline(pipeline, Next::Commit).await?;
+                *rest = &rest[1..];
+                // PIPE-3.
+                self.run_piece(commit, rest.is_empty()).await?;
+            }
+            Some(_) => drop(self.run_pipeline(pipeline, Next::More).await?),
+        }
+        Ok(true)
+    }
+
     async fn run_piece(&mut self, piece: &Piece<'_>, last: bool) -> Result<()> {
         let class = &piece.statement.class;
         self.block.admit(class)?;
         self.start_statement();
-        let wanted =
-            Wanted { formats: Formats::default(), preface: Preface::Description, limit: None };
-        self.run(class, lifted(piece), &piece.text, wanted, last).await.map(drop)
+        self.run(class, lifted(piece), &piece.text, Wanted::in_simple_query(), last).await.map(drop)
     }
 }

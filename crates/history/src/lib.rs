@@ -232,6 +232,13 @@ impl History {
         exchange.answer = Some((tick, answer));
     }
 
+    /// The answer to the first of several steps that were sent without waiting, and has none yet.
+    pub fn receive_in_order(&mut self, attempt: AttemptId, answer: Answer) {
+        let (tick, exchanges) = (self.tick(), &mut self.attempts[attempt].exchanges);
+        let exchange = exchanges.iter_mut().find(|it| it.answer.is_none()).expect("one was sent");
+        exchange.answer = Some((tick, answer));
+    }
+
     pub fn send_commit(&mut self, attempt: AttemptId) {
         self.attempts[attempt].commit_sent = Some(self.tick());
     }

@@ -312,6 +312,9 @@ impl Client {
 
     async fn steps(&mut self, steps: Vec<Step>) -> Result<(), Failure> {
         let fleet = self.crowd.fleet.clone();
+        if fleet.dice().one_in(4) {
+            return self.pipeline(steps).await;
+        }
         for step in steps {
             self.step(step).await?;
             if fleet.dice().one_in(30) {
@@ -319,6 +322,15 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    async fn pipeline(&mut self, steps: Vec<Step>) -> Result<(), Failure> {
+        steps.iter().for_each(|step| self.crowd.ledger().history.send(self.attempt, step.clone()));
+        let mut answers = Vec::new();
+        let sending = self.session.pipeline(&steps, &mut answers);
+        let outcome = self.crowd.fleet.outside.timeout(PATIENCE, sending).await;
+        steps.into_iter().zip(answers).for_each(|(step, answer)| drop(self.note(step, answer)));
+        self.unless_failed(outcome.unwrap_or(Err(Failure::Unknown))).await
     }
 
     pub fn begin(&mut self, read_only: bool) -> AttemptId {
@@ -332,8 +344,14 @@ impl Client {
         let manner = self.manner();
         let answer =
             self.crowd.fleet.outside.timeout(PATIENCE, self.session.step(&step, manner)).await;
-        match answer.unwrap_or(Err(Failure::Unknown)) {
-            Ok(answer) => Ok(self.note(step, answer)),
+        let answer = self.unless_failed(answer.unwrap_or(Err(Failure::Unknown))).await?;
+        Ok(self.note(step, answer))
+    }
+
+    /// Ends the transaction, if one of its statements has failed.
+    async fn unless_failed<T>(&mut self, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        match outcome {
+            Ok(answer) => Ok(answer),
             // No commit was sent, so nothing is in doubt.
             Err(Failure::Unknown) => self.conclude(Err(Failure::Refused("no answer".into()))).await,
             Err(failure) => self.conclude(Err(failure)).await,
@@ -371,7 +389,7 @@ impl Client {
         if let (Step::Draw(Counter::TransactionId), Answer::Number(id)) = (step, &answer) {
             ledger.ids[self.tenant].push((self.attempt, *id));
         }
-        ledger.history.receive(self.attempt, answer.clone());
+        ledger.history.receive_in_order(self.attempt, answer.clone());
         answer
     }
 

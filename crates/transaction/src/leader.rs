@@ -101,7 +101,8 @@ pub(crate) struct Shared {
     pub harbour: Harbour,
     pub prepared: BTreeMap<Owner, Prepared>,
     pub forgotten: Vec<Owner>,
-    in_flight: VecDeque<(Sequel, oneshot::Sender<()>)>,
+    /// Each entry with the round that it confirms, since a majority takes it only from its leader.
+    in_flight: VecDeque<(u64, Sequel, oneshot::Sender<()>)>,
     confirming: VecDeque<(u64, oneshot::Sender<()>)>,
     /// A majority has confirmed this leader since its `count` was lower than this.
     pub confirmed_round: u64,
@@ -480,7 +481,7 @@ impl Leader {
         let command: Bytes = command.into();
         self.meter.count_entry(command.len());
         self.view(shared);
-        shared.in_flight.push_back((sequel, applied));
+        shared.in_flight.push_back((self.next_round(), sequel, applied));
         // Sent under the mutex, so that the log's order is that of `in_flight`.
         self.tell(Event::Propose { partition: self.partition, term: self.term, command });
         receiver
@@ -491,11 +492,15 @@ impl Leader {
         let (sender, confirmed) = oneshot::channel();
         {
             let mut shared = self.lock()?;
-            let round = self.count.fetch_add(1, Ordering::SeqCst) + 1;
+            let round = self.next_round();
             shared.confirming.push_back((round, sender));
             self.tell(Event::Confirm { partition: self.partition, term: self.term, round });
         }
         confirmed.await.map_err(|_| kv::Error::LeaderLost)
+    }
+
+    fn next_round(&self) -> u64 {
+        self.count.fetch_add(1, Ordering::SeqCst) + 1
     }
 
     pub(crate) fn end(&self, shared: &mut Shared, hold: Hold) {
@@ -537,8 +542,9 @@ impl Leader {
         let stale =
             (std::mem::replace(&mut shared.state, view.state.clone()), shared.view.replace(view));
         for _ in 0..commands {
-            let (mut sequel, waiter) =
+            let (round, mut sequel, waiter) =
                 shared.in_flight.pop_front().expect("only we propose in our term");
+            shared.confirm_through(round);
             match &mut sequel {
                 Sequel::Nothing => {}
                 Sequel::Committed(holds, _) => {
@@ -578,11 +584,7 @@ impl Leader {
     }
 
     pub fn on_confirmed(&self, round: u64) {
-        let mut shared = self.shared();
-        shared.confirmed_round = round;
-        while let Some((_, waiter)) = shared.confirming.pop_front_if(|(asked, _)| *asked <= round) {
-            let _ = waiter.send(());
-        }
+        self.shared().confirm_through(round);
     }
 
     pub fn on_deposed(&self) {
@@ -659,6 +661,13 @@ impl Leader {
 }
 
 impl Shared {
+    fn confirm_through(&mut self, round: u64) {
+        self.confirmed_round = self.confirmed_round.max(round);
+        while let Some((_, waiter)) = self.confirming.pop_front_if(|(asked, _)| *asked <= round) {
+            let _ = waiter.send(());
+        }
+    }
+
     pub fn check_unwounded(&self, owner: Owner) -> kv::Result<()> {
         self.wounded.get(&owner).cloned().map_or(Ok(()), Err)
     }

@@ -72,8 +72,8 @@ pub struct LocalTransaction {
     confirmed: bool,
     /// Any later round of confirmation serves this transaction too.
     began_at_round: u64,
-    /// It has used a sequence since [`LocalTransaction::confirm_sequences`] was last called.
-    used_sequence: bool,
+    /// When it last set out to use a sequence, unless [`LocalTransaction::confirm_sequences`] has seen to that.
+    sequence_round: Option<u64>,
     calls: usize,
 }
 
@@ -129,7 +129,7 @@ impl LocalTransaction {
             advice: Advice::default(),
             held_up_by: None,
             confirmed: false,
-            used_sequence: false,
+            sequence_round: None,
             calls: 0,
         }
     }
@@ -231,11 +231,10 @@ impl LocalTransaction {
     /// them. If it has used one, this has the next [`LocalTransaction::confirm`] ask again, unless
     /// `witness` shows that this leader led when the present request was sent.
     pub fn confirm_sequences(&mut self, witness: Option<(NodeId, u64)>) {
-        if std::mem::take(&mut self.used_sequence)
+        if let Some(round) = self.sequence_round.take()
             && !witness.is_some_and(|(node, term)| self.is_witnessed(node, term))
         {
-            self.confirmed = false;
-            self.began_at_round = self.leader.count.load(Ordering::SeqCst);
+            (self.confirmed, self.began_at_round) = (false, round);
         }
     }
 
@@ -869,12 +868,12 @@ impl Transaction for LocalTransaction {
         id: SequenceId,
         rule: &SequenceRule,
     ) -> kv::Result<Option<i64>> {
-        self.used_sequence = true;
+        self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
         self.leader.sequence_next(id, rule).await
     }
 
     async fn sequence_state(&mut self, id: SequenceId) -> kv::Result<Option<SequenceState>> {
-        self.used_sequence = true;
+        self.sequence_round = Some(self.leader.count.load(Ordering::SeqCst));
         match self.leader.sequence_state(id).await? {
             None => self.sequence_in_view(id).await,
             state => Ok(state),

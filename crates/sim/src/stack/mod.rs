@@ -150,6 +150,14 @@ pub trait Session: Send + Sync {
 
     async fn step(&mut self, step: &Step, manner: Manner) -> Result<Answer, Failure>;
 
+    /// Sends all before it waits, if it can. Adds to `answers` those that come before any failure.
+    async fn pipeline(&mut self, steps: &[Step], answers: &mut Vec<Answer>) -> Result<(), Failure> {
+        for step in steps {
+            answers.push(self.step(step, Manner::Plain).await?);
+        }
+        Ok(())
+    }
+
     async fn commit(&mut self) -> Result<(), Failure>;
 
     /// One statement that commits by itself.

@@ -28,6 +28,8 @@ mod sizing;
 mod slow_nodes;
 mod steps;
 #[cfg(test)]
+mod trips;
+#[cfg(test)]
 mod upgrade;
 mod vault;
 #[cfg(test)]

@@ -1,9 +1,11 @@
 //! A PostgreSQL driver, which takes SQLSTATEs to mean what `docs/promises.md` says.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::TryStreamExt;
 use rookery_history::{Answer, Failure, Step};
 use tokio::sync::oneshot;
 use tokio_postgres::error::SqlState;
@@ -15,6 +17,8 @@ use crate::fleet::Fleet;
 use crate::stack::{Manner, Session};
 
 const ROLLBACK_PATIENCE: Duration = Duration::from_secs(3);
+/// It has no rows, and makes a pipeline of whatever it is sent with.
+const FILLER: &str = "SELECT WHERE false";
 
 pub struct SqlSession {
     fleet: Arc<Fleet>,
@@ -132,12 +136,6 @@ impl SqlSession {
             let rows = self.send(async |client| client.query_typed(sql, &[]).await).await?;
             rows.map(|rows| rows.iter().map(cells).collect())
         } else {
-            let cells = |message: &SimpleQueryMessage| match message {
-                SimpleQueryMessage::Row(row) => {
-                    Some((0..row.len()).map(|at| row.get(at).map(String::from)).collect())
-                }
-                _ => None,
-            };
             let messages = self.send(async |client| client.simple_query(sql).await).await?;
             messages.map(|it| it.iter().filter_map(cells).collect())
         };
@@ -170,6 +168,11 @@ impl SqlSession {
                 let answer = self.update(&sql, step).await?;
                 self.query("ROLLBACK TO veto", false).await.map(|_| answer)
             }
+            _ if alone && self.fleet.dice().one_in(4) => {
+                let scripts = [format!("BEGIN; {sql}; COMMIT"), format!("{sql}; {FILLER}")];
+                let script = self.fleet.dice().pick(&scripts);
+                self.query(&script, false).await.map(|table| steps::answer(step, &table))
+            }
             _ => self.query(&sql, self.extended).await.map(|table| steps::answer(step, &table)),
         }
     }
@@ -195,8 +198,35 @@ impl Session for SqlSession {
         self.take(step, if fits { manner } else { Manner::Plain }, false).await
     }
 
+    async fn pipeline(&mut self, sent: &[Step], answers: &mut Vec<Answer>) -> Result<(), Failure> {
+        let begin = self.begin.take();
+        if begin.is_some() {
+            self.connect().await?;
+        }
+        let statements = sent.iter().map(|step| steps::statement(step, Manner::Plain));
+        let script =
+            Vec::from_iter(begin.map(String::from).into_iter().chain(statements)).join("; ");
+        let mut asked = begin.map(|_| None).into_iter().chain(sent.iter().map(Some));
+        let hear = async |client: &Client| {
+            let (mut messages, mut table) =
+                (pin!(client.simple_query_raw(&script).await?), Vec::new());
+            while let Some(message) = messages.try_next().await? {
+                table.extend(cells(&message));
+                if let SimpleQueryMessage::CommandComplete(_) = message {
+                    let (step, table) = (asked.next().flatten(), std::mem::take(&mut table));
+                    answers.extend(step.map(|step| steps::answer(step, &table)));
+                }
+            }
+            Ok(())
+        };
+        self.send(hear).await?.map_err(|error| failure(&error, &script))
+    }
+
     async fn commit(&mut self) -> Result<(), Failure> {
-        self.query("COMMIT", self.extended).await?;
+        match self.fleet.dice().one_in(4) {
+            true => self.query(&format!("{FILLER}; COMMIT"), false).await?,
+            false => self.query("COMMIT", self.extended).await?,
+        };
         self.in_transaction = false;
         Ok(())
     }
@@ -214,6 +244,11 @@ impl Session for SqlSession {
         }
         self.in_transaction = false;
     }
+}
+
+fn cells(message: &SimpleQueryMessage) -> Option<Vec<Option<String>>> {
+    let SimpleQueryMessage::Row(row) = message else { return None };
+    Some((0..row.len()).map(|at| row.get(at).map(String::from)).collect())
 }
 
 fn failure(error: &tokio_postgres::Error, doing: &str) -> Failure {

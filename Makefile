@@ -52,6 +52,7 @@ sim: build
 	scripts/sweep split $(SIM)
 	scripts/sweep sql $(SIM)
 	scripts/sweep cells $(SIM)
+	scripts/sweep churn $(SIM)
 
 # Fleets of 100 to 1,000 simulated nodes, with a thousand tenants for each. The largest takes
 # over an hour and about 30 GB. For fewer tenants: make scale SCALE="--tenants-per-node 50"

@@ -605,20 +605,20 @@ length. Only the siege shows it.
 - **`db restore` was refused for want of CPU,** once in four runs of `faults_under_load_break_no_promise`. The test was right: docs/backups.md promises that a listed backup restores. A restore was admitted
   like any new database, and once recent load had used up a resource, no rate however low got in. A restore is now granted its backup's rate; only more than that, or space, can be refused.
   `a_backup_restores_at_its_own_rate_on_a_fleet_that_is_too_busy_for_a_new_database`.
+- **A replaced steward's order moved a partition, and no record knew of it** (`sql`, seeds 603041143 and 605340261). Drains and repairs then passed it over. Nodes now compare members with
+  the record ([reconciling.md](reconciling.md)). `a_partition_that_a_late_order_has_moved_is_moved_back`, and `..._to_another_cell_is_moved_back`.
+- **A node without a replica waited for lost disks of another cell** (`cells`, seeds 600460807 and 601960145). Only replicas were traced, and not recalls, and links to the members that had reported were let go.
+  `a_node_without_a_replica_stops_waiting_for_lost_disks_of_another_cell`, `a_node_keeps_in_touch_with_the_members_that_have_reported_while_it_waits_for_another`.
+- **A replica owed the log of a node that took itself for a learner,** so nobody could lead (`split`, seed 602221660). `the_holder_of_a_log_that_is_owed_is_told_that_it_is_a_voter`.
+- **A replaced disk could leave the roster without ever being barred** (`churn`). `a_replaced_disk_is_barred_however_soon_its_replicas_are_rebuilt`.
+- **A stale replica of a cell's directory was not traced.** Its node now asks the directory's leader for the members. `a_replica_of_a_directory_that_missed_its_removal_is_erased`.
+- **A `fleet forget` just after a crash could leave the node on the roster.** A link that had yet to time out passed for its return. It is now back only once it has lifted its bar.
+  `a_node_that_is_forgotten_just_after_it_fell_silent_leaves_the_roster`.
 
 ## Still open
-The first three are from [the repeated check](promise-checks.md#the-check-repeated-after-those-fixes). Their seeds replay at 421d864. No cause is known for any.
-
-- **A node never catches up** (`cells`, seeds 600460807 and 601960145). It keeps asking about a partition that has been dropped.
-- **A machine is never emptied** (`sql`, seeds 603041143 and 605340261). In the first, a swap is the last change of members, and two nodes keep asking another.
-- **A tenant is never repaired** (`split`, seed 602221660).
 - **The wait for every node to be `up` has reached 66 s in chaos,** of the 90 that it allows ([promise-checks.md](promise-checks.md#the-check-at-7a1dbf3)). The cause is not known.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
-- **A stale replica of a cell's directory is not traced.** A node asks around only about tenants' replicas. If it missed its removal from the directory, and
-  the members that it knew are gone, it can keep that replica.
 - **Two cells that both lose all their contacts at once stay apart.** Each then knows only nodes of the other that are gone. If only one side loses them, they find each other again.
-- **A `fleet forget` within a second or so of a crash can leave the node on the roster,** and counted toward its cell's size. Seen in the simulator, in about one schedule
-  in twenty. The cause is inferred: a node whose link to the dead one has yet to time out takes it to be back (`remember_returners`). A forget two seconds later never did that.
 - **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
   nor make good a lost change of cells. And a returning disk whose lost commits changed the members has a list that looks like the later one.

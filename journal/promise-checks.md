@@ -243,7 +243,7 @@ as in seed 505362098, so they may be one bug. Seeds 879637120 and 3412912853, wh
 
 ## The check repeated after those fixes
 On the code of 421d864, with new seeds, by a second checker who had written none of it. The five seeds that failed above pass now, though changed code can change a schedule.
-**No run lost a commit or gave a wrong answer in SQL, but six failed,** and [bugs.md](bugs.md#still-open) has each.
+**No run lost a commit or gave a wrong answer in SQL, but six failed,** and [bugs.md](bugs.md) has each.
 
 | run | volume | outcome |
 | --- | --- | --- |

@@ -168,6 +168,10 @@ impl Cluster {
         self.tell(Event::Replaced { node });
     }
 
+    pub async fn is_barred(&self, node: NodeId) -> bool {
+        self.ask(move |host| host.is_barred(node)).await
+    }
+
     /// Why a disk is barred, if it is and this node's disk has that.
     pub async fn durable_bar(&self, node: NodeId) -> Option<Bar> {
         self.ask(move |host| host.durable_bar(node)).await
@@ -249,7 +253,15 @@ impl Cluster {
         .await
     }
 
-    /// Takes what [`Cluster::members`] gave on another node. A replica that it removes is erased.
+    /// The same, of every partition that this node holds or is recalling, in order.
+    pub async fn known_members(&self) -> Vec<(PartitionId, Members)> {
+        let mut lists = self.ask(|host| Vec::from_iter(host.known_members())).await;
+        lists.sort_unstable_by_key(|&(partition, _)| partition);
+        lists
+    }
+
+    /// Takes what [`Cluster::members`] gave on another node. If this node is not among them, it erases
+    /// its replica and waits for none.
     pub fn hear_members(&self, partition: PartitionId, members: Members) {
         self.tell(Event::Members { partition, members: Box::new(members) });
     }

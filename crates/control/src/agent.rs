@@ -322,19 +322,23 @@ impl Agent {
     }
 
     async fn forget(&self, nodes: &[NodeId]) -> Result<()> {
-        self.change_forgotten(|forgotten| forgotten.extend(nodes)).await?;
         nodes.iter().for_each(|&node| self.cluster.forget(node));
         for &node in nodes {
             self.await_bar(node, Bar::Forgotten).await?;
         }
+        self.change_forgotten(|forgotten| forgotten.extend(nodes)).await?;
         self.salvage().await
     }
 
-    /// A node that is back after all may be given replicas again.
+    /// A node that is back after all may be given replicas again. It is back once it has lifted its
+    /// bar: a link may only have yet to time out.
     /// The return of another cell's would go unseen, so it stays forgotten only while that matters.
     pub async fn remember_returners(&self) -> Result<()> {
         let mut forgotten = self.forgotten.lock().clone();
-        let mut remembered = &forgotten & &self.linked();
+        let mut remembered = BTreeSet::new();
+        for node in &forgotten & &self.linked() {
+            remembered.extend((!self.cluster.is_barred(node).await).then_some(node));
+        }
         if !forgotten.is_empty() && !self.is_alone() {
             let associates = self.cluster.associates().await;
             let known = [self.roster(), self.visitors()].concat();

@@ -124,6 +124,7 @@ impl Control {
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);
         cluster.env().spawn(upkeep::run(agent.clone()));
+        cluster.env().spawn(strays::watch(agent.clone()));
         cluster.env().spawn(lost_disks::watch(agent.clone()));
         cluster.env().spawn(isolation::watch(agent.clone()));
         cells::start(&agent);

@@ -71,8 +71,8 @@ pub struct State {
     pub tokens: BTreeMap<TokenId, TokenRecord>,
     /// How many replicas each node may hold. No entry is zero.
     pub load: BTreeMap<NodeId, usize>,
-    /// The partitions that this node may hold, and whether each relies on it.
-    pub own: BTreeMap<PartitionId, bool>,
+    /// The partitions that this node may hold, each with its tenant.
+    pub own: BTreeMap<PartitionId, Arc<TenantRecord>>,
     pub charter: Charter,
     quotas: BTreeMap<Option<Arc<str>>, Totals>,
     /// Of all cells.
@@ -119,13 +119,11 @@ impl State {
                 };
                 let own =
                     record.partitions.iter().filter(|it| it.holders().any(|it| it == owner.node));
-                // The record of one that is leaving is frozen, and still names replicas that have gone.
-                let stays = record.leaving_for().is_none();
-                self.own.extend(own.map(|it| (it.id, stays && it.relies_on(owner.node))));
+                self.own.extend(own.map(|it| (it.id, record.clone())));
                 if record.passage.is_some() {
                     self.passages.insert(record.name.clone(), record.clone());
                 }
-                if stays {
+                if record.leaving_for().is_none() {
                     self.restless.extend(
                         record.is_restless().then(|| (record.name.clone(), record.clone())),
                     );

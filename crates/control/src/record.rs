@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_backup::{Address, Source};
+use rookery_cluster::Members;
 use rookery_cutter::Explanation;
 use rookery_guard::{TokenHash, TokenId};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
@@ -79,7 +80,7 @@ pub struct PartitionRecord {
     pub replicas: Vec<NodeId>,
     /// Written before the move starts, so that whoever leads the directory next can finish it.
     pub moving: Option<Box<Move>>,
-    /// Nodes that the move has been turned away from. They may have become voters by then.
+    /// Nodes that the move has been turned away from, or that a late order brought in. They may be voters.
     pub abandoned: Vec<NodeId>,
     /// When its last row left.
     pub retired_at: Option<UnixMicros>,
@@ -106,6 +107,26 @@ impl TenantRecord {
 
     pub fn retired(&self) -> impl Iterator<Item = PartitionId> {
         self.partitions.iter().filter(|it| it.retired_at.is_some()).map(|it| it.id)
+    }
+
+    pub fn partition(&self, id: PartitionId) -> Option<&PartitionRecord> {
+        self.partitions.iter().find(|partition| partition.id == id)
+    }
+
+    /// `None` for a tenant that is leaving. Its record is frozen, and names replicas that have gone.
+    fn current(&self, id: PartitionId) -> Option<&PartitionRecord> {
+        self.partition(id).filter(|_| self.leaving_for().is_none())
+    }
+
+    /// Whether `node` is meant to hold a replica both now and after any move.
+    pub fn relies_on(&self, id: PartitionId, node: NodeId) -> bool {
+        self.current(id)
+            .is_some_and(|it| it.replicas.contains(&node) && it.destined().contains(&node))
+    }
+
+    /// Whether the record cannot account for a partition's having these members.
+    pub fn disagrees(&self, id: PartitionId, members: &Members) -> bool {
+        self.current(id).is_some_and(|it| it.disagrees(members))
     }
 
     pub fn partition_mut(&mut self, id: PartitionId) -> Option<&mut PartitionRecord> {
@@ -180,16 +201,17 @@ impl PartitionRecord {
         self.replicas.iter().chain(voters.filter(|node| !self.replicas.contains(node))).copied()
     }
 
+    pub fn disagrees(&self, members: &Members) -> bool {
+        let is_complete = self.replicas.iter().all(|node| members.voters.contains(node));
+        members.all().any(|member| self.holders().all(|holder| holder != member))
+            || self.moving.is_none() && !is_complete
+    }
+
     /// Starts a move, or gives the one that is under way another goal.
     pub fn steer(&mut self, to: Move) {
         let is_left = |node: &NodeId| !to.voters.contains(node) && !self.replicas.contains(node);
         self.abandoned = self.holders().filter(is_left).collect();
         self.moving = Some(Box::new(to));
-    }
-
-    /// Whether `node` is meant to hold a replica both now and after any move.
-    pub fn relies_on(&self, node: NodeId) -> bool {
-        self.replicas.contains(&node) && self.destined().contains(&node)
     }
 }
 

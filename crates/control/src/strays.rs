@@ -1,38 +1,86 @@
-//! Finding out what became of a partition whose replica here has missed its own removal.
+//! Reconciling what a node believes about partitions with what the directories record.
 //!
-//! Such a replica asks the members that it knows. They may be gone, or have been removed before it
-//! was, and its directory disowns nothing that still lives or that has left the cell. So a node that
-//! keeps a replica which its mirror does not give it asks every cell. One of them has dropped the
-//! partition, or can ask those who hold it now for their list of members. That list is judged like
-//! any that a peer sends, so a mirror that is behind can cost no replica that is needed.
+//! A replica learns of changes only from the members that it knows, and those may all be gone, or out
+//! of reach in another cell. And a directory's record says what was ordered, while the members follow
+//! whichever order came last, even one from a steward that had been replaced. So every few seconds a
+//! node looks for *strays*: partitions that it holds or is recalling though its mirror does not give
+//! them to it, and those whose members are not the ones on record. It asks every cell about them.
+//!
+//! STRAY-1. A partition that has been dropped is erased here, and is no longer waited for.
+//! STRAY-2. Its recorded holders say who the members are. That list is judged like any that a peer
+//!     sends, so a mirror that is behind can cost no replica that is needed.
+//! STRAY-3. If the record cannot account for the latest list, the directory notes who holds the
+//!     partition, and moves it back. That is an ordinary move, and keeps R13 like any other.
+//!
+//! No record lists a directory's own replicas, so their nodes ask its leader for the members.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rookery_cluster::Members;
 use rookery_layout::PartitionId;
-use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::agent::{self, Agent};
-use crate::cells::Errand;
+use crate::cells::{Errand, directory_of};
 use crate::directory;
-use crate::upkeep::PATIENCE;
+use crate::record::TenantRecord;
+use crate::upkeep::{PARTITIONS_PER_REQUEST_MAX, PATIENCE};
 
+/// A stray is traced once it has been seen twice. A move usually explains it much sooner.
+const LOOK_INTERVAL: Duration = Duration::from_secs(8);
 /// Longer than the requests that the other cell makes meanwhile.
 const CELL_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Partitions, each with the latest members that some node knows.
+pub type Lists = Vec<(PartitionId, Members)>;
 
 /// What one cell knows of some partitions.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fates {
     dropped: Vec<PartitionId>,
-    members: Vec<(PartitionId, Members)>,
+    members: Lists,
+}
+
+pub async fn watch(agent: Arc<Agent>) {
+    let mut seen_before = BTreeSet::new();
+    loop {
+        agent.cluster.env().sleep(LOOK_INTERVAL).await;
+        if !agent.mirror.has_caught_up() {
+            continue;
+        }
+        let (mut strays, directory) =
+            (agent.cluster.known_members().await, agent.cell().map(directory_of));
+        if let Some((directory, _)) = strays.iter().find(|(id, _)| Some(*id) == directory) {
+            agent.trace_directory(*directory).await;
+        }
+        strays.retain(|(id, members)| Some(*id) != directory && agent.is_stray(*id, members));
+        let seen = strays.iter().map(|&(id, _)| id).collect();
+        strays.retain(|(id, _)| seen_before.contains(id));
+        seen_before = seen;
+        for strays in strays.chunks(PARTITIONS_PER_REQUEST_MAX) {
+            agent.trace(strays).await;
+        }
+    }
 }
 
 impl Agent {
-    pub async fn trace(&self, strays: &[PartitionId]) {
-        let errand = Errand::Trace(strays.to_vec());
+    fn is_stray(&self, partition: PartitionId, members: &Members) -> bool {
+        self.mirror.read().own.get(&partition).is_none_or(|it| it.disagrees(partition, members))
+    }
+
+    async fn trace_directory(&self, directory: PartitionId) {
+        let asked = directory::ask(&self.cluster, &directory::Request::Members, PATIENCE);
+        if let Ok(members) = asked.await {
+            self.cluster.hear_members(directory, members);
+        }
+    }
+
+    async fn trace(&self, strays: &[(PartitionId, Members)]) {
+        let (errand, ids) = (Errand::Trace(strays.to_vec()), strays.iter().map(|&(id, _)| id));
         let answers = self.ask_cells::<Fates>(self.cells(), &errand, CELL_PATIENCE).await;
         for Fates { dropped, members } in answers.into_iter().flat_map(|(_, fates)| fates) {
             dropped.into_iter().for_each(|partition| self.cluster.destroy(partition));
@@ -40,26 +88,53 @@ impl Agent {
                 self.cluster.hear_members(partition, members);
             }
         }
+        // The others know only of what they adopted. This cell also knows of what never left it.
+        _ = self.destroy_orphans(&Vec::from_iter(ids)).await;
     }
 
     /// Whoever does not answer is left out, since the question will be asked again.
-    pub async fn trace_here(&self, partitions: Vec<PartitionId>) -> Fates {
-        let (holders, mut mates) = (self.holders_of(&partitions), self.mates());
+    pub async fn trace_here(&self, strays: Lists) -> Fates {
+        let partitions = Vec::from_iter(strays.iter().map(|&(id, _)| id));
+        // Read before the members, so that a move which ends meanwhile shows in the record.
+        let (tenants, mut mates) = (self.tenants_of(&partitions), self.mates());
+        let recorded = tenants.iter().filter_map(|(&id, tenant)| tenant.partition(id));
+        let holders = BTreeSet::from_iter(recorded.flat_map(|partition| partition.holders()));
         mates.retain(|node| holders.contains(&node.id));
         let (ask_members, ask_dropped) =
             (agent::Request::Members(partitions.clone()), directory::Request::Dropped(partitions));
         let lists = mates
             .iter()
-            .map(|node| agent::ask::<Vec<_>>(&self.cluster, node, &ask_members, PATIENCE));
+            .map(|node| agent::ask::<Lists>(&self.cluster, node, &ask_members, PATIENCE));
         let (lists, dropped) =
             join(join_all(lists), directory::ask(&self.cluster, &ask_dropped, PATIENCE)).await;
-        let members = lists.into_iter().flatten().flatten().collect();
+        let members = latest(lists.into_iter().flatten().flatten().chain(strays));
+        let reports = members.iter().filter_map(|(partition, members)| {
+            let tenant = tenants.get(partition).filter(|it| it.disagrees(*partition, members))?;
+            Some(self.report_disagreement(tenant, *partition, members))
+        });
+        join_all(reports).await;
         Fates { dropped: dropped.unwrap_or_default(), members }
     }
 
-    fn holders_of(&self, partitions: &[PartitionId]) -> BTreeSet<NodeId> {
+    fn tenants_of(&self, partitions: &[PartitionId]) -> BTreeMap<PartitionId, Arc<TenantRecord>> {
         let (wanted, mirror) = (BTreeSet::from_iter(partitions), self.mirror.read());
-        let all = mirror.tenants.values().flat_map(|record| &record.partitions);
-        all.filter(|it| wanted.contains(&it.id)).flat_map(|it| it.holders()).collect()
+        let all = mirror.tenants.values().flat_map(|it| it.partitions.iter().zip(repeat(it)));
+        all.filter(|(it, _)| wanted.contains(&it.id)).map(|(it, of)| (it.id, of.clone())).collect()
     }
+
+    /// STRAY-3.
+    async fn report_disagreement(&self, tenant: &TenantRecord, id: PartitionId, members: &Members) {
+        let (name, moves_done) = (tenant.name.to_string(), tenant.moves_done);
+        let members = members.clone();
+        let request = directory::Request::MoveBack { name, moves_done, partition: id, members };
+        _ = directory::ask::<()>(&self.cluster, &request, PATIENCE).await;
+    }
+}
+
+/// The latest list of each partition.
+fn latest(lists: impl Iterator<Item = (PartitionId, Members)>) -> Lists {
+    let mut lists = Vec::from_iter(lists);
+    lists.sort_by_key(|(partition, members)| (*partition, std::cmp::Reverse(members.since)));
+    lists.dedup_by_key(|(partition, _)| *partition);
+    lists
 }

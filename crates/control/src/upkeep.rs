@@ -11,15 +11,14 @@ use crate::Result;
 use crate::agent::Agent;
 use crate::cells::directory_of;
 use crate::directory::{self, Request};
+use crate::record::TenantRecord;
 
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 /// A creation that failed changes nothing in the directory, so only this finds what it left.
 const AUDIT_PAUSE_MAX: Duration = Duration::from_secs(30);
 /// How long work in the background waits for the directory. It is all tried again later.
 pub const PATIENCE: Duration = Duration::from_secs(2);
-/// A replica that is being removed usually hears of that much sooner.
-const TRACE_DELAY: Duration = Duration::from_secs(10);
-const STRANGERS_PER_REQUEST_MAX: usize = 256;
+pub const PARTITIONS_PER_REQUEST_MAX: usize = 256;
 
 /// How a node's replicas differ from what its mirror says.
 pub struct Audit {
@@ -31,7 +30,7 @@ pub struct Audit {
 
 pub async fn run(agent: Arc<Agent>) {
     let env = agent.cluster.env();
-    let (mut last_clean, mut trace_at) = (None, None);
+    let mut last_clean = None;
     loop {
         env.sleep(ROUND_PAUSE).await;
         if let Err(error) = agent.remember_returners().await {
@@ -51,14 +50,7 @@ pub async fn run(agent: Arc<Agent>) {
                 tracing::warn!(%error, "partitions with one replica left cannot go on yet");
             }
             let strangers = agent.audit().await.strangers;
-            trace_at = trace_at.or(Some(now + TRACE_DELAY).filter(|_| !strangers.is_empty()));
             last_clean = agent.tidy(&strangers).await.ok().map(|()| (generation, now));
-        }
-        if trace_at.take_if(|at| now >= *at).is_some() {
-            for strays in agent.audit().await.strangers.chunks(STRANGERS_PER_REQUEST_MAX) {
-                agent.trace(strays).await;
-                trace_at = Some(env.now() + TRACE_DELAY);
-            }
         }
     }
 }
@@ -66,11 +58,12 @@ pub async fn run(agent: Arc<Agent>) {
 impl Agent {
     pub async fn audit(&self) -> Audit {
         // The mirror is read first: a tenant in it had its partition before the list was made.
-        let own = self.mirror.read().own.clone();
+        let me = self.cluster.network().me();
+        let is_needed = |(&id, tenant): (_, &Arc<TenantRecord>)| (id, tenant.relies_on(id, me));
+        let own = Vec::from_iter(self.mirror.read().own.iter().map(is_needed));
         let mut hosted: BTreeSet<PartitionId> = self.cluster.hosted().await.into_iter().collect();
         self.cell().inspect(|&cell| _ = hosted.remove(&directory_of(cell)));
-        let missing =
-            own.iter().filter(|&(id, &is_needed)| !hosted.remove(id) && is_needed).count();
+        let missing = own.iter().filter(|(id, is_needed)| !hosted.remove(id) && *is_needed).count();
         Audit { strangers: hosted.into_iter().collect(), missing }
     }
 
@@ -87,8 +80,8 @@ impl Agent {
         self.destroy_orphans(strangers).await
     }
 
-    async fn destroy_orphans(&self, strangers: &[PartitionId]) -> Result<()> {
-        for strangers in strangers.chunks(STRANGERS_PER_REQUEST_MAX) {
+    pub async fn destroy_orphans(&self, strangers: &[PartitionId]) -> Result<()> {
+        for strangers in strangers.chunks(PARTITIONS_PER_REQUEST_MAX) {
             let request = Request::Orphans(strangers.to_vec());
             let orphans: Vec<PartitionId> =
                 directory::ask(&self.cluster, &request, PATIENCE).await?;

@@ -15,7 +15,7 @@
 //! P6. While it waits for one member it keeps asking the others, since that one may have been
 //!     replaced by now.
 //! P7. It asks the rest of its peers too, a few at a time. It may have missed its own removal, and
-//!     all whom it knew may since have been replaced.
+//!     all whom it knew may since have been replaced. If no peer knows, the layer above finds out.
 //!
 //! It need not hear from a member whose disk is barred (see `bars`), in just these cases. A bar on its
 //! own disk is never enough, since it may have been lifted after that disk was copied.
@@ -186,8 +186,19 @@ impl Recall {
         self.referrals.extend(members.all().filter(|&it| it != self.me).map(|it| (it, partition)));
     }
 
-    pub fn cancel(&mut self, partition: PartitionId) {
-        self.open.remove(&partition);
+    /// P2, for a list that comes without a report. Earlier reports may be from before a member left,
+    /// and lack what only that one held, so they are asked for again.
+    pub fn adopt(&mut self, partition: PartitionId, members: Members) {
+        let recollection = self.open.get_mut(&partition);
+        if let Some(recollection) = recollection.filter(|it| it.members.since < members.since) {
+            *recollection =
+                Recollection { members, term: recollection.term, ..Recollection::default() };
+        }
+    }
+
+    /// Returns whether it was open.
+    pub fn cancel(&mut self, partition: PartitionId) -> bool {
+        self.open.remove(&partition).is_some()
     }
 
     pub fn is_open(&self, partition: PartitionId) -> bool {
@@ -244,6 +255,11 @@ impl Recall {
 
     pub fn open(&self) -> impl Iterator<Item = PartitionId> {
         self.open.keys().copied()
+    }
+
+    /// The latest list of each partition that is open.
+    pub fn lists(&self) -> impl Iterator<Item = (PartitionId, &Members)> {
+        self.open.iter().map(|(&partition, recollection)| (partition, &recollection.members))
     }
 
     /// Who has reported on which of the partitions that still wait for somebody.

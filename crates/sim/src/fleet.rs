@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_cluster::{Cluster, DiskOrigin};
+use rookery_cluster::{Cluster, DiskOrigin, Shape};
 use rookery_layout::PartitionId;
 use rookery_runtime::{CellId, NodeId, NodeInfo, SharedEnv};
 use rookery_storage::{MemoryLog, MemoryStore, Order, Reach, Store};
-use rookery_transaction::Leader;
+use rookery_transaction::{Insistence, Leader};
 use tracing::info;
 
 use crate::redundancy::Redundancy;
@@ -17,6 +17,8 @@ use crate::stack::{Hardware, Stack};
 use crate::world::{Dice, Process, Wires, World};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A steward notices within about this long that it has been replaced.
+const LATE_ORDER_PATIENCE: Duration = Duration::from_secs(1);
 /// With no fault left, anything that takes longer than this is stuck.
 pub const PROGRESS_MAX: Duration = Duration::from_secs(60);
 
@@ -155,6 +157,19 @@ impl Fleet {
     {
         let node = self.node(machine)?;
         node.process.clone().run(work(node)).await.ok()
+    }
+
+    /// Has a node order a move that no directory knows of, as a steward does that has been replaced
+    /// and has yet to notice.
+    pub async fn order_late(&self, machine: usize, partition: PartitionId, voters: Vec<NodeId>) {
+        info!(machine, %partition, ?voters, "an order comes late");
+        let zones = voters.iter().map(|&it| (it, self.stack.zone(Fleet::machine_named_in(it))));
+        let (zones, insistence) = (zones.collect(), Insistence::Firm);
+        let shape = Shape { voters, lead: None, insistence, zones };
+        let order = async move |node: Node| {
+            node.cluster.reshape(partition, &[], &shape, LATE_ORDER_PATIENCE).await
+        };
+        self.on(machine, order).await;
     }
 
     pub async fn hosted(&self, machine: usize) -> Option<Vec<PartitionId>> {

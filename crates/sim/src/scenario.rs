@@ -23,6 +23,8 @@ pub enum Workload {
     Garbled,
     /// The same as `sql`, on several cells that tenants move between.
     Cells,
+    /// Any of `kv`, `sql` and `cells`, with few clients, and faults in the midst of changes of members.
+    Churn,
 }
 
 #[derive(Clone, Debug)]
@@ -55,10 +57,15 @@ pub struct Scenario {
     pub fault_gap_max: Duration,
     /// The furthest that a wall clock is ever from the truth.
     pub clock_error_max: Duration,
+    /// Whether each recovery must end with every node `up` in `fleet status`.
+    pub awaits_up: bool,
 }
 
 impl Scenario {
     pub fn draw(workload: Workload, dice: &Dice) -> Scenario {
+        if workload == Workload::Churn {
+            return Scenario::draw_churn(dice);
+        }
         if workload == Workload::Garbled {
             let plain = Scenario::draw(Workload::Sql, dice);
             return Scenario { garbling_odds: dice.pick(&[30, 300]), ..plain };
@@ -103,6 +110,32 @@ impl Scenario {
             faults_per_round: 2 + dice.below(12),
             fault_gap_max: Duration::from_millis(dice.pick(&[500, 3000, 8000])),
             clock_error_max: Duration::from_secs(dice.pick(&[1, 600, 36_000])),
+            awaits_up: false,
+        }
+    }
+
+    fn draw_churn(dice: &Dice) -> Scenario {
+        use Fault::*;
+        let workload = dice.pick(&[Workload::Kv, Workload::Sql, Workload::Cells, Workload::Cells]);
+        let plain = Scenario::draw(workload, dice);
+        let others = [Crash, CrashMany, EmptyDisk, OldDisk, Split, Storm, FrozenLeader, Move];
+        let mut faults = dice.several(dice.below(others.len()), others);
+        faults.extend(vec![InterruptedMove; 1 + 2 * faults.len()]);
+        // A move needs somewhere to go.
+        let machines = plain.machines.max(5 + dice.below(2));
+        Scenario {
+            machines,
+            cell_nodes: if workload == Workload::Cells { plain.cell_nodes } else { machines },
+            partitions: 1,
+            clients: 2,
+            pause_max: Duration::from_secs(2),
+            bulk_loads: 0,
+            faults,
+            // Each may lose a disk.
+            rounds: 4 + dice.below(5),
+            faults_per_round: 1 + dice.below(5),
+            awaits_up: true,
+            ..plain
         }
     }
 

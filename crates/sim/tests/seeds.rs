@@ -35,6 +35,11 @@ fn tenants_change_cells_under_faults() {
     sweep(Workload::Cells, 0..6);
 }
 
+#[test]
+fn changes_of_members_survive_faults() {
+    sweep(Workload::Churn, 0..6);
+}
+
 /// A story has the case itself, since a change of schedule will have lost it from these.
 #[test]
 fn the_seeds_pass_in_which_a_node_once_panicked_over_a_snapshot() {

@@ -18,6 +18,7 @@ use crate::api::AuditQuery;
 use crate::directory::{self, reply};
 use crate::http::Parcel;
 use crate::names::Label;
+use crate::strays::Lists;
 use crate::{Control, Error, Result, Scope};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -57,7 +58,7 @@ pub enum Errand {
     /// `Vec<(String, Result<Formats>)>`: where each node stands, once it requires that format.
     Require(Format),
     /// `Fates`: what became of those partitions.
-    Trace(Vec<PartitionId>),
+    Trace(Lists),
     /// `Resolution`: where this label leads, as far as the cell knows.
     Resolve(Label),
     /// `Candidacy`: this very node's address, and whether it leads that partition.
@@ -97,7 +98,7 @@ impl Service for Runner {
             Ok(Errand::Require(format)) => reply(agent.require_here(format).await),
             Ok(Errand::Disks) => reply(Ok(control.disks_here().await)),
             Ok(Errand::Forget(disks)) => reply(Ok(control.forget_here(disks).await)),
-            Ok(Errand::Trace(partitions)) => reply(Ok(agent.trace_here(partitions).await)),
+            Ok(Errand::Trace(strays)) => reply(Ok(agent.trace_here(strays).await)),
             Ok(Errand::Resolve(label)) => {
                 reply(Box::pin(async { control.names()?.resolve_here(label).await }).await)
             }

@@ -61,7 +61,11 @@ impl Agent {
 
     async fn listed_strangers(&self) -> BTreeSet<NodeId> {
         let (mut listed, me) = (self.cluster.associates().await, self.cluster.network().me());
-        let mirror = self.mirror.read();
+        let (mirror, steers) = (self.mirror.read(), self.leads_directory());
+        // A partition that is being moved back may have strayed into another cell.
+        let partitions = mirror.restless.values().flat_map(|record| &record.partitions);
+        let ours = partitions.filter(|it| steers || it.destined().contains(&me));
+        listed.extend(ours.flat_map(|partition| &partition.abandoned));
         listed.retain(|node| *node != me && !mirror.members.contains_key(node));
         listed
     }

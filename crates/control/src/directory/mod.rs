@@ -31,7 +31,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rookery_backup::Backups;
-use rookery_cluster::{Cluster, LeaderService};
+use rookery_cluster::{Cluster, LeaderService, Members};
 use rookery_coordinator::Coordinator;
 use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, ServiceId, format};
@@ -86,6 +86,10 @@ pub enum Request {
     Dropped(Vec<PartitionId>),
     /// `()`, once the record says that the partition has no other replica.
     Salvaged { name: String, partition: PartitionId, survivor: NodeId },
+    /// `()`. The partition was seen with those members, when its tenant had done that many moves.
+    MoveBack { name: String, moves_done: u64, partition: PartitionId, members: Members },
+    /// `Members`: the directory's own.
+    Members,
     /// `()`
     Register(NodeInfo),
     /// `()`
@@ -306,6 +310,10 @@ impl LeaderService for Service {
             Ok(Request::Salvaged { name, partition, survivor }) => {
                 reply(office.note_survivor(&name, partition, survivor).await)
             }
+            Ok(Request::MoveBack { name, moves_done, partition, members }) => {
+                reply(office.move_back(&name, moves_done, partition, &members).await)
+            }
+            Ok(Request::Members) => reply(Ok(&office.leader.state().members)),
             Ok(Request::Dropped(partitions)) => reply(office.dropped(partitions).await),
             Ok(Request::Register(info)) => reply(office.register(info).await),
             Ok(Request::Drain { node, draining }) => reply(office.drain(&node, draining).await),

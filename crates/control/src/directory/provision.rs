@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use rookery_cluster::ReshapeError;
+use rookery_cluster::{Members, ReshapeError};
 use rookery_layout::{PartitionId, Quota, TenantId};
 use rookery_packer::Demand;
 use rookery_runtime::NodeId;
@@ -24,7 +24,7 @@ use crate::api::ResizeDatabase;
 use crate::calls::QuotaCheck;
 use crate::credentials::Verifier;
 use crate::placement::{Fleet, Node};
-use crate::record::{Change, Chore, PartitionRecord, Subject, TenantRecord};
+use crate::record::{Change, Chore, Move, PartitionRecord, Subject, TenantRecord};
 use crate::{Error, Result};
 
 const CREATE_PATIENCE: Duration = Duration::from_secs(4);
@@ -217,6 +217,31 @@ impl Office {
         (partition.replicas, partition.moving) = (vec![survivor], None);
         partition.abandoned.clear();
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    /// STRAY-3. Does nothing if a move has ended since the members were seen. One that is under way
+    /// keeps its goal, and learns where to look.
+    pub(super) async fn move_back(
+        &self,
+        name: &str,
+        moves_done: u64,
+        id: PartitionId,
+        members: &Members,
+    ) -> Result<()> {
+        let mut rows = Rows::locking(&self.leader).await?;
+        let record = rows.tenant(name).await?.filter(|it| it.moves_done == moves_done);
+        let Some(mut record) = record else { return Ok(()) };
+        let Some(partition) = record.partition_mut(id).filter(|it| it.disagrees(members)) else {
+            return Ok(());
+        };
+        tracing::warn!(partition = %id, "a partition is not where it is recorded, and is moved back");
+        let unrecorded = members.all().filter(|&it| partition.holders().all(|known| known != it));
+        partition.abandoned.extend(Vec::from_iter(unrecorded));
+        let voters = partition.replicas.clone();
+        partition.moving.get_or_insert(Box::new(Move { voters, lead: None }));
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await?;
+        self.nudge_steward();
+        Ok(())
     }
 
     pub(super) async fn orphans(&self, partitions: Vec<PartitionId>) -> Result<Vec<PartitionId>> {

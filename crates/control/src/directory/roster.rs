@@ -86,8 +86,12 @@ impl Office {
         )))
     }
 
-    /// Strikes a node that is gone off the roster, once no partition counts on it.
+    /// Strikes a node that is gone off the roster, once no partition counts on it. It must be barred
+    /// first: only the roster shows that it was replaced, and some list of members may yet name it.
     pub(super) async fn strike_off(&self, id: NodeId) -> Result<()> {
+        if self.cluster().durable_bar(id).await.is_none() {
+            return Ok(());
+        }
         let mut rows = Rows::locking(&self.leader).await?;
         let members = rows.members(EXCLUSIVE).await?;
         self.agent().mirror.catch_up(PATIENCE).await?;

@@ -10,6 +10,10 @@ use crate::record::Standing;
 use crate::survey::BARS;
 
 impl Host {
+    pub fn is_barred(&self, node: NodeId) -> bool {
+        self.out.bars.on(node).is_some()
+    }
+
     /// Why `node` is barred, if it is and the disk has that.
     pub fn durable_bar(&self, node: NodeId) -> Option<Bar> {
         self.durable_digest().and(self.out.bars.on(node))

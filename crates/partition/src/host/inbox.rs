@@ -27,7 +27,7 @@ impl Host {
         envelope.bars.inspect(|bars| self.merge_bars(bars));
         if envelope.to == self.out.incarnation {
             self.out.peers.note_timestamps(from, envelope.timestamps, self.out.now);
-            let is_barred = self.out.bars.on(from).is_some();
+            let is_barred = self.is_barred(from);
             for message in envelope.messages {
                 if !is_barred || matches!(message, Message::Pulse { .. }) {
                     self.receive_message(from, message);
@@ -393,6 +393,65 @@ mod tests {
         let is_question = |it: &Message| matches!(it, Message::Recall { partitions, .. } if partitions == &[PARTITION]);
         assert!(host.flush().iter().any(|effect| {
             matches!(effect, Effect::Send { to, envelope } if *to == successor && envelope.messages.iter().any(is_question))
+        }));
+    }
+
+    /// A node without a replica, which is listed by the first of these voters and has heard from it.
+    fn recalling(voters: Vec<NodeId>) -> (Host, Promise) {
+        let me = NodeId(9);
+        let mut host = Host::new(me, DiskOrigin::LastUsed, Survey::default(), 0, Moment::default());
+        let members = Members { voters, learners: vec![me], since: 5, ..Members::default() };
+        let promise = Promise { members, ..Promise::default() };
+        host.receive_message(VOTERS[0], recalled(vec![(PARTITION, promise.clone())]));
+        (host, promise)
+    }
+
+    #[test]
+    fn a_node_keeps_in_touch_with_the_members_that_have_reported_while_it_waits_for_another() {
+        let (host, _) = recalling(VOTERS.into());
+        assert_eq!(Vec::from_iter(host.associates()), VOTERS);
+    }
+
+    #[test]
+    fn a_recall_that_was_ended_from_above_is_not_begun_again_by_the_same_stale_list() {
+        let members = Box::new(Members { voters: VOTERS.into(), since: 6, ..Members::default() });
+        let partition = PARTITION;
+        for end in [Event::Destroy { partition }, Event::Members { partition, members }] {
+            let (mut host, stale) = recalling(VOTERS.into());
+            host.step(Moment::default(), end);
+            settle(&mut host);
+            host.receive_message(VOTERS[0], recalled(vec![(PARTITION, stale)]));
+            assert!(host.status().caught_up);
+        }
+    }
+
+    #[test]
+    fn a_later_list_from_above_replaces_the_awaited_members_and_voids_their_reports() {
+        let (mut host, Promise { members, .. }) = recalling(VOTERS.into());
+        let members = Box::new(Members { voters: VOTERS[..2].into(), since: 6, ..members });
+        host.step(Moment::default(), Event::Members { partition: PARTITION, members });
+        assert_eq!(host.status().awaited, VOTERS[..2]);
+    }
+
+    /// The holder takes itself for a learner, and those that can lead get no vote from this replica.
+    #[test]
+    fn the_holder_of_a_log_that_is_owed_is_told_that_it_is_a_voter() {
+        let [me, lost, holder] = VOTERS;
+        let mut host = Host::new(me, DiskOrigin::LastUsed, Survey::default(), 0, Moment::default());
+        host.out.peers.hear(holder, Default::default(), Moment::default());
+        host.out.peers.pulse(holder, true, true, true);
+        let (voters, learners) = (vec![me, lost], vec![holder]);
+        let before = Members { voters, learners, since: 5, ..Members::default() };
+        let after = Members { voters: VOTERS.into(), since: 6, ..Members::default() };
+        for (from, members, index) in [(lost, after.clone(), 6), (holder, before, 7)] {
+            let promise =
+                Promise { members, last: Position { term: 1, index }, ..Promise::default() };
+            host.receive_message(from, recalled(vec![(PARTITION, promise)]));
+        }
+        let is_list =
+            |it: &Message| matches!(it, Message::Members { members, .. } if *members == after);
+        assert!(host.flush().iter().any(|effect| {
+            matches!(effect, Effect::Send { to, envelope } if *to == holder && envelope.messages.iter().any(is_list))
         }));
     }
 

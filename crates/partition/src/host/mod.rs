@@ -385,9 +385,18 @@ impl Host {
         (record.standing == Standing::Member).then_some(&record.members)
     }
 
+    /// The latest members that it knows of each partition that it holds or is recalling.
+    pub fn known_members(&self) -> impl Iterator<Item = (PartitionId, Members)> {
+        let held = self.hosted().filter(|&partition| !self.recall.is_open(partition));
+        let held = held.map(|partition| (partition, &self.slots[&partition].record().members));
+        held.chain(self.recall.lists()).map(|(partition, members)| (partition, members.clone()))
+    }
+
     /// The members of its replicas, and whoever else it must hear from.
     pub fn associates(&self) -> BTreeSet<NodeId> {
         let members = self.hosted().flat_map(|it| self.slots[&it].record().members.all());
+        // Those that have reported are asked again (P6).
+        let members = members.chain(self.recall.reporters().map(|(node, _)| node));
         let mut associates = BTreeSet::from_iter(self.recall.questions(&self.out.bars).into_keys());
         associates.extend(members);
         associates

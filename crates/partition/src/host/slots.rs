@@ -143,7 +143,7 @@ impl Host {
             (Input::Members(members), Some(Standing::Member)) => {
                 self.hear_members(partition, members)
             }
-            (Input::Members(_), _) => {}
+            (Input::Members(members), _) => self.hear_members_without_replica(partition, members),
             (
                 Input::Message(from, ReplicaMessage::Raft(message)),
                 None | Some(Standing::Removed),
@@ -225,17 +225,34 @@ impl Host {
         let known_since = slot.record().members.since.max(recalled_since);
         if members.since >= known_since && members.since > 0 && !members.contains(self.out.me) {
             self.close(partition, Standing::Removed, Some(members));
+        } else if self.recall.is_open(partition) {
+            self.recall.adopt(partition, members);
         } else if members.since > slot.record().members.since
             && slot.record().position(members.since) == Some(members.made_at())
-            && !self.recall.is_open(partition)
         {
             self.deliver_to_member(partition, Input::Members(members));
         }
     }
 
+    /// There is nothing to recall for a node that holds nothing and is not in the latest list.
+    fn hear_members_without_replica(&mut self, partition: PartitionId, members: Members) {
+        // A recall that has no list yet ends with the answer of whoever began it.
+        let is_latest = (1..=members.since).contains(&self.recall.members_since(partition))
+            && members.since >= self.members_since(partition);
+        if members.contains(self.out.me) {
+            self.recall.adopt(partition, members);
+        } else if is_latest {
+            self.close(partition, Standing::Removed, Some(members));
+        }
+    }
+
+    /// A recall leaves a tombstone too, or the stale list that began it would begin it again.
     fn close(&mut self, partition: PartitionId, standing: Standing, members: Option<Members>) {
-        self.recall.cancel(partition);
+        let was_recalling = self.recall.cancel(partition);
         let held = self.slots.get(&partition).map(Slot::record);
+        if was_recalling && held.is_none_or(|it| it.standing != Standing::Member) {
+            tracing::debug!(%partition, "a node without a replica stops recalling");
+        }
         let mut tombstone = held.map(Record::blanked).unwrap_or_default();
         tombstone.standing = standing;
         tombstone.members = members.unwrap_or(tombstone.members);
@@ -243,11 +260,11 @@ impl Host {
             Some(Slot::Loaded(_)) => {
                 self.with(partition, |replica, out| replica.close(tombstone, out))
             }
-            Some(_) => {
+            None if !was_recalling => {}
+            _ => {
                 self.slots.insert(partition, Slot::Dormant(Box::new(tombstone)));
                 self.erase(partition);
             }
-            None => {}
         }
     }
 

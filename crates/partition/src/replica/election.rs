@@ -11,7 +11,7 @@ use raft::eraftpb::{self, MessageType};
 use rookery_runtime::{Moment, NodeId};
 
 use super::Replica;
-use crate::message::ReplicaMessage;
+use crate::message::{Message, ReplicaMessage};
 use crate::outside::Outside;
 use crate::recall::Recollection;
 use crate::{Effect, Position};
@@ -176,7 +176,11 @@ impl Replica {
             self.election.wake_after = out.now + WAKE_INTERVAL;
             let holders = self.election.owed.logs.iter().filter(|(node, _)| out.is_alive(*node));
             if let Some(&(holder, _)) = holders.max_by_key(|(_, log)| log) {
-                self.send(self.fit_leader(out).unwrap_or(holder), ReplicaMessage::Wake, out);
+                let woken = self.fit_leader(out).unwrap_or(holder);
+                // It may not know that the entry which made it a voter is committed, and would not lead.
+                let members = self.election.owed.members.clone();
+                out.send(woken, Message::Members { partition: self.partition, members });
+                self.send(woken, ReplicaMessage::Wake, out);
             }
         }
         let wanted = !self.is_leader() && out.now < self.election.wanted_until;

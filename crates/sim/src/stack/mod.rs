@@ -27,7 +27,7 @@ pub use sql::scale;
 pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
     match scenario.workload {
         Workload::Kv | Workload::Split => Box::new(kv::KvStack::new(scenario)),
-        Workload::Sql | Workload::Garbled | Workload::Cells => {
+        Workload::Sql | Workload::Garbled | Workload::Cells | Workload::Churn => {
             let stack = sql::SqlStack::new(scenario.tenants, scenario.cell_nodes);
             Box::new(stack.in_zones(scenario.zones))
         }
@@ -110,6 +110,9 @@ pub trait Operator: Send + Sync {
     async fn change_schema(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()>;
 
     async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()>;
+
+    /// Succeeds if `fleet status` has a node for each machine, and all are up.
+    async fn check_all_up(&self, fleet: &Fleet) -> Option<()>;
 
     /// Has a machine report almost no capacity, so that the autopilot moves tenants off it.
     fn squeeze(&self, machine: usize, is_squeezed: bool);

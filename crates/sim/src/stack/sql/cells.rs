@@ -271,6 +271,138 @@ mod tests {
         fleet.insist("erase the stray replica", erased).await;
     }
 
+    /// The same, with a replica of the cell's own directory, which no record lists.
+    async fn outlive_peers_in_the_directory(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let directory = directory_of(CellId(1));
+        let voters = fleet.insist("find the voters", || voters_of(&fleet, directory)).await;
+        let holders = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
+        fleet.outside.sleep(Duration::from_secs(5)).await;
+        isolate(&fleet, holders[0], Wires::cut);
+        empty(&fleet, &stack, &holders, &[directory]).await;
+        holders[1..].iter().for_each(|&machine| fleet.crash(machine));
+        assert!(fleet.hosted(holders[0]).await.unwrap().contains(&directory));
+        isolate(&fleet, holders[0], Wires::mend);
+        let erased = async || fleet.hosted(holders[0]).await.filter(|it| !it.contains(&directory));
+        fleet.insist("erase the stray replica", erased).await;
+    }
+
+    async fn send_to(fleet: &Fleet, stack: &SqlStack, CellId(cell): CellId) {
+        let send = |it: Arc<Control>, name: String| async move {
+            it.change_cell(&name, ChangeCell { cell }).await
+        };
+        fleet.insist("leave", async || stack.about(fleet, name(0), send).await?.ok()).await;
+        fleet.insist("arrive", || stack.is_at_home(fleet, 0)).await;
+    }
+
+    /// The tenant's partition, its voters, their cell, and the other cell.
+    async fn find_tenant(fleet: &Fleet) -> (PartitionId, Vec<NodeId>, [CellId; 2]) {
+        let home = fleet.stack.partitions(0)[0];
+        let voters = fleet.insist("find the voters", || fleet.stack.voters(fleet, home)).await;
+        let node = fleet.node(Fleet::machine_named_in(voters[0])).unwrap();
+        let cell = node.cluster.network().cell().unwrap();
+        (home, voters, [cell, CellId(1 - cell.0)])
+    }
+
+    async fn replace_disks(fleet: &Fleet, stack: &SqlStack, cell: CellId) {
+        for machine in fleet.machines_in(cell) {
+            fleet.wipe(machine);
+            fleet.start(machine);
+            await_all_up(fleet, stack).await;
+            fleet.outside.sleep(Duration::from_secs(5)).await;
+        }
+    }
+
+    /// A cell's nodes go back to disks from before a tenant's stay, one at a time. Their mates' tombstones
+    /// list them, beside nodes of the other cell that have all been replaced since.
+    async fn recall_from_lost_disks(fleet: Arc<Fleet>, stack: SqlStack, which: usize, drops: bool) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let (_, _, [cell, other]) = find_tenant(&fleet).await;
+        let machine = fleet.machines_in(other)[which];
+        let disk = fleet.back_up(machine);
+        send_to(&fleet, &stack, other).await;
+        send_to(&fleet, &stack, cell).await;
+        if drops {
+            fleet.insist("drop", || stack.drop_named(&fleet, name(0))).await;
+        }
+        replace_disks(&fleet, &stack, cell).await;
+        fleet.restore(machine, &disk);
+        fleet.start(machine);
+        fleet.outside.sleep(Duration::from_secs(3)).await;
+        await_all_up(&fleet, &stack).await;
+    }
+
+    async fn await_voters(fleet: &Fleet, partition: PartitionId, wanted: &[NodeId]) {
+        let are_wanted = |voters: &Vec<NodeId>| {
+            voters.len() == wanted.len() && wanted.iter().all(|it| voters.contains(it))
+        };
+        let reached = async || voters_of(fleet, partition).await.filter(are_wanted);
+        fleet.insist("reach those voters", reached).await;
+    }
+
+    /// A steward that has been replaced sends the partition back to where it once was.
+    async fn obey_a_late_order(fleet: Arc<Fleet>, stack: SqlStack, changes_cells: bool) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let (home, former, [_, other]) = find_tenant(&fleet).await;
+        let machines = Vec::from_iter(former.iter().copied().map(Fleet::machine_named_in));
+        match changes_cells {
+            true => send_to(&fleet, &stack, other).await,
+            false => empty(&fleet, &stack, &machines[..1], &[home]).await,
+        }
+        let (_, recorded, _) = find_tenant(&fleet).await;
+        // The links of a passage last for a moment after it, and are made to last here.
+        let is_back = async || {
+            let networks =
+                fleet.machines().map(|it| fleet.node(it).unwrap().cluster.network().clone());
+            let all = Vec::from_iter(networks.clone().flat_map(|network| network.linked()));
+            networks.for_each(|network| network.keep(&all));
+            fleet.order_late(Fleet::machine_named_in(recorded[0]), home, former.clone()).await;
+            voters_of(&fleet, home).await.filter(|it| it.iter().all(|it| former.contains(it)))
+        };
+        fleet.insist("obey the order", is_back).await;
+        fleet.machines().for_each(|it| fleet.node(it).unwrap().cluster.network().keep(&[]));
+        await_voters(&fleet, home, &recorded).await;
+        await_all_up(&fleet, &stack).await;
+    }
+
+    /// Some nodes' links to the machine have yet to time out when they are told to forget it.
+    async fn forget_just_after_a_crash(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let (leader, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
+        let [lost, asked] = [1, 2].map(|offset| (leader + offset) % fleet.machines().len());
+        fleet.redundancy.set_forgotten(fleet.id(lost), true);
+        fleet.node(lost).unwrap().process.set_paused(true);
+        fleet.node(asked).unwrap().cluster.network().sever(fleet.id(lost));
+        let control = stack.listing.nodes.lock()[&asked].control.clone();
+        let forget = fleet.on(asked, |_| async move { control.forget(&lost.to_string()).await });
+        forget.await.unwrap().unwrap();
+        fleet.crash(lost);
+        let is_struck_off = async || {
+            let status = stack.control(&fleet, |it| async move { it.fleet_status().await }).await?;
+            (status.nodes.len() < fleet.machines().len()).then_some(())
+        };
+        fleet.insist("strike the node off", is_struck_off).await;
+    }
+
+    /// Small replicas are rebuilt sooner than a replaced disk is noticed.
+    async fn rebuild_a_disk_at_once(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        for machine in fleet.machines() {
+            let former = fleet.wipe(machine);
+            fleet.start(machine);
+            await_all_up(&fleet, &stack).await;
+            fleet.outside.sleep(Duration::from_secs(2)).await;
+            let is_barred =
+                fleet.on(machine, |it| async move { it.cluster.is_barred(former).await });
+            assert_eq!(is_barred.await, Some(true));
+        }
+    }
+
     async fn await_way_to_root(fleet: &Fleet, stack: &SqlStack) {
         let ask = |it: Arc<Control>| async move { it.fleet_status().await };
         let is_reached = async || {
@@ -317,12 +449,7 @@ mod tests {
     }
 
     async fn await_all_up(fleet: &Fleet, stack: &SqlStack) {
-        let are_up = async || {
-            let status = stack.control(fleet, |it| async move { it.fleet_status().await }).await?;
-            let up = status.nodes.iter().filter(|node| node.up).count();
-            (up == fleet.machines().len()).then_some(())
-        };
-        fleet.insist("have every node up", are_up).await;
+        fleet.insist("have every node up", || stack.check_all_up(fleet)).await;
     }
 
     /// Has the fleet forget a machine that is down, once every link to it has been given up.
@@ -483,6 +610,38 @@ mod tests {
     #[test]
     fn a_replica_that_missed_its_removal_is_erased_once_another_cell_has_dropped_it() {
         play_in(0, 6, |fleet, stack| outlive_peers(fleet, stack, true, true));
+    }
+
+    #[test]
+    fn a_replica_of_a_directory_that_missed_its_removal_is_erased() {
+        play_in(0, 6, outlive_peers_in_the_directory);
+    }
+
+    #[test]
+    fn a_node_without_a_replica_stops_waiting_for_lost_disks_of_another_cell() {
+        for (which, drops) in (0..3).flat_map(|which| [(which, false), (which, true)]) {
+            play_in(0, 3, |fleet, stack| recall_from_lost_disks(fleet, stack, which, drops));
+        }
+    }
+
+    #[test]
+    fn a_partition_that_a_late_order_has_moved_is_moved_back() {
+        play_on(0, 4, SqlStack::new(1, 4), |fleet, stack| obey_a_late_order(fleet, stack, false));
+    }
+
+    #[test]
+    fn a_partition_that_a_late_order_has_moved_to_another_cell_is_moved_back() {
+        play_in(0, 3, |fleet, stack| obey_a_late_order(fleet, stack, true));
+    }
+
+    #[test]
+    fn a_node_that_is_forgotten_just_after_it_fell_silent_leaves_the_roster() {
+        (0..4).for_each(|seed| play_on(seed, 4, SqlStack::new(1, 4), forget_just_after_a_crash));
+    }
+
+    #[test]
+    fn a_replaced_disk_is_barred_however_soon_its_replicas_are_rebuilt() {
+        (0..4).for_each(|seed| play_on(seed, 5, SqlStack::new(1, 5), rebuild_a_disk_at_once));
     }
 
     #[test]

@@ -52,7 +52,7 @@ use rookery_node::Parts;
 use rookery_runtime::NodeId;
 use tokio::io::DuplexStream;
 use tokio_postgres::Config;
-use tracing::info;
+use tracing::{info, trace};
 
 use super::{Cut, Hardware, Operator, Session, Stack};
 use crate::fleet::Fleet;
@@ -215,13 +215,7 @@ impl Stack for SqlStack {
         let founded = self.control(fleet, |it| async move { it.init().await }).await;
         founded.expect("every node runs").expect("a sound fleet can be founded");
         if fleet.machines().len() > self.cell_nodes {
-            let all_up = || async {
-                let status =
-                    self.control(fleet, |it| async move { it.fleet_status().await }).await?;
-                (status.nodes.iter().filter(|node| node.up).count() == fleet.machines().len())
-                    .then_some(())
-            };
-            fleet.insist("form cells", all_up).await;
+            fleet.insist("form cells", || self.check_all_up(fleet)).await;
         }
         for tenant in 0..self.tenants {
             let order = CreateDatabase {
@@ -379,6 +373,14 @@ impl Operator for SqlStack {
     async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()> {
         let name = machine.to_string();
         self.control(fleet, |it| async move { it.set_draining(&name, draining).await }).await?.ok()
+    }
+
+    async fn check_all_up(&self, fleet: &Fleet) -> Option<()> {
+        let status = self.control(fleet, |it| async move { it.fleet_status().await }).await?;
+        for node in status.nodes.iter().filter(|node| !node.up) {
+            trace!(node = %node.id, waiting_for = node.waiting_for, "a node is not up");
+        }
+        (status.nodes.iter().filter(|node| node.up).count() == fleet.machines().len()).then_some(())
     }
 
     fn squeeze(&self, machine: usize, is_squeezed: bool) {

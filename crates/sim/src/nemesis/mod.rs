@@ -3,6 +3,8 @@
 //! The nemesis keeps one promise, without which no system could be right: between two full
 //! recoveries, only a minority of any partition's disks go back in time or are lost.
 
+mod interruption;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -76,6 +78,8 @@ pub enum Fault {
     Passage,
     /// Names are created, moved and dropped from several cells at once.
     Namesakes,
+    /// A move is ordered, and something fails just as the members change. Only `churn` has it.
+    InterruptedMove,
 }
 
 impl Fault {
@@ -183,6 +187,9 @@ impl Nemesis {
             };
             fleet.insist(&format!("catch up on machine {machine}"), ready).await;
         }
+        if let Some(operator) = fleet.stack.operator().filter(|_| self.crowd.scenario.awaits_up) {
+            fleet.insist("have every node up", || operator.check_all_up(fleet)).await;
+        }
         fleet.machines().for_each(|it| fleet.redundancy.set_forgotten(fleet.id(it), false));
         self.state.lock().damaged.clear();
     }
@@ -268,6 +275,7 @@ impl Nemesis {
             Fault::Squeeze => drop(self.squeeze(machine).await),
             Fault::Passage => drop(self.change_cell(tenant).await),
             Fault::Namesakes => drop(self.contest_names(tenant).await),
+            Fault::InterruptedMove => self.interrupt_move(tenant, partition).await,
             Fault::Lull => self.lull(dice.spread(LULL)).await,
             Fault::LongOutage => {
                 fleet.crash(machine);
@@ -459,6 +467,10 @@ impl Nemesis {
         let nodes = victims.iter().filter_map(|&victim| self.fleet.node(victim));
         nodes.for_each(|node| node.process.set_job_time_max(slowness));
         self.fleet.outside.sleep(slowness).await;
+        self.crash_at_once(victims).await;
+    }
+
+    async fn crash_at_once(&self, victims: Vec<usize>) {
         victims.iter().for_each(|&victim| self.fleet.crash(victim));
         join_all(victims.iter().map(|&victim| self.restart_later(victim))).await;
     }

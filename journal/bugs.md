@@ -614,11 +614,15 @@ length. Only the siege shows it.
 - **A stale replica of a cell's directory was not traced.** Its node now asks the directory's leader for the members. `a_replica_of_a_directory_that_missed_its_removal_is_erased`.
 - **A `fleet forget` just after a crash could leave the node on the roster.** A link that had yet to time out passed for its return. It is now back only once it has lifted its bar.
   `a_node_that_is_forgotten_just_after_it_fell_silent_leaves_the_roster`.
+- **A node with a new disk was not `up` until whole moves had ended,** which took up to 66 s in chaos. Nearly all the long waits followed a lost disk. The node waited for its former disk
+  to leave the roster, but a record names the old holders until its move ends, and a large tenant's move is paced. That was seen by sampling a new run; the old ones did not record what was waited for.
+  The node now asks such partitions for their members (`control/src/rebuilding.rs`). `a_node_with_a_new_disk_waits_for_repairs_and_not_for_the_rest_of_a_move`.
+- **Two cells that both had the disks of all their contacts replaced stayed apart.** The root now also tries whichever node has a contact's address.
+  `two_cells_find_each_other_again_after_the_disks_of_all_their_contacts_were_replaced`.
 
 ## Still open
-- **The wait for every node to be `up` has reached 66 s in chaos,** of the 90 that it allows ([promise-checks.md](promise-checks.md#the-check-at-7a1dbf3)). The cause is not known.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
-- **Two cells that both lose all their contacts at once stay apart.** Each then knows only nodes of the other that are gone. If only one side loses them, they find each other again.
 - **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
-  nor make good a lost change of cells. And a returning disk whose lost commits changed the members has a list that looks like the later one.
+  nor make good a lost change of cells, after which two cells may move one partition to and fro. And a returning disk whose lost commits changed the members has a list that looks like the later one.
+- **Two cells stay apart if both lose all their contacts at once, and no node of the later cell has a contact's address.** Replaced disks are no longer enough for that; it takes new machines.

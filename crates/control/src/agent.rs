@@ -116,6 +116,8 @@ pub struct Agent {
     pub is_on_copy: AtomicBool,
     /// It may have salvaged a partition, in this run or the last, and not told the directory.
     pub may_hold_alone: AtomicBool,
+    /// Its former disks that are no partition's members any more, whatever the records say.
+    pub rebuilt: Mutex<BTreeSet<NodeId>>,
     /// Only for placing replicas. It comes from this node's disk, so it must end no wait (R6).
     forgotten: Mutex<BTreeSet<NodeId>>,
     /// Held while `forgotten` is changed and written, so that the disk gets the changes in order.
@@ -184,6 +186,7 @@ impl Agent {
             slow_nodes: Mutex::default(),
             is_on_copy,
             may_hold_alone: true.into(),
+            rebuilt: Mutex::default(),
             forgotten,
             forgetting,
         }))
@@ -286,7 +289,7 @@ impl Agent {
         } else if !self.is_alone() && self.mirror.read().cells.is_empty() {
             return Some("word from the root".into());
         }
-        if roster.iter().any(|node| node.name == me.name && node.id != me.id) {
+        if !self.unrebuilt_disks().is_empty() {
             return Some("the replicas of its former disk to be rebuilt".into());
         }
         if let crowded @ 1.. = self.count_crowded(&me, &roster).await {

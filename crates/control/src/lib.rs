@@ -32,6 +32,7 @@ mod names;
 mod nested_lock;
 mod placement;
 mod probes;
+mod rebuilding;
 mod record;
 mod salvage;
 mod shelf;
@@ -124,6 +125,7 @@ impl Control {
         let directory = Directory::service(agent.clone(), coordinator.clone(), backups.clone());
         cluster.serve(ServiceId::Directory, directory);
         cluster.env().spawn(upkeep::run(agent.clone()));
+        cluster.env().spawn(rebuilding::watch(agent.clone()));
         cluster.env().spawn(strays::watch(agent.clone()));
         cluster.env().spawn(lost_disks::watch(agent.clone()));
         cluster.env().spawn(isolation::watch(agent.clone()));

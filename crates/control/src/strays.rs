@@ -79,17 +79,26 @@ impl Agent {
         }
     }
 
+    async fn ask_fates(&self, strays: Lists) -> impl Iterator<Item = Fates> {
+        let answers = self.ask_cells(self.cells(), &Errand::Trace(strays), CELL_PATIENCE).await;
+        answers.into_iter().flat_map(|(_, fates)| fates)
+    }
+
+    /// The members of those of `partitions` whose holders answer, in whichever cell.
+    pub async fn find_members(&self, partitions: &[PartitionId]) -> Lists {
+        let unknown = partitions.iter().map(|&partition| (partition, Members::default())).collect();
+        latest(self.ask_fates(unknown).await.flat_map(|fates| fates.members))
+    }
+
     async fn trace(&self, strays: &[(PartitionId, Members)]) {
-        let (errand, ids) = (Errand::Trace(strays.to_vec()), strays.iter().map(|&(id, _)| id));
-        let answers = self.ask_cells::<Fates>(self.cells(), &errand, CELL_PATIENCE).await;
-        for Fates { dropped, members } in answers.into_iter().flat_map(|(_, fates)| fates) {
+        for Fates { dropped, members } in self.ask_fates(strays.to_vec()).await {
             dropped.into_iter().for_each(|partition| self.cluster.destroy(partition));
             for (partition, members) in members {
                 self.cluster.hear_members(partition, members);
             }
         }
         // The others know only of what they adopted. This cell also knows of what never left it.
-        _ = self.destroy_orphans(&Vec::from_iter(ids)).await;
+        _ = self.destroy_orphans(&Vec::from_iter(strays.iter().map(|&(id, _)| id))).await;
     }
 
     /// Whoever does not answer is left out, since the question will be asked again.
@@ -107,7 +116,8 @@ impl Agent {
             .map(|node| agent::ask::<Lists>(&self.cluster, node, &ask_members, PATIENCE));
         let (lists, dropped) =
             join(join_all(lists), directory::ask(&self.cluster, &ask_dropped, PATIENCE)).await;
-        let members = latest(lists.into_iter().flatten().flatten().chain(strays));
+        let lists = lists.into_iter().flatten().flatten().chain(strays);
+        let members = latest(lists.filter(|(_, members)| members.since > 0));
         let reports = members.iter().filter_map(|(partition, members)| {
             let tenant = tenants.get(partition).filter(|it| it.disagrees(*partition, members))?;
             Some(self.report_disagreement(tenant, *partition, members))

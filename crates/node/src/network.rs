@@ -160,6 +160,10 @@ impl Network for TcpNetwork {
         }
     }
 
+    async fn successor_of(&self, node: &NodeInfo) -> Option<NodeInfo> {
+        self.this().find_successor(node).await
+    }
+
     fn is_foreign(&self, node: NodeId) -> bool {
         // It may have been introduced before this node had joined the same cell.
         self.far.cell_of(node).is_some_and(|cell| Some(cell) != self.cell())

@@ -130,6 +130,9 @@ pub trait Network: Send + Sync + 'static {
     /// Says where a node is, so that it can be called even if it is far.
     fn introduce(&self, node: &NodeInfo);
 
+    /// The other node that now answers at the address of `node`, if there is one.
+    async fn successor_of(&self, node: &NodeInfo) -> Option<NodeInfo>;
+
     /// Whether `node` was introduced as one of another cell.
     fn is_foreign(&self, node: NodeId) -> bool;
 

@@ -80,6 +80,14 @@ impl TcpNetwork {
         self.peer(node)
     }
 
+    pub(super) async fn find_successor(self: Arc<Self>, node: &NodeInfo) -> Option<NodeInfo> {
+        if self.peer(node.id).is_some() {
+            return None;
+        }
+        let found = timeout(DIAL_PATIENCE, self.dial(&node.address)).await.ok()?.ok()?;
+        self.peer(found).filter(|_| found != node.id).map(|peer| peer.info())
+    }
+
     async fn try_contact(self: &Arc<Self>, contact: &Contact) {
         let NodeInfo { id, address, .. } = &contact.info;
         if self.peer(*id).is_none() && !contact.has_failed_within(REDIAL_PAUSE_MAX) {

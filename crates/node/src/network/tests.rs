@@ -351,3 +351,15 @@ fn a_node_of_another_cell_is_dialled_when_called_and_is_near_only_while_kept() {
     one.network.keep(&[]);
     other.await_links(&[2, 3]);
 }
+
+#[test]
+fn the_node_that_has_taken_the_address_of_another_cells_contact_is_found() {
+    let (one, other) = (Node::start(1, &[]), Node::start(3, &[]));
+    one.network.settle(CellId(1), &[]);
+    other.network.settle(CellId(2), &[]);
+    let successor = other.network.info.read().clone();
+    let former = NodeInfo { id: NodeId(2), ..successor.clone() };
+    let find = |node| one.runtime.block_on(one.network.successor_of(node));
+    assert_eq!(find(&successor), None);
+    assert_eq!(find(&former).as_ref(), Some(&successor));
+}

@@ -423,6 +423,14 @@ impl Network for Handle {
         }
     }
 
+    async fn successor_of(&self, node: &NodeInfo) -> Option<NodeInfo> {
+        let wires = &self.0.wires;
+        wires.world.sleep(wires.latency(self.0.machine)).await;
+        let machine = *wires.state.lock().machines.get(&node.id)?;
+        let peer = wires.port_on(machine).filter(|it| it.info.id != node.id)?;
+        self.0.can_reach(&peer).then(|| NodeInfo { cell: peer.cell(), ..peer.info.clone() })
+    }
+
     fn is_foreign(&self, node: NodeId) -> bool {
         let cell = self.0.introduced.lock().get(&node).copied().flatten();
         cell.is_some() && cell != self.cell()

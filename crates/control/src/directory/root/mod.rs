@@ -3,7 +3,8 @@
 //! That is the cell of each name (`deeds`) and of each machine (`admission`), and the records that
 //! every cell copies. It knows no tenant's partitions and no node's load. Each cell's controller
 //! reports to it every few seconds, and hears back only if those records have changed. A cell
-//! that stops reporting is sent them unasked, since it may know none of the root's present nodes.
+//! that stops reporting is sent them unasked, since it may know none of the root's present nodes. If the
+//! root knows none of that cell's either, it tries whichever nodes now have the contacts' addresses.
 
 mod admission;
 mod deeds;
@@ -13,13 +14,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use rookery_runtime::{CellId, Moment, NodeInfo};
+use rookery_runtime::{CellId, Moment, NodeInfo, format};
 use serde::{Deserialize, Serialize};
 
 pub use deeds::{Conveyance, Deed};
 
 use super::rows::{EXCLUSIVE, Rows, Single};
 use super::{Office, Request, reply};
+use crate::cells::Errand;
 use crate::record::{CellRecord, Change, Subject, Version};
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
@@ -93,10 +95,23 @@ impl Office {
                 && let Ok(Some((edition, records))) = self.news_since(Version::default()).await
             {
                 let copy = Request::Copy { edition, records };
-                let send = |cell| self.agent().ask_directory::<()>(cell, &copy, PATIENCE);
-                join_all(silent.into_iter().map(send)).await;
+                join_all(silent.into_iter().map(|cell| self.remind(cell, &copy))).await;
             }
         }
+    }
+
+    async fn remind(&self, cell: CellId, copy: &Request) {
+        let (agent, network) = (self.agent(), self.cluster().network());
+        if agent.ask_directory::<()>(cell, copy, PATIENCE).await.is_ok() {
+            return;
+        }
+        let errand = Errand::Directory(format::encode(copy));
+        let try_successor = async |contact: &NodeInfo| {
+            let successor =
+                network.successor_of(contact).await.filter(|it| it.cell == Some(cell))?;
+            agent.send_errand::<()>(&successor, &errand, PATIENCE).await.ok()
+        };
+        join_all(agent.contacts(cell).iter().map(&try_successor)).await;
     }
 
     fn vacancies(&self) -> Vec<CellId> {

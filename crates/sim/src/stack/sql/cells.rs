@@ -448,6 +448,49 @@ mod tests {
         await_way_to_root(&fleet, &stack).await;
     }
 
+    /// The same happens in both cells, while neither hears of the other.
+    async fn replace_the_contacts_of_both(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        fleet.outside.sleep(Duration::from_secs(5)).await;
+        let [first, second] = [0, 1].map(|cell| fleet.machines_in(CellId(cell)));
+        let pairs = || first.iter().flat_map(|&one| second.iter().map(move |&other| (one, other)));
+        pairs().for_each(|(one, other)| fleet.wires.cut(other, one));
+        for (cell, machines) in [(0, &first), (1, &second)] {
+            for &machine in machines {
+                let (lost, directory) = (fleet.wipe(machine), directory_of(CellId(cell)));
+                fleet.start(machine);
+                let is_rebuilt =
+                    |voters: &Vec<NodeId>| voters.len() == 3 && !voters.contains(&lost);
+                let rebuilt = async || voters_of(&fleet, directory).await.filter(is_rebuilt);
+                fleet.insist("rebuild the directory", rebuilt).await;
+                fleet.outside.sleep(Duration::from_secs(5)).await;
+            }
+        }
+        pairs().for_each(|(one, other)| fleet.wires.mend(other, one));
+        await_way_to_root(&fleet, &stack).await;
+        await_all_up(&fleet, &stack).await;
+    }
+
+    /// A passage that cannot end has left two of the old cell's machines, and not the third.
+    async fn lose_a_disk_during_a_passage(fleet: Arc<Fleet>, stack: SqlStack, holds: bool) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let (home, former, _) = find_tenant(&fleet).await;
+        strand(&fleet, &stack).await;
+        fleet.outside.sleep(Duration::from_secs(20)).await;
+        let voters = fleet.insist("find the voters", || voters_of(&fleet, home)).await;
+        let lost = former.into_iter().find(|it| voters.contains(it) == holds).unwrap();
+        let machine = Fleet::machine_named_in(lost);
+        fleet.wipe(machine);
+        fleet.start(machine);
+        fleet.outside.sleep(Duration::from_secs(20)).await;
+        let control = stack.listing.nodes.lock()[&machine].control.clone();
+        let status = fleet.on(machine, |_| async move { control.node_status().await }).await;
+        let awaited = holds.then_some("the replicas of its former disk to be rebuilt");
+        assert_eq!(status.unwrap().waiting_for.as_deref(), awaited);
+    }
+
     async fn await_all_up(fleet: &Fleet, stack: &SqlStack) {
         fleet.insist("have every node up", || stack.check_all_up(fleet)).await;
     }
@@ -652,6 +695,18 @@ mod tests {
     #[test]
     fn a_cell_finds_the_root_again_after_all_its_contacts_there_were_replaced() {
         play(replace_every_contact);
+    }
+
+    #[test]
+    fn two_cells_find_each_other_again_after_the_disks_of_all_their_contacts_were_replaced() {
+        play(replace_the_contacts_of_both);
+    }
+
+    #[test]
+    fn a_node_with_a_new_disk_waits_for_repairs_and_not_for_the_rest_of_a_move() {
+        for holds in [false, true] {
+            play_in(0, 3, |fleet, stack| lose_a_disk_during_a_passage(fleet, stack, holds));
+        }
     }
 
     #[test]

@@ -237,6 +237,10 @@ impl Api {
         Api { resolver: (!servers.is_empty()).then(|| Arc::new(Resolver::new(servers))), ..self }
     }
 
+    pub fn resolver(&self) -> Option<&Resolver> {
+        self.resolver.as_deref()
+    }
+
     fn database(&self, url: &str) -> Result<Database> {
         Ok(url.parse::<Database>()?.resolved_by(self.resolver.clone()))
     }

@@ -19,11 +19,17 @@ pub struct Resolver {
     servers: Vec<SocketAddr>,
     /// Each host's address, and when that expires.
     cache: Mutex<HashMap<String, (IpAddr, Instant)>>,
+    redirects: Mutex<HashMap<IpAddr, IpAddr>>,
 }
 
 impl Resolver {
     pub fn new(servers: Vec<SocketAddr>) -> Resolver {
-        Resolver { servers, cache: Mutex::default() }
+        Resolver { servers, cache: Mutex::default(), redirects: Mutex::default() }
+    }
+
+    /// Gives `to` from now on, wherever a server answers `from`.
+    pub fn redirect(&self, from: IpAddr, to: IpAddr) {
+        self.redirects.lock().insert(from, to);
     }
 
     /// `None` if no server gives an address.
@@ -35,6 +41,7 @@ impl Resolver {
         let first = usize::from(rand::random::<u16>()).checked_rem(self.servers.len())?;
         for &server in self.servers.iter().cycle().skip(first).take(self.servers.len()) {
             if let Ok(Ok((address, life))) = timeout(REPLY_PATIENCE, ask(server, host)).await {
+                let address = self.redirects.lock().get(&address).copied().unwrap_or(address);
                 self.cache.lock().insert(host.to_owned(), (address, Instant::now() + life));
                 return Some(address);
             }

@@ -280,6 +280,8 @@ pub struct NodeStatus {
 /// What the autopilot has measured of a node. It is of the last few seconds, unless it says otherwise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct NodeLoad {
+    /// And so runs the autopilot, whose decisions are in its log.
+    pub leads_directory: bool,
     /// Why leaders are kept off it.
     pub slow: Option<String>,
     /// It keeps tenants over the limit, and is no slower than its peers.

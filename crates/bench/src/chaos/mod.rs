@@ -44,7 +44,7 @@ use tokio::time::sleep;
 
 use self::backups::Backups;
 use self::logbook::{Logbook, Pages};
-pub use self::nemesis::Rig;
+pub use self::nemesis::{ClientRelay, Rig};
 use self::nemesis::{Fault, Nemesis, Plan};
 use self::operator::{Operator, Treatment};
 use self::session::Session;

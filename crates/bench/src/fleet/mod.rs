@@ -14,6 +14,7 @@ mod machines;
 mod roll;
 mod shop;
 mod side;
+mod slow_node;
 mod traffic;
 mod verdict;
 
@@ -54,6 +55,8 @@ pub enum Options {
     Load(Fleet),
     /// Load, run every tenant's traffic, and check every tenant's data.
     Run(Run),
+    /// Run, while one node of a local cluster becomes slow.
+    Slow(slow_node::Options),
     /// Make one report of those that the parts of a fleet printed with --json.
     Merge {
         #[arg(required = true)]
@@ -147,7 +150,10 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
     match options {
         Options::Plan(roll) => format.publish(&roll.call()),
         Options::Load(fleet) => fleet.settle(&fleet.side().await?).await.map(drop),
-        Options::Run(run) => format.publish(&run.measure().await?),
+        Options::Run(run) => {
+            format.publish(&run.measure(run.fleet.side().await?, async |_| Ok(())).await?)
+        }
+        Options::Slow(options) => format.publish(&slow_node::run(options).await?),
         Options::Postgres(machine) => machine.serve().await,
         Options::Probe { listen } => machines::serve_probe(listen).await,
         Options::Merge { reports } => {
@@ -199,8 +205,11 @@ impl Fleet {
 }
 
 impl Run {
-    async fn measure(&self) -> Result<Report> {
-        let side = self.fleet.side().await?;
+    async fn measure(
+        &self,
+        side: Side,
+        meanwhile: impl AsyncFnOnce(Clock) -> Result<()>,
+    ) -> Result<Report> {
         let residents = self.fleet.settle(&side).await?;
         let servers = self.fleet.servers().await?;
         let crews = stream::iter(&residents).map(|it| it.crew(self.batched)).buffered(AT_ONCE);
@@ -219,11 +228,12 @@ impl Run {
                 samples.with_context(|| tenant.name.clone())
             });
         let running: stream::FuturesOrdered<_> = running.collect();
-        let (samples, cpu, machines, leaders): (Vec<_>, _, _, _) = tokio::try_join!(
+        let (samples, cpu, machines, leaders, ()): (Vec<_>, _, _, _, _) = tokio::try_join!(
             running.try_collect(),
             cpu_used(&servers, clock),
             self.watch_machines(clock),
             leaders(&side, &residents, clock),
+            meanwhile(clock),
         )?;
 
         let mut report = Report::new(self.seconds, (!servers.is_empty()).then_some(cpu), machines);

@@ -99,6 +99,15 @@ struct ClassFigures {
     tenants_over_limit: usize,
 }
 
+/// Some of the tenants with lasting traffic, judged from a given second to the end.
+#[derive(Serialize)]
+pub struct Group {
+    pub tenants: usize,
+    pub over_limit: usize,
+    /// `None` if one is over the limit to the end.
+    pub last_within_limit_from_second: Option<usize>,
+}
+
 fn millis(micros: u32) -> f64 {
     f64::from(micros) / 1000.0
 }
@@ -154,6 +163,17 @@ impl Report {
         self.wrong.extend(part.wrong);
         self.tenants.extend(part.tenants);
         Ok(())
+    }
+
+    /// Those whose leader was wanted as the measuring started.
+    pub fn group(&self, is_wanted: impl Fn(&str) -> bool, from_second: usize) -> Group {
+        let led = self.tenants.iter().filter(|it| it.leader.as_deref().is_some_and(&is_wanted));
+        let seconds = led.map(|it| it.within_limit_from_second.unwrap_or(usize::MAX));
+        Group {
+            tenants: seconds.clone().count(),
+            over_limit: seconds.clone().filter(|&second| second > from_second).count(),
+            last_within_limit_from_second: seconds.max().filter(|&it| it < usize::MAX),
+        }
     }
 
     pub fn concluded(mut self) -> Report {

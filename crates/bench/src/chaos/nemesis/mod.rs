@@ -26,6 +26,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::time::sleep;
 
+pub use self::relay::ClientRelay;
 pub use self::rig::Rig;
 use super::laws;
 use super::logbook::Logbook;

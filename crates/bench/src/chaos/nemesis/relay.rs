@@ -80,6 +80,23 @@ impl Drop for Network {
     }
 }
 
+/// Stands between clients and one node.
+pub struct ClientRelay(watch::Sender<Weather>);
+
+impl ClientRelay {
+    pub async fn start(address: SocketAddr, node: SocketAddr) -> Result<ClientRelay> {
+        let (fair, answers) = (watch::Sender::default(), watch::Sender::default());
+        let weather = [fair.subscribe(), answers.subscribe()];
+        tokio::spawn(relay(TcpListener::bind(address).await?, node, weather));
+        Ok(ClientRelay(answers))
+    }
+
+    /// Of what the node sends.
+    pub fn delay(&self, delay: Duration) {
+        self.0.send_replace(Weather { delay, ..Weather::default() });
+    }
+}
+
 async fn relay(listener: TcpListener, target: SocketAddr, weather: [watch::Receiver<Weather>; 2]) {
     while let Ok((caller, _)) = listener.accept().await {
         let [out, back] = weather.clone();

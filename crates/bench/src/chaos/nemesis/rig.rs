@@ -1,11 +1,12 @@
 //! A local cluster whose disks, clocks and network are in the test's hands.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rookery_gremlin::Panel;
 
-use super::relay::{CUT, Network};
+use super::relay::{CUT, Network, Weather};
 use crate::local::{LocalCluster, Node};
 
 pub struct Rig {
@@ -30,6 +31,14 @@ impl Rig {
     pub fn isolate(&self, node: &Node, others: &[Node]) {
         self.network.set(std::slice::from_ref(node), others, CUT);
         self.network.set(others, std::slice::from_ref(node), CUT);
+    }
+
+    pub fn delay(&self, node: &Node, others: &[Node], delay: Duration) {
+        self.network.set(
+            std::slice::from_ref(node),
+            others,
+            Weather { delay, ..Weather::default() },
+        );
     }
 
     pub fn heal(&self) {

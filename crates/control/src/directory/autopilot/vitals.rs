@@ -109,6 +109,7 @@ impl Office {
             let Monitor { health, latency, .. } = &*self.monitor();
             let (recent, millis) = (latency.summary(node, usual_round_trip), |it: f32| it * 1e3);
             let load = NodeLoad {
+                leads_directory: node == self.cluster().network().me(),
                 slow: health.slowness(node).map(|slowness| slowness.to_string()),
                 strained: health.is_strained(node),
                 utilization: vitals.utilization,

@@ -37,14 +37,14 @@ pub struct Host {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
     Sound,
-    /// It takes leaders only from a slow node, since it is being emptied.
+    /// It takes leaders only from a slow node, since it is being emptied now.
     Spare,
     /// It takes no leaders.
     Suspect,
     Slow,
 }
 
-/// A partition that is in use.
+/// A partition that has lately been used.
 #[derive(Clone, Debug)]
 pub struct Led {
     /// The leader first.
@@ -94,8 +94,9 @@ pub fn handovers(hosts: &BTreeMap<NodeId, Host>, led: &[Led], may_balance: bool)
         voters.first().inspect(|&&node| planner.add(node, *leader_cores));
     }
     planner.evacuate();
-    if may_balance && planner.handovers.is_empty() {
-        while planner.handovers.len() < BALANCING_MAX && planner.balance_one() {}
+    if may_balance {
+        let most = planner.handovers.len() + BALANCING_MAX;
+        while planner.handovers.len() < most && planner.balance_one() {}
         planner.return_some();
     }
     planner.handovers

@@ -173,7 +173,7 @@ pub fn plan(fleet: &Fleet) -> Plan {
         planned_fullness: after.fullness(),
         replicas: before.partitions.len(),
         planned_replicas: after.partitions.len(),
-        shortage: Some(after.pressure().greatest()).filter(|it| it.1 > 1.0).map(|it| it.0),
+        shortage: after.overload().map(|(resource, _)| resource),
     });
     Plan { moves, nodes: nodes.collect(), copysets: end.copysets() }
 }

@@ -125,6 +125,11 @@ impl Profile {
         sum * (1.0 / windows as f32)
     }
 
+    pub fn was_used_lately(&self, now: Second) -> bool {
+        let is_kept = |number: u32| number + RECENT_SLOTS as u32 >= now.period(WINDOW_SECONDS);
+        self.windows.0.iter().any(|&(number, load)| load.transactions > 0.0 && is_kept(number))
+    }
+
     /// Whether it has load now, and more or for longer than one short visit would bring.
     pub fn is_in_use(&self, now: Second) -> bool {
         let windows = || self.windows.0.iter().filter(|(_, load)| load.transactions > 0.0);

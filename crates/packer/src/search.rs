@@ -32,8 +32,8 @@ impl Board<'_> {
     /// Takes load off every node that is past a ceiling.
     pub fn relieve(&mut self) {
         let pressed =
-            (0..self.bins.len()).map(|node| (node, self.bins[node].pressure().greatest()));
-        let mut pressed: Vec<_> = pressed.filter(|(_, (_, share))| *share > 1.0).collect();
+            self.bins.iter().enumerate().filter_map(|(node, it)| Some((node, it.overload()?)));
+        let mut pressed: Vec<_> = pressed.collect();
         // With all processors nearly full, each move would only be undone by the next waver of the load.
         let busy = |node: usize| self.bins[node].present_fullness().of(Resource::Processor);
         if self.open_nodes().all(|node| busy(node) > ROOMY) {
@@ -42,7 +42,7 @@ impl Board<'_> {
         pressed.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
         for limit in [FILL, BRIM] {
             for &(node, (resource, share)) in &pressed {
-                if limit == BRIM && self.bins[node].pressure().greatest().1 < DESPERATE {
+                if limit == BRIM && self.bins[node].overload().is_none_or(|it| it.1 < DESPERATE) {
                     continue;
                 }
                 let reason = Reason::Relieve { node: self.fleet.nodes[node].id, resource, share };

@@ -1,6 +1,6 @@
 //! Putting the partitions that are in use before the packer's `leaders`, and ordering what it chooses.
 //!
-//! Idle partitions are left alone, even on a slow node: to move them would wake them (R8), and their
+//! Partitions that have long been idle are left alone, even on a slow node: to move them would wake them (R8), and their
 //! names lead elsewhere once they have left memory. So is the directory, which no commit waits for (R12).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,8 +24,8 @@ const SETTLING: Duration = Duration::from_secs(5);
 /// A partition is not moved for balance or relief so soon after a handover.
 const REST: Duration = Duration::from_secs(90);
 const DISPLACEMENT_MEMORY: Duration = Duration::from_secs(3600);
-/// In one round.
-const HANDOVERS_MAX: usize = 512;
+/// In one round, and the busiest first.
+const HANDOVERS_MAX: usize = 256;
 
 /// What has been ordered lately.
 #[derive(Default)]
@@ -51,10 +51,11 @@ impl Handovers {
 }
 
 impl Office {
-    /// Returns whether it ordered any.
+    /// Returns whether it has begun to shift load between nodes that are not slow.
     pub(super) async fn hand_over_leaders(&self) -> Result<bool> {
         self.announce_slow_nodes().await?;
-        let (now, is_emptying) = (self.cluster().env().now(), !self.being_emptied().is_empty());
+        let now = self.cluster().env().now();
+        let is_emptying = self.is_tightening(now) && !self.being_emptied().is_empty();
         let (may_balance, is_any_slow) = {
             let super::Monitor { health, handovers, .. } = &mut *self.monitor();
             let memory = |it: &Handed| it.displaced_from.map_or(REST, |_| DISPLACEMENT_MEMORY);
@@ -68,7 +69,7 @@ impl Office {
         let office = self.clone();
         let choose = move || {
             let (led, owners) = office.partitions_in_use(now);
-            (packer::handovers(&office.hosts(), &led, may_balance), owners)
+            (packer::handovers(&office.hosts(now), &led, may_balance), owners)
         };
         let (mut chosen, owners) = self.cluster().env().offload(choose).await;
         chosen.truncate(HANDOVERS_MAX);
@@ -87,11 +88,11 @@ impl Office {
         for (action, reason) in self.explain_handovers(&chosen) {
             self.log_decision(action, reason).await?;
         }
-        Ok(true)
+        Ok(chosen.iter().any(|it| it.motive != Motive::Evacuate))
     }
 
-    fn hosts(&self) -> BTreeMap<NodeId, Host> {
-        let fleet = self.mirrored_fleet();
+    fn hosts(&self, now: Moment) -> BTreeMap<NodeId, Host> {
+        let (fleet, is_tightening) = (self.mirrored_fleet(), self.is_tightening(now));
         let hosts = fleet.nodes().filter(|it| it.is_alive() && it.is_open()).filter_map(|node| {
             let (capacity, processor) = {
                 let census = self.directory.census.lock();
@@ -101,7 +102,7 @@ impl Office {
             let condition = match () {
                 () if health.slowness(node.id()).is_some() => Condition::Slow,
                 () if health.is_suspect(node.id()) => Condition::Suspect,
-                () if node.is_spare => Condition::Spare,
+                () if node.is_spare && is_tightening => Condition::Spare,
                 () => Condition::Sound,
             };
             let (background, per_core) =
@@ -111,16 +112,21 @@ impl Office {
         hosts.collect()
     }
 
+    fn is_tightening(&self, now: Moment) -> bool {
+        self.packing().calm.is_time_to_tighten(now)
+    }
+
     fn partitions_in_use(&self, now: Moment) -> (Vec<Led>, Vec<Owner>) {
         let (tenants, wall) = (self.agent().mirror.tenants(), self.cluster().env().wall_clock());
         let (census, monitor) = (self.directory.census.lock(), self.monitor());
         let each = tenants.iter().flat_map(|record| record.serving().map(move |it| (record, it)));
         let in_use = each.filter_map(|(record, partition)| {
             let (id, profile) = (partition.id, census.profile(partition.id)?);
-            let leader = census.leader(id).filter(|_| profile.is_in_use(census.now()))?;
+            let leader = census.leader(id).filter(|_| profile.was_used_lately(census.now()))?;
+            let is_in_use = profile.is_in_use(census.now());
             let handed = monitor.handovers.partitions.get(&id);
             let is_handed_within = |time| handed.is_some_and(|it| now - it.at < time);
-            let displaced_from = handed.and_then(|it| it.displaced_from);
+            let displaced_from = handed.and_then(|it| it.displaced_from).filter(|_| is_in_use);
             let is_busy = partition.moving.is_some()
                 || record.passage.is_some()
                 || record.splitting
@@ -135,7 +141,7 @@ impl Office {
             let mobility = match () {
                 () if is_busy || record.is_held(wall) && !yields() => Mobility::Fixed,
                 () if record.is_held(wall) || is_handed_within(REST) => Mobility::Reluctant,
-                () if profile.crossing >= CROSSING_MIN => Mobility::Reluctant,
+                () if !is_in_use || profile.crossing >= CROSSING_MIN => Mobility::Reluctant,
                 () => Mobility::Free,
             };
             let (voters, load) = (seats(&census, partition), census.present(profile));
@@ -149,7 +155,9 @@ impl Office {
     fn note_handovers(&self, chosen: &[Handover], owners: &[Owner], now: Moment) {
         self.packing().calm.disturb(now);
         let Handovers { partitions, balance_at, .. } = &mut self.monitor().handovers;
-        *balance_at = now + BALANCING_PAUSE;
+        if chosen.iter().any(|it| it.motive != Motive::Evacuate) {
+            *balance_at = now + BALANCING_PAUSE;
+        }
         for handover in chosen {
             let (_, id) = owners[handover.partition];
             let first = partitions.get(&id).and_then(|it| it.displaced_from);

@@ -357,6 +357,10 @@ pub struct FleetPlan {
     pub calm_in_seconds: u64,
     pub nodes_in_use: usize,
     pub nodes_planned: usize,
+    /// The fewest that its tenants' latency, their latest peaks and its newest tenants allow.
+    pub nodes_min: usize,
+    /// Less than one if ceilings have been lowered, because tenants were over the limit below them.
+    pub derating: f32,
     /// Counts of nodes to hold that against.
     pub bounds: Bounds,
     /// How many different sets of nodes would hold a partition.

@@ -59,6 +59,7 @@ impl CpuMeter {
         let idle_share = ticks.idle.saturating_sub(then.ticks.idle) as f32 / all;
         (ticks.processors == then.ticks.processors).then(|| CpuUse {
             cores: self.cores(),
+            processors: ticks.processors as f32,
             own_cores: own.saturating_sub(then.own).as_secs_f32() / seconds,
             idle_cores: idle_share * ticks.processors as f32,
             stolen_share: ticks.stolen.saturating_sub(then.ticks.stolen) as f32 / all,

@@ -5,7 +5,7 @@
 //! and of a follower. Each node has a capacity, in which the `disk` counts by what it has been seen
 //! to do. [`plan`] starts from the present placement and changes as little as it must (`search`).
 //! What a load costs on each machine is measured (`processor`), and tenants' latency limits how tightly
-//! they are packed (`slack`). Between plans, `leaders` are handed over, for balance and for `health`.
+//! they are packed (`slack`, `peaks`). Between plans, `leaders` are handed over, for balance and for `health`.
 //!
 //! Everything here is a pure function of measurements, and knows nothing of the cluster.
 //!
@@ -20,6 +20,7 @@ mod disk;
 mod health;
 mod leaders;
 mod level;
+mod peaks;
 mod processor;
 mod profile;
 mod search;
@@ -36,6 +37,7 @@ pub use demand::{Amounts, Capacity, Demand, Resource};
 pub use disk::{DiskLearner, DiskModel, Lessons, Written};
 pub use health::{Health, Slowness, Symptom, Vitals, round_trips};
 pub use leaders::{Condition, Handover, Host, Led, Mobility, Motive, handovers};
+pub use peaks::{Arrivals, Level, Peaks};
 pub use processor::{CpuUse, Processor, Processors};
 pub use profile::{Estate, Load, Profile, RECENT_SLOTS, SLOTS, Second};
 pub use search::FILL;

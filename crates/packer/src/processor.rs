@@ -3,21 +3,25 @@
 //! Profiles count the time of the node's own process, at the mean speed of the fleet. A machine also
 //! runs the kernel's network stack and perhaps a tunnel, may be slower than the others, and may lose
 //! time to neighbours. So each is measured as a whole, and that is explained as a *price* for every
-//! core that the profiles put on it, and a *background* which would stay if they left.
+//! core that the profiles put on it, and a *background* which would stay if they left. A
+//! price is learned only under load, since it is also applied to the busy hours of the past.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// What each round keeps of the earlier ones.
 const MEMORY: f32 = 0.85;
-const FLEET_PRICE: RangeInclusive<f32> = 1.0..=3.0;
+/// The kernel and a tunnel may together make the node's work this many times as dear.
+const OVERHEAD_MAX: f32 = 2.5;
 /// Between one node's price and the fleet's, either way.
 const PRICE_RATIO_MAX: f32 = 2.0;
-/// With this share of its cores in tenants' use, a node's own price counts as much as the fleet's.
-const TELLING_SHARE: f32 = 0.05;
+/// Shares of its cores in tenants' use. Below the first a machine's use says nothing of its price.
+const TELLING_SHARE: Range<f32> = 0.03..0.1;
+/// A first guess at a price counts for as much as this many cores at the real one.
+const GUESS_CORES: f32 = 0.02;
 /// Of its cores. A node that loses more is not full but slow, which its peers find out.
 const BACKGROUND_SHARE_MAX: f32 = 0.4;
 /// Other work fills a machine no further than this, unless the node's threads have to wait for it.
@@ -28,8 +32,10 @@ const UNFELT_UTILIZATION_MAX: f32 = 0.5;
 pub struct CpuUse {
     /// What the node may use: its `--cores`, or its cgroup's limit if that is less.
     pub cores: f32,
+    /// All that it may run on, which on a shared machine are more than `cores`.
+    pub processors: f32,
     pub own_cores: f32,
-    /// Of all the processors that it may run on, which on a shared machine are more than `cores`.
+    /// Of all those processors.
     pub idle_cores: f32,
     pub stolen_share: f32,
     /// The threads of its own that were ready and had no processor.
@@ -43,6 +49,12 @@ impl CpuUse {
         let felt = UNFELT_UTILIZATION_MAX + delay + self.stolen_share;
         let machine = (1.0 - self.idle_cores / self.cores).min(felt);
         machine.max(self.own_cores / self.cores).clamp(0.0, 1.0)
+    }
+
+    /// As much of the machine's work as could be for the node's sake. On a shared one, that is its own.
+    fn attributable_cores(&self) -> f32 {
+        let overhead = if self.processors > self.cores { 1.0 } else { OVERHEAD_MAX };
+        (self.utilization() * self.cores).min(self.own_cores * overhead)
     }
 }
 
@@ -63,26 +75,44 @@ impl Default for Processor {
 #[derive(Debug, Default)]
 pub struct Processors(BTreeMap<NodeId, Measured>);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Measured {
     cores: f32,
-    profiled_cores: f32,
-    used_cores: f32,
+    lately: Cores,
+    under_load: Cores,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Cores {
+    profiled: f32,
+    used: f32,
+}
+
+impl Cores {
+    fn approach(&mut self, new: Cores, weight: f32) {
+        self.profiled += (new.profiled - self.profiled) * weight;
+        self.used += (new.used - self.used) * weight;
+    }
+
+    fn price(&self, guess: f32) -> f32 {
+        (self.used + GUESS_CORES * guess) / (self.profiled + GUESS_CORES)
+    }
 }
 
 impl Processors {
-    /// Notes what a machine used while its replicas asked `profiled_cores` of it.
-    pub fn observe(&mut self, node: NodeId, profiled_cores: f32, cpu: CpuUse) {
-        let (cores, used_cores) = (cpu.cores, cpu.utilization() * cpu.cores);
-        if !(profiled_cores + used_cores).is_finite() {
+    /// Notes what a machine used while its replicas asked `profiled` cores of it.
+    pub fn observe(&mut self, node: NodeId, profiled: f32, cpu: CpuUse) {
+        let lately = Cores { profiled, used: cpu.utilization() * cpu.cores };
+        if !(lately.profiled + lately.used).is_finite() {
             return;
         }
-        let new = Measured { cores, profiled_cores, used_cores };
-        let old = *self.0.get(&node).unwrap_or(&new);
-        let blend = |old: f32, new: f32| old * MEMORY + new * (1.0 - MEMORY);
-        let profiled_cores = blend(old.profiled_cores, profiled_cores);
-        let used_cores = blend(old.used_cores, used_cores);
-        self.0.insert(node, Measured { cores, profiled_cores, used_cores });
+        let measured = self.0.entry(node).or_insert(Measured { lately, ..Measured::default() });
+        let Range { start, end } = TELLING_SHARE;
+        let trust = ((profiled / cpu.cores - start) / (end - start)).clamp(0.0, 1.0);
+        measured.cores = cpu.cores;
+        measured.lately.approach(lately, 1.0 - MEMORY);
+        let used = cpu.attributable_cores();
+        measured.under_load.approach(Cores { profiled, used }, (1.0 - MEMORY) * trust);
     }
 
     pub fn retain(&mut self, is_member: impl Fn(NodeId) -> bool) {
@@ -90,26 +120,12 @@ impl Processors {
     }
 
     pub fn of(&self, node: NodeId) -> Processor {
-        let Some(&Measured { cores, profiled_cores, used_cores }) = self.0.get(&node) else {
-            return Processor::default();
-        };
-        let fleet = self.fleet_price();
-        let telling_cores = TELLING_SHARE * cores;
-        let price = (used_cores + telling_cores) / (profiled_cores + telling_cores / fleet);
-        let price = price.clamp(fleet / PRICE_RATIO_MAX, fleet * PRICE_RATIO_MAX);
-        // An idle machine's use says nothing of what tenants would cost there.
-        let trust = (profiled_cores / telling_cores).min(1.0);
-        let price = fleet + (price - fleet) * trust;
-        let rest = used_cores - price * profiled_cores;
+        let Measured { cores, lately, under_load } = self.0.get(&node).copied().unwrap_or_default();
+        let sum = |of: fn(&Cores) -> f32| self.0.values().map(|it| of(&it.under_load)).sum();
+        let fleet = Cores { profiled: sum(|it| it.profiled), used: sum(|it| it.used) };
+        let fleet = fleet.price(1.0).clamp(1.0, OVERHEAD_MAX * PRICE_RATIO_MAX);
+        let price = under_load.price(fleet).clamp(fleet / PRICE_RATIO_MAX, fleet * PRICE_RATIO_MAX);
+        let rest = lately.used - price * lately.profiled;
         Processor { price, background_cores: rest.clamp(0.0, BACKGROUND_SHARE_MAX * cores) }
-    }
-
-    fn fleet_price(&self) -> f32 {
-        // Weighted by load, so that what idle machines use is not put down to the tenants of others.
-        let sum = |of: fn(&Measured) -> f32| {
-            self.0.values().map(|it| of(it) * it.profiled_cores).sum::<f32>()
-        };
-        let price = sum(|it| it.used_cores) / sum(|it| it.profiled_cores).max(f32::EPSILON);
-        price.clamp(*FLEET_PRICE.start(), *FLEET_PRICE.end())
     }
 }

@@ -19,6 +19,8 @@ pub const SLOTS: usize = RECENT_SLOTS + HOURS as usize;
 /// An hour below both of these is not worth its memory. Nodes keep room for tenants that wake.
 const NEGLIGIBLE_CORES: f32 = 2e-5;
 const NEGLIGIBLE_LOG_BYTES: f32 = 50.0;
+/// Transactions of this many rows are a bulk load.
+const BULK_ROWS: f32 = 500.0;
 /// As a mean over one window.
 const VISIT_TPS_MAX: f32 = 20.0;
 
@@ -186,6 +188,10 @@ impl Load {
         let counts = [self.transactions, self.commits, self.rows_written].map(|it| (it, 1e9));
         let mut amounts = cores.into_iter().chain(counts).chain([(self.log_bytes, 1e11)]);
         amounts.all(|(amount, most)| (0.0..most).contains(&amount))
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.rows_written > BULK_ROWS * self.transactions
     }
 
     pub fn max(self, other: Load) -> Load {

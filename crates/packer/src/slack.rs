@@ -19,7 +19,7 @@ const DERATING_MIN: f32 = 0.4;
 const STRAINED_PRESSURE: f32 = 1.05;
 /// Long enough for relief to show.
 const LOWERING_PAUSE: Duration = Duration::from_secs(30);
-const RAISING_PAUSE: Duration = Duration::from_secs(600);
+const RAISING_PAUSE: Duration = Duration::from_secs(180);
 const RAISING_FACTOR: f32 = 1.1;
 
 /// One node that is in use.

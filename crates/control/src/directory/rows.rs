@@ -54,6 +54,8 @@ pub enum Single {
     Decisions,
     /// `BTreeSet<NodeId>`: the nodes that the autopilot keeps empty.
     Spare,
+    /// `Peaks`: what the cell's latest busy minutes needed.
+    Peaks = 8,
     /// `Version`: of the latest change to a fleet-wide record.
     FleetWide = 16,
     /// `Version`: the root's `FleetWide`, when its records were last copied.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use rookery_packer::{Busy, CpuUse, Derating, Processor, Processors, nodes_min};
+use rookery_packer::{
+    Arrivals, Busy, CpuUse, Derating, Level, Peaks, Processor, Processors, Second, nodes_min,
+};
 use rookery_runtime::{Moment, NodeId};
 
 use crate::stage::{Stage, cpu};
@@ -39,7 +41,7 @@ fn a_load_that_costs_the_machines_more_than_the_process_keeps_more_of_them() {
 #[test]
 fn a_machine_is_as_busy_as_all_its_work_makes_it_unless_the_node_never_waits_for_that() {
     let utilization = |cores, idle_cores, waiting_threads| {
-        CpuUse { cores, own_cores: 1.0, idle_cores, stolen_share: 0.0, waiting_threads }
+        CpuUse { cores, own_cores: 1.0, idle_cores, waiting_threads, ..CpuUse::default() }
             .utilization()
     };
     assert_eq!(utilization(4.0, 1.0, 0.5), 0.75, "a tunnel takes two cores");
@@ -48,18 +50,64 @@ fn a_machine_is_as_busy_as_all_its_work_makes_it_unless_the_node_never_waits_for
     assert_eq!(utilization(4.0, 0.0, 2.0), 1.0);
 }
 
-#[test]
-fn each_machine_has_its_own_price_and_an_idle_one_has_the_fleets() {
-    let mut processors = Processors::default();
-    for (node, profiled_cores, used) in [(0, 1.0, 1.5), (1, 1.0, 1.5), (2, 1.0, 3.0), (3, 0.0, 1.0)]
+/// Four machines with `processors` each, on which a tunnel takes as much as the node does. The third is
+/// half as fast, and the last holds nothing.
+fn run_machines(prices: &mut Processors, processors: f32, profiled: f32) -> [f32; 4] {
+    for (node, profiled, slowness) in (0..50)
+        .flat_map(|_| [(0, profiled, 0.75), (1, profiled, 0.75), (2, profiled, 1.5), (3, 0.0, 1.0)])
     {
-        let cpu =
-            CpuUse { cores: 4.0, own_cores: used, idle_cores: 4.0 - used, ..CpuUse::default() };
-        processors.observe(NodeId(node), profiled_cores, cpu);
+        let own_cores = 0.01 + profiled * slowness;
+        let idle_cores = processors - 2.0 * own_cores;
+        let cpu = CpuUse {
+            cores: 4.0,
+            processors,
+            own_cores,
+            idle_cores,
+            stolen_share: 0.0,
+            waiting_threads: 1.0,
+        };
+        prices.observe(NodeId(node), profiled, cpu);
     }
-    let tenths = |node| (processors.of(NodeId(node)).price * 10.0).round();
-    assert_eq!([0, 2, 3].map(tenths), [15.0, 29.0, 20.0]);
-    assert_eq!(processors.of(NodeId(3)).background_cores, 1.0);
+    [0, 1, 2, 3].map(|node| (prices.of(NodeId(node)).price * 10.0).round() / 10.0)
+}
+
+#[test]
+fn each_machine_has_its_own_price_which_is_learned_only_under_load() {
+    let mut prices = Processors::default();
+    assert_eq!(run_machines(&mut prices, 4.0, 0.001), [1.0; 4]);
+    assert_eq!(run_machines(&mut prices, 4.0, 1.0), [1.5, 1.5, 3.0, 2.0]);
+    assert_eq!(run_machines(&mut prices, 4.0, 0.001), [1.5, 1.5, 3.0, 2.0]);
+    let shared = run_machines(&mut Processors::default(), 32.0, 1.0);
+    assert_eq!(shared, [0.8, 0.8, 1.5, 1.0], "other work on a shared machine is not the node's");
+}
+
+#[test]
+fn a_load_that_pauses_keeps_its_nodes_but_a_steady_one_is_not_held_to_a_bad_minute() {
+    let nodes_min_at = |end: u32, level: fn(u32) -> (f32, usize)| {
+        let mut peaks = Peaks::default();
+        for (second, (tps, nodes)) in (0..=end).map(|second| (second, level(second))) {
+            peaks.observe(Second(second.into()), Level { tps, nodes });
+        }
+        peaks.nodes_min(level(end).0)
+    };
+    let pausing = |second| if second < 300 { (30e3, 11) } else { (0.0, 1) };
+    assert_eq!([400, 2400, 3100].map(|end| nodes_min_at(end, pausing)), [11, 11, 0]);
+    assert_eq!(nodes_min_at(400, |second| (30e3, if second < 200 { 12 } else { 7 })), 0);
+    assert_eq!(nodes_min_at(400, |second| if second == 90 { (30e3, 11) } else { (5.0, 1) }), 0);
+}
+
+#[test]
+fn young_tenants_keep_cores_for_ten_minutes_or_until_there_is_traffic_to_go_by() {
+    let mut arrivals = Arrivals::default();
+    let mut cores_at = |second: f64, declared_tps, tps| {
+        arrivals.observe(Second(second), declared_tps);
+        arrivals.cores_min(tps)
+    };
+    assert_eq!(cores_at(0.0, 900_000, 0.0), 0.0, "those that were there at first are not young");
+    assert_eq!(cores_at(100.0, 1_400_000, 0.0), 50.0);
+    assert_eq!(cores_at(690.0, 1_400_000, 20.0), 0.0);
+    assert_eq!(cores_at(695.0, 1_400_000, 0.0), 50.0);
+    assert_eq!(cores_at(705.0, 1_400_000, 0.0), 0.0);
 }
 
 #[test]

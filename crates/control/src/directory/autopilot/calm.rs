@@ -33,7 +33,7 @@ pub struct Need {
     /// The sum over the nodes.
     pub fullness: f32,
     pub unmovable: usize,
-    /// The fewest that its tenants' latency allows.
+    /// The fewest that its tenants' latency and latest peaks allow.
     pub nodes_min: usize,
 }
 
@@ -96,8 +96,8 @@ impl Calm {
         }
         let lull = self.lull(now);
         self.rest.take_if(|rest| {
-            let was_bound_by_latency = rest.need.nodes_min >= rest.need.nodes;
-            let has_slack = was_bound_by_latency && need.nodes_min + 1 < need.nodes;
+            let was_held_back = rest.need.nodes_min >= rest.need.nodes;
+            let has_slack = was_held_back && need.nodes_min + 1 < need.nodes;
             if need.fullness > LULL_SHARE * rest.need.fullness && !has_slack {
                 rest.needed_at = now;
             }

@@ -89,6 +89,13 @@ impl Census {
         profile.mean(self.now, PRESENT_SECONDS)
     }
 
+    /// Of all partitions with lasting traffic that is no bulk load.
+    pub fn lasting_tps(&self) -> f32 {
+        let profiles = self.partitions.values().map(|counted| &counted.profile);
+        let loads = profiles.filter(|it| it.is_in_use(self.now)).map(|it| self.present(it));
+        loads.filter(|load| !load.is_bulk()).map(|load| load.transactions).sum()
+    }
+
     /// Takes up the profile of a partition that has come from another cell.
     pub fn adopt(&mut self, partition: PartitionId, profile: Profile) {
         self.partitions.insert(partition, Counted { profile, ..Counted::default() });

@@ -3,7 +3,7 @@
 //! Each round it takes a `census` of what partitions have used, whether it is switched on or not.
 //! From the same readings come each tenant's `latency`, and the `vitals` by which a node is found slow.
 //! If it is on, it then decides, first on `handovers` of leaders and then on the `packing` of replicas,
-//! and writes what it did and why in its `logbook`. It only records
+//! within the `limits` that latency sets, and writes what it did and why in its `logbook`. It only records
 //! the same orders as an operator would, and the steward carries them out. So a bad decision costs
 //! speed and never an answer, and nothing here need outlive a term.
 
@@ -12,6 +12,7 @@ mod census;
 mod division;
 mod handovers;
 mod latency;
+mod limits;
 mod logbook;
 mod packing;
 mod reasons;

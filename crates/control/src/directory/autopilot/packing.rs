@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::{PartitionId, TenantId};
-use rookery_packer::{
-    self as packer, Bounds, Capacity, Demand, Derating, Outlook, Plan, Reason, Resource,
-};
+use rookery_packer::{self as packer, Bounds, Capacity, Demand, Outlook, Plan, Reason, Resource};
 use rookery_runtime::{Moment, NodeId};
 
 use super::Census;
 use super::calm::{Calm, Need};
+use super::limits::Limits;
 use crate::Result;
 use crate::directory::Office;
 use crate::directory::rows::{Rows, SHARED, Single};
@@ -45,9 +44,7 @@ pub struct Packing {
     pub bounds: Option<Bounds>,
     copysets: Vec<[NodeId; 3]>,
     pub(super) calm: Calm,
-    pub(super) derating: Derating,
-    /// What tenants' latency last allowed.
-    nodes_min: usize,
+    pub(super) limits: Limits,
     /// The nodes that took part in the last plan. `None` before the term's first.
     open: Option<BTreeSet<NodeId>>,
     /// When the last plan was made and in what circumstances, if it had nothing to do.
@@ -80,7 +77,10 @@ impl Office {
     /// Plans even while the autopilot is off, since new tenants are placed by the outlook.
     pub(super) async fn pack(&self, is_on: bool) -> Result<()> {
         let (now, generation) = (self.cluster().env().now(), self.agent().mirror.generation());
-        self.heed_latency(now, is_on).await?;
+        self.set_nodes_min(now).await?;
+        if is_on {
+            self.spread_if_strained(now).await?;
+        }
         let is_calm = self.note_nodes(now);
         let circumstances = (generation, is_calm, is_on);
         let is_quiet = |(at, then)| then == circumstances && now - at < QUIET_PAUSE;
@@ -123,35 +123,6 @@ impl Office {
         spare.iter().copied().filter(is_in_use).collect()
     }
 
-    /// Puts packing off while a tenant is near the limit, and undoes some while tenants are over it.
-    async fn heed_latency(&self, now: Moment, is_on: bool) -> Result<()> {
-        let (nodes_min, strained) = (self.nodes_min(), self.most_strained().filter(|_| is_on));
-        let (lowered, share) = {
-            let packing = &mut *self.packing();
-            match nodes_min {
-                Some(nodes_min) => packing.nodes_min = nodes_min,
-                None => packing.calm.postpone(now),
-            }
-            (packing.derating.observe(now, strained.map(|it| it.1)), packing.derating.share)
-        };
-        let Some((node, _)) = strained else { return Ok(()) };
-        let reason =
-            || format!("tenants of node {} are over the limit", self.agent().name_of(node));
-        let unfinished = self.being_emptied();
-        if !unfinished.is_empty() {
-            let mut spare = self.packing().spare.clone();
-            spare.retain(|node| !unfinished.contains(node));
-            self.keep_spare(spare).await?;
-            self.packing().calm.regret(now);
-            self.log_decision("stop emptying nodes".into(), reason()).await?;
-        }
-        if lowered {
-            let action = format!("hold nodes to {:.0}% of their ceilings", share * 100.0);
-            self.log_decision(action, reason()).await?;
-        }
-        Ok(())
-    }
-
     /// Returns whether it is time to try for fewer nodes.
     fn note_nodes(&self, now: Moment) -> bool {
         let open = self.nodes_to_pack().into_iter().filter(|node| node.capacity.is_some());
@@ -182,7 +153,8 @@ impl Office {
 
     pub(super) async fn picture(&self, is_calm: bool) -> Picture {
         let (office, nodes) = (self.clone(), self.nodes_to_pack());
-        let Packing { nodes_min, derating: Derating { share: derating, .. }, .. } = *self.packing();
+        let Limits { nodes_min, derating, .. } = self.packing().limits;
+        let derating = derating.share;
         let draw = move || {
             let (mut partitions, owners) = office.partitions_to_pack();
             partitions.push(office.directory_to_pack());
@@ -270,7 +242,7 @@ impl Office {
         spare.map(|(node, _)| node.id).collect()
     }
 
-    async fn keep_spare(&self, spare: BTreeSet<NodeId>) -> Result<()> {
+    pub(super) async fn keep_spare(&self, spare: BTreeSet<NodeId>) -> Result<()> {
         if self.packing().spare != spare {
             let mut rows = Rows::locking(&self.leader).await?;
             rows.replace_single(Single::Spare, |_| spare.clone()).await?;

@@ -45,6 +45,8 @@ impl Office {
             calm_in_seconds: calm_in.as_secs(),
             nodes_in_use: plan.nodes.iter().filter(|it| it.replicas > 0).count(),
             nodes_planned: plan.nodes.iter().filter(|it| it.planned_replicas > 0).count(),
+            nodes_min: fleet.nodes_min,
+            derating: fleet.derating,
             bounds: Bounds::of(fleet, self.declared()),
             copysets: plan.copysets.len(),
             reasons: self

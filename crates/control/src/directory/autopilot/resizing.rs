@@ -23,8 +23,6 @@ const PRESENT_SECONDS: f64 = 10.0;
 /// neighbours' nodes, so that load counts only if it has none, and once it has lasted this long.
 const RATE_PLANNED_FOR: f32 = 1.5;
 const LASTING_SECONDS: f64 = 90.0;
-/// Transactions of this many rows are a bulk load. It will end, and a split would abort it.
-const BULK_ROWS: f32 = 500.0;
 /// A tenant with fewer transactions a second is nobody's neighbour.
 const NEIGHBOUR_RATE_MIN: f32 = 1.0;
 const CHANCE_DEVIATIONS: f32 = 2.0;
@@ -217,9 +215,9 @@ fn measure(
 /// `planned` is the share of what it does now that is within its tenant's rate.
 fn load_to_split_for(profile: &Profile, now: Second, planned: f32, is_crowded: bool) -> Load {
     let [lasting, present] = [LASTING_SECONDS, PRESENT_SECONDS].map(|span| profile.mean(now, span));
-    let is_bulk = present.rows_written > BULK_ROWS * present.transactions;
     let lent = if is_crowded { Load::default() } else { lasting.min(present) };
-    if is_bulk { Load::default() } else { lent.max(present * planned) }
+    // A bulk load will end, and a split would abort it.
+    if present.is_bulk() { Load::default() } else { lent.max(present * planned) }
 }
 
 fn percent(share: f64) -> String {

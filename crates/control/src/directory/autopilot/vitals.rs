@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rookery_packer::{self as packer, Busy, CpuUse, Health, Resource, Vitals};
+use rookery_packer::{self as packer, CpuUse, Health, Vitals};
 use rookery_runtime::NodeId;
 
 use super::handovers::Handovers;
@@ -71,35 +71,6 @@ impl Office {
         }
         monitor.health.observe(now, &nodes.iter().map(|(&node, it)| (node, it.vitals)).collect());
         monitor.nodes = nodes;
-    }
-
-    /// See [`packer::nodes_min`].
-    pub(super) fn nodes_min(&self) -> Option<usize> {
-        let in_use = Vec::from_iter(self.packing().outlooks.iter().filter_map(|(&node, it)| {
-            let (capacity, outlook) = it;
-            (outlook.replicas > 0)
-                .then(|| (node, capacity.cores, outlook.in_use.of(Resource::Processor)))
-        }));
-        let busy = in_use.into_iter().map(|(node, cores, profiled_cores)| {
-            let processor = self.directory.census.lock().processor(node);
-            let monitor = self.monitor();
-            Busy {
-                tenants: profiled_cores * processor.price / cores,
-                background: processor.background_cores / cores,
-                tail_seconds: monitor.latency.summary(node, monitor.usual_round_trip(node)).tail,
-            }
-        });
-        packer::nodes_min(&Vec::from_iter(busy))
-    }
-
-    /// The fullest node that is strained, and its share of its ceiling for processor or disk.
-    pub(super) fn most_strained(&self) -> Option<(NodeId, f32)> {
-        let pressures = Vec::from_iter(self.packing().outlooks.iter().map(|(&node, (_, it))| {
-            let [processor, disk, ..] = it.present_fullness.0;
-            (node, processor.max(disk))
-        }));
-        let strained = pressures.into_iter().filter(|it| self.monitor().health.is_strained(it.0));
-        strained.max_by(|one, other| one.1.total_cmp(&other.1))
     }
 
     pub(in crate::directory) fn loads(&self) -> BTreeMap<NodeId, NodeLoad> {

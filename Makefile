@@ -32,6 +32,7 @@ suites: build
 # Real shops check out, beside PostgreSQL. For some of it: make shops SHOPS="oscar --checkouts 200"
 shops: build
 	@scripts/shops $(SHOPS)
+	@[ -n "$(SHOPS)" ] || RTT=1ms scripts/clients flyway
 
 # The tests of backups once more, with a real S3 server in place of a directory.
 s3: build

@@ -28,3 +28,19 @@ then, so a new function is covered without remembering to be. The editor's own l
 In a profile of three local nodes under `rookery-bench tpcc run` (75,000 samples, a busy shared machine, SQL built at a low level of
 optimisation), the functions that lock the catalog had 0.09% of the samples, and the whole lock table, for rows too, 0.56%. Runs with and without
 the new locks, side by side, could not tell them apart: 8.3 and 8.0 ms of CPU a transaction, each varying by over 1.5 ms.
+
+## Asking `pg_class` for one name
+**The problem.** Flyway hung for ever at its first migration. On one connection it takes its advisory lock, asks `pg_class` and `pg_namespace` whether its
+history table exists, and inserts the row of history. Before it commits that, it commits the migration on a second connection. The question had locked
+the whole catalog, so that commit waited for a transaction that waited for the client. No deadlock detector can see that.
+
+**Options.** Only the last was built.
+1. Let the catalog be read without a lock, as PostgreSQL does. That gives up serializability with DDL.
+2. Give the lock up, and before the commit run the questions again and compare. That covers any query, but it has to keep each with its parameters and
+   session, and a change that matters becomes a 40001 where it was a wait.
+3. Treat the question as a lookup of that name. But a lookup waits for an uncommitted `ALTER TABLE`, and a query of the catalog never has.
+4. A predicate lock on the name, which a change takes only as it commits, just before the head (`sql/src/system/by_name.rs`).
+
+The planner chooses it when a condition fixes `relname` or `nspname`, and no column is read that could change while the name stays. Any other
+scan locks the head as before, so a tool that asks `information_schema` in the same way would still wait. A commit pays one more lock for each name that it changes.
+`asking_the_catalog_for_one_name_holds_up_no_change_of_others`, and `make clients CLIENTS=flyway`.

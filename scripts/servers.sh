@@ -34,7 +34,7 @@ start_servers() {
         --listen_addresses=127.0.0.1 --unix_socket_directories= --timezone=UTC --max_connections=300"
     administer "CREATE USER tenant"
     local status
-    status=$("$rookery" local up --dir "$scratch/cluster" --port "$port" --node-cores 2 --json)
+    status=$("$rookery" local up --dir "$scratch/cluster" --port "$port" --node-cores 2 ${RTT:+--rtt "$RTT"} --json)
     ROOKERY_API=$(jq -r .api <<<"$status") ROOKERY_TOKEN=$(jq -r .token <<<"$status")
     export ROOKERY_API ROOKERY_TOKEN
     # It would merge the split tenants again.

@@ -120,7 +120,9 @@ impl Context<'_> {
         {
             Box::pin(self.end_temporary()).await?;
         }
-        if self.state.private.is_some() {
+        if let (Some(private), Some(committed)) = (&self.state.private, &self.state.committed) {
+            let (committed, edits) = (committed.catalog.clone(), private.edits.clone());
+            Box::pin(self.lock_changed_names(&committed, &edits)).await?;
             Box::pin(crate::ddl::write_head(self)).await?;
         }
         Ok(())
@@ -176,6 +178,13 @@ impl Context<'_> {
     /// C1. Afterwards look the entries up again, or see that the catalog is the same one.
     pub(crate) async fn rely_on(&mut self, entries: &[Oid]) -> Result<()> {
         self.rely_on_both(entries, &Reads::default()).await
+    }
+
+    /// Afterwards, whatever has that name keeps it, and nothing else gets it.
+    pub(crate) async fn rely_on_name(&mut self, name: Name) -> Result<()> {
+        let mut reads = Reads::default();
+        reads.missed.insert(name);
+        self.rely_on_both(&[], &reads).await
     }
 
     /// C1 for `entries`, and C4 for `reads`.

@@ -41,6 +41,23 @@ const STORIES: &[(&str, &str, &str)] = &[
     ("CREATE TABLE public.log ()", "42P07", "ALTER TABLE log RENAME TO old"),
     ("ALTER TABLE item DROP price", "42703", "ALTER TABLE item ADD price int"),
     ("DROP TABLE item", "2BP01", "DROP VIEW items"),
+    ("SELECT FROM pg_class WHERE relname = 'new'", "", "CREATE TABLE attic.new ()"),
+    ("SELECT FROM pg_class WHERE relname = 'new'", "", "ALTER INDEX item_pkey RENAME TO new"),
+    ("SELECT FROM pg_class WHERE relname = 'item_pkey'", "", "DROP TABLE item CASCADE"),
+    ("SELECT oid FROM pg_class WHERE relname = 'log'", "", "DROP TABLE log; CREATE TABLE log ()"),
+    (
+        "SELECT relnamespace FROM pg_class WHERE relname = 'log'",
+        "",
+        "ALTER TABLE log SET SCHEMA attic",
+    ),
+    ("SELECT relnatts FROM pg_class WHERE relname = 'log'", "", "ALTER TABLE log ADD price int"),
+    ("SELECT FROM pg_class WHERE relname = 'log' OR relname = 'new'", "", "CREATE TABLE new ()"),
+    (
+        "SELECT FROM pg_namespace WHERE nspname = 'cellar'",
+        "",
+        "ALTER SCHEMA attic RENAME TO cellar",
+    ),
+    ("SELECT FROM pg_namespace WHERE nspname = 'first'", "", "DROP SCHEMA first"),
 ];
 
 fn state(outcome: Result<(), postgres::Error>) -> String {
@@ -67,8 +84,10 @@ fn what_a_statement_looked_up_stays_true_until_its_transaction_ends() {
             looker.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT s").unwrap();
             assert_eq!(state(looker.batch_execute(look)), expected, "{look}");
             looker.batch_execute("ROLLBACK TO s").unwrap();
-            // Whoever reads the whole catalog holds up only the commit of a change.
-            let end = if expected == "2BP01" || look.starts_with("SET") { "COMMIT" } else { "" };
+            // Whoever reads the whole catalog, or its tables, holds up only the commit of a change.
+            let is_late =
+                expected == "2BP01" || look.starts_with("SET") || look.contains("FROM pg_");
+            let end = if is_late { "COMMIT" } else { "" };
             if state(changer.batch_execute(&format!("BEGIN; {change}; {end}"))) != "55P03" {
                 unnoticed.push((look, change));
             }
@@ -104,5 +123,24 @@ fn a_reader_that_gave_way_to_a_new_name_does_not_see_it_and_cannot_then_write() 
         sql(url, "CREATE TABLE first.item (id int); INSERT INTO first.item VALUES (1)");
         assert!(reader.query("SELECT FROM item", &[]).unwrap().is_empty());
         assert_eq!(state(reader.batch_execute("INSERT INTO log VALUES (1); COMMIT")), "40001");
+    });
+}
+
+/// As a migration tool does, which holds its lock and keeps its history on one connection.
+#[test]
+fn asking_the_catalog_for_one_name_holds_up_no_change_of_others() {
+    const EXISTS: &str = "
+        SELECT EXISTS (SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+                       WHERE n.nspname = $1::varchar AND c.relname = $2::varchar AND relkind = 'r')";
+    on_whole_and_split(|url| {
+        let [mut asker, mut changer] = [(); 2].map(|()| connect(url).unwrap());
+        asker.batch_execute("BEGIN; INSERT INTO log VALUES (1)").unwrap();
+        let mut exists =
+            |name: &str| asker.query_one(EXISTS, &[&"public", &name]).unwrap().get::<_, bool>(0);
+        assert_eq!([exists("item"), exists("box"), exists("new")], [true, false, false]);
+        let change = "CREATE SCHEMA cellar; CREATE TABLE later (); ALTER TABLE item ADD price int";
+        changer.batch_execute(&format!("SET lock_timeout = '5s'; {change}")).unwrap();
+        assert_eq!([exists("later"), exists("new")], [true, false]);
+        asker.batch_execute("COMMIT").unwrap();
     });
 }

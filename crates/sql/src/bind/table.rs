@@ -109,7 +109,6 @@ impl Binder<'_> {
     }
 
     fn system_rows(&mut self, table: &'static SystemTable) -> Result<(Relation, Item)> {
-        self.rely_on_catalog_if(table.depends_on_catalog());
         let columns = table.columns.iter().map(|column| (column.name, column.ty));
         let mut select = match table.query() {
             Some(sql) => self.stored_query(sql, (Catalog::empty(), Vec::new()))?,
@@ -223,7 +222,7 @@ impl Binder<'_> {
             expr: Expr::null(ty),
             origin: None,
         });
-        let step = |slots| Step::Computed(Arc::new(Computed { rows, slots }));
+        let step = |slots| Step::Computed(Arc::new(Computed { rows, slots, name: None }));
         self.source(columns.collect(), COMPUTED_ROWS, Default::default(), false, step)
     }
 }

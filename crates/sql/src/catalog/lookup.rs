@@ -40,6 +40,11 @@ impl Name {
         Name(schema, name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned())
     }
 
+    /// No schema has this oid.
+    pub fn in_any_schema(name: &str) -> Name {
+        Name::new(Oid(u32::MAX), name)
+    }
+
     /// Its key in [`rookery_kv::IndexId::NAMES`].
     pub fn key(&self) -> Vec<u8> {
         [&self.0.key(), self.1.as_bytes()].concat()

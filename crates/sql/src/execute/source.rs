@@ -55,7 +55,15 @@ impl Operator for Computing {
                 frame.fill(&self.plan.slots, row);
                 return Ok(true);
             }
-            match self.plan.rows.batch(context, &mut self.position).await? {
+            let batch = match &self.plan.name {
+                None => self.plan.rows.batch(context, &mut self.position).await?,
+                Some(_) if std::mem::replace(&mut self.position, 1) > 0 => None,
+                Some(name) => match name.value(context, frame).await?.as_str() {
+                    Some(name) => Some(self.plan.rows.named(context, name).await?),
+                    None => None,
+                },
+            };
+            match batch {
                 Some(rows) => self.rows = rows.into_iter(),
                 None => return Ok(false),
             }

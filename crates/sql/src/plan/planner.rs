@@ -10,10 +10,12 @@ use rookery_value::key::Order;
 
 use super::path::Wish;
 use super::scan::OpenClaim;
-use super::{Append, CacheId, Grouping, Limit, Over, Plan, Query, Relation, SortKey, Stage, Step};
+use super::{
+    Append, CacheId, Computed, Grouping, Limit, Over, Plan, Query, Relation, SortKey, Stage, Step,
+};
 use crate::Cache;
 use crate::catalog::Oid;
-use crate::expr::{Expr, Op, SlotSet};
+use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 /// The guess at how often a correlated subquery, or the step of a recursion, will run.
 pub(super) const CORRELATED_RUNS: f64 = 100.0;
@@ -28,6 +30,8 @@ pub struct Planner<'a> {
     pub(super) claims: Vec<OpenClaim>,
     /// The slots and conditions that estimates have looked at so far.
     pub(super) effort: Cell<usize>,
+    /// Whether a plan goes through the whole catalog.
+    pub reads_catalog: bool,
     caches: u32,
 }
 
@@ -60,7 +64,7 @@ pub(super) struct Planned {
 impl<'a> Planner<'a> {
     pub fn new(knowledge: Option<(&'a dyn Transaction, &'a Cache)>) -> Planner<'a> {
         let (is_ordering, unsampled, claims, effort, caches) = Default::default();
-        Planner { knowledge, is_ordering, unsampled, claims, effort, caches }
+        Planner { knowledge, is_ordering, unsampled, claims, effort, reads_catalog: false, caches }
     }
 
     pub fn new_cache(&mut self) -> CacheId {
@@ -86,7 +90,14 @@ impl<'a> Planner<'a> {
             Relation::Table(source) => self.scan(&source, demand),
             Relation::Source(source) => {
                 let ordered = source.plan.rows <= 1.0;
-                Planned { plan: source.plan.clone().filter(demand.conditions), ordered }
+                let mut plan = source.plan.clone();
+                if let Step::Computed(computed) = &mut plan.step {
+                    match computed.by_name(&demand) {
+                        Some(narrowed) => *computed = Arc::new(narrowed),
+                        None => self.reads_catalog |= computed.rows.reads_catalog(),
+                    }
+                }
+                Planned { plan: plan.filter(demand.conditions), ordered }
             }
             Relation::Join { kind, left, right, on } => self.join(kind, *left, *right, on, demand),
             Relation::Stage(input, stage) => self.stage(*input, stage, demand),
@@ -166,6 +177,33 @@ impl<'a> Planner<'a> {
         let rows = arms.len() as f64;
         let step = Step::Append(Arc::new(Append { arms, slots: Vec::new() }));
         Planned { plan: Plan { step, rows }, ordered: false }
+    }
+}
+
+impl Computed {
+    /// The same for one name, if a condition fixes that and no column is read that it does not cover.
+    fn by_name(&self, demand: &Demand) -> Option<Computed> {
+        let covered = Vec::from_iter(self.rows.columns_by_name().iter().map(|&at| self.slots[at]));
+        let column = Some(*covered.first()?);
+        let mut read = demand.needed.clone();
+        demand.conditions.iter().for_each(|condition| condition.add_slots(&mut read));
+        if self.slots.iter().any(|slot| read.contains(slot) && !covered.contains(slot)) {
+            return None;
+        }
+        let is_column = |expr: &Expr| match expr.as_apply() {
+            Some((Op::Cast { to: Type::Text, .. }, [operand])) => operand.as_slot() == column,
+            _ => expr.as_slot() == column,
+        };
+        let is_fixed =
+            |expr: &Expr| expr.is_pure() && !expr.is_volatile() && expr.slots().is_empty();
+        let name = demand.conditions.iter().find_map(|condition| {
+            let (Op::Compare(Comparison::Equal), [one, other]) = condition.as_apply()? else {
+                return None;
+            };
+            let mut sides = [(one, other), (other, one)].into_iter();
+            sides.find(|it| is_column(it.0) && is_fixed(it.1)).map(|it| it.1.clone())
+        })?;
+        Some(Computed { rows: self.rows.clone(), slots: self.slots.clone(), name: Some(name) })
     }
 }
 

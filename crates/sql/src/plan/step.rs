@@ -108,6 +108,21 @@ pub struct Values {
 pub trait Rows: Send + Sync {
     fn name(&self) -> &str;
 
+    /// Whether any change of the schema might alter them.
+    fn reads_catalog(&self) -> bool {
+        false
+    }
+
+    /// The columns that [`Rows::named`] keeps true, beginning with the one that has the name.
+    fn columns_by_name(&self) -> Vec<usize> {
+        Vec::new()
+    }
+
+    /// Only the rows that have this name. It takes its own locks.
+    async fn named(&self, _: &mut Context<'_>, _name: &str) -> Result<Vec<Vec<Value>>> {
+        Ok(Vec::new())
+    }
+
     /// The next rows, until there are `None`. `position` starts at zero, and is its own to use.
     async fn batch(
         &self,
@@ -118,6 +133,8 @@ pub trait Rows: Send + Sync {
 
 pub struct Computed {
     pub rows: Arc<dyn Rows>,
+    /// If set, only the rows with this name are read.
+    pub name: Option<Expr>,
     pub slots: Vec<Slot>,
 }
 

@@ -10,6 +10,7 @@
 //!
 //! A statement that reads what a change of the schema could alter relies on the catalog's head
 //! (C1 and C2 in `crate::context`), which puts it wholly before or after every such change.
+//! Only a question about one name locks less (`by_name`).
 //!
 //! Left out: the row types of tables, and the types `aclitem`, `pg_node_tree` and `xid`, for which
 //! `text` and `oid` stand in.
@@ -17,6 +18,7 @@
 //! [`Catalog`]: crate::catalog::Catalog
 
 mod builtin;
+mod by_name;
 mod class;
 mod definition;
 mod dependency;
@@ -176,10 +178,6 @@ impl SystemTable {
     pub fn query(&self) -> Option<&'static str> {
         if let Body::Query(sql) = self.body { Some(sql) } else { None }
     }
-
-    pub fn depends_on_catalog(&self) -> bool {
-        matches!(self.body, Body::Whole(_) | Body::Each(_))
-    }
 }
 
 /// Each row ends with the table's own oid, which is the hidden column `tableoid`.
@@ -187,6 +185,18 @@ impl SystemTable {
 impl Rows for &'static SystemTable {
     fn name(&self) -> &str {
         self.name
+    }
+
+    fn columns_by_name(&self) -> Vec<usize> {
+        self.covered_by_name()
+    }
+
+    fn reads_catalog(&self) -> bool {
+        matches!(self.body, Body::Whole(_) | Body::Each(_))
+    }
+
+    async fn named(&self, context: &mut Context<'_>, name: &str) -> Result<Vec<Vec<Value>>> {
+        self.rows_named(context, name).await
     }
 
     /// What is built in comes first, and then one entry of the catalog at a time.

@@ -1,0 +1,2 @@
+CREATE TABLE refund (id int);
+INSERT INTO purchase (customer_id) VALUES (404);

@@ -80,8 +80,10 @@ impl Binder<'_> {
         let (ty, typmod) = self.type_name(tree::given(cast.type_name.as_ref())?)?;
         let node = tree::given(cast.arg.as_deref())?;
         let expr = match (&node.node, ty.element()) {
-            (Some(NodeEnum::AArrayExpr(_)), Some(_)) if !ty.is_array() => {
-                return Err(Error::unsupported(format!("casting ARRAY[...] to {ty}")));
+            // Only a constructor becomes an `oidvector` or an `int2vector`, and no other array.
+            (Some(NodeEnum::AArrayExpr(array)), Some(element)) if !ty.is_array() => {
+                let array = self.array(array, Some(element))?;
+                self.convert(array, ty)?
             }
             (Some(NodeEnum::AArrayExpr(array)), Some(element)) => {
                 self.array(array, Some(element))?

@@ -4,18 +4,45 @@
 //! Its name is put in only on the way to a client.
 
 use rookery_function::quote_identifier;
+use rookery_value::cast::{self, CastContext};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::class::Names;
 use super::relation::default_oid;
-use super::{PG_CATALOG, Sheet, SystemTable, values, whole};
+use super::{PG_CATALOG, Sheet, SystemTable, fixed, values, whole};
 use crate::Context;
 use crate::catalog::{Enumeration, Oid};
 use crate::expr::Effect;
 
+const FIRST_CAST: u32 = 11000;
+
 pub fn tables() -> Vec<SystemTable> {
     let columns = "oid oid, enumtypid oid, enumsortorder float4, enumlabel name";
-    vec![whole(3501, "pg_enum", columns, pg_enum)]
+    let of_casts = "oid oid, castsource oid, casttarget oid, castfunc oid = 0, castcontext char, castmethod char";
+    vec![whole(3501, "pg_enum", columns, pg_enum), fixed(2605, "pg_cast", of_casts, pg_cast)]
+}
+
+/// As in PostgreSQL, it leaves out the casts of arrays, and those that any type has through its text.
+fn pg_cast(_: &Context<'_>, sheet: &mut Sheet) {
+    use Type::*;
+    let types = || Type::all().filter(|&ty| ty.element().is_none() && ty != Unknown);
+    let pairs = types().flat_map(|from| types().map(move |to| (from, to)));
+    let is_listed = |&(from, to): &(Type, Type)| match (from, to) {
+        (Char, _) | (Text | Varchar | Bpchar, Char) if to != Name => true,
+        (Bool | Inet | Cidr, Text | Varchar | Bpchar) | (Text | Varchar, Regclass) => true,
+        _ => from.is_string() == to.is_string(),
+    };
+    let casts = pairs.filter(|(from, to)| from != to).filter(is_listed);
+    let casts = casts.filter_map(|(from, to)| Some((from, to, cast::context(from, to)?)));
+    for ((from, to, context), oid) in casts.zip(FIRST_CAST..) {
+        let context = match context {
+            CastContext::Implicit => "i",
+            CastContext::Assignment => "a",
+            CastContext::Explicit => "e",
+        };
+        let is_binary = cast::is_relabel(from, to) && from.length() == to.length();
+        sheet.push(values![oid, from.oid(), to.oid(), context, if is_binary { "b" } else { "f" }]);
+    }
 }
 
 fn pg_enum(context: &Context<'_>, sheet: &mut Sheet) {

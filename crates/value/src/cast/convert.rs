@@ -63,6 +63,13 @@ pub fn cast(value: Value, from: Type, to: Type, settings: &Settings) -> Result<V
             let items = array.items.iter().map(|item| cast(item.clone(), from, to, settings));
             Array::gather(array.lower_bound, to, items)
         }
+        (Value::Array(array), Type::Int2Vector | Type::OidVector) => {
+            if array.items.is_empty() || array.items.iter().any(Value::is_null) {
+                let message = format!("array is not a valid {to}");
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+            }
+            Ok(Value::vector(array.element, array.items.clone()))
+        }
         _ if context(from, to).is_some() => {
             text::parse(&text::to_string(&value, from, settings), to, settings)
         }

@@ -17,6 +17,8 @@ use crate::{Effect, Job, Part};
 const LINGERING_FLUSHES: std::ops::Range<Duration> =
     Duration::from_micros(1500)..Duration::from_millis(20);
 
+/// With more than this still to write, leaders wait for their own disk again (R10).
+const BACKLOG_BYTES_MAX: usize = 8 << 20;
 const QUICK_WRITE_MAX: Duration = Duration::from_millis(60);
 /// A log *crawls* once this many writes in a row have each taken this long.
 const CRAWLING_WRITES_MIN: u32 = 3;
@@ -38,6 +40,9 @@ pub(crate) struct GroupCommit {
     started: u64,
     pub durable: u64,
     pub bytes_since_checkpoint: usize,
+    /// Of the entries in `waiting`, and in the write in flight.
+    waiting_bytes: usize,
+    writing_bytes: usize,
 }
 
 impl GroupCommit {
@@ -64,6 +69,16 @@ impl GroupCommit {
         self.started + 1
     }
 
+    /// Of entries that are being pushed.
+    pub fn count_bytes(&mut self, bytes: usize) {
+        self.bytes_since_checkpoint += bytes;
+        self.waiting_bytes += bytes;
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.waiting_bytes + self.writing_bytes > BACKLOG_BYTES_MAX
+    }
+
     /// A prepare waits for its siblings, and a decision for its client's next commit. One that finds
     /// a write under way gets company while it waits for that.
     pub fn patience(&self, part: Part) -> Duration {
@@ -85,6 +100,7 @@ impl GroupCommit {
         self.deadline().filter(|&due| due <= now)?;
         self.started += 1;
         (self.writing_since, self.due) = (Some(now), None);
+        self.writing_bytes = std::mem::take(&mut self.waiting_bytes);
         self.writing_for = std::mem::take(&mut self.waiting_for);
         Some(Effect::Run(Job(Work::WriteLog(std::mem::take(&mut self.waiting)))))
     }
@@ -92,6 +108,7 @@ impl GroupCommit {
     pub fn finish(&mut self, now: Moment) -> Vec<PartitionId> {
         let took = now - self.writing_since.take().expect("a write was started");
         (self.durable, self.flush) = (self.started, (self.flush * 3 + took) / 4);
+        self.writing_bytes = 0;
         self.slow_writes_in_a_row =
             if took >= CRAWLING_WRITE_MIN { self.slow_writes_in_a_row + 1 } else { 0 };
         std::mem::take(&mut self.writing_for)

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use raft::eraftpb::{Entry, HardState, Snapshot};
+use raft::eraftpb::{Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use rookery_runtime::format;
 
@@ -74,6 +74,14 @@ impl Tail {
     pub fn cached(&self, indexes: Range<u64>, bytes_max: u64) -> Option<Vec<Entry>> {
         let skipped = indexes.start.checked_sub(self.cache.front()?.index)?;
         Some(take(self.cache.iter().skip(skipped as usize), indexes.end, bytes_max))
+    }
+
+    /// How far the undigested entries go, up to `index`, before one changes the members.
+    pub fn last_plain(&self, index: u64) -> u64 {
+        let digested = self.record.digested;
+        let undigested = self.cache.range(self.cache.partition_point(|it| it.index <= digested)..);
+        let is_plain = |it: &&Entry| it.index <= index && it.entry_type == EntryType::EntryNormal;
+        undigested.take_while(is_plain).last().map_or(digested, |entry| entry.index)
     }
 
     pub fn take_needs(&mut self) -> Vec<Need> {

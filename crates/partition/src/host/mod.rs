@@ -6,6 +6,8 @@ mod inbox;
 mod model;
 mod salvage;
 mod slots;
+#[cfg(test)]
+mod slow_log;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -3,7 +3,9 @@
 //! D1. A vote or an acknowledgement leaves only after the log write that holds it is durable.
 //!     A leader sends entries while it writes them, and counts itself only once it has. Likewise a
 //!     candidate asks for votes while it writes its own, and counts them only once it has.
-//! D2. An entry is applied only when it is committed and durable here.
+//! D2. An entry is applied only when it is committed and durable here. But a leader does not wait for
+//!     its own disk once its followers make a majority. If the power fails, its store may then be
+//!     ahead of its log, which the `survey` mends.
 //! D3. The log is truncated only up to what the store has flushed.
 //! D4. A snapshot is acknowledged, and replaces the log, only after the store has flushed it.
 //! D5. At most one job writes a replica's rows at a time.
@@ -284,7 +286,7 @@ impl Replica {
             let bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
             self.log_bytes += bytes as u64;
             self.dozes_until = out.now + DOZE;
-            out.log.bytes_since_checkpoint += bytes;
+            out.log.count_bytes(bytes);
             tail.append(&entries);
             out.log.push_by(due, partition, [LogWrite::Append { group, entries }]);
         }
@@ -352,13 +354,22 @@ impl Replica {
                 Need::Snapshot => view_wanted |= self.want_offer(),
             }
         }
-        let (applied, through) = (self.state.applied.index, self.record().digested);
+        let (applied, through) = (self.state.applied.index, self.last_to_apply(out));
         if !self.store_busy && !self.is_switching() && (applied < through || view_wanted) {
             self.store_busy = true;
             let entries = self.raft.store().cached(applied + 1..through + 1, READ_BYTES_MAX as u64);
             let (partition, state) = (self.partition, self.state.clone());
             out.applications.push(Application { partition, state, through, entries });
         }
+    }
+
+    /// D2. Raft hands over only what is durable here, and a change of members must wait for that.
+    fn last_to_apply(&self, out: &Outside) -> u64 {
+        let (applied, digested) = (self.state.applied.index, self.record().digested);
+        if applied < digested || !self.is_serving() || out.log.is_backlogged() {
+            return digested.max(applied);
+        }
+        self.raft.store().last_plain(self.raft.raft.raft_log.committed).max(applied)
     }
 
     pub fn applied(&mut self, view: View, commands: usize, out: &mut Outside) {
@@ -416,7 +427,7 @@ impl Replica {
             _ => progress.matched.max(start),
         });
         let needed = needed.filter(|&index| end - index <= retained_entries_max);
-        let index = needed.fold(self.flushing, u64::min);
+        let index = needed.fold(self.flushing.min(self.record().digested), u64::min);
         if index > start {
             tracing::debug!(partition = %self.partition, index, "the log is truncated");
             self.log_bytes -= self.log_bytes / (end - start) * (index - start);

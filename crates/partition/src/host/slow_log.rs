@@ -1,0 +1,107 @@
+//! Three hosts whose jobs run at once, except for the writes to the leader's log.
+
+use std::collections::VecDeque;
+
+use rookery_kv::IndexId;
+use rookery_layout::PartitionId;
+use rookery_runtime::{Moment, NodeId, format};
+use rookery_storage::{MemoryLog, MemoryStore, Store};
+
+use crate::job::Work;
+use crate::{Change, Command, Commit, DiskOrigin, Effect, Event, Host, Job, Survey, TICK, Write};
+
+const PARTITION: PartitionId = PartitionId(7);
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const LEADER: usize = 0;
+const NOW: Moment = Moment(TICK);
+
+struct Trio {
+    nodes: [(Host, MemoryLog, MemoryStore); 3],
+    term: u64,
+    /// `Some` while the leader's log writes nothing.
+    held: Option<Vec<Job>>,
+    /// Nothing reaches this one.
+    deaf: Option<NodeId>,
+    committed: usize,
+}
+
+impl Trio {
+    fn with_held_log() -> Trio {
+        let nodes = NODES.map(|me| {
+            let host = Host::new(me, DiskOrigin::New, Survey::default(), me.0 << 1, NOW);
+            (host, MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge))
+        });
+        let mut trio = Trio { nodes, term: 0, held: None, deaf: None, committed: 0 };
+        (0..3).for_each(|node| trio.tell(node, Event::Tick { linked: NODES.into() }));
+        trio.tell(LEADER, Event::Create { partition: PARTITION, voters: NODES.into() });
+        Trio { held: Some(Vec::new()), ..trio }
+    }
+
+    fn tell(&mut self, node: usize, event: Event) {
+        let mut events = VecDeque::from([(node, event)]);
+        while let Some((node, event)) = events.pop_front() {
+            let (host, log, store) = &mut self.nodes[node];
+            host.step(NOW, event);
+            for effect in host.flush() {
+                match (effect, self.held.as_mut().filter(|_| node == LEADER)) {
+                    (Effect::Run(job @ Job(Work::WriteLog(_))), Some(held)) => held.push(job),
+                    (Effect::Run(job), _) => {
+                        events.push_back((node, Event::Done(job.run(log, store).unwrap())));
+                    }
+                    (Effect::Send { to, envelope }, _) if Some(to) != self.deaf => {
+                        let received = Event::Received { from: NODES[node], envelope };
+                        events.push_back((to.0 as usize - 1, received));
+                    }
+                    (Effect::Leading { term, .. }, _) => self.term = term,
+                    (Effect::Applied { commands, .. }, _) => self.committed += commands,
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn propose(&mut self, row: &[u8]) {
+        let write = Write { index: IndexId::FIRST_USER, key: b"key", change: Change::Put(row) };
+        let commit = Command::Commit(Commit { writes: vec![write], ..Commit::default() });
+        let (term, command) = (self.term, format::encode(&commit).into());
+        self.tell(LEADER, Event::Propose { partition: PARTITION, term, command });
+    }
+
+    fn release_log(&mut self) {
+        for job in self.held.take().unwrap() {
+            let (_, log, store) = &self.nodes[LEADER];
+            self.tell(LEADER, Event::Done(job.run(log, store).unwrap()));
+        }
+    }
+}
+
+#[test]
+fn a_leader_commits_on_its_followers_while_its_own_log_is_being_written() {
+    let mut trio = Trio::with_held_log();
+    (0..2).for_each(|_| trio.propose(b""));
+    assert_eq!(trio.committed, 2);
+
+    // The power fails just after a checkpoint. The log is then made to continue from the store.
+    let (host, log, store) = &trio.nodes[LEADER];
+    store.flush().unwrap();
+    let survey = Survey::take(&log.copy(), &store.after_power_loss(0)).unwrap();
+    assert_eq!(Some(survey.records[0].1.last_index), host.applied(PARTITION));
+}
+
+#[test]
+fn a_leader_and_one_follower_are_no_majority_until_both_have_written() {
+    let mut trio = Trio { deaf: Some(NODES[2]), ..Trio::with_held_log() };
+    trio.propose(b"");
+    assert_eq!(trio.committed, 0);
+    trio.release_log();
+    assert_eq!(trio.committed, 1);
+}
+
+#[test]
+fn a_leader_gets_only_so_far_ahead_of_its_log() {
+    let mut trio = Trio::with_held_log();
+    (0..100).for_each(|_| trio.propose(&rookery_kv::cells::single(&[0; 100 << 10])));
+    assert!((50..100).contains(&trio.committed), "{}", trio.committed);
+    trio.release_log();
+    assert_eq!(trio.committed, 100);
+}

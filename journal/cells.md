@@ -52,8 +52,8 @@ or by the autopilot, waits a tenth of a millisecond for each tenant after the la
 Each node also went through all its cell's tenants after any change, to find its own, which its mirror now lists.
 
 ## What is left
-- Pulses cost about a thousandth of a core for each peer, so a tenth of a core in a full cell. That is level from 100 to 1,000 nodes, and
-  it is why 300 processes on one machine ran only in cells of 30. Pulsing only the nodes that share a replica would cut it.
+- Pulses cost about a thousandth of a core for each peer, which is why 300 processes on one machine ran only in cells of 30. They have
+  since become rare in large cells ([fewer-packets.md](fewer-packets.md#heartbeats)).
 - Tokens are copied to every cell, and the whole list is sent whenever one changes. That suits thousands, not millions.
 - Replicas still compare notes with their peers every half minute (`groups-that-sleep.md`). That is an inventory, but
   of a node's own replicas, and no controller sees it.

@@ -34,4 +34,4 @@ a transaction took 2.2 ms of the servers' processors, for 3.7.
 The batched Payment changes the warehouse last. First, as it was, it would hold that lock for six trips, and a warehouse
 could by arithmetic take 70 payments a second at most.
 
-**Not built:** a gateway that forwards a client's pipelined statements together. It would give drivers' batch calls the same gain.
+Since then, a client connects to its leader ([names-that-follow-leaders.md](names-that-follow-leaders.md)), and its pipeline goes on as one ([fewer-trips.md](fewer-trips.md)).

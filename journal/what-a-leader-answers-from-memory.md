@@ -22,7 +22,7 @@ which it has its place, and if the leader has been replaced it cannot write. A s
 **The cost, and what avoids it.** A confirmation is a round trip to a follower, without a flush. It is free where the gateway's node is a
 follower, whose word now comes with every step, and in a transaction's first and last steps, which are confirmed anyway. An `INSERT` without
 `RETURNING` does not wait either: its commit shows that the leader still led. What pays is `INSERT ... RETURNING id` in the middle of a
-transaction that is connected to the leader's own node. The order workload has no sequence.
+transaction that is connected to the leader's own node. The order workload has no sequence. [fewer-trips.md](fewer-trips.md#insert--returning-id) says why that cannot be avoided.
 
 **Rejected.** A lease would be free, and rests on clocks (R1). Letting a writer off, since it could not commit at a replaced leader, would
 still show its client a number from before the `setval`.

@@ -17,7 +17,7 @@ mod tests;
 mod vigil;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -50,6 +50,8 @@ pub struct TcpNetwork {
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     services: RwLock<BTreeMap<ServiceId, Arc<dyn Service>>>,
     links_lost: AtomicU64,
+    /// By a peer, since the last tick of the [`vigil`].
+    is_alerted: AtomicBool,
     /// Never breaks.
     link_to_self: Link,
 }
@@ -77,6 +79,7 @@ impl TcpNetwork {
             peers: RwLock::default(),
             services: RwLock::default(),
             links_lost: AtomicU64::new(0),
+            is_alerted: AtomicBool::new(false),
             link_to_self: Link::default(),
         })
     }
@@ -84,6 +87,7 @@ impl TcpNetwork {
     /// Starts to make links. It is a step of its own, so that no peer finds a service missing.
     pub fn connect(self: &Arc<Self>, listener: TcpListener, remembered: Vec<String>) {
         self.env.spawn(self.clone().admit_all(listener));
+        self.env.spawn(self.clone().watch_links());
         self.open_book(remembered);
     }
 

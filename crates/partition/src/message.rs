@@ -1,5 +1,7 @@
 //! What hosts say to each other. Everything bound for one node at one moment shares an envelope.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use protobuf::ProtobufEnum;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
@@ -35,6 +37,8 @@ pub(crate) enum Message {
         quick: bool,
         /// Of the bars on its disk, unless those are being changed.
         bars: Option<Digest>,
+        /// The next pulse will be sent by then.
+        next_within: Duration,
     },
     /// Asks for the receiver's promises for `partitions`, and with `inventory`, for all others of
     /// which the sender is a member.

@@ -2,6 +2,9 @@
 //!
 //! A peer is alive while we hear its pulse and its pulse says that it hears ours, so a cut in one
 //! direction counts as a cut. This only ever decides when to try something, never what is true.
+//!
+//! In a large cell pulses are seconds apart, and each says when the next is due. There it is the loss of
+//! its link that first shows a peer to be gone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +16,8 @@ use crate::bars::Digest;
 use crate::round_trip::{RoundTrip, Timestamps};
 
 pub(crate) const PULSE_INTERVAL: Duration = Duration::from_millis(200);
-const SILENCE_MAX: Duration = Duration::from_millis(1000);
+/// A peer may miss one pulse, and be this late with the next.
+const LATENESS_MAX: Duration = Duration::from_millis(600);
 /// A peer that stays silent for this long is dropped from the table, which bounds it.
 const MEMORY: Duration = Duration::from_secs(300);
 
@@ -29,6 +33,8 @@ pub(crate) struct Peers(BTreeMap<NodeId, Peer>);
 struct Peer {
     incarnation: Incarnation,
     heard_at: Moment,
+    /// How long it has said that it may be silent.
+    pulse_interval: Duration,
     heard: bool,
     hears_us: bool,
     fit: bool,
@@ -52,6 +58,10 @@ impl Peers {
     pub fn pulse(&mut self, node: NodeId, hears_us: bool, fit: bool, quick: bool) {
         let peer = self.0.entry(node).or_default();
         (peer.hears_us, peer.fit, peer.quick) = (hears_us, fit, quick);
+    }
+
+    pub fn expect_pulse(&mut self, node: NodeId, within: Duration) {
+        self.0.entry(node).or_default().pulse_interval = within.min(MEMORY);
     }
 
     pub fn stamp(&mut self, node: NodeId, now: Moment) -> Timestamps {
@@ -92,7 +102,8 @@ impl Peers {
         self.0.retain(|_, peer| now - peer.heard_at < MEMORY);
         let mut any = false;
         for (node, peer) in self.0.iter_mut().filter(|(_, peer)| peer.heard) {
-            if now - peer.heard_at > SILENCE_MAX || !linked.contains(node) {
+            let silence_max = 2 * peer.pulse_interval.max(PULSE_INTERVAL) + LATENESS_MAX;
+            if now - peer.heard_at > silence_max || !linked.contains(node) {
                 (peer.heard, peer.hears_us) = (false, false);
                 any = true;
             }

@@ -15,5 +15,5 @@ mod network;
 pub use env::{Elapsed, Env, Moment, SharedEnv, UnixMicros};
 pub use network::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
-    Service, ServiceId, SharedNetwork,
+    Service, ServiceId, SharedNetwork, heartbeat_interval,
 };

@@ -20,6 +20,16 @@ pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 /// A link to a far node is closed when it has been of no use for this long.
 pub const FAR_IDLE_MAX: Duration = Duration::from_secs(20);
 
+/// How often a node that is linked to so many others tells each that it is well. It would otherwise
+/// spend most of its idle time on that. The loss of a link does not wait for this to be noticed.
+pub fn heartbeat_interval(peers: usize) -> Duration {
+    const LEAST: Duration = Duration::from_millis(200);
+    const PEERS_AT_LEAST: usize = 11;
+    const PER_FURTHER_PEER: Duration = Duration::from_millis(100);
+    const MOST: Duration = Duration::from_secs(10);
+    MOST.min(LEAST + PER_FURTHER_PEER * peers.saturating_sub(PEERS_AT_LEAST) as u32)
+}
+
 /// About a hundred nodes with a directory of their own. Ids are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CellId(pub u16);

@@ -43,9 +43,13 @@ pub enum Kind {
     Unanswerable(CallId),
     /// Where the other nodes of the sender's cell listen.
     Addresses,
+    /// Asks for a `Pong`.
     Ping,
     /// What the sender makes of this link.
     Stance,
+    Pong,
+    /// The sender has lost a link, so look to your own.
+    Alert,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! One link, from its handshake to its end.
 //!
-//! One task reads, writes and watches for silence. Senders only queue, and the task sends all that
+//! One task reads and writes. Senders only queue, and the task sends all that
 //! has gathered in one write, so the busier a link is, the fewer system calls a frame costs.
 //!
 //! Each end tells the other its [`Stance`] whenever that changes. So both agree on whether they are
@@ -27,10 +27,12 @@ use tokio::sync::{Notify, oneshot};
 use super::TcpNetwork;
 use super::frame::{CallId, Inbox, Kind, Outbox, TURN_BYTES_MAX};
 use super::secure::Stream;
-use super::vigil::{TICK, Vigil};
+use super::vigil::{Outlook, TICK, Traffic, Verdict, Vigil};
 
 /// This also bounds the tasks and the replies that a peer's requests can cause.
 const OPEN_CALLS_MAX: usize = 1 << 16;
+/// Two heartbeats may pass between two of the peer's.
+const UNANSWERED_MESSAGES_MAX: u32 = 2;
 /// Timers are rounded up to a millisecond, so huge calls get 250 MB/s at most.
 const HUGE_CALL_PAUSE: Duration = Duration::from_micros(100);
 
@@ -42,6 +44,7 @@ pub struct Peer {
     pub link: Link,
     state: Mutex<State>,
     queued: Notify,
+    given_up: Notify,
     heard: AtomicBool,
     spoke: AtomicBool,
     terms: Mutex<Terms>,
@@ -71,14 +74,17 @@ struct State {
     calls_made: u64,
     /// Since a call or a message was last sent.
     idle: Duration,
+    /// Sent since the peer was last heard.
+    unanswered_messages: u32,
+    vigil: Vigil,
 }
 
 impl Peer {
     pub fn new(info: NodeInfo) -> Peer {
-        let (link, state, queued, heard, spoke, is_near) = Default::default();
+        let (link, state, queued, given_up, heard, spoke, is_near) = Default::default();
         let theirs = Stance { cell: info.cell, keeps: false, needs: true };
         let terms = Mutex::new(Terms { ours: None, theirs, gossiped: None });
-        Peer { id: info.id, info, link, state, queued, heard, spoke, terms, is_near }
+        Peer { id: info.id, info, link, state, queued, given_up, heard, spoke, terms, is_near }
     }
 
     pub fn info(&self) -> NodeInfo {
@@ -121,6 +127,7 @@ impl Peer {
     pub fn send(&self, service: ServiceId, message: Bytes) {
         let mut state = self.state.lock();
         if state.outbox.has_room_for(Kind::Message(service), &message) {
+            state.unanswered_messages = state.unanswered_messages.saturating_add(1);
             self.push(&mut state, Kind::Message(service), message);
         }
     }
@@ -155,7 +162,7 @@ impl Peer {
     fn push(&self, state: &mut State, kind: Kind, body: Bytes) {
         let was_idle = state.outbox.is_empty();
         state.outbox.push(kind, body);
-        if !matches!(kind, Kind::Ping | Kind::Stance) {
+        if !matches!(kind, Kind::Ping | Kind::Pong | Kind::Stance) {
             state.idle = Duration::ZERO;
         }
         if was_idle {
@@ -169,7 +176,7 @@ impl Peer {
         let Err(error) = tokio::select! {
             biased;
             () = self.link.broken() => Err(io::Error::other("it was severed")),
-            outcome = self.watch(network) => outcome,
+            () = self.given_up.notified() => Err(io::Error::other("the peer fell silent")),
             outcome = self.write(writer) => outcome,
             outcome = self.read(network, reader) => outcome,
         };
@@ -230,22 +237,30 @@ impl Peer {
         }
     }
 
-    async fn watch(&self, network: &Arc<TcpNetwork>) -> io::Result<Infallible> {
-        let mut vigil = Vigil::default();
-        loop {
-            tokio::time::sleep(TICK).await;
-            let links_lost = network.links_lost.load(Ordering::Relaxed);
-            if vigil.gives_up(self.heard.swap(false, Ordering::Relaxed), links_lost) {
-                return Err(io::Error::other("the peer fell silent"));
-            }
-            if vigil.must_ping(self.spoke.swap(false, Ordering::Relaxed)) {
-                self.tell(Kind::Ping, Bytes::new());
-            }
-            if !self.is_near() {
-                self.state.lock().idle += TICK;
-                self.review(network);
-            }
+    /// Returns whether it has given the link up.
+    pub fn tick(&self, network: &Arc<TcpNetwork>, outlook: Outlook) -> bool {
+        let (heard, spoke) =
+            (self.heard.swap(false, Ordering::Relaxed), self.spoke.swap(false, Ordering::Relaxed));
+        let mut state = self.state.lock();
+        if heard {
+            state.unanswered_messages = 0;
         }
+        let is_awaited = !state.open_calls.is_empty()
+            || state.unanswered_messages > UNANSWERED_MESSAGES_MAX
+            || self.link.holders() > 1;
+        let verdict = state.vigil.tick(Traffic { heard, spoke, is_awaited }, outlook);
+        match verdict {
+            Verdict::Wait => {}
+            Verdict::Ping => self.push(&mut state, Kind::Ping, Bytes::new()),
+            Verdict::Speak => self.push(&mut state, Kind::Pong, Bytes::new()),
+            Verdict::GiveUp => self.given_up.notify_one(),
+        }
+        if !self.is_near() {
+            state.idle += TICK;
+            drop(state);
+            self.review(network);
+        }
+        verdict == Verdict::GiveUp
     }
 
     fn deliver(self: &Arc<Self>, network: &Arc<TcpNetwork>, kind: Kind, body: Bytes) {
@@ -260,7 +275,9 @@ impl Peer {
             Kind::Unserved(id) => self.finish(id, Err(CallError::NotSent)),
             Kind::Unanswerable(id) => self.finish(id, Err(CallError::Lost)),
             Kind::Addresses => network.learn(format::decode(&body).unwrap_or_default()),
-            Kind::Ping => {}
+            Kind::Ping => self.tell(Kind::Pong, Bytes::new()),
+            Kind::Pong => {}
+            Kind::Alert => network.is_alerted.store(true, Ordering::Relaxed),
             Kind::Stance => {
                 let Ok(theirs) = format::decode(&body) else { return self.link.sever() };
                 self.terms.lock().theirs = theirs;

@@ -2,17 +2,20 @@
 //! their replicas.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rookery_layout::PartitionId;
-use rookery_runtime::NodeId;
+use rookery_runtime::{NodeId, heartbeat_interval};
 
 use super::slots::{Input, Slot};
-use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, is_due};
+use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, TICK, is_due};
 use crate::Envelope;
 use crate::message::{Message, ReplicaMessage};
 use crate::recall::{Promise, TERM_LEAP};
 use crate::record::Standing;
 
+/// A pulse may be lost.
+const NEWS_REPEATED_FOR: Duration = Duration::from_secs(1);
 const CANVASSED_AT_ONCE_MAX: usize = 4;
 
 impl Host {
@@ -54,15 +57,34 @@ impl Host {
         }
     }
 
+    /// All peers hear from this node at the cell's interval, and often while it has news for them.
+    /// So does one that is not known to hear it.
+    pub(super) fn send_pulses(&mut self, linked: &[NodeId]) {
+        let (me, now) = (self.out.me, self.out.now);
+        let news = (self.out.fit, self.out.log.is_quick(now), self.durable_digest());
+        if self.pulsed.replace(news) != Some(news) {
+            self.due.news_until = now + NEWS_REPEATED_FOR;
+        }
+        let interval = heartbeat_interval(linked.len().saturating_sub(1)) - TICK / 2;
+        let to_all = is_due(&mut self.due.pulse_to_all, now, interval) || now < self.due.news_until;
+        for &node in linked.iter().filter(|&&node| node != me) {
+            if to_all || !self.out.peers.is_alive(node) {
+                self.pulse(node);
+            }
+        }
+    }
+
     pub(super) fn pulse(&mut self, to: NodeId) {
         let (fit, quick) = (self.out.fit, self.out.log.is_quick(self.out.now));
         let (hears_you, bars) = (self.out.peers.is_heard(to), self.durable_digest());
-        self.out.send(to, Message::Pulse { hears_you, fit, quick, bars });
+        let next_within = self.due.pulse_to_all - self.out.now;
+        self.out.send(to, Message::Pulse { hears_you, fit, quick, bars, next_within });
     }
 
     fn receive_message(&mut self, from: NodeId, message: Message) {
         match message {
-            Message::Pulse { hears_you, fit, quick, bars } => {
+            Message::Pulse { hears_you, fit, quick, bars, next_within } => {
+                self.out.peers.expect_pulse(from, next_within);
                 self.out.peers.pulse(from, hears_you, fit, quick);
                 bars.inspect(|&bars| self.out.peers.note_bars(from, bars));
                 if bars == Some(self.out.bars_digest) {

@@ -18,7 +18,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::bars::{Bar, Returns};
+use crate::bars::{Bar, Digest, Returns};
 use crate::checkpoint::Checkpoints;
 use crate::job::{Application, Outcome, Work};
 use crate::message::{Message, ReplicaMessage};
@@ -184,6 +184,8 @@ pub struct Host {
     bars_write: u64,
     returns: Returns,
     retiring: bool,
+    /// What its last pulses said: whether it is fit and quick, and its bars.
+    pulsed: Option<(bool, bool, Option<Digest>)>,
     /// The replicas that an event has touched since the last [`Host::flush`].
     touched: BTreeSet<PartitionId>,
     /// The replicas that are ticked. The rest are asleep, or not in memory at all.
@@ -204,6 +206,8 @@ pub struct Host {
 #[derive(Default)]
 struct Deadlines {
     pulse: Moment,
+    pulse_to_all: Moment,
+    news_until: Moment,
     recall: Moment,
     recall_again: Moment,
     eviction: Moment,
@@ -221,6 +225,7 @@ impl Host {
             bars_write: 0,
             returns: Returns::default(),
             retiring: false,
+            pulsed: None,
             touched: BTreeSet::new(),
             awake: BTreeSet::new(),
             dozing: VecDeque::new(),
@@ -486,8 +491,7 @@ impl Host {
             }
         }
         if is_due(&mut self.due.pulse, now, PULSE_INTERVAL - TICK / 2) {
-            let me = self.out.me;
-            linked.iter().filter(|&&node| node != me).for_each(|&node| self.pulse(node));
+            self.send_pulses(linked);
         }
         if now >= self.due.recall {
             self.ask_recall();

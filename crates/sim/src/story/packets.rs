@@ -1,14 +1,17 @@
-//! What confirming a leader costs, in packets and in time, on a network whose delays are exact.
+//! What confirming a leader and heartbeats cost, in packets and in time, on a network whose delays are exact.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
+use rookery_runtime::CellId;
 
 use super::inside::{create, once};
 use crate::fleet::Fleet;
-use crate::scenario::Workload;
+use crate::scenario::{Scenario, Workload};
+use crate::world::{Process, World};
+use crate::{run, stack};
 
 const PARTITION: PartitionId = PartitionId(99);
 const ROUND_TRIP: Duration = Duration::from_millis(2);
@@ -77,6 +80,43 @@ fn a_follower_that_stalls_delays_one_read_a_little_and_the_next_not_at_all() {
         assert_eq!(time_confirmation(&fleet, PARTITION).await, by_the_other);
         stalled.set_paused(false);
     });
+}
+
+#[test]
+fn an_idle_node_of_a_large_cell_sends_few_heartbeats_and_still_knows_who_is_alive() {
+    const MACHINES: usize = 60;
+    let world = World::new(0);
+    let outside = Process::new(&world, String::new());
+    let stack = stack::for_scenario(&Scenario::draw(Workload::Kv, &world.dice));
+    let fleet = Fleet::new(&outside, MACHINES, stack);
+    let ended = fleet.clone();
+    world.block_on(&outside, async move {
+        let alive = async |machine| {
+            let status = fleet.on(machine, |node| async move { node.cluster.status().await });
+            status.await.unwrap().alive.len()
+        };
+        let start = |machine| {
+            fleet.start(machine);
+            fleet.node(machine).unwrap().cluster.network().settle(CellId::FIRST, &[]);
+        };
+        fleet.machines().for_each(start);
+        fleet.outside.sleep(Duration::from_secs(20)).await;
+        fleet.machines().for_each(|machine| _ = messages_from(&fleet, machine));
+        for _ in 0..20 {
+            fleet.outside.sleep(Duration::from_secs(1)).await;
+            assert_eq!(alive(0).await, MACHINES);
+        }
+        let sent: u64 = fleet.machines().map(|machine| messages_from(&fleet, machine)).sum();
+        assert!(sent < 20 * 20 * MACHINES as u64, "{sent} in 20 s");
+
+        fleet.crash(1);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        assert_eq!(alive(0).await, MACHINES - 1);
+        start(1);
+        fleet.outside.sleep(Duration::from_secs(3)).await;
+        assert_eq!([alive(0).await, alive(1).await], [MACHINES; 2]);
+    });
+    run::end(&ended);
 }
 
 /// Two hundred tenants read a hundred times a second each.

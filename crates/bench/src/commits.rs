@@ -21,6 +21,7 @@ use crate::database::Database;
 use crate::driver::{self, Attempt, Figures, Load};
 use crate::local::LocalCluster;
 use crate::report;
+use crate::round_trip::RoundTrip;
 
 const TENANT_SIZE_BYTES: u64 = 1 << 30;
 const TENANT_TPS: u32 = 100_000;
@@ -31,6 +32,8 @@ const TABLES: [&str; 2] = ["near", "far"];
 pub struct Options {
     #[command(flatten)]
     cluster: LocalCluster,
+    #[command(flatten)]
+    round_trip: RoundTrip,
     /// The tenant to create.
     #[arg(long, default_value = "commits")]
     name: String,
@@ -38,8 +41,8 @@ pub struct Options {
     load: Load,
 }
 
-pub async fn run(Options { cluster, name, load }: Options) -> Result<Report> {
-    let status = cluster.all_up().await?;
+pub async fn run(Options { cluster, round_trip, name, load }: Options) -> Result<Report> {
+    let status = round_trip.impose_on(&cluster).await?;
     cluster.operate(&status, "fleet autopilot off").await?;
     let database = status.api().create(&name, TENANT_SIZE_BYTES, TENANT_TPS)?;
     let client = database.connect().await?;

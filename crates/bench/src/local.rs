@@ -144,6 +144,8 @@ async fn output(command: &mut Command) -> Result<Vec<u8>> {
 pub struct Status {
     pub api: String,
     pub token: String,
+    /// If it was given one.
+    pub round_trip_micros: Option<u64>,
     pub nodes: Vec<Node>,
 }
 
@@ -205,6 +207,13 @@ impl Node {
         let stat = self.pid.and_then(|pid| procfs::process::Process::new(pid).ok()?.stat().ok());
         stat.is_some_and(|stat| stat.state != 'Z' || stat.num_threads > 1)
     }
+}
+
+#[derive(PartialEq, Eq, Deserialize)]
+pub struct Placement {
+    pub id: u64,
+    pub leader: usize,
+    pub replicas: Vec<usize>,
 }
 
 /// The HTTP API. Its calls block, so make them from a workload's main task.
@@ -303,12 +312,37 @@ impl Api {
         let request = self.agent.post(format!("{}/{name}/splits", self.databases));
         let started = request.header("authorization", &self.authorization).send(order.to_string());
         decode::<serde_json::Value>(started?).with_context(|| format!("split as {order}"))?;
+        self.await_rest(name, POLL_PAUSE).with_context(|| format!("split as {order}"))
+    }
+
+    /// Returns once the partition is led by that node.
+    pub fn move_partition(
+        &self,
+        name: &str,
+        partition: u64,
+        to: usize,
+        pause: Duration,
+    ) -> Result<()> {
+        let request = self.agent.post(format!("{}/{name}/moves", self.databases));
+        let order = json!({ "partition": partition, "to": to }).to_string();
+        decode::<serde_json::Value>(
+            request.header("authorization", &self.authorization).send(order)?,
+        )?;
+        self.await_rest(name, pause)
+    }
+
+    fn await_rest(&self, name: &str, pause: Duration) -> Result<()> {
         let deadline = Instant::now() + API_PATIENCE;
         while self.show(name)?["moves_running"] != 0 {
-            ensure!(Instant::now() < deadline, "the split as {order} does not end");
-            std::thread::sleep(POLL_PAUSE);
+            ensure!(Instant::now() < deadline, "a move of {name} does not end");
+            std::thread::sleep(pause);
         }
         Ok(())
+    }
+
+    /// Of the tenant's first partition.
+    pub fn placement(&self, name: &str) -> Result<Placement> {
+        Ok(serde_json::from_value(self.show(name)?["partitions"][0].take())?)
     }
 
     pub fn drop_database(&self, name: &str) -> Result<()> {

@@ -7,8 +7,8 @@ use clap::{Parser, Subcommand};
 use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
-    cells, chaos, commits, compare, cuts, failover, fleet, fuzz, moves, pgbench, race, regress,
-    scatter, shops, siege, tenants, tpcc, trips,
+    cells, chaos, commits, compare, cuts, failover, fleet, fuzz, handovers, moves, pgbench, race,
+    regress, scatter, shops, siege, tenants, tpcc, trips,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -52,6 +52,8 @@ enum Command {
     Failover(failover::Options),
     /// Split, cut again, move and merge a tenant that is under a steady load.
     Moves(moves::Options),
+    /// How long moves keep tenants waiting, when many are moved at once.
+    Handovers(handovers::Options),
     /// What a commit at two partitions costs, beside one at a single partition.
     Commits(commits::Options),
     /// Time the round trips that a read, a transaction and a pipeline take.
@@ -97,6 +99,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Fleet(options) => fleet::run(*options, format).await,
         Command::Chaos(options) => format.publish(&chaos::run(options).await?),
         Command::Moves(options) => format.publish(&moves::run(options).await?),
+        Command::Handovers(options) => format.publish(&handovers::run(options).await?),
         Command::Commits(options) => format.publish(&commits::run(options).await?),
         Command::Trips(options) => format.publish(&trips::run(options).await?),
         Command::Compare(options) => format.publish(&compare::run(*options).await?),

@@ -23,6 +23,7 @@ use crate::latency::{Latencies, Percentiles};
 use crate::local::{Api, LocalCluster};
 use crate::process::Processes;
 use crate::report::{self, KIB, MIB};
+use crate::round_trip::RoundTrip;
 
 const TENANT_SIZE_BYTES: u64 = 1 << 30;
 const TENANT_TPS: u32 = 10;
@@ -35,6 +36,8 @@ const SAMPLE_SEED: u64 = 1;
 pub struct Options {
     #[command(flatten)]
     cluster: LocalCluster,
+    #[command(flatten)]
+    round_trip: RoundTrip,
     #[arg(long, default_value_t = 9_000, value_parser = clap::value_parser!(u32).range(2..))]
     tenants: u32,
     /// How many are created at once.
@@ -59,7 +62,7 @@ pub struct Options {
 
 pub async fn run(options: Options) -> Result<Report> {
     let cluster = &options.cluster;
-    let status = cluster.all_up().await?;
+    let status = options.round_trip.impose_on(cluster).await?;
     let nodes = status.processes()?;
     let meter = IdleMeter { empty_bytes: nodes.resident_bytes_of_each()?, options: &options };
 

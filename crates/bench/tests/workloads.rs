@@ -222,7 +222,7 @@ impl Cluster {
         let blocks = (10_000..20_000).step_by(PORTS_PER_BLOCK.into());
         let (port, claim) = blocks.rev().find_map(claim).expect("a free block of ports");
         let cluster = Cluster { dir: TempDir::new().unwrap(), _claim: claim };
-        success(&mut rookery(&format!("local up --port {port} {flags} {}", cluster.dir())));
+        success(&mut rookery(&format!("local up --port {port} --rtt 0 {flags} {}", cluster.dir())));
         cluster
     }
 

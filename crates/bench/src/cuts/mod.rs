@@ -24,6 +24,7 @@ use self::workload::{Kind, Workload};
 use crate::driver::Load;
 use crate::local::{LocalCluster, Status};
 use crate::report::{self, MIB};
+use crate::round_trip::RoundTrip;
 use crate::tpcc::Scale;
 
 const SIZE_BYTES: u64 = 2_000_000_000;
@@ -32,6 +33,8 @@ const SIZE_BYTES: u64 = 2_000_000_000;
 pub struct Options {
     #[command(flatten)]
     cluster: LocalCluster,
+    #[command(flatten)]
+    round_trip: RoundTrip,
     #[arg(value_enum)]
     workload: Kind,
     /// In order, any of: run=SECONDS, rest=SECONDS, workload=PARTITIONS, hash=PARTITIONS, drift=PERCENT
@@ -144,7 +147,7 @@ enum Role {
 
 pub async fn run(options: Options) -> Result<Report> {
     let Options { cluster, steps, clients, rate, seed, .. } = &options;
-    let (status, number) = (cluster.all_up().await?, rand::random::<u16>());
+    let (status, number) = (options.round_trip.impose_on(cluster).await?, rand::random::<u16>());
     let roles = [("cut", Role::AsTold), ("hash", Role::Hashed), ("whole", Role::Unsplit)];
     let (mut tenants, mut report) = (Vec::new(), Report::default());
     for &(name, role) in &roles[..if options.rivals { roles.len() } else { 1 }] {

@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use self::writer::{Outcome, Record, Writer};
 use crate::local::{Api, LocalCluster};
 use crate::report;
+use crate::round_trip::RoundTrip;
 
 const TENANT_SIZE_BYTES: u64 = 10 << 30;
 const TENANT_TPS: u32 = 100_000;
@@ -31,6 +32,8 @@ const LAST_ANSWER_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Options {
     #[command(flatten)]
     cluster: LocalCluster,
+    #[command(flatten)]
+    round_trip: RoundTrip,
     /// The tenant to create.
     #[arg(long, default_value = "failover")]
     name: String,
@@ -45,7 +48,7 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<Report> {
-    let status = options.cluster.all_up().await?;
+    let status = options.round_trip.impose_on(&options.cluster).await?;
     let api = status.api();
     let database = api.create(&options.name, TENANT_SIZE_BYTES, TENANT_TPS)?;
     let writer_count = status.nodes.len() * options.clients_per_node as usize;

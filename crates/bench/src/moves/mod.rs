@@ -26,6 +26,7 @@ use crate::driver::Arrivals;
 use crate::latency::{Latencies, Percentiles};
 use crate::local::LocalCluster;
 use crate::report::{self, MIB};
+use crate::round_trip::RoundTrip;
 
 const TENANT_SIZE_BYTES: u64 = 1 << 40;
 const TENANT_TPS: u32 = 100_000;
@@ -35,6 +36,8 @@ const NODES_MIN: usize = 4;
 pub struct Options {
     #[command(flatten)]
     cluster: LocalCluster,
+    #[command(flatten)]
+    round_trip: RoundTrip,
     /// The tenant to create.
     #[arg(long, default_value = "moves")]
     name: String,
@@ -59,7 +62,7 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<Report> {
-    let status = options.cluster.all_up().await?;
+    let status = options.round_trip.impose_on(&options.cluster).await?;
     ensure!(status.nodes.len() >= NODES_MIN, "replicas can move only among {NODES_MIN} nodes");
     options.cluster.operate(&status, "fleet autopilot off").await?;
     let database = status.api().create(&options.name, TENANT_SIZE_BYTES, TENANT_TPS)?;

@@ -3,6 +3,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::num::NonZeroU64;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,6 +12,9 @@ const READ_BYTES: usize = 64 << 10;
 
 /// Returns the address of a relay to `server`, which lasts as long as this process.
 pub fn delayed(server: String, round_trip: Duration) -> io::Result<String> {
+    if round_trip.is_zero() {
+        return Ok(server);
+    }
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?.to_string();
     thread::spawn(move || {
@@ -38,6 +42,8 @@ fn relay(mut client: TcpStream, mut server: TcpStream, round_trip: Duration) -> 
         }
     });
     thread::spawn(move || {
+        // Linux would otherwise add 50 µs to every wait, which it does not add to Rookery's.
+        rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
         for (due, bytes) in on_the_way {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             client.write_all(&bytes)?;

@@ -3,6 +3,8 @@
 //! PgBouncer pools transactions, as a host would need, for the databases that pgbench runs on. Its
 //! clients can then keep no prepared statements. It pools whole sessions for any other, which is
 //! kinder to it.
+//!
+//! Clients and standbys are a round trip away, as Rookery's are. PgBouncer is beside the primary.
 
 use std::fs;
 use std::path::Path;
@@ -21,6 +23,8 @@ pub const POOLED_BY_TRANSACTION: [&str; 2] = ["bank", "till"];
 pub struct Peer {
     servers: Servers,
     pooled_port: u16,
+    /// The addresses of the primary and of PgBouncer, a round trip away.
+    remote: [String; 2],
     bouncers: Vec<Child>,
 }
 
@@ -30,7 +34,10 @@ impl Peer {
         let (dir, cores) = (stage.dir.join("peer"), Some(stage.server_cores.clone()));
         let servers =
             Servers::new(dir, cores, stage.flush_micros, "listen_addresses = '127.0.0.1'")?;
-        let mut peer = Peer { servers, pooled_port: port, bouncers: Vec::new() };
+        let distant =
+            |port| postgres::delayed(format!("127.0.0.1:{port}"), stage.round_trip.time());
+        let remote = [distant(port + 1)?, distant(port)?];
+        let mut peer = Peer { servers, pooled_port: port, remote, bouncers: Vec::new() };
         peer.servers.start_primary(port + 1)?;
         for (name, port) in STANDBYS.into_iter().zip(port + 2..) {
             peer.servers.start_standby(name, &peer.address(false), port)?;
@@ -55,7 +62,7 @@ impl Peer {
     }
 
     fn address(&self, pooled: bool) -> String {
-        format!("127.0.0.1:{}", self.pooled_port + u16::from(!pooled))
+        self.remote[usize::from(pooled)].clone()
     }
 
     fn start_bouncers(&mut self) -> Result<()> {

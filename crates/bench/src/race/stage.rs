@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use super::peer::Peer;
 use crate::local::{LocalCluster, Program, Status};
 use crate::process::{Processes, pinned, printed};
+use crate::round_trip::RoundTrip;
 
 const QUIET_PERIOD: Duration = Duration::from_millis(250);
 const QUIET_PATIENCE: Duration = Duration::from_secs(30);
@@ -31,6 +32,8 @@ pub struct Stage {
     #[arg(long, default_value_t = 2000)]
     pub flush_micros: u32,
     #[command(flatten)]
+    pub round_trip: RoundTrip,
+    #[command(flatten)]
     rookery: Program,
 }
 
@@ -47,7 +50,12 @@ impl Stage {
         let outcome = async {
             let words = format!("local up --port {port} --disk fsync={flush_micros}us --dir");
             let mut up = pinned(server_cores, &rookery.path()?);
-            printed(up.args(words.split(' ')).arg(&cluster.dir).args(flags))?;
+            up.args(words.split(' ')).arg(&cluster.dir).args(flags);
+            // Older builds, which it is also run on, do not know the option.
+            if let micros @ 1.. = self.round_trip.time().as_micros() {
+                up.arg(format!("--rtt={micros}us"));
+            }
+            printed(&mut up)?;
             work(cluster.status().await?).await
         };
         let outcome = outcome.await;

@@ -234,6 +234,8 @@ struct Status {
     #[serde(skip_serializing_if = "Option::is_none")]
     dns: Option<String>,
     token: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    round_trip_micros: Option<u128>,
     nodes: Vec<Node>,
 }
 
@@ -276,6 +278,7 @@ impl Status {
             api: format!("http://{}", home.shape.shared_api()),
             dns: home.shape.shared_dns().map(|dns| dns.to_string()),
             token: home.token.clone(),
+            round_trip_micros: home.shape.round_trip.map(|time| time.as_micros()),
             nodes: nodes.collect(),
         }
     }

@@ -19,11 +19,15 @@ use crate::{Cluster, LeaderService, POLL_INTERVAL, RouteError};
 /// One request waits this long for the shape, so that none outlives a caller that gave up.
 const WAIT_MAX: Duration = Duration::from_millis(500);
 const HEIR_LAG_MAX: Duration = Duration::from_millis(30);
-/// The longest that a handover holds new transactions up while it waits for running ones.
+/// How long a handover holds new transactions up while it waits for running ones. With the election
+/// that follows, that is under 100 ms.
+const SHORT_DRAIN_PATIENCE: Duration = Duration::from_millis(50);
+const SHORT_DRAINS: u32 = 4;
+/// For a tenant that always has a slow transaction open. A longer pause is better than aborting it.
 const DRAIN_PATIENCE: Duration = Duration::from_millis(180);
 const DRAIN_RETRY: Duration = Duration::from_millis(500);
 /// Transactions that have outlasted this many drains are aborted by the next.
-const DRAINS_BEFORE_FORCE: u32 = 8;
+const DRAINS_BEFORE_FORCE: u32 = SHORT_DRAINS + 8;
 
 /// Which nodes are to hold a partition, and which to lead it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -184,24 +188,28 @@ impl Cluster {
         join_all(heirs.into_iter().map(&is_ready)).await.into_iter().flatten().collect()
     }
 
-    /// Lets new transactions in again, rather than keep them waiting for one that is slow.
+    /// Lets new transactions in again, rather than keep them waiting for one that is slow. The next
+    /// attempt then waits for a moment when none is open.
     async fn try_to_hand_over(
         &self,
         leader: &Arc<Leader>,
         heirs: Vec<NodeId>,
         insistence: Insistence,
     ) {
+        let failures = leader.drains_given_up();
+        if failures > 0 {
+            leader.await_lull(DRAIN_RETRY).await;
+        }
         let draining = leader.drain();
-        let may_force =
-            || draining.predecessors() >= DRAINS_BEFORE_FORCE && !must_wait(leader, insistence);
-        if draining.finish(DRAIN_PATIENCE).await || may_force() {
+        let patience = if failures < SHORT_DRAINS { SHORT_DRAIN_PATIENCE } else { DRAIN_PATIENCE };
+        let may_force = || failures >= DRAINS_BEFORE_FORCE && !must_wait(leader, insistence);
+        if draining.finish(patience).await || may_force() {
             return self.hand_over(leader, heirs).await;
         }
         drop(draining);
         if !leader.is_draining() {
             self.answer_waiters(leader.partition(), &Found::Here(leader.clone()));
         }
-        self.env.sleep(DRAIN_RETRY).await;
     }
 }
 

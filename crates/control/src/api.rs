@@ -207,6 +207,7 @@ pub struct DatabaseDetail {
     pub database: Database,
     /// An operator has shut its clients out.
     pub suspended: bool,
+    pub retire_connections: RetirePolicy,
     /// The cell that is responsible for it. Its replicas may still be on their way there.
     pub cell: u16,
     pub used_bytes: u64,
@@ -220,6 +221,35 @@ pub struct DatabaseDetail {
     /// How far a split has come, in rows looked at.
     pub split_rows_done: u64,
     pub split_rows: u64,
+}
+
+/// What becomes of a connection that stays behind when its database's leader moves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum RetirePolicy {
+    /// It is retired if its pool absorbs that, or if its node has become too slow.
+    #[default]
+    Auto,
+    /// It stays.
+    Off,
+    /// It is retired in any case, though the application may see SQLSTATE 57P01 for it.
+    Always,
+}
+
+impl RetirePolicy {
+    pub fn named(name: &str) -> Option<RetirePolicy> {
+        match name {
+            "auto" => Some(RetirePolicy::Auto),
+            "off" => Some(RetirePolicy::Off),
+            "always" => Some(RetirePolicy::Always),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ChangeConnections {
+    pub retire: RetirePolicy,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -1,8 +1,14 @@
 //! What a node's gateway tells the control plane of its clients (R15).
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+use rookery_layout::PartitionId;
 use serde::{Deserialize, Serialize};
+
+/// More are left out until the autopilot has taken these.
+const TENANTS_MAX: usize = 1 << 15;
 
 #[derive(Default)]
 pub struct Connections {
@@ -10,6 +16,16 @@ pub struct Connections {
     retired: AtomicU64,
     entered_at_leader: AtomicU64,
     entered_elsewhere: AtomicU64,
+    /// By home, since the autopilot last asked.
+    by_name: Mutex<BTreeMap<PartitionId, Entered>>,
+}
+
+/// The transactions of a tenant's sessions that came by its name.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Entered {
+    pub transactions: u32,
+    /// Those whose sessions would stay here if the leader left.
+    pub pinned: u32,
 }
 
 /// All but `sessions` count from the node's start.
@@ -34,6 +50,19 @@ impl Connections {
     pub fn count_commit(&self, is_at_leader: bool) {
         let count = if is_at_leader { &self.entered_at_leader } else { &self.entered_elsewhere };
         count.fetch_add(1, Relaxed);
+    }
+
+    pub fn add(&self, home: PartitionId, entered: Entered) {
+        let mut by_name = self.by_name.lock();
+        if entered.transactions > 0 && by_name.len() < TENANTS_MAX {
+            let sum = by_name.entry(home).or_default();
+            sum.transactions = sum.transactions.saturating_add(entered.transactions);
+            sum.pinned = sum.pinned.saturating_add(entered.pinned);
+        }
+    }
+
+    pub(crate) fn take_entered(&self) -> BTreeMap<PartitionId, Entered> {
+        std::mem::take(&mut self.by_name.lock())
     }
 
     pub(crate) fn counts(&self) -> ConnectionCounts {

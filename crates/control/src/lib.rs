@@ -54,7 +54,7 @@ use rookery_storage::Store;
 
 pub use calls::{Bearer, Gauge, Scope};
 pub use cells::{CELL_NODES_DEFAULT, directory_of};
-pub use connections::Connections;
+pub use connections::{Connections, Entered};
 pub use error::{Error, Result};
 pub use machine::{Commons, Machine};
 pub use names::{NAME_LIFETIME, NameSettings, Names};

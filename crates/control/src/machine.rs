@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::Agent;
 use crate::api::{AuditEntry, AuditQuery};
+use crate::connections::Entered;
 use crate::record::TenantRecord;
 
 /// A node that hears no more from the directory forgets which nodes were slow.
@@ -93,6 +94,8 @@ pub struct Readings {
     pub log_writes: Latencies,
     /// See [`rookery_cluster::Delays`].
     pub commits: Latencies,
+    pub sessions: u64,
+    pub entered: BTreeMap<PartitionId, Entered>,
     pub partitions: Vec<Reading>,
 }
 
@@ -160,6 +163,8 @@ impl Agent {
             round_trips: self.probes.take_means(),
             log_writes: self.cluster.delays().log_writes.take(),
             commits: self.cluster.delays().commits.take(),
+            sessions: self.connections.counts().sessions,
+            entered: self.connections.take_entered(),
             partitions: partitions.collect(),
         }
     }

@@ -20,7 +20,7 @@ use rookery_layout::{PartitionId, TenantId};
 use rookery_runtime::{CellId, NodeId};
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::api::Totals;
+use crate::api::{RetirePolicy, Totals};
 use crate::directory::{self, NEWS_WAIT, Page, Request};
 use crate::names::Label;
 use crate::nested_lock::NestedLock;
@@ -77,6 +77,8 @@ pub struct State {
     quotas: BTreeMap<Option<Arc<str>>, Totals>,
     /// Of all cells.
     pub suspended: BTreeSet<TenantId>,
+    /// Likewise, and only those that are not the default.
+    retire_policies: BTreeMap<TenantId, RetirePolicy>,
     cursor: Version,
 }
 
@@ -158,6 +160,14 @@ impl State {
             }
             Change::Removed { subject: Subject::Suspension(tenant), .. } => {
                 self.suspended.remove(&tenant);
+                None
+            }
+            Change::RetirePolicy(tenant, policy) => {
+                self.retire_policies.insert(tenant, policy);
+                None
+            }
+            Change::Removed { subject: Subject::RetirePolicy(tenant), .. } => {
+                self.retire_policies.remove(&tenant);
                 None
             }
             Change::Member(member) => return drop(self.members.insert(member.info.id, member)),
@@ -252,8 +262,13 @@ impl Mirror {
         let quotas = state.quotas.clone().into_iter();
         let quotas = quotas.map(|(customer, limit)| Change::Quota { customer, limit });
         let limits = quotas.chain(state.suspended.iter().copied().map(Change::Suspension));
-        let all = members.chain(charter).chain(tenants).chain(tokens).chain(limits);
+        let policies = state.retire_policies.iter().map(|(&id, &it)| Change::RetirePolicy(id, it));
+        let all = members.chain(charter).chain(tenants).chain(tokens).chain(limits).chain(policies);
         Some((all.collect(), state.cursor))
+    }
+
+    pub fn retire_policy(&self, tenant: TenantId) -> RetirePolicy {
+        self.read().retire_policies.get(&tenant).copied().unwrap_or_default()
     }
 
     /// Returns once a tenant has been suspended since the last call. It is for one caller.

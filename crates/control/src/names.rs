@@ -30,8 +30,8 @@ use crate::placement::REPLICAS;
 use crate::record::TenantRecord;
 use crate::{Error, Result, Tenant};
 
-/// How long a resolver may keep an answer.
-pub const NAME_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a resolver may keep an answer, which is most of what a failover costs a new connection.
+pub const NAME_LIFETIME: Duration = Duration::from_secs(2);
 /// Some clients keep it longer all the same: Java's, for 30 seconds.
 const CLIENT_CACHE_MAX: Duration = Duration::from_secs(40);
 const NAMED_PARTITIONS_MAX: usize = 1 << 17;
@@ -177,11 +177,17 @@ impl Names {
     /// It sends no message.
     pub fn leads_here(&self, database: &str) -> bool {
         let (cluster, me) = (&self.agent.cluster, self.agent.cluster.network().me());
-        self.agent.mirror.tenant(database).is_some_and(|record| {
+        let is_withdrawn = self.is_withdrawn.load(Ordering::Relaxed);
+        self.agent.mirror.tenant(database).filter(|_| !is_withdrawn).is_some_and(|record| {
             let home = record.home();
             record.serving().any(|partition| cluster.leader(partition.id).is_some())
                 || cluster.asks_itself_first(home.id) && home.holders().any(|node| node == me)
         })
+    }
+
+    /// Whether the autopilot is taking leaders off this node.
+    pub fn is_slow(&self) -> bool {
+        self.agent.is_slow(self.agent.cluster.network().me())
     }
 
     pub fn is_cut_off_from(&self, database: &str) -> bool {

@@ -13,7 +13,7 @@ use rookery_runtime::{CellId, NodeId, NodeInfo, UnixMicros};
 use rookery_transaction::Tally;
 use serde::{Deserialize, Serialize};
 
-use crate::api::Totals;
+use crate::api::{RetirePolicy, Totals};
 use crate::credentials::Verifier;
 use crate::directory::{Deed, Destination};
 
@@ -325,12 +325,13 @@ pub enum Subject {
     /// Of one customer, or of all that have none of their own.
     Quota(Option<Arc<str>>),
     Suspension(TenantId),
+    RetirePolicy(TenantId),
 }
 
 impl Subject {
     pub const MEMBER_PREFIX: &[u8] = b"m";
     /// Of the records that are written at the root alone, and that every other directory copies.
-    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"c", b"f", b"k", b"q", b"s"];
+    pub const FLEET_WIDE_PREFIXES: &[&[u8]] = &[b"c", b"f", b"k", b"q", b"r", b"s"];
 
     pub fn is_fleet_wide(&self) -> bool {
         let key = self.key();
@@ -349,6 +350,7 @@ impl Subject {
             Subject::Quota(customer) => {
                 [b"q", customer.as_deref().unwrap_or("").as_bytes()].concat()
             }
+            Subject::RetirePolicy(tenant) => [&b"r"[..], &tenant.0.to_be_bytes()].concat(),
             Subject::Suspension(tenant) => [&b"s"[..], &tenant.0.to_be_bytes()].concat(),
         }
     }
@@ -370,6 +372,7 @@ pub enum Change {
     Charter(Charter),
     Quota { customer: Option<Arc<str>>, limit: Totals },
     Suspension(TenantId),
+    RetirePolicy(TenantId, RetirePolicy),
 }
 
 impl Change {
@@ -383,6 +386,7 @@ impl Change {
             Change::Charter(_) => Subject::Charter,
             Change::Quota { customer, .. } => Subject::Quota(customer.clone()),
             Change::Suspension(tenant) => Subject::Suspension(*tenant),
+            Change::RetirePolicy(tenant, _) => Subject::RetirePolicy(*tenant),
         }
     }
 }

@@ -14,6 +14,7 @@ use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 
 use crate::Result;
 use crate::agent::Agent;
+use crate::api::RetirePolicy;
 use crate::cells::Sighting;
 use crate::record::TenantRecord;
 
@@ -39,6 +40,7 @@ pub struct Tenant {
     /// `SCRAM-SHA-256$iterations:salt$stored_key:server_key`.
     pub verifiers: Vec<String>,
     pub is_suspended: bool,
+    pub retire_policy: RetirePolicy,
 }
 
 /// How long what a session knows of its tenant is good for.
@@ -226,6 +228,7 @@ impl Tenants {
             replicas: record.partitions.iter().map(|it| (it.id, it.holders().collect())).collect(),
             user: record.user(),
             verifiers: verifiers.map(ToString::to_string).collect(),
+            retire_policy: self.agent.mirror.retire_policy(record.id),
             is_suspended: self.agent.mirror.read().suspended.contains(&record.id),
         })
     }

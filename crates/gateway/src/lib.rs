@@ -134,8 +134,11 @@ impl Gateway {
             lobby: Lobby::new(env.clone(), sessions_max / SESSIONS_PER_STRANGER, boot),
             shares,
             strikes: control.strikes.clone(),
+            pools: control
+                .names
+                .clone()
+                .map(|it| Pools::start(env.clone(), it, connections.clone())),
             connections,
-            pools: control.names.clone().map(|names| Pools::start(env.clone(), names)),
             statistics,
             lanes: Lanes::new(boot),
             boot,
@@ -167,6 +170,13 @@ impl Gateway {
 
     pub fn sessions(&self) -> usize {
         self.roster.sessions()
+    }
+
+    /// For a node that no name leads to any more. It returns within seconds, whoever is left.
+    pub async fn await_pools_gone(&self) {
+        if let Some(pools) = &self.pools {
+            pools.await_gone().await;
+        }
     }
 
     /// Refuses new sessions, ends each of the others with 57P01 as soon as it is between

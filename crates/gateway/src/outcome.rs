@@ -23,6 +23,7 @@ use rookery_backend::protocol::{
     Action, Backlog, Fate, Reply, Request, SessionView, Step, StepId, Then, Verdict, Work,
 };
 use rookery_cluster::RouteError;
+use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, ServiceId, format};
@@ -108,6 +109,10 @@ impl Remote {
             _ = self.follow_tenant();
         }
         &self.tenant
+    }
+
+    pub fn retire_policy(&self) -> RetirePolicy {
+        self.tenant.retire_policy
     }
 
     pub fn is_begun(&self) -> bool {

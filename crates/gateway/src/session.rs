@@ -109,7 +109,7 @@ impl Session {
         let mut skipping = false;
         loop {
             let Frame { tag, body } = self.next_frame().await?;
-            self.retirement.iter_mut().for_each(|it| it.note_message());
+            self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
             self.check_login().await?;
             self.is_extended = tag != b'Q';
             let result = match tag {

@@ -56,9 +56,18 @@ impl Node {
         Ok(Node { cluster, coordinator, control, gateway, shares })
     }
 
+    /// Leaves the names and hands leaderships over, but serves on for a few seconds: resolvers have yet
+    /// to forget its address, and pools to follow. Without names it does nothing.
+    pub async fn send_clients_away(&self) {
+        if let Some(names) = &self.control.names {
+            names.withdraw();
+            self.cluster.retire().await;
+            self.gateway.await_pools_gone().await;
+        }
+    }
+
     /// Lets open transactions finish, for a bounded time, and hands leaderships over.
     pub async fn retire(&self) {
-        self.control.names.iter().for_each(|names| names.withdraw());
         futures::join!(self.gateway.shut_down(), self.cluster.retire());
     }
 }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -164,6 +165,10 @@ impl Server {
                 Ok(error) = damage => error,
             }
         };
+        let leaving = async {
+            futures::future::select(pin!(terminate.recv()), pin!(interrupt.recv())).await;
+            _ = timeout(RETIREMENT_MAX / 3, node.send_clients_away()).await;
+        };
         let mut sharing = None;
         let serve_shared = async {
             let Some(ports) = shared else { return pending().await };
@@ -184,8 +189,7 @@ impl Server {
                 start_over_if_damaged(&directory, &error);
                 process::exit_at_once(1)
             }
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            () = leaving => {}
             Err(error) = own.serve(reception.clone()) => return Err(error),
             Err(error) = serve_shared => return Err(error),
         }

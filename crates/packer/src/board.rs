@@ -22,6 +22,8 @@ pub struct Board<'a> {
     /// `None` for a partition that has not exactly three known voters. Repair sees to those.
     pub seats: Vec<Option<Seats>>,
     pub reasons: BTreeMap<usize, Reason>,
+    /// Whether a leader must stay with the connections that are pinned at its node.
+    pub keeps_pins: bool,
     zones: Vec<Option<usize>>,
     /// How many partitions have each set of nodes.
     copysets: BTreeMap<Seats, usize>,
@@ -38,6 +40,7 @@ impl<'a> Board<'a> {
             bins: fleet.ceilings().into_iter().map(Bin::new).collect(),
             seats: vec![None; fleet.partitions.len()],
             reasons: BTreeMap::new(),
+            keeps_pins: true,
             zones: nodes().map(|node| zone_of(&node.zone)).collect(),
             copysets: BTreeMap::new(),
         };
@@ -145,7 +148,11 @@ impl<'a> Board<'a> {
 
     /// Whether each node would be within `limit`, or at least no fuller than it was.
     pub fn fits(&self, lifted: &Lifted, seats: Seats, limit: f32) -> bool {
-        let demand = &self.fleet.partitions[lifted.partition].demand;
+        let Partition { demand, pinned_at, .. } = &self.fleet.partitions[lifted.partition];
+        let is_pinned = *pinned_at == Some(self.fleet.nodes[lifted.seats[0]].id);
+        if self.keeps_pins && is_pinned && seats[0] != lifted.seats[0] {
+            return false;
+        }
         self.roles(seats).into_iter().all(|(node, role)| {
             let before =
                 lifted.seats.iter().position(|&it| it == node).map(|it| lifted.fullness[it]);

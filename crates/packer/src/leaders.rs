@@ -52,7 +52,7 @@ pub struct Led {
     pub leader_cores: f32,
     pub replica_cores: f32,
     pub mobility: Mobility,
-    /// The node that led it until that was found slow.
+    /// The node that led it until that was found slow, or at which its connections are pinned.
     pub displaced_from: Option<NodeId>,
 }
 

@@ -71,6 +71,9 @@ pub struct Partition {
     pub voters: Vec<NodeId>,
     pub demand: Demand,
     pub is_fixed: bool,
+    /// Where its clients' connections are, if they would not follow its leader. That node stays in use,
+    /// and the leader is taken off it only for relief that nothing else gives.
+    pub pinned_at: Option<NodeId>,
     /// Many of its transactions also use another partition of the tenant.
     pub shares_transactions: bool,
 }
@@ -160,11 +163,17 @@ pub fn plan(fleet: &Fleet) -> Plan {
     // With a node away, the others' load is not what it will be.
     let is_whole = (0..fleet.nodes.len()).all(|node| start.is_open(node) || !start.is_in_use(node));
     goal.relieve();
+    if fleet.partitions.iter().any(|partition| partition.pinned_at.is_some()) {
+        goal.keeps_pins = false;
+        goal.relieve();
+        goal.keeps_pins = true;
+    }
     if fleet.is_calm && is_whole && goal.reasons.is_empty() {
         goal.consolidate(bounds::at_least(fleet));
         goal.gather();
     }
     let mut end = start.clone();
+    end.keeps_pins = false;
     let moves = end.approach(&goal);
     let nodes = start.bins.iter().zip(&end.bins).map(|(before, after)| Outlook {
         in_use: before.in_use(1),

@@ -4,7 +4,7 @@
 //! Nodes are filled to [`FILL`] and relieved only past their ceilings, so a load that wavers by less
 //! than the gap moves nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::bin::Role;
 use crate::board::{Board, Lifted, ROUNDING, Seats, orders};
@@ -137,6 +137,8 @@ impl Board<'_> {
         };
         victims.sort_by_key(|&node| cost(node));
         let (mut in_use, mut failures) = (victims.len(), 0);
+        let pinned = BTreeSet::from_iter(self.fleet.partitions.iter().flat_map(|it| it.pinned_at));
+        victims.retain(|&node| !pinned.contains(&self.fleet.nodes[node].id));
         if victims.iter().any(|&node| self.fleet.nodes[node].is_spare) {
             victims.retain(|&node| self.fleet.nodes[node].is_spare);
         } else {

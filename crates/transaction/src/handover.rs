@@ -93,11 +93,6 @@ impl Draining<'_> {
         }
         is_drained
     }
-
-    /// How many drains before this one ended without a handover.
-    pub fn predecessors(&self) -> u32 {
-        self.0.shared().drain.given_up
-    }
 }
 
 impl Leader {
@@ -109,6 +104,23 @@ impl Leader {
         shared.drain.askers += 1;
         self.bulletin.post(&shared);
         Draining(self)
+    }
+
+    /// How many drains have ended without a handover.
+    pub fn drains_given_up(&self) -> u32 {
+        self.shared().drain.given_up
+    }
+
+    /// Waits at most `patience`, and holds nothing up, until a drain would have nothing to wait for.
+    pub async fn await_lull(&self, patience: Duration) {
+        let deadline = self.env.now() + patience;
+        let is_busy = || {
+            self.lock()
+                .is_ok_and(|shared| !shared.open.keys().all(|it| shared.viewers.contains(it)))
+        };
+        while is_busy() && self.env.now() < deadline {
+            self.env.sleep(POLL_INTERVAL).await;
+        }
     }
 
     pub fn plead(self: &Arc<Self>) -> Plea {

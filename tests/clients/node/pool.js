@@ -2,8 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises'
 import pg from 'pg'
 
-const { DATABASE_URL, RUN_SECONDS, PAUSE_MS } = process.env
-const end = Date.now() + 1000 * RUN_SECONDS
+const { DATABASE_URL, PAUSE_MS } = process.env
 const pool = new pg.Pool({ connectionString: DATABASE_URL, max: 8 })
 // Without these two, a connection that the server closes ends the process.
 pool.on('error', () => {})
@@ -24,11 +23,10 @@ async function request(kind, worker) {
 }
 
 async function work(worker) {
-  while (Date.now() < end) {
+  for (;;) {
     await sleep(Math.random() * 2 * PAUSE_MS)
     console.log(await request(Math.floor(Math.random() * 3), worker).then(() => 'ok', error => `error ${error.message}`))
   }
 }
 
 await Promise.all([...Array(8).keys()].map(work))
-await pool.end()

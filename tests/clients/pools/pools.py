@@ -9,7 +9,6 @@ import time
 from urllib.parse import parse_qsl, urlsplit
 
 URL = os.environ["DATABASE_URL"]
-END = time.monotonic() + int(os.environ["RUN_SECONDS"])
 PAUSE_SECONDS = int(os.environ["PAUSE_MS"]) / 1000
 WORKERS = 8
 READ = "SELECT balance FROM account WHERE id = %s"
@@ -102,7 +101,7 @@ def asyncpg(_checks):
 
 
 def work(request, worker):
-    while time.monotonic() < END:
+    while True:
         time.sleep(random.uniform(0, 2 * PAUSE_SECONDS))
         try:
             request(*random.choice([(None, True), (DEPOSIT, False), (WITHDRAW, True)]), worker)
@@ -113,8 +112,6 @@ def work(request, worker):
 
 kind, _, checked = sys.argv[1].partition("+")
 request = globals()[kind](bool(checked))
-threads = [threading.Thread(target=work, args=(request, worker)) for worker in range(WORKERS)]
-for thread in threads:
-    thread.start()
-for thread in threads:
-    thread.join()
+for worker in range(1, WORKERS):
+    threading.Thread(target=work, args=(request, worker)).start()
+work(request, 0)

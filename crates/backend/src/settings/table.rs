@@ -36,15 +36,6 @@ const SEVERITIES: Kind = OneOf(&[
     "error",
 ]);
 const PLAIN_LOCALE: Kind = Only(&["C", "POSIX", "C.UTF-8", "C.utf8", "en_US.UTF-8", "en_US.utf8"]);
-const RETIREMENTS: Kind = OneOf(&[
-    "auto",
-    "off",
-    "at_check",
-    "by_status",
-    "after_commit",
-    "after_transaction",
-    "when_idle",
-]);
 const COUNT: Kind = Integer(0, i32::MAX);
 
 const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
@@ -62,7 +53,7 @@ pub const TABLE: &[Definition] = &[
     setting("IntervalStyle", "postgres", OneOf(&IntervalStyle::NAMES)),
     setting("lock_timeout", "0", Milliseconds),
     setting(IDEMPOTENCY_KEY, "", Text),
-    setting(RETIRE_CONNECTION, "auto", RETIREMENTS),
+    setting(RETIRE_CONNECTION, "database", OneOf(&["database", "auto", "off", "always"])),
     setting("search_path", "\"$user\", public", Names),
     setting("statement_timeout", "0", Milliseconds),
     setting("TimeZone", "UTC", Zone),

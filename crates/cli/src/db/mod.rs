@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Subcommand, ValueEnum};
 use rookery_control::api::{
-    CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail, MovePartition, ResizeDatabase,
-    SplitDatabase,
+    ChangeConnections, CreateDatabase, CreatedDatabase, Cut, Database, DatabaseDetail,
+    MovePartition, ResizeDatabase, RetirePolicy, SplitDatabase,
 };
 use serde_json::json;
 use ureq::http::Method;
@@ -68,6 +68,13 @@ pub enum Command {
     },
     /// List a database's sessions on all nodes: what each runs, and whom it waits for
     Sessions { name: String },
+    /// Say whether connections are retired when the database's leader moves, so that pools follow it
+    Connections {
+        name: String,
+        /// auto: if their pools absorb that. always: even if the application then sees SQLSTATE 57P01
+        #[arg(long, value_name = "auto|off|always", value_parser = parse_policy)]
+        retire: RetirePolicy,
+    },
     /// End a database's sessions on every node, and refuse new ones. Its rows stay
     Suspend { name: String },
     /// Let a suspended database's clients in again
@@ -155,6 +162,7 @@ impl Command {
             }
             Command::Password { name, retire } => change_passwords(client, &name, retire),
             Command::Sessions { name } => sessions::show(client, &name),
+            Command::Connections { name, retire } => change_connections(client, &name, retire),
             Command::Suspend { name } => change_suspension(client, &name, Method::PUT, "suspended"),
             Command::Resume { name } => change_suspension(client, &name, Method::DELETE, "resumed"),
             Command::Drop { name } => drop_database(client, &name),
@@ -217,6 +225,21 @@ fn change_passwords(client: &Client, name: &str, retire: bool) -> Result<Output>
     }
     let renewed: CreatedDatabase = client.call(Method::POST, &path, &())?;
     Ok(Output::new(&renewed, &renewed.url))
+}
+
+fn parse_policy(text: &str) -> Result<RetirePolicy, &'static str> {
+    RetirePolicy::named(text).ok_or("it is one of auto, off and always")
+}
+
+fn change_connections(client: &Client, name: &str, retire: RetirePolicy) -> Result<Output> {
+    let path = ["databases", name, "connections"];
+    let database: Database = client.call(Method::PUT, &path, &ChangeConnections { retire })?;
+    let when = match retire {
+        RetirePolicy::Auto => "retired if their pools absorb it",
+        RetirePolicy::Off => "never retired",
+        RetirePolicy::Always => "always retired",
+    };
+    Ok(Output::new(&database, format!("connections to {name} are {when} when its leader moves")))
 }
 
 fn change_suspension(client: &Client, name: &str, method: Method, done: &str) -> Result<Output> {

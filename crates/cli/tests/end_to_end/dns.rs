@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 use std::time::Duration;
 
 use hickory_proto::op::{Edns, Message, MessageType, OpCode, Query, ResponseCode};
-use hickory_proto::rr::{Name, RecordType};
+use hickory_proto::rr::{DNSClass, Name, RecordType};
 
 use crate::harness::{Cluster, eventually, sql, text};
 
@@ -148,6 +150,19 @@ fn the_name_server_behaves_as_resolvers_expect_whatever_it_is_sent() {
         assert_eq!(outline(outside, RecordType::A), (ResponseCode::Refused, 0, 0));
     }
 
+    let (mut update, mut chaos) = (query(host, RecordType::A), query(host, RecordType::A));
+    update.metadata.op_code = OpCode::Update;
+    chaos.queries[0].set_query_class(DNSClass::CH);
+    let mut recursive = query("example.org", RecordType::A);
+    recursive.metadata.recursion_desired = true;
+    let refusals =
+        [update, chaos, recursive].map(|it| send(&server, &it.to_vec().unwrap()).metadata);
+    assert!(refusals.iter().all(|it| !it.recursion_available));
+    assert_eq!(
+        refusals.map(|it| it.response_code),
+        [ResponseCode::NotImp, ResponseCode::Refused, ResponseCode::Refused]
+    );
+
     let mut shouted = query(&host.to_uppercase(), RecordType::A);
     let bytes = shouted.set_edns(Edns::new()).to_vec().unwrap();
     let mut stream = TcpStream::connect(&server).unwrap();
@@ -163,4 +178,60 @@ fn the_name_server_behaves_as_resolvers_expect_whatever_it_is_sent() {
     shouted.edns.as_mut().unwrap().set_version(1);
     let code = send(&server, &shouted.to_vec().unwrap()).metadata.response_code;
     assert_eq!(u16::from(code), u16::from(ResponseCode::BADVERS));
+}
+
+/// A label that looks like a database's.
+fn made_up(number: u32) -> String {
+    format!("{:032x}.{ZONE}", u128::from(number) * 0x9e37_79b9_7f4a_7c15_f39c_c061)
+}
+
+#[test]
+fn a_flood_of_made_up_names_stops_neither_real_ones_nor_sql() {
+    let cluster = Cluster::start_with(&format!("--dns-zone {ZONE}"));
+    let url = cluster.create("shop");
+    let (host, leader) = (host_of(&url), cluster.leader("shop"));
+    let (server, is_over) = (server_at(&cluster, leader), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+            for number in (0..300_000).take_while(|_| !is_over.load(Relaxed)) {
+                socket
+                    .send_to(&query(&made_up(number), RecordType::A).to_vec().unwrap(), &server)
+                    .unwrap();
+            }
+        });
+        for table in 0..5 {
+            let address = eventually("an answer", || resolve(&server, host));
+            assert_eq!(address, ip_of(&cluster, leader));
+            sql(&url.replace(host, &address), &format!("CREATE TABLE t{table} ()"));
+        }
+        is_over.store(true, Relaxed);
+    });
+}
+
+#[test]
+fn no_answer_shows_whether_a_database_exists() {
+    let cluster = Cluster::start_with(&format!("--dns-zone {ZONE} --nodes 5"));
+    let (url, server) = (cluster.create("shop"), server_at(&cluster, 0));
+    let nodes = BTreeSet::from_iter((0..5).map(|node| ip_of(&cluster, node)));
+    let outline = |host: &str, kind| {
+        let reply = ask(&server, host, kind);
+        let lifetimes = Vec::from_iter(reply.answers.iter().map(|it| it.ttl));
+        (reply.to_vec().unwrap().len(), reply.metadata, lifetimes)
+    };
+    for kind in [RecordType::A, RecordType::AAAA, RecordType::ANY, RecordType::TXT, RecordType::NS]
+    {
+        assert_eq!(outline(host_of(&url), kind), outline(&made_up(1), kind), "{kind}");
+    }
+    let answers = || Vec::from_iter((0..60).map(|number| resolve(&server, &made_up(number))));
+    let first = answers();
+    assert_eq!(BTreeSet::from_iter(first.iter().map(|it| it.clone().unwrap())), nodes);
+    assert_eq!(answers(), first);
+
+    // Now real names fail if their replicas are gone, and so must some of the others.
+    (2..5).for_each(|node| cluster.kill(node));
+    eventually("both answers and failures", || {
+        let answers = answers();
+        (answers.contains(&None) && answers.iter().any(Option::is_some)).then_some(())
+    });
 }

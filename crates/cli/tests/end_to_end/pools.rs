@@ -129,6 +129,38 @@ fn each_kind_of_pool_loses_a_misplaced_connection_in_the_way_that_it_absorbs_and
 }
 
 #[test]
+fn a_database_can_have_all_its_connections_retired_or_none() {
+    let shop = Shop::open();
+    let (url, former) = (shop.by_name(), shop.cluster.leader("shop"));
+    let [mut checked, mut plain] = [(); 2].map(|()| session(&url, "-"));
+    let mut insisting = Wire::open_with(&url, &["rookery.retire_connection", "always"]).unwrap();
+    shop.cluster.run("db connections shop --retire off");
+    assert_eq!(shop.cluster.show("shop")["retire_connections"], "off");
+    shop.move_leader((former + 1) % 3);
+    eventually("a closing though the database says no", || {
+        assert_eq!(checked.query(""), CHECKED);
+        (insisting.query(READ) == RETIRED).then_some(())
+    });
+    sleep(Duration::from_millis(1200));
+    assert_eq!(checked.query(""), CHECKED);
+    shop.cluster.run("db connections shop --retire always");
+    eventually("a closing", || (plain.query(READ) == RETIRED).then_some(()));
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_serves_until_its_address_has_been_forgotten() {
+    let shop = Shop::open();
+    let (stale, leader) = (shop.by_name(), shop.cluster.leader("shop"));
+    let [mut checked, _sibling] = [(); 2].map(|()| session(&stale, "-"));
+    shop.cluster.signal(leader, Signal::TERM);
+    eventually("another address", || (shop.by_name() != stale).then_some(()));
+    sql(&stale, ORDER);
+    assert_eq!(checked.query(""), CHECKED);
+    let answer = eventually("a closing", || Some(checked.query("")).filter(|it| it != CHECKED));
+    assert_eq!(answer, RETIRED);
+}
+
+#[test]
 fn a_node_that_is_cut_off_ends_the_sessions_that_came_by_the_name() {
     let shop = Shop::open();
     let (url, leader) = (shop.by_name(), shop.cluster.leader("shop"));

@@ -14,7 +14,7 @@ use rookery_transaction::{Counters, Tally};
 use super::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::api::{
     CreateDatabase, CreatedDatabase, Database, DatabaseDetail, NodeName, PartitionDetail,
-    ResizeDatabase,
+    ResizeDatabase, RetirePolicy,
 };
 use crate::cells::Errand;
 use crate::credentials::Password;
@@ -155,6 +155,7 @@ impl Control {
         Ok(DatabaseDetail {
             database: Database { moves_done, ..summary(&record) },
             suspended,
+            retire_connections: self.mirror.retire_policy(record.id),
             cell: self.cell().unwrap_or(CellId::FIRST).0,
             used_bytes: reports.values().map(|it| it.1.used_bytes).sum(),
             partitions: reports.iter().map(describe).collect(),
@@ -215,6 +216,10 @@ impl Control {
             // Its id is never used again, so a record that stays behind only takes room.
             let resume = Request::Suspend { tenant: record.id, is_suspended: false };
             _ = self.change_fleet_wide::<()>(&resume).await;
+        }
+        if self.mirror.retire_policy(record.id) != RetirePolicy::Auto {
+            let reset = Request::SetRetirePolicy { tenant: record.id, policy: RetirePolicy::Auto };
+            _ = self.change_fleet_wide::<()>(&reset).await;
         }
         Ok(summary(&record))
     }

@@ -8,6 +8,7 @@ mod aborts;
 mod access;
 mod audit;
 mod backups;
+mod connections;
 mod databases;
 mod layouts;
 mod metrics;

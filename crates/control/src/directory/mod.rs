@@ -136,6 +136,8 @@ pub enum Request {
     SetQuota(SetQuota),
     /// `()`
     Suspend { tenant: TenantId, is_suspended: bool },
+    /// `()`
+    SetRetirePolicy { tenant: TenantId, policy: crate::api::RetirePolicy },
     /// `BTreeMap<NodeId, NodeLoad>`
     Loads,
 }
@@ -281,6 +283,9 @@ impl LeaderService for Service {
                 reply(office.order_backup(&name, id, is_fresh).await)
             }
             Ok(Request::SetQuota(order)) => reply(office.set_quota(order).await),
+            Ok(Request::SetRetirePolicy { tenant, policy }) => {
+                reply(office.set_retire_policy(tenant, policy).await)
+            }
             Ok(Request::Suspend { tenant, is_suspended }) => {
                 reply(office.set_suspended(tenant, is_suspended).await)
             }

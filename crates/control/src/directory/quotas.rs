@@ -1,4 +1,4 @@
-//! Recording customers' quotas and databases' suspensions, and holding a change to a quota.
+//! Recording customers' quotas and databases' suspensions and policies, and holding a change to a quota.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use rookery_layout::{Quota, TenantId};
 
 use super::Office;
 use super::rows::{EXCLUSIVE, Rows, SUBJECTS};
-use crate::api::{SetQuota, Totals};
+use crate::api::{RetirePolicy, SetQuota, Totals};
 use crate::calls::QuotaCheck;
 use crate::record::{CUSTOMER_QUOTA_DEFAULT, Change, Subject};
 use crate::upkeep::PATIENCE;
@@ -40,6 +40,19 @@ impl Office {
         let (subject, at) = (Subject::Suspension(tenant), self.cluster().env().wall_clock());
         let change =
             if is_suspended { Change::Suspension(tenant) } else { Change::Removed { subject, at } };
+        Rows::locking(&self.leader).await?.publish(&self.directory.feed, change).await
+    }
+
+    pub(super) async fn set_retire_policy(
+        &self,
+        tenant: TenantId,
+        policy: RetirePolicy,
+    ) -> Result<()> {
+        let (subject, at) = (Subject::RetirePolicy(tenant), self.cluster().env().wall_clock());
+        let change = match policy {
+            RetirePolicy::Auto => Change::Removed { subject, at },
+            _ => Change::RetirePolicy(tenant, policy),
+        };
         Rows::locking(&self.leader).await?.publish(&self.directory.feed, change).await
     }
 

@@ -16,7 +16,7 @@ use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
 use crate::api::{AuditEntry, Failure};
 use crate::{Bearer, Control, Error, Result, Scope};
 
-const FOR_CUSTOMERS: [(&str, &str); 21] = [
+const FOR_CUSTOMERS: [(&str, &str); 22] = [
     ("GET", "/v1/databases"),
     ("POST", "/v1/databases"),
     ("GET", "/v1/databases/{name}"),
@@ -24,6 +24,7 @@ const FOR_CUSTOMERS: [(&str, &str); 21] = [
     ("DELETE", "/v1/databases/{name}"),
     ("POST", "/v1/databases/{name}/passwords"),
     ("DELETE", "/v1/databases/{name}/passwords"),
+    ("PUT", "/v1/databases/{name}/connections"),
     ("GET", "/v1/databases/{name}/activity"),
     ("GET", "/v1/databases/{name}/sessions"),
     ("GET", "/v1/databases/{name}/aborts"),

@@ -98,6 +98,7 @@ fn access() -> Routes {
     Routes::new()
         .api_route("/v1/databases/{name}/passwords", post_with(add_password, does("Add a password, beside the present ones")))
         .api_route("/v1/databases/{name}/passwords", delete_with(retire_passwords, does("Retire all passwords but the latest")))
+        .api_route("/v1/databases/{name}/connections", put_with(change_connections, does("Say whether a database's connections are retired when its leader moves")))
         .api_route("/v1/databases/{name}/suspension", put_with(suspend, does("End a database's sessions, and refuse new ones")))
         .api_route("/v1/databases/{name}/suspension", delete_with(resume, does("Let a suspended database's clients in again")))
         .api_route("/v1/quota", get_with(own_quota, does("Show the caller's quota, or the default")))
@@ -146,6 +147,15 @@ async fn drop_database(
     Path(name): Name,
 ) -> Answer<Database> {
     control.drop_database(&scope, &name).await.map(Json)
+}
+
+async fn change_connections(
+    State(control): Shared,
+    Extension(scope): Within,
+    Path(name): Name,
+    Body(order): Body<ChangeConnections>,
+) -> Answer<Database> {
+    control.set_retire_policy(&scope, &name, order.retire).await.map(Json)
 }
 
 async fn suspend(State(control): Shared, Path(name): Name) -> Answer<Database> {

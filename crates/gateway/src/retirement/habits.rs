@@ -9,6 +9,7 @@ use crate::command::is_remote;
 
 /// `SELECT 1` is taken for a pool's check once it has alternated with other work this often.
 const ALTERNATIONS_MIN: u32 = 3;
+const STATEMENTS_PER_CHECK_MAX: u32 = 1000;
 const ENDINGS_MAX: usize = 32;
 
 /// As told by how it names its prepared statements.
@@ -29,6 +30,7 @@ pub struct Habits {
     latest: Latest,
     /// How often work has followed a check.
     alternations: u32,
+    statements_since_check: u32,
     /// The first and the last statement of the block that is open, or has just been committed.
     block: Option<(TextId, TextId)>,
     /// For each last statement of a block, what has always come next, if it has always been the same.
@@ -69,6 +71,10 @@ impl Habits {
         if (self.latest, latest) == (Latest::Check, Latest::Other) {
             self.alternations = self.alternations.saturating_add(1);
         }
+        self.statements_since_check = match latest {
+            Latest::Check => 0,
+            _ => self.statements_since_check.saturating_add(1),
+        };
         self.latest = latest;
     }
 
@@ -114,9 +120,18 @@ impl Habits {
         self.committed.is_some_and(|(_, last)| self.endings.contains(&(last, None)))
     }
 
+    pub fn has_ended_a_checkout(&self) -> bool {
+        self.endings.iter().any(|(_, always)| always.is_none())
+    }
+
     /// Whether its pool has ever checked it.
     pub fn is_checked(&self) -> bool {
         self.alternations > 0
+    }
+
+    /// Whether it does so often enough that a retirement need not wait long for it.
+    pub fn is_checked_often(&self) -> bool {
+        self.is_checked() && self.statements_since_check < STATEMENTS_PER_CHECK_MAX
     }
 
     /// An application may well send `SELECT 1` itself, but hardly an empty query.

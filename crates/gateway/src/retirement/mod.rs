@@ -19,7 +19,8 @@ use std::time::Duration;
 
 use pgwire::messages::response::TransactionStatus;
 use rookery_backend::settings::{RETIRE_CONNECTION, Settings};
-use rookery_runtime::Moment;
+use rookery_control::api::RetirePolicy;
+use rookery_runtime::{Env, Moment};
 use rookery_syntax::Class;
 use rookery_value::{Error, Result, SqlState};
 
@@ -30,6 +31,8 @@ use crate::session::Session;
 
 /// A request that crosses the closing on the wire fails. After this long one is unlikely to.
 const IDLE_MIN: Duration = Duration::from_secs(5);
+/// Half the limit. At a slow node, a transaction that takes longer is worse than an error once.
+const SLOW_TRANSACTION: Duration = Duration::from_millis(25);
 /// A client that has kept its connection through this many false statuses is told the truth again.
 const FALSE_STATUSES_MAX: u32 = 64;
 
@@ -41,7 +44,7 @@ enum Way {
     ByStatus,
     /// FATAL 57P01 follows in the same packet as the answer to a COMMIT.
     AfterCommit,
-    /// The same, after any transaction.
+    /// The same, after any transaction. No pool absorbs that, so it is the last resort.
     AfterTransaction,
     /// FATAL 57P01 comes unasked.
     WhenIdle,
@@ -56,24 +59,30 @@ pub struct Retirement {
     has_prepared_by_sql: bool,
     /// Since its last ReadyForQuery, if nothing has come after that.
     idle_since: Option<Moment>,
+    /// When the client last ended such a silence.
+    busy_since: Moment,
     false_statuses: u32,
 }
 
 impl Retirement {
     pub fn new(pool: Membership) -> Box<Retirement> {
-        let (habits, setup, has_prepared_by_sql, idle_since, false_statuses) = Default::default();
+        let (habits, setup, has_prepared_by_sql, idle_since, busy_since, false_statuses) =
+            Default::default();
         Box::new(Retirement {
             pool,
             habits,
             setup,
             has_prepared_by_sql,
             idle_since,
+            busy_since,
             false_statuses,
         })
     }
 
-    pub fn note_message(&mut self) {
-        self.idle_since = None;
+    pub fn note_message(&mut self, env: &dyn Env) {
+        if self.idle_since.take().is_some() {
+            self.busy_since = env.now();
+        }
     }
 
     pub fn note_statement_name(&mut self, name: &str) {
@@ -100,7 +109,7 @@ impl Retirement {
         }
     }
 
-    fn absorbs(&self, way: Way) -> bool {
+    fn suits(&self, way: Way) -> bool {
         let Retirement { pool, habits, .. } = self;
         // Its blocking twin does not watch its socket, but that one's pool checks.
         let watches_socket = || {
@@ -113,8 +122,18 @@ impl Retirement {
             Way::ByStatus => habits.driver == Some(Driver::Pgx),
             Way::AfterCommit => habits.ends_checkout() && watches_socket(),
             Way::WhenIdle => watches_socket(),
-            Way::AfterTransaction => false,
+            Way::AfterTransaction => {
+                let took = self.idle_since.map(|ended| ended - self.busy_since);
+                pool.is_urgent() && took > Some(SLOW_TRANSACTION)
+            }
         }
+    }
+
+    /// Whether one of the ways that it absorbs would come up before long.
+    fn would_follow(&self) -> bool {
+        self.suits(Way::ByStatus)
+            || self.habits.is_checked_often()
+            || self.suits(Way::WhenIdle) && self.habits.has_ended_a_checkout()
     }
 }
 
@@ -153,8 +172,10 @@ impl Session {
         if self.block.is_under_way() {
             return Ok(());
         }
-        retirement.idle_since = Some(self.gateway.env.now());
-        let is_retired = retirement.pool.is_misplaced()
+        let now = self.gateway.env.now();
+        retirement.idle_since = Some(now);
+        self.count_transaction(now);
+        let is_retired = self.misplaced().is_some()
             && self.client.is_silent()
             && (has_committed && self.takes_turn(Way::AfterCommit)
                 || self.takes_turn(Way::AfterTransaction));
@@ -167,7 +188,7 @@ impl Session {
         else {
             return Ok(());
         };
-        if pool.is_cut_off() && self.settings.current().get(RETIRE_CONNECTION) != Some("off") {
+        if pool.is_cut_off() && self.retire_policy() != RetirePolicy::Off {
             let message = "terminating connection because this node is cut off from its database";
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message).with_hint("Connect again."));
         }
@@ -176,20 +197,36 @@ impl Session {
         if is_retired { Err(retired()) } else { Ok(()) }
     }
 
+    /// Tells the autopilot where connections are, and whether they would follow a leader.
+    fn count_transaction(&self, now: Moment) {
+        let Some(retirement) = &self.retirement else { return };
+        let would_follow = match self.retire_policy() {
+            RetirePolicy::Auto => retirement.would_follow(),
+            policy => policy == RetirePolicy::Always,
+        };
+        let is_retirable = would_follow && !self.has_state(retirement);
+        retirement.pool.count_transaction(!is_retirable && retirement.pool.has_outlived_pool(now));
+    }
+
+    fn retire_policy(&self) -> RetirePolicy {
+        let own = self.settings.current().explicit(RETIRE_CONNECTION).and_then(RetirePolicy::named);
+        own.unwrap_or(self.remote.retire_policy())
+    }
+
     fn misplaced(&self) -> Option<&Retirement> {
         self.retirement.as_deref().filter(|retirement| retirement.pool.is_misplaced())
     }
 
     fn takes_turn(&self, way: Way) -> bool {
         let Some(retirement) = self.misplaced() else { return false };
-        let is_allowed = match self.settings.current().get(RETIRE_CONNECTION) {
-            Some("off") => false,
-            Some("at_check") => way == Way::AtCheck,
-            Some("by_status") => way == Way::ByStatus,
-            Some("after_commit") => way == Way::AfterCommit,
-            Some("after_transaction") => way == Way::AfterTransaction,
-            Some("when_idle") => way == Way::WhenIdle,
-            _ => retirement.absorbs(way),
+        let is_allowed = match self.retire_policy() {
+            RetirePolicy::Off => false,
+            RetirePolicy::Auto => retirement.suits(way),
+            RetirePolicy::Always => {
+                retirement.suits(way)
+                    || way == Way::WhenIdle
+                    || way == Way::AfterTransaction && !retirement.would_follow()
+            }
         };
         let takes = is_allowed && !self.has_state(retirement) && retirement.pool.take_turn();
         if takes {

@@ -5,12 +5,12 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_control::{NAME_LIFETIME, Names, Tenant};
-use rookery_layout::TenantId;
+use rookery_control::{Connections, Entered, NAME_LIFETIME, Names, Tenant};
+use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, SharedEnv};
 
 use crate::watch::Signal;
@@ -20,19 +20,31 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const STALE_ANSWERS_MAX: Duration = NAME_LIFETIME.saturating_add(Duration::from_millis(500));
 /// A pool's connections are retired one by one, evenly over this time.
 const TURNOVER: Duration = Duration::from_secs(3);
+/// A session that is younger may belong to a client that connects for each request.
+const LIFETIME_MIN: Duration = Duration::from_secs(5);
 
 pub struct Pools {
     env: SharedEnv,
     names: Arc<Names>,
-    /// Each has a session, so there are no more of them than of those.
-    all: Mutex<BTreeMap<(TenantId, IpAddr), Arc<Pool>>>,
+    connections: Arc<Connections>,
+    /// By home. Each has a session, so there are no more of them than of those.
+    all: Mutex<BTreeMap<(PartitionId, IpAddr), Arc<Pool>>>,
 }
 
+#[derive(Default)]
 struct Pool {
     database: String,
     /// The name leads elsewhere. It is all that a session reads while that is not so.
     is_misplaced: AtomicBool,
     is_cut_off: AtomicBool,
+    /// The node is slow, and the ways that pools absorb have had their time.
+    is_urgent: AtomicBool,
+    sessions_peak: AtomicU32,
+    /// Of the longest-lived session that has ended.
+    lifetime_seconds: AtomicU32,
+    /// Since the last review.
+    transactions: AtomicU32,
+    transactions_pinned: AtomicU32,
     state: Mutex<State>,
 }
 
@@ -40,7 +52,7 @@ struct Pool {
 struct State {
     /// By process id.
     sessions: BTreeMap<i32, Arc<Signal>>,
-    sessions_peak: u32,
+    misplaced_at: Moment,
     next_turn: Moment,
 }
 
@@ -48,13 +60,14 @@ struct State {
 pub struct Membership {
     pools: Arc<Pools>,
     pool: Arc<Pool>,
-    key: (TenantId, IpAddr),
+    key: (PartitionId, IpAddr),
     pid: i32,
+    joined_at: Moment,
 }
 
 impl Pools {
-    pub fn start(env: SharedEnv, names: Arc<Names>) -> Arc<Pools> {
-        let pools = Arc::new(Pools { env: env.clone(), names, all: Mutex::default() });
+    pub fn start(env: SharedEnv, names: Arc<Names>, connections: Arc<Connections>) -> Arc<Pools> {
+        let pools = Arc::new(Pools { env: env.clone(), names, connections, all: Mutex::default() });
         env.spawn(pools.clone().keep_reviewing());
         pools
     }
@@ -71,28 +84,39 @@ impl Pools {
         if !self.names.may_have_led_here(tenant, server_name) {
             return None;
         }
-        let (key, mut all) = ((tenant.account.tenant, address), self.all.lock());
-        let pool = all.entry(key).or_insert_with(|| {
-            let (is_misplaced, is_cut_off, state) = Default::default();
-            Arc::new(Pool { database: tenant.name.clone(), is_misplaced, is_cut_off, state })
-        });
+        let (key, mut all) = ((tenant.home, address), self.all.lock());
+        let pool = all
+            .entry(key)
+            .or_insert_with(|| Arc::new(Pool { database: tenant.name.clone(), ..Pool::default() }));
         let mut state = pool.state.lock();
         state.sessions.insert(pid, signal);
-        state.sessions_peak = state.sessions_peak.max(state.sessions.len() as u32);
+        pool.sessions_peak.fetch_max(state.sessions.len() as u32, Relaxed);
+        let joined_at = self.env.now();
         // If the pool is misplaced, this shows that its client still has the old answer.
-        state.next_turn = self.env.now() + STALE_ANSWERS_MAX;
-        Some(Membership { pools: self.clone(), pool: pool.clone(), key, pid })
+        state.next_turn = joined_at + STALE_ANSWERS_MAX;
+        Some(Membership { pools: self.clone(), pool: pool.clone(), key, pid, joined_at })
+    }
+
+    pub async fn await_gone(&self) {
+        self.env.sleep(STALE_ANSWERS_MAX).await;
+        let deadline = self.env.now() + TURNOVER + 2 * REVIEW_INTERVAL;
+        while !self.all.lock().is_empty() && self.env.now() < deadline {
+            self.env.sleep(REVIEW_INTERVAL).await;
+        }
     }
 
     async fn keep_reviewing(self: Arc<Self>) {
         loop {
             self.env.sleep(REVIEW_INTERVAL).await;
-            let pools = Vec::from_iter(self.all.lock().values().cloned());
-            pools.iter().for_each(|pool| self.review(pool));
+            let pools = Vec::from_iter(self.all.lock().iter().map(|(key, it)| (key.0, it.clone())));
+            pools.iter().for_each(|(home, pool)| self.review(*home, pool));
         }
     }
 
-    fn review(&self, pool: &Pool) {
+    fn review(&self, home: PartitionId, pool: &Pool) {
+        let [transactions, pinned] =
+            [&pool.transactions, &pool.transactions_pinned].map(|it| it.swap(0, Relaxed));
+        self.connections.add(home, Entered { transactions, pinned });
         let is_cut_off = self.names.is_cut_off_from(&pool.database);
         pool.is_cut_off.store(is_cut_off, Relaxed);
         if !is_cut_off && self.names.leads_here(&pool.database) {
@@ -100,8 +124,10 @@ impl Pools {
         }
         let (mut state, now) = (pool.state.lock(), self.env.now());
         if !pool.is_misplaced.swap(true, Relaxed) {
-            state.next_turn = now + STALE_ANSWERS_MAX;
+            (state.misplaced_at, state.next_turn) = (now, now + STALE_ANSWERS_MAX);
         }
+        let is_overdue = now - state.misplaced_at >= STALE_ANSWERS_MAX + TURNOVER;
+        pool.is_urgent.store(is_overdue && self.names.is_slow(), Relaxed);
         if is_cut_off || now >= state.next_turn {
             state.sessions.values().for_each(|signal| signal.wake());
         }
@@ -119,7 +145,22 @@ impl Membership {
 
     /// Whether its client has had other connections at the same time.
     pub fn has_siblings(&self) -> bool {
-        self.pool.state.lock().sessions_peak > 1
+        self.pool.sessions_peak.load(Relaxed) > 1
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.pool.is_urgent.load(Relaxed)
+    }
+
+    /// Whether it is older than its pool has been seen to let a connection get.
+    pub fn has_outlived_pool(&self, now: Moment) -> bool {
+        let lifetime = Duration::from_secs(self.pool.lifetime_seconds.load(Relaxed).into());
+        now - self.joined_at > LIFETIME_MIN + lifetime + lifetime / 4
+    }
+
+    pub fn count_transaction(&self, is_pinned: bool) {
+        self.pool.transactions.fetch_add(1, Relaxed);
+        self.pool.transactions_pinned.fetch_add(is_pinned.into(), Relaxed);
     }
 
     /// Says whether this session may be the next to go, and if so makes the others wait.
@@ -127,7 +168,7 @@ impl Membership {
         let (mut state, now) = (self.pool.state.lock(), self.pools.env.now());
         let is_due = self.is_misplaced() && now >= state.next_turn;
         if is_due {
-            state.next_turn = now + TURNOVER / state.sessions_peak;
+            state.next_turn = now + TURNOVER / self.pool.sessions_peak.load(Relaxed);
         }
         is_due
     }
@@ -137,6 +178,8 @@ impl Drop for Membership {
     fn drop(&mut self) {
         let (mut all, mut state) = (self.pools.all.lock(), self.pool.state.lock());
         state.sessions.remove(&self.pid);
+        let lifetime = self.pools.env.now() - self.joined_at;
+        self.pool.lifetime_seconds.fetch_max(lifetime.as_secs() as u32, Relaxed);
         if state.sessions.is_empty() {
             all.remove(&self.key);
         }

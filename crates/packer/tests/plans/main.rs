@@ -35,6 +35,32 @@ fn quiet_tenants_end_up_on_one_node_in_each_zone_and_then_nothing_moves() {
 }
 
 #[test]
+fn a_node_at_which_connections_are_pinned_keeps_their_leader_and_is_not_emptied() {
+    let mut stage = spread_over_nine(|_, _| log(0.1));
+    for partition in [3, 6] {
+        stage.fleet.partitions[partition].pinned_at = Some(NodeId(partition as u64));
+    }
+    stage.act();
+    assert_eq!([3, 6].map(|partition| stage.fleet.partitions[partition].voters[0].0), [3, 6]);
+    assert_eq!(stage.in_use().len(), 4);
+}
+
+#[test]
+fn a_pinned_leader_is_the_last_to_leave_a_node_that_is_short_of_processor() {
+    let leaders_after = |pinned: usize| {
+        let mut stage = nodes(9, 0);
+        for (tenant, cores) in (0..4).zip([1.2, 1.0, 0.8, 0.6]) {
+            let partition = stage.add([0, 1 + 2 * tenant, 2 + 2 * tenant], |_| cpu(cores));
+            partition.pinned_at = ((tenant as usize) < pinned).then_some(NodeId(0));
+        }
+        stage.act();
+        Vec::from_iter(stage.fleet.partitions.iter().map(|it| it.voters[0] == NodeId(0)))
+    };
+    assert_eq!(leaders_after(1), [true, false, true, true]);
+    assert_eq!(leaders_after(4), [false, true, true, true]);
+}
+
+#[test]
 fn tenants_share_nodes_only_if_their_peaks_do_not_coincide() {
     let together = |_, slot: usize| log(if slot == RECENT_SLOTS + 5 { 1.0 } else { 0.1 });
     let by_turns = |tenant, slot: usize| together(tenant, slot + tenant as usize % 3);

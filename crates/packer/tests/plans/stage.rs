@@ -73,6 +73,7 @@ impl Stage {
             voters: voters.map(NodeId).to_vec(),
             demand: Demand::new(stored_bytes, working_set_bytes, slots),
             is_fixed: false,
+            pinned_at: None,
             shares_transactions: false,
         });
         self.truth.push((working_set_bytes, loads));

@@ -7,7 +7,6 @@ import (
 	"math/rand"
 	"os"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -33,19 +32,14 @@ func request(pool *pgxpool.Pool, kind, worker int) error {
 }
 
 func main() {
-	seconds, _ := strconv.Atoi(os.Getenv("RUN_SECONDS"))
 	pauseMs, _ := strconv.Atoi(os.Getenv("PAUSE_MS"))
-	end := time.Now().Add(time.Duration(seconds) * time.Second)
 	pool, err := pgxpool.New(ctx, os.Getenv("DATABASE_URL")+"&pool_max_conns=8")
 	if err != nil {
 		panic(err)
 	}
-	var workers sync.WaitGroup
 	for worker := 0; worker < 8; worker++ {
-		workers.Add(1)
 		go func(worker int) {
-			defer workers.Done()
-			for time.Now().Before(end) {
+			for {
 				time.Sleep(time.Duration(rand.Intn(2*pauseMs)) * time.Millisecond)
 				if err := request(pool, rand.Intn(3), worker); err != nil {
 					fmt.Println("error", err)
@@ -55,5 +49,5 @@ func main() {
 			}
 		}(worker)
 	}
-	workers.Wait()
+	select {}
 }

@@ -16,6 +16,7 @@ use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::Usage;
 
 use super::Division;
+use super::pins::Pins;
 use crate::api::{DatabaseProfile, PartitionProfile};
 use crate::directory::Office;
 use crate::directory::rows::Rows;
@@ -54,6 +55,7 @@ pub struct Census {
     stirred_at: Second,
     /// Of the tenants whose rows are being moved.
     pub(super) divisions: BTreeMap<TenantId, Division>,
+    pub(super) pins: Pins,
     is_loaded: bool,
     unsaved: BTreeSet<PartitionId>,
     saved_at: Moment,
@@ -236,6 +238,7 @@ impl Office {
         let answers = answers.into_iter().filter_map(|(node, it)| Some((node.id, it.ok()?)));
         let answers: Vec<_> = answers.collect();
         self.watch(&answers);
+        census.lock().pins.observe(&answers);
         let asked = census.lock().count(now, &answers);
         self.take_vitals(&answers, &asked);
         if env.now() - census.lock().saved_at >= SAVE_PAUSE {

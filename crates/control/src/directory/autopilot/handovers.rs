@@ -138,14 +138,17 @@ impl Office {
             let yields = || {
                 displaced_from.is_some() || monitor.latency.is_over_limit(leader, id, round_trip)
             };
+            let pinned_at = census.pins.node_of(id);
             let mobility = match () {
                 () if is_busy || record.is_held(wall) && !yields() => Mobility::Fixed,
                 () if record.is_held(wall) || is_handed_within(REST) => Mobility::Reluctant,
                 () if !is_in_use || profile.crossing >= CROSSING_MIN => Mobility::Reluctant,
+                () if pinned_at.is_some() => Mobility::Reluctant,
                 () => Mobility::Free,
             };
             let (voters, load) = (seats(&census, partition), census.present(profile));
             let (leader_cores, replica_cores) = (load.leader_cores, load.replica_cores);
+            let displaced_from = pinned_at.or(displaced_from);
             let led = Led { voters, leader_cores, replica_cores, mobility, displaced_from };
             Some((led, (record.clone(), id)))
         });
@@ -190,7 +193,9 @@ impl Office {
             let [from, to] = [handover.from, handover.voters[0]].map(|it| self.agent().name_of(it));
             let (way, reason) = match handover.motive {
                 Motive::Evacuate => (format!("off node {from}"), "it is slow".into()),
-                Motive::Return => (format!("back to node {to}"), "it has recovered".into()),
+                Motive::Return => {
+                    (format!("back to node {to}"), "it has recovered, or has their clients".into())
+                }
                 Motive::Balance { from: busier, to: idler } => (
                     format!("from node {from} to node {to}"),
                     format!("they are {:.0}% and {:.0}% busy", busier * 100.0, idler * 100.0),

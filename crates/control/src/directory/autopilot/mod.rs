@@ -15,6 +15,7 @@ mod latency;
 mod limits;
 mod logbook;
 mod packing;
+mod pins;
 mod reasons;
 mod resizing;
 mod room;

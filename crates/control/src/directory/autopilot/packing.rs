@@ -184,6 +184,7 @@ impl Office {
                 voters: seats(&census, partition),
                 demand: demand(&census, record, partition.id),
                 is_fixed: is_busy || record.splitting || record.is_held(now),
+                pinned_at: census.pins.node_of(partition.id),
                 shares_transactions: profile.is_some_and(|it| it.crossing >= CROSSING_MIN),
             };
             (partition, record.clone())
@@ -200,6 +201,7 @@ impl Office {
             voters,
             demand: Demand::new(DIRECTORY_BYTES, 0, std::iter::empty()),
             is_fixed: false,
+            pinned_at: None,
             shares_transactions: false,
         }
     }

@@ -39,11 +39,16 @@ impl Office {
             knee_bytes_per_second: node.capacity.as_ref().map(|it| it.disk.knee_bytes()),
             capacity: node.capacity.clone(),
         });
+        let nodes_in_use = {
+            let (census, nodes) =
+                (self.directory.census.lock(), fleet.nodes.iter().zip(&plan.nodes));
+            nodes.filter(|(node, it)| it.replicas > 0 || census.pins.has_sessions(node.id)).count()
+        };
         let calm_in = self.packing().calm.wait(self.cluster().env().now());
         Ok(FleetPlan {
             autopilot: self.is_autopilot_on().await?,
             calm_in_seconds: calm_in.as_secs(),
-            nodes_in_use: plan.nodes.iter().filter(|it| it.replicas > 0).count(),
+            nodes_in_use,
             nodes_planned: plan.nodes.iter().filter(|it| it.planned_replicas > 0).count(),
             nodes_min: fleet.nodes_min,
             derating: fleet.derating,

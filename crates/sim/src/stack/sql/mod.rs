@@ -26,6 +26,8 @@ mod session;
 mod sizing;
 #[cfg(test)]
 mod slow_nodes;
+#[cfg(test)]
+mod stalls;
 mod steps;
 #[cfg(test)]
 mod trips;

@@ -2,7 +2,7 @@
 
 use std::env::var;
 use std::error::Error;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use deadpool_postgres::tokio_postgres::NoTls;
 use deadpool_postgres::{Manager, Pool};
@@ -26,12 +26,11 @@ async fn request(pool: &Pool, kind: usize, worker: i32) -> Result<(), Box<dyn Er
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let end = Instant::now() + Duration::from_secs(var("RUN_SECONDS")?.parse()?);
     let pause_ms: u64 = var("PAUSE_MS")?.parse()?;
     let manager = Manager::new(var("DATABASE_URL")?.parse()?, NoTls);
     let pool = Pool::builder(manager).max_size(8).build()?;
     let work = |pool: Pool, worker| async move {
-        while Instant::now() < end {
+        loop {
             tokio::time::sleep(Duration::from_millis(fastrand::u64(..2 * pause_ms))).await;
             match request(&pool, fastrand::usize(..3), worker).await {
                 Ok(()) => println!("ok"),

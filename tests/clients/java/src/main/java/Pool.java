@@ -4,11 +4,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 
 /** See tests/clients/pools/README.md. */
 public class Pool {
-  static final long END = System.currentTimeMillis() + 1000 * Long.parseLong(System.getenv("RUN_SECONDS"));
   static final int PAUSE_MS = Integer.parseInt(System.getenv("PAUSE_MS"));
   static final HikariDataSource POOL = new HikariDataSource();
 
@@ -33,7 +31,7 @@ public class Pool {
 
   static Void work(int worker) throws InterruptedException {
     var random = ThreadLocalRandom.current();
-    while (System.currentTimeMillis() < END) {
+    while (true) {
       Thread.sleep(random.nextInt(2 * PAUSE_MS));
       try {
         request(random.nextInt(3), worker);
@@ -42,10 +40,9 @@ public class Pool {
         System.out.println("error " + error.getMessage().lines().findFirst().orElse(""));
       }
     }
-    return null;
   }
 
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] arguments) {
     var url = URI.create(System.getenv("DATABASE_URL"));
     POOL.setJdbcUrl("jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() + "?" + url.getRawQuery());
     POOL.setUsername(url.getUserInfo().split(":")[0]);
@@ -56,7 +53,5 @@ public class Pool {
       int own = worker;
       threads.submit(() -> work(own));
     }
-    threads.shutdown();
-    threads.awaitTermination(1, TimeUnit.DAYS);
   }
 }

@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients pools suites s3 upgrade formats sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege bench demo prerequisites
+.PHONY: build test console clients pools failover-by-name suites s3 upgrade formats sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -22,6 +22,10 @@ clients: build
 # Real pools while leaders move, and the errors that their applications see. For some: make pools POOLS="pgx hikari"
 pools: build
 	@scripts/pools $(POOLS)
+
+# How long clients wait after a leader fails, if they find it by name through a caching resolver.
+failover-by-name: build
+	@scripts/failover-by-name
 
 # SQLAlchemy's and Django's own tests, scored against PostgreSQL. For some: make suites SUITES=schema
 suites: build
@@ -89,6 +93,7 @@ compare: build
 regress: build
 	@scripts/regress --source "$(POSTGRES_SOURCE)" $(REGRESS)
 
+# Benchmarks run across a round trip of 1 ms. For loopback: BENCH="--rtt 0", or RTT=0 for cuts and the demo.
 # Rookery beside PostgreSQL, for about an hour on 16 cores. Shorter: make bench BENCH="--seconds 10"
 bench: build
 	target/release/rookery-bench race --dir /tmp/rookery-bench --chart docs/speed.svg $(BENCH)

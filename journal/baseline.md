@@ -48,7 +48,7 @@ statements. That takes 37 ms for the median such tenant here, so a single hiccup
 - **Load comes before the split.** The largest tenant was refused or far behind for two to three minutes, until its rows had moved. They
   move at the pace of an overloaded node. On 8 nodes it was six minutes, probably since a tenant whose replicas are moving is not split.
 - **Moves are felt across a network.** While nodes were emptied, a few small tenants stalled for 0.1 to 1.1 s. On one machine none does. We
-  guessed at handovers that time out after a second, but none of 473 did. The cause is not known.
+  guessed at handovers that time out after a second, but none of 473 did. [handing-over.md](handing-over.md#stalls-across-a-network) has what was found later.
 - **A young fleet must not pause.** Its hours are means, and mostly empty. After 90 s without traffic, split tenants are merged and nodes emptied.
 - **Load with the autopilot off.** With it on, a tenant was still split once late in its load, by a layout cut from no real traffic.
 - **Thinly spread work is dear.** On fifteen nodes an order cost 1.8 ms of processor time on a whole tenant and 3.7 on a split one,

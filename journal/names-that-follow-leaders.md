@@ -30,7 +30,13 @@ asking two cells, whether it is real. They can also watch whether its address ev
 
 ## Cut off
 "Fewer than half the cell" would silence the survivors of a large failure, whose tenants may be well. So a node with no peer at
-all answers SERVFAIL to everything, and one in a minority does so for the tenants of which it reaches no majority.
+all answers SERVFAIL to everything, and one in a minority does so for the tenants of which it reaches no majority. That alone would show which labels are real, so it
+does the same for a made-up label whose three decoys it mostly does not reach.
+
+Sessions go by the same test (`control/src/isolation.rs`), once it has held for a second beyond the loss of the links. They used to wait ten seconds for each statement, and thirty for a
+commit. A statement is still tried once, since the mirror may be wrong about the replicas, and then fails with 40001, or a commit under way with 40003. In the
+simulator that came within 4 s of the cut and within 1 s from then on, for a node and for a zone, and a cut of 1.6 s failed nothing. Only sessions that came by the
+name are also ended. A node cannot tell being cut off from having outlived its peers, and in that case another connection would be no better, while its session's state would be lost.
 
 ## What was seen
 By hand, on five local nodes on a busy, shared machine, in a build that was not fully optimised, one run each:
@@ -45,6 +51,19 @@ By hand, on five local nodes on a busy, shared machine, in a build that was not 
 | real queries answered in 50 ms, beside 5,000 and 20,000 random labels a second at the same node | all of 311, all of 313 |
 | the same beside 120,000 a second | 48 of 93; no wrong address |
 
+## Through a caching resolver
+`make failover-by-name` has ten databases led by one node, whose clients connect anew for each commit, through Unbound, at `--rtt 1ms`. These are the seconds from the
+signal to the next commit, of the luckiest, the sixth and the unluckiest database, in one run each on a busy machine.
+
+| the leader is | answers live 5 s | 2 s, and a node that stops serves on |
+| --- | --- | --- |
+| killed | 0.7, 4.0, 5.9 | 0.8, 2.7, 3.0 |
+| paused | 0.8, 2.5, 5.9 | 1.4, 2.8, 3.7 |
+| told to stop | 0.7, 3.7, 5.8 | 0.3, 0.5, 0.5 |
+
+The wait was the cache's, and not the election's. So answers now live for two seconds. Only a new connection asks, so that costs little.
+The last row was a surprise: an orderly stop was as bad as a crash, since the node closed its port while its address was still cached. It now leaves the names, hands over,
+and goes on forwarding until the answers have expired and its pools have followed.
+
 ## Left to do
-Connections stay where they were made when a leader moves. Placement does not count them, and none is retired. Latency through the
-names, and a failover through a caching resolver, have not been measured. Replies are not rate-limited by source, and `--rtt` does not delay them.
+Replies are not rate-limited by source, and `--rtt` does not delay them.

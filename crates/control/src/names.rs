@@ -213,18 +213,19 @@ impl Names {
         }
         let (env, label) = (self.agent.cluster.env(), Label::read(label));
         let is_here = self.agent.mirror.labelled(label).is_some();
+        let is_real = is_here || self.cache.lock().foreign.contains_key(&label);
+        if !is_real && self.withholds_decoy(label) {
+            return None;
+        }
         let cached = {
             let mut cache = self.cache.lock();
             if cache.answers.len() >= ANSWERS_MAX {
                 cache.answers.clear();
             }
-            let is_real = is_here || cache.foreign.contains_key(&label);
             (is_real || cache.admits_search(env.now()))
                 .then(|| cache.answers.entry(label).or_default().clone())
         };
-        let Some(cached) = cached else {
-            return (!self.withholds_decoy(label)).then(|| self.remembered_decoy(label));
-        };
+        let Some(cached) = cached else { return Some(self.remembered_decoy(label)) };
         let mut cached = cached.lock().await;
         if cached.is_none_or(|(at, _)| env.now() - at >= ANSWER_LIFETIME) {
             let found = if is_here {
@@ -264,11 +265,7 @@ impl Names {
     pub(crate) async fn resolve_here(&self, label: Label) -> Result<Resolution> {
         self.check_serving()?;
         let Some(record) = self.agent.mirror.labelled(label) else {
-            return if self.withholds_decoy(label) {
-                Err(beyond_reach())
-            } else {
-                Ok(self.decoy(label).await)
-            };
+            return Ok(self.decoy(label).await);
         };
         let (home, mates) = (record.home(), self.agent.mates());
         let reachable = |id| mates.iter().chain(record.visitors()).find(|node| node.id == id);

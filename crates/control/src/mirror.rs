@@ -109,32 +109,32 @@ impl State {
         self.passages.values().filter(|record| record.leaving_for().is_some())
     }
 
+    /// Returns the record that it replaces, whose replicas are still counted.
+    fn insert_tenant(&mut self, record: TenantRecord, owner: &Owner) -> Option<Arc<TenantRecord>> {
+        record.holders().for_each(|node| *self.load.entry(node).or_default() += 1);
+        // Removed first, so that the key shares its text with the new record.
+        let former = self.remove_tenant(&record.name);
+        let record = match owner.machine.commons() {
+            Some(commons) => commons.share(record),
+            None => Arc::new(record),
+        };
+        let own = record.partitions.iter().filter(|it| it.holders().any(|it| it == owner.node));
+        self.own.extend(own.map(|it| (it.id, record.clone())));
+        if record.passage.is_some() {
+            self.passages.insert(record.name.clone(), record.clone());
+        }
+        if record.leaving_for().is_none() {
+            self.restless
+                .extend(record.is_restless().then(|| (record.name.clone(), record.clone())));
+            self.labels.extend(owner.has_names.then(|| (Label::of(&record), record.name.clone())));
+            self.tenants.insert(record.name.clone(), record);
+        }
+        former
+    }
+
     fn apply(&mut self, change: Change, owner: &Owner) {
         let former = match change {
-            Change::Tenant(record) => {
-                record.holders().for_each(|node| *self.load.entry(node).or_default() += 1);
-                // Removed first, so that the key shares its text with the new record.
-                let former = self.remove_tenant(&record.name);
-                let record = match owner.machine.commons() {
-                    Some(commons) => commons.share(record),
-                    None => Arc::new(record),
-                };
-                let own =
-                    record.partitions.iter().filter(|it| it.holders().any(|it| it == owner.node));
-                self.own.extend(own.map(|it| (it.id, record.clone())));
-                if record.passage.is_some() {
-                    self.passages.insert(record.name.clone(), record.clone());
-                }
-                if record.leaving_for().is_none() {
-                    self.restless.extend(
-                        record.is_restless().then(|| (record.name.clone(), record.clone())),
-                    );
-                    self.labels
-                        .extend(owner.has_names.then(|| (Label::of(&record), record.name.clone())));
-                    self.tenants.insert(record.name.clone(), record);
-                }
-                former
-            }
+            Change::Tenant(record) => self.insert_tenant(record, owner),
             Change::Removed { subject: Subject::Tenant(name), .. } => self.remove_tenant(&name),
             Change::Cell(cell) => return drop(self.cells.insert(cell.id, cell)),
             Change::Removed { subject: Subject::Cell(id), .. } => {

@@ -33,7 +33,9 @@ a `WITH` query that stands in for the recursion, which is the usual way round th
 
 **The scripts show one example of a kind.** Some 450 statements written around their findings showed more: a function's name stood for a row and not for
 its value, a view did not hold on to the sequence in its `nextval`, a temporary table could be moved into `public`, and `work_mem` took any text.
-About 50 of those are still accepted where PostgreSQL refuses, mostly checks of DDL and cursors that change no answer, such as `SET STORAGE` on an integer.
+About 50 of those were still accepted where PostgreSQL refuses, mostly checks of DDL and cursors that change no answer. Privileges, columns' options, operator classes,
+`LOCK` and `CLUSTER ON` are checked now (the end of `schema_checks.slt`). Still accepted are, among others, misplaced `UNLOGGED`, contradictory options of a cursor or
+a constraint, settings out of their range, and changing a table under one's own open cursor.
 `ntile` still differs when its first row's argument is NULL.
 
 **Not done.** The catalog's stored rows have no room for a view's defaults, or for `UNLOGGED` and `REPLICA IDENTITY`, without a new kind of entry. The first

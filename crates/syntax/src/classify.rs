@@ -34,6 +34,14 @@ pub(crate) fn classify(tree: &NodeEnum, text: &str) -> Class {
             Class::Execute { name: execute.name.clone(), arguments: first_list(text) }
         }
         NodeEnum::DeallocateStmt(deallocate) => Class::Deallocate(unless_all(&deallocate.name)),
+        NodeEnum::DeclareCursorStmt(declare)
+            if declare.options & (CURSOR_HOLD | CURSOR_SCROLL) != 0
+                && let Some(NodeEnum::SelectStmt(select)) =
+                    declare.query.as_ref().and_then(|it| it.node.as_ref())
+                && !select.locking_clause.is_empty() =>
+        {
+            Class::Unsupported("FOR UPDATE or FOR SHARE in a cursor that is SCROLL or WITH HOLD")
+        }
         NodeEnum::DeclareCursorStmt(declare) => Class::DeclareCursor {
             name: declare.portalname.clone(),
             binary: declare.options & CURSOR_BINARY != 0,

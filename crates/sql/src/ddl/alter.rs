@@ -6,7 +6,8 @@ use rookery_value::{Error, Result, SqlState, Type, Typmod, cell};
 use std::collections::BTreeSet;
 
 use super::column::{
-    admit_column_name, admit_column_type, admit_compression, collation_of, require_identity_type,
+    admit_column_name, admit_column_type, admit_compression, admit_storage, collation_of,
+    require_identity_type,
 };
 use super::constraint::{admit_types, no_such_constraint};
 use super::dependency::Object;
@@ -15,9 +16,9 @@ use super::editor::Editor;
 use super::formula;
 use super::index::require_ordered;
 use super::job::{Fill, Job, Task};
-use super::storage_options::admit_storage_options;
+use super::storage_options::{admit_column_options, admit_storage_options};
 use crate::bind::Clause;
-use crate::catalog::{Column, ColumnDefault, Index, Oid, Relation, Table, Timing};
+use crate::catalog::{Column, ColumnDefault, Index, Method, Oid, Relation, Table, Timing};
 use crate::execute::Frame;
 use crate::tree::{self, each};
 use crate::write::default_of;
@@ -96,9 +97,9 @@ impl Editor<'_, '_> {
                 let (table, index) = self.index_of(oid, &identity.name)?;
                 admit_replica_identity(table, index)?
             }
-            (Kind::AtClusterOn, _) => _ = self.index_of(oid, &command.name)?,
+            (Kind::AtClusterOn, _) => admit_clustering(self.index_of(oid, &command.name)?.1)?,
             (Kind::AtSetOptions | Kind::AtResetOptions, _) => match self.relation(oid) {
-                Relation::Table(table) => _ = table.require(&command.name)?,
+                Relation::Table(table) => admit_options_of_column(table, command)?,
                 other => return Err(other.is_not("a table")),
             },
             (
@@ -180,7 +181,14 @@ impl Editor<'_, '_> {
             (Kind::AtSetCompression, Some(NodeEnum::String(method))) => {
                 admit_compression(&method.sval, table.columns[table.require(name)?].ty)
             }
-            (Kind::AtSetStatistics | Kind::AtSetStorage, _) => table.require(name).map(drop),
+            (Kind::AtSetStorage, Some(NodeEnum::String(storage))) => {
+                admit_storage(&storage.sval, table.columns[table.require(name)?].ty)
+            }
+            (Kind::AtSetStatistics, Some(NodeEnum::Integer(target))) if target.ival < -1 => {
+                let message = format!("statistics target {} is too low", target.ival);
+                Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
+            }
+            (Kind::AtSetStatistics, _) => table.require(name).map(drop),
             (other, _) => Err(unsupported(other, "table")),
         }
     }
@@ -407,6 +415,21 @@ fn is_for(kind: Kind, relation: Relation<'_>) -> bool {
                 | Kind::AtSetAccessMethod
         ),
         Relation::Sequence(_) => false,
+    }
+}
+
+fn admit_clustering(index: &Index) -> Result<()> {
+    if index.method != Method::Btree || index.predicate.is_some() {
+        return Err(Error::unsupported("clustering on this kind of index"));
+    }
+    Ok(())
+}
+
+fn admit_options_of_column(table: &Table, command: &ast::AlterTableCmd) -> Result<()> {
+    table.require(&command.name)?;
+    match (command.subtype(), tree::inner(&command.def)) {
+        (Kind::AtSetOptions, Some(NodeEnum::List(options))) => admit_column_options(&options.items),
+        _ => Ok(()),
     }
 }
 

@@ -216,6 +216,20 @@ pub fn admit_compression(method: &str, ty: Type) -> Result<()> {
     }
 }
 
+pub fn admit_storage(storage: &str, ty: Type) -> Result<()> {
+    match storage.to_ascii_lowercase().as_str() {
+        "plain" => Ok(()),
+        "external" | "extended" | "main" if ty.length() < 0 => Ok(()),
+        "external" | "extended" | "main" => {
+            Err(Error::unsupported(format!("storage other than PLAIN for type {ty}")))
+        }
+        _ => {
+            let message = format!("invalid storage type \"{storage}\"");
+            Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
+        }
+    }
+}
+
 pub fn admit_column_type(name: &str, ty: Type) -> Result<()> {
     if matches!(ty.element().unwrap_or(ty), Type::Void | Type::Record | Type::Unknown) {
         let message = format!("column \"{name}\" has pseudo-type {ty}");

@@ -43,8 +43,8 @@ impl Editor<'_, '_> {
             Relation::Table(table) => table.clone(),
             other => return Err(other.is_not("a table or materialized view")),
         };
-        let parts =
-            each!(IndexElem in create.index_params).map(|element| self.part(&table, element));
+        let parts = each!(IndexElem in create.index_params)
+            .map(|element| self.part(&table, method, element));
         let mut index = Index::new(&create.idxname, parts.collect::<Result<_>>()?);
         (index.unique, index.nulls_distinct) = (create.unique, !create.nulls_not_distinct);
         (index.method, index.options) = (method, options);
@@ -67,7 +67,12 @@ impl Editor<'_, '_> {
         self.add_index(table.oid, index)
     }
 
-    fn part(&mut self, table: &Arc<Table>, element: &ast::IndexElem) -> Result<IndexPart> {
+    fn part(
+        &mut self,
+        table: &Arc<Table>,
+        method: Method,
+        element: &ast::IndexElem,
+    ) -> Result<IndexPart> {
         let (mut expression, mut collation) = (element.expr.as_deref(), &element.collation);
         if let (Some(NodeEnum::CollateClause(clause)), true) =
             (tree::inner(&element.expr), collation.is_empty())
@@ -102,6 +107,7 @@ impl Editor<'_, '_> {
                 }
             }
         };
+        admit_for_method(method, element, ty)?;
         if !collation.is_empty() {
             require_collatable(ty)?;
         }
@@ -249,4 +255,28 @@ pub fn require_ordered(ty: Type) -> Result<()> {
         return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
     }
     Ok(())
+}
+
+/// Whether an index of this method can have such a part, of type `ty`.
+fn admit_for_method(method: Method, element: &ast::IndexElem, ty: Type) -> Result<()> {
+    let has_order = element.ordering() != SortByDir::SortbyDefault
+        || element.nulls_ordering() != SortByNulls::SortbyNullsDefault;
+    if has_order && method != Method::Btree {
+        return Err(Error::unsupported("ASC, DESC or NULLS FIRST or LAST in this kind of index"));
+    }
+    match tree::names(&element.opclass).pop() {
+        None if method == Method::Gin && ty != Type::Jsonb && !ty.is_array() => {
+            let message =
+                format!("data type {ty} has no default operator class for access method \"gin\"");
+            Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
+        }
+        Some(class)
+            if class.ends_with("_pattern_ops") && !ty.is_string()
+                || class == "jsonb_path_ops" && ty != Type::Jsonb =>
+        {
+            let message = format!("operator class \"{class}\" does not accept data type {ty}");
+            Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
+        }
+        _ => Ok(()),
+    }
 }

@@ -53,7 +53,7 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
                 let message = format!("could not obtain lock on relation \"{}\"", name.relname);
                 return Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, message));
             }
-            let oid = context.look_up(|it, names| Ok(find(it, names, name)?.entry())).await?;
+            let oid = context.look_up(|it, names| lockable(find(it, names, name)?)).await?;
             if guess == Some(oid) {
                 break oid;
             }
@@ -66,6 +66,14 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
         }
     }
     Ok(())
+}
+
+fn lockable(relation: Relation<'_>) -> Result<Oid> {
+    match relation {
+        Relation::Table(table) if table.materialized.is_none() => Ok(table.oid),
+        Relation::View(view) => Ok(view.oid),
+        other => Err(other.is_not("a table or a view")),
+    }
 }
 
 /// The store reclaims space and counts rows by itself, so there is only the checking to do.

@@ -18,6 +18,7 @@ mod drop;
 mod editor;
 mod enumeration;
 pub mod formula;
+mod grant;
 mod index;
 mod job;
 mod maintenance;

@@ -40,33 +40,6 @@ impl Editor<'_, '_> {
         self.admit_owner(tree::given(alter.newowner.as_ref())?)
     }
 
-    /// The one user has every privilege for good. So what is granted to anyone changes nothing, and
-    /// nor does what is revoked from everyone else.
-    pub fn grant(&self, grant: &ast::GrantStmt) -> Result<()> {
-        for role in tree::each!(RoleSpec in grant.grantees) {
-            self.admit_owner(role)?;
-            if !grant.is_grant && role.roletype() != RoleSpecType::RolespecPublic {
-                return Err(Error::unsupported("revoking a privilege from the owner"));
-            }
-        }
-        grant.objects.iter().try_for_each(|object| self.find_granted(grant, object))
-    }
-
-    fn find_granted(&self, grant: &ast::GrantStmt, object: &ast::Node) -> Result<()> {
-        use ast::ObjectType::*;
-        let (path, is_schema) =
-            (tree::dotted(object), grant.targtype() == ast::GrantTargetType::AclTargetAllInSchema);
-        match (&object.node, grant.objtype(), &path[..]) {
-            (Some(ast::NodeEnum::RangeVar(name)), ..) => self.find(name).map(drop),
-            (_, kind, [name]) if is_schema || kind == ObjectSchema => {
-                self.names().require_schema(name).map(drop)
-            }
-            (_, ObjectDatabase, [name]) if *name == self.context.session.database() => Ok(()),
-            (_, ObjectType, _) => self.names().require_enumeration(&path).map(drop),
-            _ => Err(Error::unsupported("a privilege on this object")),
-        }
-    }
-
     /// A database has one user, who owns everything in it.
     pub fn admit_owner(&self, role: &ast::RoleSpec) -> Result<()> {
         let is_named = matches!(role.roletype(), RoleSpecType::RolespecCstring);

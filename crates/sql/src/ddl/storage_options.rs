@@ -40,6 +40,20 @@ pub fn admit_storage_options(options: &[Node]) -> Result<Vec<String>> {
     Ok(spelled)
 }
 
+/// Those of a column tune PostgreSQL's estimates.
+pub fn admit_column_options(options: &[Node]) -> Result<()> {
+    for option in each!(DefElem in options) {
+        let (name, value) = (&option.defname, tree::option_text(option).unwrap_or_default());
+        if name != "n_distinct" && name != "n_distinct_inherited" {
+            return Err(invalid(format!("unrecognized parameter \"{name}\"")));
+        }
+        if !value.trim().parse().is_ok_and(|number: f64| number >= -1.0) {
+            return Err(invalid(format!("invalid value for option \"{name}\": {value}")));
+        }
+    }
+    Ok(())
+}
+
 fn check(name: &str, value: &str) -> Result<()> {
     let is_flag = || text::parse(value, Type::Bool, &Default::default()).is_ok();
     let is_valid = match kind_of(name) {

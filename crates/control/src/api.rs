@@ -314,7 +314,7 @@ pub struct NodeLoad {
     pub leads_directory: bool,
     /// Why leaders are kept off it.
     pub slow: Option<String>,
-    /// It keeps tenants over the limit, and is no slower than its peers.
+    /// Its tenants are over the limit, and its own delays are a large part of why.
     pub strained: bool,
     /// The share of its cores that is in use, by anything on the machine.
     pub utilization: f32,
@@ -323,8 +323,10 @@ pub struct NodeLoad {
     pub stolen_share: f32,
     /// How many of its threads were waiting for a processor, on average.
     pub waiting_threads: f32,
-    /// The cores of this machine that are used for each core of a profile.
-    pub price: f32,
+    /// The share of its cores that its replicas' profiles add up to.
+    pub demand: f32,
+    /// How much its utilization is expected to grow with that.
+    pub slope: f32,
     /// The mean of its peers' probes, with the wait for one of its threads.
     pub round_trip_ms: Option<f32>,
     /// The median write of its log.
@@ -389,8 +391,6 @@ pub struct FleetPlan {
     pub nodes_planned: usize,
     /// The fewest that its tenants' latency, their latest peaks and its newest tenants allow.
     pub nodes_min: usize,
-    /// Less than one if ceilings have been lowered, because tenants were over the limit below them.
-    pub derating: f32,
     /// Counts of nodes to hold that against.
     pub bounds: Bounds,
     /// How many different sets of nodes would hold a partition.

@@ -2,12 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::demand::{Activity, Amounts, Demand, Leading, Resource, Series};
+use crate::demand::{Activity, Amounts, Demand, Leading, Series};
 use crate::profile::RECENT_SLOTS;
-
-/// A machine's speed wavers. So one that would be past its ceiling only after a failure, or at another
-/// hour, is left alone up to this.
-const PROCESSOR_TOLERANCE: f32 = 1.15;
 
 /// What a replica is to its partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,28 +112,12 @@ impl Bin {
 
     /// Like [`Bin::fullness`], but only of load that has lasted until now or comes round each day.
     /// A burst that is over keeps a node from being given more, and is no reason to move anything.
-    fn pressure(&self) -> Amounts {
+    pub fn pressure(&self) -> Amounts {
         let lasting = |series: Series| {
             let hours = series.0[RECENT_SLOTS..].iter().copied();
             hours.fold(series.0[0].min(series.0[1]), f32::max)
         };
         self.shares(self.series().map(lasting), 0.0, 0)
-    }
-
-    /// The resource that it must be relieved of, if any, and its share of that ceiling.
-    pub fn overload(&self) -> Option<(Resource, f32)> {
-        let mut pressure = self.pressure();
-        if pressure.of(Resource::Processor) <= PROCESSOR_TOLERANCE
-            && self.present_fullness().of(Resource::Processor) <= 1.0
-        {
-            pressure.0[Resource::Processor as usize] = 0.0;
-        }
-        Some(pressure.greatest()).filter(|&(_, share)| share > 1.0)
-    }
-
-    pub fn present_fullness(&self) -> Amounts {
-        let Amounts([cores, disk, cache, ..]) = self.in_use(2);
-        self.shares([cores, disk, cache], 0.0, 0)
     }
 
     /// What has been in use throughout the latest `windows`.

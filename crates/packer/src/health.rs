@@ -8,6 +8,7 @@
 //! SLOW-2. A node that relapses is held twice as long as the last time.
 //! SLOW-3. After verdicts on spells that ended by themselves at once, the next needs more rounds.
 //! SLOW-4. A node that carries more than its peers needs more rounds, since balancing may cure it.
+//! SLOW-5. One that is also nearly full is overloaded, and its delays are no sign that it is slow.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,8 +21,6 @@ use crate::LIMIT_SECONDS;
 /// The bad rounds that make a node slow. One good round among them is overlooked.
 const ROUNDS_MIN: u32 = 3;
 const ROUNDS_MAX: u32 = 6;
-/// A node is strained if so many of its latest eight rounds were.
-const STRAINED_ROUNDS_MIN: u32 = 6;
 const HOLD_MIN: Duration = Duration::from_secs(30);
 const HOLD_MAX: Duration = Duration::from_secs(480);
 /// A spell that ends this soon after its verdict was not worth the handovers.
@@ -31,7 +30,8 @@ const MEMORY: Duration = Duration::from_secs(600);
 /// A node that is held slow stays so while it is this far from its peers toward the threshold.
 const RECOVERY_SHARE: f32 = 0.7;
 const BUSY_UTILIZATION_MIN: f32 = 0.35;
-const BUSIER_FACTOR: f32 = 1.15;
+const OVERLOADED_UTILIZATION_MIN: f32 = 0.7;
+const BUSIER_FACTOR: f32 = 1.1;
 
 /// What was measured of one node in one round. Times are in seconds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,7 +77,7 @@ pub struct Health {
 struct History {
     /// One bit for each round, with the latest lowest.
     bad_rounds: u32,
-    strained_rounds: u8,
+    strained_rounds: u32,
     hold: Option<Hold>,
     /// How long the last hold asked it to be well, and when that ended.
     released: Option<(Duration, Moment)>,
@@ -148,11 +148,18 @@ impl Health {
             let peers = || round.iter().filter(|it| *it.0 != node).map(|it| it.1);
             let history = self.nodes.entry(node).or_default();
             let strictness = if history.hold.is_some() { RECOVERY_SHARE } else { 1.0 };
-            let slowness = diagnose(vitals, peers, strictness);
-            history.bad_rounds = history.bad_rounds << 1 | u32::from(slowness.is_some());
-            history.strained_rounds = history.strained_rounds << 1 | u8::from(vitals.is_strained());
             let is_busier = vitals.utilization >= BUSY_UTILIZATION_MIN
                 && median(peers().map(|it| it.demand * BUSIER_FACTOR)) < Some(vitals.demand);
+            let is_overloaded = is_busier
+                && vitals.utilization >= OVERLOADED_UTILIZATION_MIN
+                && median(peers().map(|it| it.utilization * BUSIER_FACTOR))
+                    < Some(vitals.utilization);
+            let slowness = diagnose(vitals, peers, strictness).filter(|it| {
+                !is_overloaded || matches!(it.symptom, Symptom::Flush | Symptom::Stolen)
+            });
+            history.bad_rounds = history.bad_rounds << 1 | u32::from(slowness.is_some());
+            history.strained_rounds =
+                history.strained_rounds << 1 | u32::from(vitals.is_strained());
             let doubts = if is_busier { ROUNDS_MAX } else { self.short_spells.len() as u32 };
             let rounds = (ROUNDS_MIN + doubts).min(ROUNDS_MAX);
             match (&mut history.hold, slowness) {
@@ -190,13 +197,9 @@ impl Health {
         self.nodes.get(&node).is_some_and(|it| latest(it.bad_rounds, 2) > 0)
     }
 
-    /// Whether it has long kept tenants over the limit, and is no worse than its peers.
+    /// Whether it has kept tenants over the limit in three of its last four rounds.
     pub fn is_strained(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|it| {
-            it.strained_rounds.count_ones() >= STRAINED_ROUNDS_MIN
-                && it.hold.is_none()
-                && latest(it.bad_rounds, 8) < ROUNDS_MIN
-        })
+        self.nodes.get(&node).is_some_and(|it| latest(it.strained_rounds, 4) >= 3)
     }
 
     fn hold(&mut self, node: NodeId, slowness: Slowness, now: Moment) {

@@ -1,43 +1,63 @@
-//! Which leaders to hand over now: off nodes that are slow, and off those that are much busier than
-//! their followers. A handover copies nothing, so this is the first remedy, and it looks only at the
-//! present load of the partitions that are in use.
+//! Where the leaders of the partitions in use should be now: off nodes that are slow, and spread so
+//! that machines are about equally busy. It looks only at the present load, and is asked every round.
 //!
-//! Each handover costs its tenant a pause and its connections. So balancing takes the few largest
-//! steps, and stops well short of even.
+//! Each move costs its tenant a pause and its connections. So the largest steps are taken first, and
+//! all at once, and it stops short of even. A leader goes to one of its followers if that will do, since
+//! that copies nothing. Only a node that is *pressed* sends one further, and to nodes that are empty.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_runtime::NodeId;
+
+use crate::Line;
 
 /// A slow node's large leaders go only where they leave this utilization, or less.
 const TAKER_UTILIZATION_MAX: f32 = 0.75;
 /// A leader that takes less of a machine than this fits anywhere.
-const SMALL_UTILIZATION: f32 = 0.02;
+const SMALL_UTILIZATION: f32 = 0.01;
 /// Added for each leader that is taken, so that those without any load are spread too.
 const LEADER_UTILIZATION: f32 = 1e-5;
 /// Below this a node is as quick as an idle one, and there is nothing to gain.
 const GIVER_UTILIZATION_MIN: f32 = 0.3;
-const GAP_MIN: f32 = 0.12;
-const GAIN_MIN: f32 = 0.003;
-const BALANCING_MAX: usize = 8;
+/// A node is pressed above the first. It, or one that is strained, is to get down to the second, and
+/// by the third share at least.
+const PRESSED_UTILIZATION: f32 = 0.7;
+const RELIEVED_UTILIZATION: f32 = 0.55;
+const RELIEF_SHARE_MIN: f32 = 0.2;
+/// Between two nodes' utilizations, for a leader to go from one to the other.
+const GAP_MIN: f32 = 0.1;
+const PRESSED_GAP_MIN: f32 = 0.05;
+/// A lighter leader is moved only off a node that is pressed, and only across the wider gap.
+const STEP_MIN: f32 = 0.003;
+/// A move that copies must gain this many times what a handover would.
+const COPY_HANDICAP: f32 = 2.0;
+/// A larger partition changes one replica at most.
+const CHEAP_BYTES_MAX: u64 = 256 << 20;
+/// In one plan.
+const BALANCING_MAX: usize = 96;
+const COPIED_BYTES_MAX: u64 = 8 << 30;
+const OUTSIDERS_MAX: usize = 3;
 /// Leaders go back to a node that has recovered while it is no busier than this above their present one.
-const RETURN_TOLERANCE: f32 = 0.05;
+const RETURN_TOLERANCE: f32 = 0.03;
 /// One in so many goes back each time.
 const RETURN_DIVISOR: usize = 4;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Host {
+    pub zone: Option<String>,
     pub condition: Condition,
-    /// The share of the machine that is used whatever it holds.
-    pub background: f32,
-    /// The share that each core of a profile takes.
-    pub per_core: f32,
+    /// Its tenants are over the limit, and its own delays are a large part of why.
+    pub is_strained: bool,
+    pub cores: f32,
+    pub line: Line,
+    /// What it could take of other nodes' replicas. Zero if it is short of anything but processor.
+    pub room_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
     Sound,
-    /// It takes leaders only from a slow node, since it is being emptied now.
+    /// It is empty or being emptied, and takes leaders only from a node that is slow or pressed.
     Spare,
     /// It takes no leaders.
     Suspect,
@@ -51,6 +71,7 @@ pub struct Led {
     pub voters: Vec<NodeId>,
     pub leader_cores: f32,
     pub replica_cores: f32,
+    pub stored_bytes: u64,
     pub mobility: Mobility,
     /// The node that led it until that was found slow, or at which its connections are pinned.
     pub displaced_from: Option<NodeId>,
@@ -61,6 +82,8 @@ pub enum Mobility {
     Fixed,
     /// It leaves a slow node, and goes back there, but is not moved for balance.
     Reluctant,
+    /// It has lately been moved, and is moved again only off a node that is pressed.
+    Resting,
     Free,
 }
 
@@ -69,7 +92,7 @@ pub struct Handover {
     /// Its index among those given.
     pub partition: usize,
     pub from: NodeId,
-    /// The new leader first.
+    /// The new leader first. Any of them may first need a replica.
     pub voters: Vec<NodeId>,
     pub motive: Motive,
 }
@@ -77,26 +100,26 @@ pub struct Handover {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Motive {
     Evacuate,
-    /// With the utilizations that the two nodes had.
+    /// With the utilization that the old leader's node had, and how many replicas are made.
     Balance {
-        from: f32,
-        to: f32,
+        utilization: f32,
+        copies: usize,
     },
     Return,
 }
 
+impl Led {
+    fn returns_to(&self) -> Option<NodeId> {
+        self.displaced_from.filter(|node| self.voters.iter().skip(1).any(|it| it == node))
+    }
+}
+
 /// Only slow nodes are seen to unless `may_balance`.
 pub fn handovers(hosts: &BTreeMap<NodeId, Host>, led: &[Led], may_balance: bool) -> Vec<Handover> {
-    let utilization = hosts.iter().map(|(&node, host)| (node, host.background)).collect();
-    let mut planner = Planner { hosts, led, utilization, handovers: Vec::new() };
-    for Led { voters, leader_cores, replica_cores, .. } in led {
-        voters.iter().for_each(|&node| planner.add(node, *replica_cores));
-        voters.first().inspect(|&&node| planner.add(node, *leader_cores));
-    }
+    let mut planner = Planner::new(hosts, led);
     planner.evacuate();
     if may_balance {
-        let most = planner.handovers.len() + BALANCING_MAX;
-        while planner.handovers.len() < most && planner.balance_one() {}
+        planner.balance();
         planner.return_some();
     }
     planner.handovers
@@ -106,99 +129,267 @@ struct Planner<'a> {
     hosts: &'a BTreeMap<NodeId, Host>,
     led: &'a [Led],
     utilization: BTreeMap<NodeId, f32>,
+    /// By leader, those that this plan has yet to touch and that have no voter away.
+    movable: BTreeMap<NodeId, Vec<usize>>,
+    /// Of the partitions in use, each in order of id.
+    copysets: BTreeSet<Vec<NodeId>>,
+    /// Leaders are on their way back to these, by degrees.
+    recovering: BTreeSet<NodeId>,
+    /// What this plan copies to each node.
+    taken_bytes: BTreeMap<NodeId, u64>,
     handovers: Vec<Handover>,
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    fn new(hosts: &'a BTreeMap<NodeId, Host>, led: &'a [Led]) -> Planner<'a> {
+        let utilization = hosts.iter().map(|(&node, host)| (node, host.line.base)).collect();
+        let (movable, copysets, taken_bytes, handovers) = Default::default();
+        let recovering = led.iter().filter_map(Led::returns_to).collect();
+        let mut planner = Planner {
+            hosts,
+            led,
+            utilization,
+            movable,
+            copysets,
+            recovering,
+            taken_bytes,
+            handovers,
+        };
+        for (partition, Led { voters, mobility, .. }) in led.iter().enumerate() {
+            planner.add(partition, voters, 1.0);
+            if voters.len() > 1 && voters.iter().all(|node| hosts.contains_key(node)) {
+                planner.copysets.insert(copyset(voters));
+                let movable = planner.movable.entry(voters[0]).or_default();
+                movable.extend((*mobility > Mobility::Fixed).then_some(partition));
+            }
+        }
+        for movable in planner.movable.values_mut() {
+            movable.sort_by(|&a, &b| led[b].leader_cores.total_cmp(&led[a].leader_cores));
+        }
+        planner
+    }
+
     fn evacuate(&mut self) {
-        let mut leaving = self.movable(Mobility::Reluctant);
-        leaving.retain(|&it| self.hosts[&self.led[it].voters[0]].condition == Condition::Slow);
-        leaving.sort_by(|&a, &b| self.led[b].leader_cores.total_cmp(&self.led[a].leader_cores));
-        for partition in leaving {
+        let is_slow = |node: &NodeId| self.hosts[node].condition == Condition::Slow;
+        let leaving = self.movable.iter().filter(|it| is_slow(it.0)).flat_map(|it| it.1.clone());
+        for partition in Vec::from_iter(leaving) {
             let fits = |&node: &NodeId| {
-                matches!(self.hosts[&node].condition, Condition::Sound | Condition::Spare)
-                    && (self.cost(partition, node) <= SMALL_UTILIZATION
+                self.takes_leaders(node, true)
+                    && (self.step(partition, node) <= SMALL_UTILIZATION
                         || self.with(partition, node) <= TAKER_UTILIZATION_MAX)
             };
             let takers = self.led[partition].voters[1..].iter().copied().filter(fits);
-            let best =
-                takers.min_by(|&a, &b| self.with(partition, a).total_cmp(&self.with(partition, b)));
-            best.inspect(|&to| self.hand_over(partition, to, Motive::Evacuate));
-        }
-    }
-
-    /// Makes the handover that most lowers the busier of its two nodes, busiest nodes first.
-    fn balance_one(&mut self) -> bool {
-        let options = self.movable(Mobility::Free).into_iter().flat_map(|partition| {
-            self.led[partition].voters[1..].iter().map(move |&to| (partition, to))
-        });
-        let options = options.filter_map(|(partition, to)| {
-            let leader = self.led[partition].voters[0];
-            let (from, gap) =
-                (self.utilization[&leader], self.utilization[&leader] - self.utilization[&to]);
-            let after = self.with(partition, to).max(from - self.cost(partition, leader));
-            let gain = from - after;
-            // A large leader that only trades its two nodes' places would be sent back by any noise.
-            let is_worth = gain >= GAIN_MIN.max(self.cost(partition, leader) / 3.0);
-            let is_due = from >= GIVER_UTILIZATION_MIN && gap >= GAP_MIN;
-            (is_due && is_worth && self.hosts[&to].condition == Condition::Sound)
-                .then_some((from, gain, partition, to))
-        });
-        let best = options.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        let Some((from, _, partition, to)) = best else { return false };
-        self.hand_over(partition, to, Motive::Balance { from, to: self.utilization[&to] });
-        true
-    }
-
-    fn return_some(&mut self) {
-        let displaced = self.movable(Mobility::Reluctant).into_iter().filter_map(|partition| {
-            let Led { voters, displaced_from, .. } = &self.led[partition];
-            let is_sound = |node: &NodeId| self.hosts[node].condition == Condition::Sound;
-            Some((partition, displaced_from.filter(|it| voters[1..].contains(it) && is_sound(it))?))
-        });
-        let displaced = Vec::from_iter(displaced);
-        let most = self.handovers.len() + displaced.len().div_ceil(RETURN_DIVISOR);
-        for (partition, to) in displaced {
-            let from = self.utilization[&self.led[partition].voters[0]];
-            let room = (from + RETURN_TOLERANCE).max(GIVER_UTILIZATION_MIN);
-            if self.handovers.len() < most && self.with(partition, to) <= room {
-                self.hand_over(partition, to, Motive::Return);
+            if let Some(to) = least(takers, |&node| self.with(partition, node)) {
+                self.make(
+                    partition,
+                    self.led_by(to, &self.led[partition].voters),
+                    Motive::Evacuate,
+                );
             }
         }
     }
 
-    /// Those that this plan has yet to touch, and that have no voter away.
-    fn movable(&self, least: Mobility) -> Vec<usize> {
-        let is_movable = |&partition: &usize| {
-            let Led { voters, mobility, .. } = &self.led[partition];
-            *mobility >= least
-                && voters.len() > 1
-                && voters.iter().all(|node| self.hosts.contains_key(node))
-                && self.handovers.iter().all(|it| it.partition != partition)
+    fn balance(&mut self) {
+        let pressed = self.utilization.iter().filter_map(|(&node, &utilization)| {
+            let aim = RELIEVED_UTILIZATION.min(utilization * (1.0 - RELIEF_SHARE_MIN));
+            (self.hosts[&node].is_strained || utilization > PRESSED_UTILIZATION)
+                .then_some((node, aim))
+        });
+        let aims = BTreeMap::from_iter(pressed);
+        for _ in 0..BALANCING_MAX {
+            let givers = self.utilization.clone().into_iter();
+            let mut givers = Vec::from_iter(givers.filter(|it| it.1 >= GIVER_UTILIZATION_MIN));
+            givers.sort_by(|one, other| other.1.total_cmp(&one.1));
+            let best = givers.into_iter().find_map(|(giver, utilization)| {
+                let aim = aims.get(&giver).copied().filter(|&aim| utilization > aim);
+                Some((utilization, self.best_move(giver, aim)?))
+            });
+            let Some((utilization, (partition, voters))) = best else { return };
+            let copies = self.newcomers(partition, &voters).count();
+            self.make(partition, voters, Motive::Balance { utilization, copies });
+        }
+    }
+
+    /// `aim` is the utilization that it should get down to, if it is pressed.
+    fn best_move(&self, giver: NodeId, aim: Option<f32>) -> Option<(usize, Vec<NodeId>)> {
+        let mobility_min = if aim.is_some() { Mobility::Resting } else { Mobility::Free };
+        let partitions = self.movable.get(&giver)?.iter().copied();
+        let partitions = partitions.filter(|&it| self.led[it].mobility >= mobility_min);
+        let may_copy = self.taken_bytes.values().sum::<u64>() < COPIED_BYTES_MAX;
+        let outsiders = aim.filter(|_| may_copy).map(|aim| self.by_room(aim)).unwrap_or_default();
+        let options = partitions.flat_map(|partition| {
+            let voters = &self.led[partition].voters;
+            let near = voters[1..].iter().map(|&to| self.led_by(to, voters));
+            let far = outsiders.iter().filter(|node| !voters.contains(node));
+            let far = far.filter_map(|&to| self.relocated(partition, to, &outsiders));
+            Vec::from_iter(near.chain(far.take(OUTSIDERS_MAX)).map(|voters| (partition, voters)))
+        });
+        let gains = options.filter_map(|(partition, voters)| {
+            Some((self.gain(partition, &voters, aim.is_some())?, (partition, voters)))
+        });
+        least(gains, |(gain, _)| -gain).map(|(_, option)| option)
+    }
+
+    /// By how much a move lowers the sum of the squares of all utilizations, if it is worth making.
+    fn gain(&self, partition: usize, voters: &[NodeId], is_pressed: bool) -> Option<f32> {
+        let (led, to) = (&self.led[partition], voters[0]);
+        let step = self.step(partition, to);
+        let gap = self.utilization[&led.voters[0]] - self.utilization[&to];
+        let gap_min = match (is_pressed, step >= STEP_MIN) {
+            (true, true) => PRESSED_GAP_MIN,
+            (true, false) | (false, true) => GAP_MIN,
+            (false, false) => return None,
         };
-        (0..self.led.len()).filter(is_movable).collect()
+        // A large leader that only traded its two nodes' places would be sent back by any noise.
+        if gap < gap_min.max(1.3 * step)
+            || !self.takes_leaders(to, is_pressed)
+            || !is_pressed && self.recovering.contains(&to)
+        {
+            return None;
+        }
+        let nodes = led.voters.iter().copied().chain(self.newcomers(partition, voters));
+        let squares = nodes.map(|node| {
+            let change = self.share(led, voters, node) - self.share(led, &led.voters, node);
+            self.utilization[&node].powi(2) - (self.utilization[&node] + change).powi(2)
+        });
+        let is_copy = self.newcomers(partition, voters).next().is_some();
+        Some(squares.sum::<f32>() / if is_copy { COPY_HANDICAP } else { 1.0 })
+            .filter(|&it| it > 0.0)
     }
 
-    fn hand_over(&mut self, partition: usize, to: NodeId, motive: Motive) {
-        let Led { voters, leader_cores, .. } = &self.led[partition];
-        let (from, mut voters) = (voters[0], voters.clone());
-        // The order says who inherits from a leader that fails, and a slow node should be last.
-        voters.sort_by_key(|&node| (node != to, self.hosts[&node].condition == Condition::Slow));
-        self.add(from, -leader_cores);
-        self.add(to, *leader_cores);
-        self.utilization.entry(to).and_modify(|it| *it += LEADER_UTILIZATION);
-        self.handovers.push(Handover { partition, from, voters, motive });
+    /// The nodes that could take a replica, idlest first. An empty node is called on only when those
+    /// in use are nearly at `aim`, so that a little overload does not bring them all back.
+    fn by_room(&self, aim: f32) -> Vec<NodeId> {
+        let rank = |node: &NodeId| {
+            let is_unused = self.hosts[node].condition == Condition::Spare
+                && !self.taken_bytes.contains_key(node);
+            self.utilization[node].max(if is_unused { aim - PRESSED_GAP_MIN } else { 0.0 })
+        };
+        let mut nodes = Vec::from_iter(self.hosts.keys().copied());
+        nodes.retain(|&node| self.takes_leaders(node, true));
+        nodes.sort_by(|one, other| rank(one).total_cmp(&rank(other)));
+        nodes
     }
 
-    fn add(&mut self, node: NodeId, cores: f32) {
-        self.utilization.entry(node).and_modify(|it| *it += cores * self.hosts[&node].per_core);
+    /// The voters with which an outsider would lead a partition. Best is a set that others have, so
+    /// that no node gains a peer. Otherwise it keeps those of its voters that are not too busy.
+    fn relocated(&self, partition: usize, to: NodeId, outsiders: &[NodeId]) -> Option<Vec<NodeId>> {
+        let Led { voters, stored_bytes, .. } = &self.led[partition];
+        let is_easy = |node: &NodeId| self.utilization[node] <= self.with(partition, to) + GAP_MIN;
+        let is_sound = |set: &Vec<NodeId>| {
+            let has_room = |node| {
+                let taken_bytes = self.taken_bytes.get(&node).copied().unwrap_or(0);
+                outsiders.contains(&node)
+                    && taken_bytes + stored_bytes < self.hosts[&node].room_bytes
+            };
+            self.zones(set) >= self.zones(voters) && self.newcomers(partition, set).all(has_room)
+        };
+        let replaced = |set: &[NodeId], leaver, taker| {
+            Some(Vec::from_iter(set.iter().map(|&it| if it == leaver { taker } else { it })))
+                .filter(|new| !set.contains(&taker) && is_sound(new))
+        };
+        let options =
+            voters.iter().filter_map(|&leaver| Some((leaver, replaced(voters, leaver, to)?)));
+        let (_, mut set) = least(options, |(leaver, _)| -self.utilization[leaver])?;
+        if *stored_bytes <= CHEAP_BYTES_MAX {
+            let known = self.copysets.iter().filter(|it| it.contains(&to) && it.len() == set.len());
+            let known = known.filter(|it| it.iter().all(is_easy) && is_sound(it));
+            if let Some(known) = least(known, |it| it.iter().map(|it| self.utilization[it]).sum()) {
+                return Some(self.led_by(to, known));
+            }
+            for leaver in Vec::from_iter(set.iter().copied().filter(|it| !is_easy(it))) {
+                let mut takers = outsiders.iter().filter(|it| is_easy(it));
+                set = takers.find_map(|&taker| replaced(&set, leaver, taker)).unwrap_or(set);
+            }
+        }
+        Some(self.led_by(to, &set))
     }
 
-    fn cost(&self, partition: usize, node: NodeId) -> f32 {
-        self.led[partition].leader_cores * self.hosts[&node].per_core
+    fn return_some(&mut self) {
+        let displaced = self.movable.values().flatten().filter_map(|&partition| {
+            let to = self.led[partition].returns_to();
+            Some((partition, to.filter(|&node| self.takes_leaders(node, false))?))
+        });
+        let displaced = Vec::from_iter(displaced);
+        let most = self.handovers.len() + displaced.len().div_ceil(RETURN_DIVISOR);
+        for (partition, to) in displaced {
+            let voters = &self.led[partition].voters;
+            let room = (self.utilization[&voters[0]] + RETURN_TOLERANCE).max(GIVER_UTILIZATION_MIN);
+            if self.handovers.len() < most && self.with(partition, to) <= room {
+                self.make(partition, self.led_by(to, voters), Motive::Return);
+            }
+        }
+    }
+
+    fn make(&mut self, partition: usize, voters: Vec<NodeId>, motive: Motive) {
+        let led = &self.led[partition];
+        for node in Vec::from_iter(self.newcomers(partition, &voters)) {
+            *self.taken_bytes.entry(node).or_default() += led.stored_bytes;
+        }
+        self.add(partition, &led.voters, -1.0);
+        self.add(partition, &voters, 1.0);
+        self.utilization.entry(voters[0]).and_modify(|it| *it += LEADER_UTILIZATION);
+        self.movable.entry(led.voters[0]).or_default().retain(|&it| it != partition);
+        self.copysets.insert(copyset(&voters));
+        self.handovers.push(Handover { partition, from: led.voters[0], voters, motive });
+    }
+
+    fn add(&mut self, partition: usize, voters: &[NodeId], times: f32) {
+        for &node in voters.iter().filter(|node| self.hosts.contains_key(node)) {
+            let share = self.share(&self.led[partition], voters, node);
+            self.utilization.entry(node).and_modify(|it| *it += share * times);
+        }
+    }
+
+    /// The order says who inherits from a leader that fails, and a slow node should be last.
+    fn led_by(&self, leader: NodeId, voters: &[NodeId]) -> Vec<NodeId> {
+        let mut voters = voters.to_vec();
+        voters
+            .sort_by_key(|&node| (node != leader, self.hosts[&node].condition == Condition::Slow));
+        voters
+    }
+
+    fn takes_leaders(&self, node: NodeId, is_urgent: bool) -> bool {
+        let condition = self.hosts[&node].condition;
+        condition == Condition::Sound || is_urgent && condition == Condition::Spare
+    }
+
+    fn newcomers(&self, partition: usize, voters: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        voters.iter().copied().filter(move |node| !self.led[partition].voters.contains(node))
+    }
+
+    /// Nodes without a zone fail alone.
+    fn zones(&self, voters: &[NodeId]) -> usize {
+        BTreeSet::from_iter(voters.iter().map(|node| self.hosts[node].zone.as_ref().ok_or(node)))
+            .len()
+    }
+
+    /// What a partition would take of `node`, if it had these voters.
+    fn share(&self, led: &Led, voters: &[NodeId], node: NodeId) -> f32 {
+        let cores = match voters.iter().position(|&it| it == node) {
+            Some(0) => led.leader_cores + led.replica_cores,
+            Some(_) => led.replica_cores,
+            None => 0.0,
+        };
+        cores * self.hosts[&node].line.slope / self.hosts[&node].cores
+    }
+
+    /// What leading a partition takes of `node`, beyond following it.
+    fn step(&self, partition: usize, node: NodeId) -> f32 {
+        self.led[partition].leader_cores * self.hosts[&node].line.slope / self.hosts[&node].cores
     }
 
     fn with(&self, partition: usize, node: NodeId) -> f32 {
-        self.utilization[&node] + self.cost(partition, node)
+        self.utilization[&node] + self.step(partition, node)
     }
+}
+
+fn least<T>(items: impl Iterator<Item = T>, key: impl Fn(&T) -> f32) -> Option<T> {
+    items.min_by(|one, other| key(one).total_cmp(&key(other)))
+}
+
+fn copyset(voters: &[NodeId]) -> Vec<NodeId> {
+    let mut set = voters.to_vec();
+    set.sort_unstable();
+    set
 }

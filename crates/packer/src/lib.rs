@@ -4,8 +4,8 @@
 //! A `profile` is what a partition has used over time, and its `demand` what that asks of a leader
 //! and of a follower. Each node has a capacity, in which the `disk` counts by what it has been seen
 //! to do. [`plan`] starts from the present placement and changes as little as it must (`search`).
-//! What a load costs on each machine is measured (`processor`), and tenants' latency limits how tightly
-//! they are packed (`slack`, `peaks`). Between plans, `leaders` are handed over, for balance and for `health`.
+//! Whole machines' load (`processor`) and tenants' latency limit how few nodes it may aim for (`slack`,
+//! `peaks`). Between plans, busy `leaders` are moved for balance, and off nodes whose `health` is poor.
 //!
 //! Everything here is a pure function of measurements, and knows nothing of the cluster.
 //!
@@ -38,10 +38,10 @@ pub use disk::{DiskLearner, DiskModel, Lessons, Written};
 pub use health::{Health, Slowness, Symptom, Vitals, round_trips};
 pub use leaders::{Condition, Handover, Host, Led, Mobility, Motive, handovers};
 pub use peaks::{Arrivals, Level, Peaks};
-pub use processor::{CpuUse, Processor, Processors};
+pub use processor::{CpuUse, Line, Processor, Processors};
 pub use profile::{Estate, Load, Profile, RECENT_SLOTS, SLOTS, Second};
 pub use search::FILL;
-pub use slack::{Busy, Derating, LIMIT_SECONDS, nodes_min};
+pub use slack::{Busy, LIMIT_SECONDS, nodes_min};
 
 pub struct Fleet {
     pub nodes: Vec<Node>,
@@ -50,8 +50,6 @@ pub struct Fleet {
     pub is_calm: bool,
     /// No node is chosen for emptying that would leave fewer in use. See [`nodes_min`].
     pub nodes_min: usize,
-    /// See [`Derating`].
-    pub derating: f32,
 }
 
 pub struct Node {
@@ -59,7 +57,6 @@ pub struct Node {
     pub zone: Option<String>,
     /// `None` for a node that must be neither given anything nor counted on.
     pub capacity: Option<Capacity>,
-    pub processor: Processor,
     /// An earlier plan set out to empty it.
     pub is_spare: bool,
 }
@@ -118,11 +115,7 @@ pub struct Outlook {
     pub in_use: Amounts,
     /// Without the bursts.
     pub lasting_use: Amounts,
-    /// In the worst slot, and after the worst failure of another node.
-    pub peak_use: Amounts,
     pub fullness: Amounts,
-    /// Only of what it has carried for the last few seconds, and with no node failed.
-    pub present_fullness: Amounts,
     pub planned_fullness: Amounts,
     pub replicas: usize,
     pub planned_replicas: usize,
@@ -147,11 +140,7 @@ impl Fleet {
                 .for_each(|&it| *stored.entry(it).or_default() += demand.stored_bytes as f64);
         }
         let ceilings = |node: &Node| {
-            let stored = stored.get(&node.id).map_or(0.0, |&it| it as f32);
-            let Amounts([cores, disk, cache, storage, replicas]) =
-                node.capacity.as_ref()?.ceilings(stored)?;
-            let cores = (cores - node.processor.background_cores) / node.processor.price;
-            Some(Amounts([cores * self.derating, disk * self.derating, cache, storage, replicas]))
+            node.capacity.as_ref()?.ceilings(stored.get(&node.id).map_or(0.0, |&it| it as f32))
         };
         self.nodes.iter().map(ceilings).collect()
     }
@@ -178,13 +167,11 @@ pub fn plan(fleet: &Fleet) -> Plan {
     let nodes = start.bins.iter().zip(&end.bins).map(|(before, after)| Outlook {
         in_use: before.in_use(1),
         lasting_use: before.in_use(RECENT_SLOTS),
-        peak_use: before.peaks(),
         fullness: before.fullness(),
-        present_fullness: before.present_fullness(),
         planned_fullness: after.fullness(),
         replicas: before.partitions.len(),
         planned_replicas: after.partitions.len(),
-        shortage: after.overload().map(|(resource, _)| resource),
+        shortage: Some(after.pressure().greatest()).filter(|it| it.1 > 1.0).map(|it| it.0),
     });
     Plan { moves, nodes: nodes.collect(), copysets: end.copysets() }
 }

@@ -1,29 +1,32 @@
-//! What a tenant's load costs on one machine, counting all that the machine does.
+//! How busy each machine is, counting all that it does, and how that would change with its load.
 //!
-//! Profiles count the time of the node's own process, at the mean speed of the fleet. A machine also
-//! runs the kernel's network stack and perhaps a tunnel, may be slower than the others, and may lose
-//! time to neighbours. So each is measured as a whole, and that is explained as a *price* for every
-//! core that the profiles put on it, and a *background* which would stay if they left. A
-//! price is learned only under load, since it is also applied to the busy hours of the past.
+//! Profiles count the time of the node's own process. A machine also runs the kernel's network stack
+//! and perhaps a tunnel, and may lose time to neighbours. And its use is far from proportional to its
+//! load: the first thousand transactions a second wake a thread and send a packet each, and later ones
+//! share those. So the fleet's machines are fitted to one line, whose slope is the *marginal* cost of
+//! load. Each machine keeps its own distance from that line, which is how a slower one gets less.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// What each round keeps of the earlier ones.
-const MEMORY: f32 = 0.85;
+const MEMORY: f32 = 0.75;
+/// When the fleet's load grows by this factor in one round, they are forgotten.
+const SURGE_FACTOR: f32 = 1.3;
 /// The kernel and a tunnel may together make the node's work this many times as dear.
 const OVERHEAD_MAX: f32 = 2.5;
-/// Between one node's price and the fleet's, either way.
-const PRICE_RATIO_MAX: f32 = 2.0;
-/// Shares of its cores in tenants' use. Below the first a machine's use says nothing of its price.
-const TELLING_SHARE: Range<f32> = 0.03..0.1;
-/// A first guess at a price counts for as much as this many cores at the real one.
-const GUESS_CORES: f32 = 0.02;
-/// Of its cores. A node that loses more is not full but slow, which its peers find out.
-const BACKGROUND_SHARE_MAX: f32 = 0.4;
+/// With less of its cores in tenants' use, a machine says nothing of what load costs.
+const TELLING_SHARE: f32 = 0.03;
+/// The marginal cost, as a share of the mean cost. The guess is off by less than twice either way.
+const MARGINAL_SHARE: RangeInclusive<f32> = 0.35..=1.0;
+const MARGINAL_SHARE_GUESS: f32 = 0.6;
+/// A fit counts only with so many machines, whose loads differ so much and explain so much.
+const FIT_MACHINES_MIN: usize = 4;
+const FIT_SPREAD_MIN: f32 = 0.25;
+const FIT_EXPLAINED_MIN: f32 = 0.5;
 /// Other work fills a machine no further than this, unless the node's threads have to wait for it.
 const UNFELT_UTILIZATION_MAX: f32 = 0.5;
 
@@ -51,81 +54,110 @@ impl CpuUse {
         machine.max(self.own_cores / self.cores).clamp(0.0, 1.0)
     }
 
-    /// As much of the machine's work as could be for the node's sake. On a shared one, that is its own.
-    fn attributable_cores(&self) -> f32 {
+    /// As much of that as could be for the node's sake. On a shared machine, that is its own work.
+    fn attributable(&self) -> f32 {
         let overhead = if self.processors > self.cores { 1.0 } else { OVERHEAD_MAX };
-        (self.utilization() * self.cores).min(self.own_cores * overhead)
+        self.utilization().min(self.own_cores * overhead / self.cores)
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// One machine over the last few rounds, in shares of its cores.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Processor {
-    /// The machine's cores that are used for each core of a profile.
-    pub price: f32,
-    pub background_cores: f32,
+    pub utilization: f32,
+    /// The part of that which would leave with its tenants.
+    pub attributable: f32,
+    /// What the profiles of its replicas add up to.
+    pub demand: f32,
 }
 
-impl Default for Processor {
-    fn default() -> Processor {
-        Processor { price: 1.0, background_cores: 0.0 }
-    }
+/// A machine's utilization is expected to be `base + slope * demand`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Line {
+    pub base: f32,
+    pub slope: f32,
 }
 
-/// The latest loads of a fleet's machines.
 #[derive(Debug, Default)]
-pub struct Processors(BTreeMap<NodeId, Measured>);
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Measured {
-    cores: f32,
-    lately: Cores,
-    under_load: Cores,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Cores {
-    profiled: f32,
-    used: f32,
-}
-
-impl Cores {
-    fn approach(&mut self, new: Cores, weight: f32) {
-        self.profiled += (new.profiled - self.profiled) * weight;
-        self.used += (new.used - self.used) * weight;
-    }
-
-    fn price(&self, guess: f32) -> f32 {
-        (self.used + GUESS_CORES * guess) / (self.profiled + GUESS_CORES)
-    }
+pub struct Processors {
+    machines: BTreeMap<NodeId, Processor>,
+    /// As last fitted.
+    marginal_share: Option<f32>,
+    rounds_since_surge: u32,
 }
 
 impl Processors {
-    /// Notes what a machine used while its replicas asked `profiled` cores of it.
-    pub fn observe(&mut self, node: NodeId, profiled: f32, cpu: CpuUse) {
-        let lately = Cores { profiled, used: cpu.utilization() * cpu.cores };
-        if !(lately.profiled + lately.used).is_finite() {
-            return;
+    /// Notes what each machine used in a round, while its replicas asked so many cores of it.
+    pub fn observe(&mut self, round: &[(NodeId, f32, CpuUse)]) {
+        let round = round.iter().filter(|(_, cores, cpu)| (cores + cpu.utilization()).is_finite());
+        let demand: f32 = round.clone().map(|(_, cores, cpu)| cores / cpu.cores).sum();
+        let usual: f32 = self.machines.values().map(|it| it.demand).sum();
+        let is_surge = demand > SURGE_FACTOR * usual + TELLING_SHARE;
+        self.rounds_since_surge =
+            if is_surge { 0 } else { self.rounds_since_surge.saturating_add(1) };
+        let memory = if is_surge { 0.0 } else { MEMORY };
+        for &(node, cores, cpu) in round {
+            let (utilization, attributable) = (cpu.utilization(), cpu.attributable());
+            let new = Processor { utilization, attributable, demand: cores / cpu.cores };
+            let old = self.machines.entry(node).or_insert(new);
+            let blend = |old: &mut f32, new: f32| *old = new + (*old - new) * memory;
+            blend(&mut old.utilization, new.utilization);
+            blend(&mut old.attributable, new.attributable);
+            blend(&mut old.demand, new.demand);
         }
-        let measured = self.0.entry(node).or_insert(Measured { lately, ..Measured::default() });
-        let Range { start, end } = TELLING_SHARE;
-        let trust = ((profiled / cpu.cores - start) / (end - start)).clamp(0.0, 1.0);
-        measured.cores = cpu.cores;
-        measured.lately.approach(lately, 1.0 - MEMORY);
-        let used = cpu.attributable_cores();
-        measured.under_load.approach(Cores { profiled, used }, (1.0 - MEMORY) * trust);
+        self.marginal_share = self.fit().or(self.marginal_share);
+    }
+
+    /// Whether the load has stopped growing, so that it is known what there is to balance.
+    pub fn is_steady(&self) -> bool {
+        self.rounds_since_surge >= 2
     }
 
     pub fn retain(&mut self, is_member: impl Fn(NodeId) -> bool) {
-        self.0.retain(|&node, _| is_member(node));
+        self.machines.retain(|&node, _| is_member(node));
     }
 
     pub fn of(&self, node: NodeId) -> Processor {
-        let Measured { cores, lately, under_load } = self.0.get(&node).copied().unwrap_or_default();
-        let sum = |of: fn(&Cores) -> f32| self.0.values().map(|it| of(&it.under_load)).sum();
-        let fleet = Cores { profiled: sum(|it| it.profiled), used: sum(|it| it.used) };
-        let fleet = fleet.price(1.0).clamp(1.0, OVERHEAD_MAX * PRICE_RATIO_MAX);
-        let price = under_load.price(fleet).clamp(fleet / PRICE_RATIO_MAX, fleet * PRICE_RATIO_MAX);
-        let rest = lately.used - price * lately.profiled;
-        Processor { price, background_cores: rest.clamp(0.0, BACKGROUND_SHARE_MAX * cores) }
+        self.machines.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn line(&self, node: NodeId) -> Line {
+        let Some(mean) = self.mean_loaded() else {
+            return Line { base: self.of(node).utilization, slope: 1.0 };
+        };
+        let marginal_share = self.marginal_share.unwrap_or(MARGINAL_SHARE_GUESS);
+        let slope = marginal_share * mean.attributable / mean.demand;
+        let base_of = |it: Processor| it.utilization - slope * it.demand;
+        let (own, usual) = (base_of(self.of(node)), base_of(mean));
+        // One that has little load has yet to pay the cost of having any.
+        let trust = (2.0 * self.of(node).demand / mean.demand).min(1.0);
+        Line { base: own.max(usual + (own - usual) * trust), slope }
+    }
+
+    fn loaded(&self) -> impl Iterator<Item = &Processor> {
+        self.machines.values().filter(|it| it.demand >= TELLING_SHARE)
+    }
+
+    fn mean_loaded(&self) -> Option<Processor> {
+        let count = Some(self.loaded().count() as f32).filter(|&count| count > 0.0)?;
+        let mean = |of: fn(&Processor) -> f32| self.loaded().map(of).sum::<f32>() / count;
+        let (utilization, attributable) = (mean(|it| it.utilization), mean(|it| it.attributable));
+        Some(Processor { utilization, attributable, demand: mean(|it| it.demand) })
+    }
+
+    /// By least squares. Once loads are balanced they tell nothing, and the last fit stands.
+    fn fit(&self) -> Option<f32> {
+        let (mean, count) = (self.mean_loaded()?, self.loaded().count());
+        let moment = |of: fn(f32, f32) -> f32| {
+            let each =
+                |it: &Processor| of(it.demand - mean.demand, it.utilization - mean.utilization);
+            self.loaded().map(each).sum::<f32>() / count as f32
+        };
+        let (xx, xy, yy) = (moment(|x, _| x * x), moment(|x, y| x * y), moment(|_, y| y * y));
+        let is_telling = count >= FIT_MACHINES_MIN
+            && xx.sqrt() >= FIT_SPREAD_MIN * mean.demand
+            && xy > (FIT_EXPLAINED_MIN * xx * yy).sqrt();
+        let share = xy / xx * mean.demand / mean.attributable;
+        is_telling.then(|| share.clamp(*MARGINAL_SHARE.start(), *MARGINAL_SHARE.end()))
     }
 }

@@ -19,8 +19,6 @@ const FILL_TO_FINISH: f32 = 0.92;
 /// On paper, and until smaller replicas have made way.
 const CRAMMED: f32 = 1.0;
 const DESPERATE: f32 = 1.2;
-/// Above this, and with what it would inherit from a peer, a node has little room to give.
-const ROOMY: f32 = 0.6;
 /// A move must take this share of a ceiling off a node to be worth its disturbance.
 const RELIEF_MIN: f32 = 0.002;
 /// What moving a replica costs besides its bytes, in bytes.
@@ -32,17 +30,12 @@ impl Board<'_> {
     /// Takes load off every node that is past a ceiling.
     pub fn relieve(&mut self) {
         let pressed =
-            self.bins.iter().enumerate().filter_map(|(node, it)| Some((node, it.overload()?)));
-        let mut pressed: Vec<_> = pressed.collect();
-        // With all processors nearly full, each move would only be undone by the next waver of the load.
-        let busy = |node: usize| self.bins[node].present_fullness().of(Resource::Processor);
-        if self.open_nodes().all(|node| busy(node) > ROOMY) {
-            pressed.retain(|(_, (resource, _))| *resource != Resource::Processor);
-        }
+            (0..self.bins.len()).map(|node| (node, self.bins[node].pressure().greatest()));
+        let mut pressed: Vec<_> = pressed.filter(|(_, (_, share))| *share > 1.0).collect();
         pressed.sort_by(|one, other| other.1.1.total_cmp(&one.1.1));
         for limit in [FILL, BRIM] {
             for &(node, (resource, share)) in &pressed {
-                if limit == BRIM && self.bins[node].overload().is_none_or(|it| it.1 < DESPERATE) {
+                if limit == BRIM && self.bins[node].pressure().greatest().1 < DESPERATE {
                     continue;
                 }
                 let reason = Reason::Relieve { node: self.fleet.nodes[node].id, resource, share };

@@ -240,7 +240,6 @@ impl FleetPlan {
         self.nodes_in_use += other.nodes_in_use;
         self.nodes_planned += other.nodes_planned;
         self.nodes_min += other.nodes_min;
-        self.derating = self.derating.min(other.derating);
         self.bounds.at_least += other.bounds.at_least;
         self.bounds.by_declared_sizes += other.bounds.by_declared_sizes;
         self.bounds.by_declared_rates += other.bounds.by_declared_rates;

@@ -82,7 +82,7 @@ fn a_fleet_that_is_slow_everywhere_is_strained_and_has_no_slow_node() {
         |_, _| awful,
         |second, health| {
             assert!(health.slow().next().is_none());
-            assert_eq!(health.is_strained(NodeId(3)), second >= 12);
+            assert_eq!(health.is_strained(NodeId(3)), second >= 6);
         },
     );
 }
@@ -112,6 +112,16 @@ fn short_spells_that_wander_through_the_fleet_soon_move_nothing() {
 #[test]
 fn a_node_that_carries_more_than_its_peers_is_given_time_to_be_balanced() {
     assert_eq!(verdicts(one(Vitals { demand: 0.5, ..FAR }, |_| true)), [(12, vec![3])]);
+}
+
+#[test]
+fn a_node_that_its_own_tenants_overload_is_strained_and_not_slow() {
+    let full = Vitals { round_trip: Some(0.009), utilization: 0.85, ..STRAINED };
+    play(100, one(Vitals { demand: 0.5, ..full }, |_| true), |second, health| {
+        assert!(health.slow().next().is_none() && !health.is_suspect(NodeId(3)));
+        assert_eq!(health.is_strained(NodeId(3)), second >= 6);
+    });
+    assert_eq!(verdicts(one(full, |_| true)), [(6, vec![3])], "but one that a neighbour fills is");
 }
 
 #[test]

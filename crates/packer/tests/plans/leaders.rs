@@ -1,127 +1,216 @@
-//! Leaders on six machines of four cores, each of which shares replicas with four others.
+//! Leaders on twelve machines in three zones, which are measured, planned for and changed in turn.
+//!
+//! The machines are like those of a real run: the first load takes two fifths of one, and each further
+//! thousand transactions a second take a twentieth.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use rookery_packer::{Condition, Handover, Host, Led, Mobility, Motive, handovers};
+use rookery_packer::{
+    Condition, CpuUse, Handover, Host, Led, Mobility, Motive, Processors, handovers,
+};
 use rookery_runtime::NodeId;
 
-const SETS: [[u64; 3]; 4] = [[0, 1, 2], [3, 4, 5], [0, 3, 4], [1, 2, 5]];
+const NODES: u64 = 12;
+const SETS: [[u64; 3]; 8] =
+    [[0, 1, 2], [3, 4, 5], [6, 7, 8], [9, 10, 11], [0, 4, 8], [3, 7, 11], [6, 10, 2], [9, 1, 5]];
+const CORES_PER_TPS: f32 = 250e-6;
+const LEADING_SHARE: f32 = 0.7;
 
+#[derive(Default)]
 struct Floor {
-    hosts: BTreeMap<NodeId, Host>,
     led: Vec<Led>,
+    conditions: BTreeMap<u64, Condition>,
+    slowness: BTreeMap<u64, f32>,
+    processors: Processors,
 }
 
 impl Floor {
-    /// Each node leads twenty tenants, which together take `utilization` of it.
-    fn at(utilization: f32) -> Floor {
-        let host = Host { condition: Condition::Sound, background: 0.0, per_core: 0.25 };
-        let hosts = (0..6).map(|node| (NodeId(node), host)).collect();
-        let mut floor = Floor { hosts, led: Vec::new() };
-        (0..6).for_each(|node| floor.add(node, 20, utilization / 20.0));
+    /// Each node leads twenty tenants, which together send `tps`.
+    fn at(tps: f32) -> Floor {
+        let mut floor = Floor::default();
+        (0..NODES).for_each(|node| floor.add(node, 20, tps / 20.0));
         floor
     }
 
-    fn add(&mut self, leader: u64, count: usize, utilization: f32) {
-        for set in SETS.iter().filter(|set| set.contains(&leader)).cycle().take(count) {
-            let mut voters = set.map(NodeId).to_vec();
-            voters.sort_by_key(|node| node.0 != leader);
-            let (leader_cores, mobility) = (utilization * 4.0, Mobility::Free);
-            self.led.push(Led {
-                voters,
-                leader_cores,
-                replica_cores: 0.0,
-                mobility,
-                displaced_from: None,
-            });
-        }
+    fn add(&mut self, leader: u64, count: usize, tps: f32) {
+        let sets = SETS.iter().filter(|set| set.contains(&leader));
+        sets.cycle().take(count).for_each(|&set| self.add_on(leader, set, tps));
     }
 
-    fn host(&mut self, node: u64) -> &mut Host {
-        self.hosts.get_mut(&NodeId(node)).unwrap()
+    fn add_on(&mut self, leader: u64, set: [u64; 3], tps: f32) {
+        let (mut voters, cores) = (set.map(NodeId).to_vec(), tps * CORES_PER_TPS);
+        voters.sort_by_key(|node| node.0 != leader);
+        self.led.push(Led {
+            voters,
+            leader_cores: cores * LEADING_SHARE,
+            replica_cores: cores * (1.0 - LEADING_SHARE) / 3.0,
+            stored_bytes: 2 << 20,
+            mobility: Mobility::Free,
+            displaced_from: None,
+        });
     }
 
-    /// Makes rounds of handovers until there are none, and returns how many each had.
-    fn settle(&mut self) -> Vec<usize> {
-        let round = |_| {
-            let made = handovers(&self.hosts, &self.led, true);
-            for Handover { partition, from, voters, motive } in made.clone() {
-                self.led[partition].voters = voters;
-                self.led[partition].displaced_from = (motive == Motive::Evacuate).then_some(from);
-            }
-            made.len()
+    fn cores(&self, node: u64) -> f32 {
+        let held = self.led.iter().filter(|it| it.voters.contains(&NodeId(node)));
+        held.map(|it| it.replica_cores).chain(self.led_by(node).map(|it| it.leader_cores)).sum()
+    }
+
+    fn utilization(&self, node: u64) -> f32 {
+        let tps = self.cores(node) / CORES_PER_TPS * self.slowness.get(&node).unwrap_or(&1.0);
+        (0.4 * (tps / 700.0).min(1.0) + tps * 0.05e-3).min(1.0)
+    }
+
+    fn busiest(&self) -> f32 {
+        (0..NODES).map(|node| self.utilization(node)).fold(0.0, f32::max)
+    }
+
+    fn round(&mut self) -> Vec<Handover> {
+        let readings = Vec::from_iter((0..NODES).map(|node| {
+            let used = 4.0 * self.utilization(node);
+            let (own_cores, idle_cores, waiting_threads) = (used / 2.0, 4.0 - used, used);
+            let cpu = CpuUse {
+                cores: 4.0,
+                processors: 4.0,
+                own_cores,
+                idle_cores,
+                waiting_threads,
+                stolen_share: 0.0,
+            };
+            (NodeId(node), self.cores(node), cpu)
+        }));
+        (0..10).for_each(|_| self.processors.observe(&readings));
+        let host = |node: u64| Host {
+            zone: Some((node % 3).to_string()),
+            condition: self.conditions.get(&node).copied().unwrap_or(Condition::Sound),
+            is_strained: self.utilization(node) > 0.67,
+            cores: 4.0,
+            line: self.processors.line(NodeId(node)),
+            room_bytes: 1 << 40,
         };
-        (0..100).map(round).take_while(|&count| count > 0).collect()
+        let hosts = (0..NODES).map(|node| (NodeId(node), host(node))).collect();
+        let made = handovers(&hosts, &self.led, true);
+        for Handover { partition, from, voters, motive } in made.clone() {
+            assert_eq!(BTreeSet::from_iter(voters.iter().map(|node| node.0 % 3)).len(), 3);
+            let is_spare = |node: &u64, it: &Condition| {
+                *it == Condition::Spare && voters.contains(&NodeId(*node))
+            };
+            self.conditions.retain(|node, it| !is_spare(node, it));
+            self.led[partition].voters = voters;
+            self.led[partition].displaced_from = (motive == Motive::Evacuate).then_some(from);
+        }
+        made
+    }
+
+    /// Makes rounds until one moves nothing, and returns how many moves each had.
+    fn settle(&mut self) -> Vec<usize> {
+        (0..100).map(|_| self.round().len()).take_while(|&count| count > 0).collect()
     }
 
     fn led_by(&self, node: u64) -> impl Iterator<Item = &Led> {
         self.led.iter().filter(move |it| it.voters[0].0 == node)
     }
 
-    fn counts(&self) -> [usize; 6] {
-        [0, 1, 2, 3, 4, 5].map(|node| self.led_by(node).count())
+    fn counts(&self) -> Vec<usize> {
+        (0..NODES).map(|node| self.led_by(node).count()).collect()
     }
 
-    fn busiest(&self) -> f32 {
-        let utilization = |(node, host): (&NodeId, &Host)| {
-            let cores: f32 = self.led_by(node.0).map(|it| it.leader_cores).sum();
-            host.background + host.per_core * cores
-        };
-        self.hosts.iter().map(utilization).fold(0.0, f32::max)
+    fn copysets(&self) -> usize {
+        BTreeSet::from_iter(self.led.iter().map(|it| BTreeSet::from_iter(&it.voters))).len()
     }
+}
+
+/// Forty of them, which send 48,000 a second. The largest is ten times the smallest.
+fn large_tenants() -> impl Iterator<Item = (u64, f32)> {
+    (0..40).map(|number| (number, 296.0 * 10_f32.powf((number * 7 % 40) as f32 / 39.0)))
 }
 
 #[test]
 fn a_slow_nodes_leaders_leave_at_once_for_all_its_peers_and_come_back_by_degrees() {
-    let mut floor = Floor::at(0.2);
-    floor.host(0).condition = Condition::Slow;
+    let mut floor = Floor::at(1000.0);
+    floor.conditions.insert(0, Condition::Slow);
     assert_eq!(floor.settle(), [20]);
-    assert_eq!(floor.counts(), [0, 25, 25, 25, 25, 20]);
+    assert_eq!(floor.counts(), [0, 25, 25, 20, 25, 20, 20, 20, 25, 20, 20, 20]);
     assert!(floor.led[..20].iter().all(|it| it.voters[2].0 == 0), "nor is it their heir");
-    floor.host(0).condition = Condition::Sound;
+    floor.conditions.clear();
     assert_eq!(floor.settle(), [5, 4, 3, 2, 2, 1, 1, 1, 1]);
-    assert_eq!(floor.counts(), [20; 6]);
+    assert_eq!(floor.counts(), [20; 12]);
 }
 
 #[test]
 fn they_go_to_no_suspect_and_a_large_one_to_no_node_that_it_would_overload() {
-    let mut floor = Floor::at(0.3);
-    floor.add(0, 1, 0.6);
-    (floor.host(0).condition, floor.host(1).condition) = (Condition::Slow, Condition::Suspect);
+    let mut floor = Floor::at(2000.0);
+    floor.add(0, 1, 9000.0);
+    floor.conditions.extend([(0, Condition::Slow), (1, Condition::Suspect)]);
     floor.settle();
-    assert_eq!(floor.counts()[..2], [1, 20]);
-    assert!(floor.led_by(0).all(|it| it.leader_cores > 2.0));
+    assert!(floor.led_by(0).map(|it| it.leader_cores > 1.0).eq([true]));
+    assert!(floor.led_by(1).count() <= 20);
 }
 
 #[test]
-fn large_tenants_that_began_on_one_node_are_spread_with_a_few_handovers() {
-    let mut floor = Floor::at(0.1);
-    floor.add(0, 5, 0.2);
-    assert_eq!(floor.settle().len(), 1);
-    assert!(floor.busiest() < 0.31);
+fn large_tenants_that_fell_unevenly_are_spread_in_one_round() {
+    let mut floor = Floor::at(1000.0);
+    large_tenants().for_each(|(number, tps)| floor.add(number * number % 11, 1, tps));
+    assert!(floor.busiest() > 0.85);
+    let moves = floor.round().len();
+    assert!(floor.busiest() < 0.71, "{}", floor.busiest());
+    let more = floor.settle();
+    assert!(floor.busiest() < 0.69, "{}", floor.busiest());
+    assert!(moves + more.iter().sum::<usize>() < 20 && more.len() <= 2, "{moves} {more:?}");
+    assert!(floor.copysets() <= 10, "{}", floor.copysets());
+}
+
+fn packed(load_share: f32) -> Floor {
+    let mut floor = Floor::default();
+    floor.conditions.extend((3..NODES).map(|node| (node, Condition::Spare)));
+    let small = (0..240).map(|number| (number, 50.0));
+    for (number, tps) in large_tenants().chain(small) {
+        floor.add_on(number % 3, SETS[0], tps * load_share);
+    }
+    floor
+}
+
+#[test]
+fn a_packed_fleet_that_is_swamped_spreads_over_its_empty_nodes_at_once() {
+    let mut floor = packed(1.0);
+    floor.round();
+    floor.round();
+    assert!(floor.busiest() < 0.72, "{}", floor.busiest());
+    assert!(floor.settle().len() <= 2 && floor.busiest() < 0.69, "{}", floor.busiest());
+    assert!(floor.copysets() <= 8, "{}", floor.copysets());
+}
+
+#[test]
+fn one_that_is_a_little_overloaded_takes_only_a_few_of_them_and_one_that_is_not_takes_none() {
+    let nodes_at = |load_share| {
+        let mut floor = packed(load_share);
+        floor.settle();
+        NODES as usize - floor.conditions.len()
+    };
+    assert_eq!(nodes_at(0.25), 3);
+    assert!((4..=7).contains(&nodes_at(0.3)), "{}", nodes_at(0.3));
 }
 
 #[test]
 fn a_machine_that_is_half_as_fast_ends_up_with_less() {
-    let mut floor = Floor::at(0.4);
-    floor.host(0).per_core *= 2.0;
-    assert!(floor.settle().iter().sum::<usize>() <= 10);
-    assert!(floor.busiest() < 0.57, "{}", floor.busiest());
+    let mut floor = Floor::at(4000.0);
+    floor.slowness.insert(0, 2.0);
+    assert!(floor.settle().iter().sum::<usize>() <= 20);
+    assert!(floor.busiest() < 0.68, "{}", floor.busiest());
 }
 
 #[test]
 fn nothing_moves_in_a_fleet_that_is_light_or_nearly_even_or_full_everywhere() {
-    for (utilization, more) in [(0.05, 0.2), (0.5, 0.1), (1.5, 0.1)] {
-        let mut floor = Floor::at(utilization);
+    for (tps, more) in [(100.0, 300.0), (3000.0, 1000.0), (9000.0, 500.0)] {
+        let mut floor = Floor::at(tps);
         floor.add(0, 4, more / 4.0);
-        assert!(floor.settle().is_empty(), "{utilization}");
+        assert!(floor.settle().is_empty(), "{tps}");
     }
 }
 
 #[test]
 fn a_tenant_that_fills_any_node_is_left_on_its_own_and_not_passed_round() {
-    let mut floor = Floor::at(0.1);
-    floor.add(0, 1, 0.8);
-    assert!(floor.settle().len() < 5);
-    assert!(floor.led_by(0).any(|it| it.leader_cores > 3.0));
+    let mut floor = Floor::at(1000.0);
+    floor.add(0, 1, 10_000.0);
+    assert!(floor.settle().len() < 3);
+    assert!(floor.led_by(0).map(|it| it.leader_cores > 1.0).eq([true]));
 }

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::{
-    Capacity, Demand, DiskModel, Fleet, Load, Node, Partition, Plan, Processor, Resource, SLOTS,
-    plan,
+    Capacity, Demand, DiskModel, Fleet, Load, Node, Partition, Plan, Resource, SLOTS, plan,
 };
 use rookery_runtime::NodeId;
 
@@ -45,11 +44,10 @@ impl Stage {
             id: NodeId(id),
             zone: id.checked_rem(zones).map(|zone| zone.to_string()),
             capacity: Some(shape.clone()),
-            processor: Processor::default(),
             is_spare: false,
         });
         let (nodes, partitions) = (nodes.collect(), Vec::new());
-        let fleet = Fleet { nodes, partitions, is_calm: true, nodes_min: 0, derating: 1.0 };
+        let fleet = Fleet { nodes, partitions, is_calm: true, nodes_min: 0 };
         Stage { fleet, shape, truth: Vec::new() }
     }
 

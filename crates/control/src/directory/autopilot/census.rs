@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rookery_layout::{PartitionId, TenantId};
-use rookery_packer::{Capacity, Estate, Load, Processor, Processors, Profile, Second};
+use rookery_packer::{Capacity, Estate, Load, Processors, Profile, Second};
 use rookery_runtime::{Moment, NodeId};
 use rookery_transaction::Usage;
 
@@ -26,6 +26,7 @@ use crate::{Error, Result, agent};
 const READING_PATIENCE: Duration = Duration::from_secs(1);
 const SAVE_PAUSE: Duration = Duration::from_secs(20);
 const PRESENT_SECONDS: f64 = 10.0;
+const LATEST_HALF_LIFE_SECONDS: f64 = 2.0;
 const PROFILES_PER_COMMIT_MAX: usize = 256;
 
 /// What a replica spends on an entry, before the fleet's factor is applied.
@@ -50,7 +51,7 @@ pub struct Census {
     now: Second,
     /// What each node last said of itself.
     capacities: BTreeMap<NodeId, Capacity>,
-    processors: Processors,
+    pub(super) processors: Processors,
     /// When any tenant last did anything.
     stirred_at: Second,
     /// Of the tenants whose rows are being moved.
@@ -66,6 +67,8 @@ pub struct Census {
 #[derive(Default)]
 struct Counted {
     profile: Profile,
+    /// Over its latest readings, and when the last of them was.
+    latest: (Load, Second),
     cache_misses: u64,
     leader: Option<NodeId>,
     /// Its transactions, and those that crossed partitions, at the last reading.
@@ -89,6 +92,11 @@ impl Census {
     /// What it has used over the last few seconds.
     pub fn present(&self, profile: &Profile) -> Load {
         profile.mean(self.now, PRESENT_SECONDS)
+    }
+
+    /// Like [`Census::present`], but it follows a change within two or three rounds.
+    pub fn latest(&self, partition: PartitionId) -> Load {
+        self.partitions.get(&partition).map(|it| it.latest_at(self.now)).unwrap_or_default()
     }
 
     /// Of all partitions with lasting traffic that is no bulk load.
@@ -126,10 +134,6 @@ impl Census {
 
     pub fn capacity(&self, node: NodeId) -> Option<Capacity> {
         self.capacities.get(&node).cloned()
-    }
-
-    pub fn processor(&self, node: NodeId) -> Processor {
-        self.processors.of(node)
     }
 
     /// Whether the latest slots of every profile are empty.
@@ -170,9 +174,10 @@ impl Census {
                 }
             }
         }
-        for (node, cpu) in nodes.iter().filter_map(|(node, it)| Some((*node, it.cpu_use?))) {
-            self.processors.observe(node, asked.get(&node).copied().unwrap_or_default(), cpu);
-        }
+        let machines = nodes.iter().filter_map(|(node, readings)| {
+            Some((*node, asked.get(node).copied().unwrap_or_default(), readings.cpu_use?))
+        });
+        self.processors.observe(&Vec::from_iter(machines));
         self.now = now;
         let divisions = std::mem::take(&mut self.divisions);
         divisions.values().for_each(|division| division.provide_for_newborn(self));
@@ -187,7 +192,16 @@ fn replica_seconds(usage: &Usage) -> f64 {
         + usage.log_bytes as f64 * BYTE_SECONDS
 }
 
+/// What is left of a load after so long.
+fn halvings(seconds: f64) -> f32 {
+    (-seconds.max(0.0) / LATEST_HALF_LIFE_SECONDS).exp2() as f32
+}
+
 impl Counted {
+    fn latest_at(&self, now: Second) -> Load {
+        self.latest.0 * halvings(now.0 - self.latest.1.0)
+    }
+
     fn take(&mut self, now: Second, seconds: f64, reading: &Reading, overhead: f64) -> Load {
         let Reading { usage, tally, stored_bytes, working_set_bytes, .. } = *reading;
         let tally = (tally.committed, tally.cross_partition);
@@ -217,6 +231,8 @@ impl Counted {
             rows_written: rate(usage.rows_written as f64),
         };
         profile.record(now, seconds, load);
+        self.latest = (self.latest_at(now), now);
+        self.latest.0 += load * (1.0 - halvings(seconds));
         load
     }
 }

@@ -1,7 +1,8 @@
 //! Putting the partitions that are in use before the packer's `leaders`, and ordering what it chooses.
 //!
-//! Partitions that have long been idle are left alone, even on a slow node: to move them would wake them (R8), and their
-//! names lead elsewhere once they have left memory. So is the directory, which no commit waits for (R12).
+//! Partitions that have long been idle are left alone, even on a slow node: to move them would wake them
+//! (R8), and their names lead elsewhere once they have left memory. So is the directory, which no commit
+//! waits for (R12).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
-use rookery_packer::{self as packer, Condition, Handover, Host, Led, Mobility, Motive};
+use rookery_packer::{self as packer, Condition, FILL, Handover, Host, Led, Mobility, Motive};
 use rookery_runtime::{Moment, NodeId};
 
 use super::packing::{CROSSING_MIN, seats};
@@ -17,13 +18,16 @@ use crate::Result;
 use crate::directory::Office;
 use crate::record::TenantRecord;
 
-/// Between one balancing and the next, so that each is measured before another is made.
-const BALANCING_PAUSE: Duration = Duration::from_secs(10);
+/// Between one balancing and the next, so that connections have followed and that has been measured.
+const BALANCING_PAUSE: Duration = Duration::from_secs(15);
+const RETURN_PAUSE: Duration = Duration::from_secs(8);
 /// After a handover, until the census has surely seen the new leader.
 const SETTLING: Duration = Duration::from_secs(5);
-/// A partition is not moved for balance or relief so soon after a handover.
+/// A partition is not moved again so soon, unless its node is slow or pressed.
 const REST: Duration = Duration::from_secs(90);
 const DISPLACEMENT_MEMORY: Duration = Duration::from_secs(3600);
+/// A node takes only this part of its free space in one round. The packer sees to the rest.
+const FREE_BYTES_DIVISOR: u64 = 8;
 /// In one round, and the busiest first.
 const HANDOVERS_MAX: usize = 256;
 
@@ -55,12 +59,14 @@ impl Office {
     pub(super) async fn hand_over_leaders(&self) -> Result<bool> {
         self.announce_slow_nodes().await?;
         let now = self.cluster().env().now();
-        let is_emptying = self.is_tightening(now) && !self.being_emptied().is_empty();
+        let is_tightening = self.packing().calm.is_time_to_tighten(now);
+        let is_emptying = is_tightening && !self.being_emptied().is_empty();
+        let may_balance = !is_emptying && self.directory.census.lock().processors.is_steady();
         let (may_balance, is_any_slow) = {
             let super::Monitor { health, handovers, .. } = &mut *self.monitor();
             let memory = |it: &Handed| it.displaced_from.map_or(REST, |_| DISPLACEMENT_MEMORY);
             handovers.partitions.retain(|_, it| now - it.at < memory(it));
-            let may_balance = health.is_informed() && now >= handovers.balance_at && !is_emptying;
+            let may_balance = may_balance && health.is_informed() && now >= handovers.balance_at;
             (may_balance, health.slow().next().is_some())
         };
         if !may_balance && !is_any_slow || self.directory.census.lock().is_quiet() {
@@ -69,7 +75,7 @@ impl Office {
         let office = self.clone();
         let choose = move || {
             let (led, owners) = office.partitions_in_use(now);
-            (packer::handovers(&office.hosts(now), &led, may_balance), owners)
+            (packer::handovers(&office.hosts(), &led, may_balance), owners)
         };
         let (mut chosen, owners) = self.cluster().env().offload(choose).await;
         chosen.truncate(HANDOVERS_MAX);
@@ -77,6 +83,8 @@ impl Office {
             return Ok(false);
         }
         self.note_handovers(&chosen, &owners, now);
+        let balanced = chosen.iter().filter(|it| matches!(it.motive, Motive::Balance { .. }));
+        self.take_back(&Vec::from_iter(balanced.flat_map(|it| it.voters.clone()))).await?;
         let orders = chosen.iter().map(|Handover { partition, voters, .. }| {
             let (record, id) = &owners[*partition];
             self.order_packing(record, *id, voters.clone())
@@ -91,29 +99,36 @@ impl Office {
         Ok(chosen.iter().any(|it| it.motive != Motive::Evacuate))
     }
 
-    fn hosts(&self, now: Moment) -> BTreeMap<NodeId, Host> {
-        let (fleet, is_tightening) = (self.mirrored_fleet(), self.is_tightening(now));
+    fn hosts(&self) -> BTreeMap<NodeId, Host> {
+        let fleet = self.mirrored_fleet();
         let hosts = fleet.nodes().filter(|it| it.is_alive() && it.is_open()).filter_map(|node| {
-            let (capacity, processor) = {
+            let id = node.id();
+            let (capacity, line) = {
                 let census = self.directory.census.lock();
-                (census.capacity(node.id())?, census.processor(node.id()))
+                (census.capacity(id)?, census.processors.line(id))
             };
+            let has_room = self.packing().outlooks.get(&id).is_some_and(|(_, outlook)| {
+                let [_processor, others @ ..] = outlook.fullness.0;
+                others.iter().all(|&share| share < FILL)
+            });
             let health = &self.monitor().health;
             let condition = match () {
-                () if health.slowness(node.id()).is_some() => Condition::Slow,
-                () if health.is_suspect(node.id()) => Condition::Suspect,
-                () if node.is_spare && is_tightening => Condition::Spare,
+                () if health.slowness(id).is_some() => Condition::Slow,
+                () if health.is_suspect(id) => Condition::Suspect,
+                () if node.is_spare => Condition::Spare,
                 () => Condition::Sound,
             };
-            let (background, per_core) =
-                (processor.background_cores / capacity.cores, processor.price / capacity.cores);
-            Some((node.id(), Host { condition, background, per_core }))
+            let host = Host {
+                zone: node.member.info.zone.clone(),
+                condition,
+                is_strained: health.is_strained(id),
+                cores: capacity.cores,
+                line,
+                room_bytes: if has_room { capacity.free_bytes / FREE_BYTES_DIVISOR } else { 0 },
+            };
+            Some((id, host))
         });
         hosts.collect()
-    }
-
-    fn is_tightening(&self, now: Moment) -> bool {
-        self.packing().calm.is_time_to_tighten(now)
     }
 
     fn partitions_in_use(&self, now: Moment) -> (Vec<Led>, Vec<Owner>) {
@@ -141,15 +156,18 @@ impl Office {
             let pinned_at = census.pins.node_of(id);
             let mobility = match () {
                 () if is_busy || record.is_held(wall) && !yields() => Mobility::Fixed,
-                () if record.is_held(wall) || is_handed_within(REST) => Mobility::Reluctant,
+                () if record.is_held(wall) => Mobility::Reluctant,
                 () if !is_in_use || profile.crossing >= CROSSING_MIN => Mobility::Reluctant,
                 () if pinned_at.is_some() => Mobility::Reluctant,
+                () if is_handed_within(REST) => Mobility::Resting,
                 () => Mobility::Free,
             };
-            let (voters, load) = (seats(&census, partition), census.present(profile));
+            let (voters, load) = (seats(&census, partition), census.latest(id));
             let (leader_cores, replica_cores) = (load.leader_cores, load.replica_cores);
             let displaced_from = pinned_at.or(displaced_from);
-            let led = Led { voters, leader_cores, replica_cores, mobility, displaced_from };
+            let stored_bytes = profile.stored_bytes;
+            let led =
+                Led { voters, leader_cores, replica_cores, stored_bytes, mobility, displaced_from };
             Some((led, (record.clone(), id)))
         });
         in_use.unzip()
@@ -158,10 +176,13 @@ impl Office {
     fn note_handovers(&self, chosen: &[Handover], owners: &[Owner], now: Moment) {
         self.packing().calm.disturb(now);
         let Handovers { partitions, balance_at, .. } = &mut self.monitor().handovers;
-        if chosen.iter().any(|it| it.motive != Motive::Evacuate) {
-            *balance_at = now + BALANCING_PAUSE;
-        }
         for handover in chosen {
+            let pause = match handover.motive {
+                Motive::Evacuate => Duration::ZERO,
+                Motive::Return => RETURN_PAUSE,
+                Motive::Balance { .. } => BALANCING_PAUSE,
+            };
+            *balance_at = (*balance_at).max(now + pause);
             let (_, id) = owners[handover.partition];
             let first = partitions.get(&id).and_then(|it| it.displaced_from);
             let displaced_from = first
@@ -188,23 +209,29 @@ impl Office {
 
     /// One line for each node and motive.
     fn explain_handovers(&self, chosen: &[Handover]) -> Vec<(String, String)> {
-        let mut groups = BTreeMap::<String, (usize, String)>::new();
+        let mut groups = BTreeMap::<String, (usize, usize, String)>::new();
         for handover in chosen {
             let [from, to] = [handover.from, handover.voters[0]].map(|it| self.agent().name_of(it));
-            let (way, reason) = match handover.motive {
-                Motive::Evacuate => (format!("off node {from}"), "it is slow".into()),
-                Motive::Return => {
-                    (format!("back to node {to}"), "it has recovered, or has their clients".into())
-                }
-                Motive::Balance { from: busier, to: idler } => (
-                    format!("from node {from} to node {to}"),
-                    format!("they are {:.0}% and {:.0}% busy", busier * 100.0, idler * 100.0),
+            let (way, copies, reason) = match handover.motive {
+                Motive::Evacuate => (format!("off node {from}"), 0, "it is slow".into()),
+                Motive::Return => (
+                    format!("back to node {to}"),
+                    0,
+                    "it has recovered, or has their clients".into(),
                 ),
+                Motive::Balance { utilization, copies } => {
+                    let reason = format!("it is {:.0}% busy", utilization * 100.0);
+                    (format!("from node {from} to idler ones"), copies, reason)
+                }
             };
-            groups.entry(way).or_insert((0, reason)).0 += 1;
+            let group = groups.entry(way).or_insert((0, 0, reason));
+            (group.0, group.1) = (group.0 + 1, group.1 + copies);
         }
-        let line = |(way, (count, reason))| {
-            (format!("hand {count} leader{} {way}", if count == 1 { "" } else { "s" }), reason)
+        let line = |(way, (count, copies, reason))| {
+            let plural = |count| if count == 1 { "" } else { "s" };
+            let copying = format!(", with {copies} new replica{}", plural(copies));
+            let copying = if copies > 0 { copying.as_str() } else { "" };
+            (format!("hand {count} leader{} {way}{copying}", plural(count)), reason)
         };
         groups.into_iter().map(line).collect()
     }

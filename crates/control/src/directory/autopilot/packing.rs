@@ -79,7 +79,7 @@ impl Office {
         let (now, generation) = (self.cluster().env().now(), self.agent().mirror.generation());
         self.set_nodes_min(now).await?;
         if is_on {
-            self.spread_if_strained(now).await?;
+            self.stop_emptying_if_strained(now).await?;
         }
         let is_calm = self.note_nodes(now);
         let circumstances = (generation, is_calm, is_on);
@@ -145,7 +145,6 @@ impl Office {
             id: node.id(),
             zone: node.member.info.zone.clone(),
             capacity: census.capacity(node.id()).filter(|_| is_fit(node)),
-            processor: census.processor(node.id()),
             is_spare: node.is_spare,
         });
         nodes.collect()
@@ -153,12 +152,11 @@ impl Office {
 
     pub(super) async fn picture(&self, is_calm: bool) -> Picture {
         let (office, nodes) = (self.clone(), self.nodes_to_pack());
-        let Limits { nodes_min, derating, .. } = self.packing().limits;
-        let derating = derating.share;
+        let nodes_min = self.packing().limits.nodes_min;
         let draw = move || {
             let (mut partitions, owners) = office.partitions_to_pack();
             partitions.push(office.directory_to_pack());
-            let fleet = packer::Fleet { nodes, partitions, is_calm, nodes_min, derating };
+            let fleet = packer::Fleet { nodes, partitions, is_calm, nodes_min };
             Picture { plan: packer::plan(&fleet), fleet, owners }
         };
         self.cluster().env().offload(draw).await
@@ -244,7 +242,14 @@ impl Office {
         spare.map(|(node, _)| node.id).collect()
     }
 
-    pub(super) async fn keep_spare(&self, spare: BTreeSet<NodeId>) -> Result<()> {
+    /// Has these be spare no longer.
+    pub(super) async fn take_back(&self, nodes: &[NodeId]) -> Result<()> {
+        let mut spare = self.packing().spare.clone();
+        spare.retain(|node| !nodes.contains(node));
+        self.keep_spare(spare).await
+    }
+
+    async fn keep_spare(&self, spare: BTreeSet<NodeId>) -> Result<()> {
         if self.packing().spare != spare {
             let mut rows = Rows::locking(&self.leader).await?;
             rows.replace_single(Single::Spare, |_| spare.clone()).await?;

@@ -51,7 +51,6 @@ impl Office {
             nodes_in_use,
             nodes_planned: plan.nodes.iter().filter(|it| it.planned_replicas > 0).count(),
             nodes_min: fleet.nodes_min,
-            derating: fleet.derating,
             bounds: Bounds::of(fleet, self.declared()),
             copysets: plan.copysets.len(),
             reasons: self

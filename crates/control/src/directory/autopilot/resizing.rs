@@ -88,8 +88,7 @@ impl Office {
         let Some(ceilings) = ceilings.reduce(|one, other| one.zip(other, f32::max)) else {
             return Vec::new();
         };
-        let fullness =
-            Vec::from_iter(self.packing().outlooks.values().map(|it| it.1.present_fullness));
+        let rooms = self.rooms();
         let (tenants, census) = (self.agent().mirror.tenants(), self.directory.census.lock());
         let is_busy = |record: &&Arc<TenantRecord>| {
             let profiles = record.serving().filter_map(|it| census.profile(it.id));
@@ -106,12 +105,22 @@ impl Office {
         let remarkable = |record: Arc<TenantRecord>| {
             let (nodes, is_held) = (capacities.len(), record.is_held(now));
             let measures = measure(&census, &record, ceilings, is_crowded)?;
-            let room =
-                fullness.iter().map(|it| 1.0 - it.of(measures.tightest.0)).fold(0.0, f32::max);
+            let room = rooms.iter().map(|it| it.of(measures.tightest.0)).fold(0.0, f32::max);
             let measures = Measures { nodes, room, is_held, ..measures };
             measures.is_remarkable().then_some((record, measures))
         };
         tenants.into_iter().filter_map(remarkable).collect()
+    }
+
+    /// The share of each of its ceilings that each node is not using now.
+    fn rooms(&self) -> Vec<Amounts> {
+        let outlooks = self.packing().outlooks.clone().into_iter();
+        let able = outlooks.filter(|&(node, _)| !self.monitor().health.is_strained(node));
+        let rooms = able.filter_map(|(_, (capacity, outlook))| {
+            let ceilings = capacity.ceilings(outlook.in_use.of(Resource::Storage))?;
+            Some(outlook.in_use.zip(ceilings, |amount, ceiling| 1.0 - amount / ceiling))
+        });
+        rooms.collect()
     }
 
     /// Orders a new layout, or says why not.

@@ -11,8 +11,7 @@ use crate::placement::Fleet;
 use crate::{Error, Result};
 
 impl Office {
-    /// Marks the nodes that are spare, and those that `demand` would fill too far. What else a machine
-    /// does is left out: it comes and goes, and would send runs of new tenants to the same few nodes.
+    /// Marks the nodes that are spare, and those that `demand` would fill too far.
     pub(in crate::directory) fn weigh(&self, fleet: &mut Fleet, demand: &Demand) {
         let packing = self.packing();
         for node in fleet.nodes_mut() {
@@ -20,8 +19,8 @@ impl Office {
             node.is_full = packing.outlooks.get(&node.id()).is_some_and(|(capacity, outlook)| {
                 let ceilings = capacity.ceilings(outlook.in_use.of(Resource::Storage));
                 ceilings.is_none_or(|ceilings| {
-                    let all = outlook.peak_use.zip(demand.peak(true), |now, more| now + more);
-                    all.zip(ceilings, |amount, ceiling| amount / ceiling).greatest().1 > FILL
+                    let more = demand.peak(true).zip(ceilings, |amount, ceiling| amount / ceiling);
+                    outlook.fullness.zip(more, |now, more| now + more).greatest().1 > FILL
                 })
             });
         }

@@ -76,7 +76,7 @@ impl Office {
     pub(in crate::directory) fn loads(&self) -> BTreeMap<NodeId, NodeLoad> {
         let nodes = self.monitor().nodes.clone().into_iter();
         let load = |(node, Latest { vitals, cpu, usual_round_trip })| {
-            let price = self.directory.census.lock().processor(node).price;
+            let slope = self.directory.census.lock().processors.line(node).slope;
             let Monitor { health, latency, .. } = &*self.monitor();
             let (recent, millis) = (latency.summary(node, usual_round_trip), |it: f32| it * 1e3);
             let load = NodeLoad {
@@ -87,7 +87,8 @@ impl Office {
                 own_cores: cpu.own_cores,
                 stolen_share: cpu.stolen_share,
                 waiting_threads: cpu.waiting_threads,
-                price,
+                demand: vitals.demand,
+                slope,
                 round_trip_ms: vitals.round_trip.map(millis),
                 flush_ms: vitals.flush.map(millis),
                 service_p99_ms: vitals.service_time.map(millis),

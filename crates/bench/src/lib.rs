@@ -35,6 +35,7 @@ pub mod scatter;
 pub mod schema;
 pub mod shops;
 pub mod siege;
+pub mod split;
 pub mod tenants;
 pub mod tpcc;
 pub mod trips;

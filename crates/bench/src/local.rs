@@ -307,11 +307,15 @@ impl Api {
         Ok(created.url)
     }
 
-    /// Returns once the rows have moved.
-    pub fn split(&self, name: &str, order: &serde_json::Value) -> Result<()> {
+    pub fn start_split(&self, name: &str, order: &serde_json::Value) -> Result<()> {
         let request = self.agent.post(format!("{}/{name}/splits", self.databases));
         let started = request.header("authorization", &self.authorization).send(order.to_string());
-        decode::<serde_json::Value>(started?).with_context(|| format!("split as {order}"))?;
+        decode::<serde_json::Value>(started?).with_context(|| format!("split as {order}")).map(drop)
+    }
+
+    /// Returns once the rows have moved.
+    pub fn split(&self, name: &str, order: &serde_json::Value) -> Result<()> {
+        self.start_split(name, order)?;
         self.await_rest(name, POLL_PAUSE).with_context(|| format!("split as {order}"))
     }
 
@@ -351,7 +355,7 @@ impl Api {
             .map(drop)
     }
 
-    fn show(&self, name: &str) -> Result<serde_json::Value> {
+    pub fn show(&self, name: &str) -> Result<serde_json::Value> {
         let request = self.agent.get(format!("{}/{name}", self.databases));
         decode(request.header("authorization", &self.authorization).call()?)
     }

@@ -8,7 +8,7 @@ use rookery_bench::failover::outage;
 use rookery_bench::report::Format;
 use rookery_bench::{
     cells, chaos, commits, compare, cuts, failover, fleet, fuzz, handovers, moves, pgbench, race,
-    regress, scatter, shops, siege, tenants, tpcc, trips,
+    regress, scatter, shops, siege, split, tenants, tpcc, trips,
 };
 
 /// Measures a database from outside, checks every answer, and fails on a wrong one.
@@ -54,6 +54,8 @@ enum Command {
     Moves(moves::Options),
     /// How long moves keep tenants waiting, when many are moved at once.
     Handovers(handovers::Options),
+    /// How fast rows move to a new layout, on a cluster anywhere, and what clients notice meanwhile.
+    Split(split::Options),
     /// What a commit at two partitions costs, beside one at a single partition.
     Commits(commits::Options),
     /// Time the round trips that a read, a transaction and a pipeline take.
@@ -100,6 +102,7 @@ async fn run(command: Command, format: Format) -> Result<()> {
         Command::Chaos(options) => format.publish(&chaos::run(options).await?),
         Command::Moves(options) => format.publish(&moves::run(options).await?),
         Command::Handovers(options) => format.publish(&handovers::run(options).await?),
+        Command::Split(options) => format.publish(&split::run(options).await?),
         Command::Commits(options) => format.publish(&commits::run(options).await?),
         Command::Trips(options) => format.publish(&trips::run(options).await?),
         Command::Compare(options) => format.publish(&compare::run(*options).await?),

@@ -66,6 +66,14 @@ fn moves_finish_and_lose_nothing_though_nodes_are_killed_in_the_middle() {
 }
 
 #[test]
+fn a_schema_with_a_chain_of_foreign_keys_is_split_and_merged_and_every_row_is_checked() {
+    let cluster = Cluster::start();
+    let small = "--megabytes 2 --rate 200 --clients 4 --rest-seconds 0";
+    let report = passes(&format!("split {small} --partitions 3,1 {}", cluster.dir()));
+    assert_eq!(report["orders"].as_array().unwrap().len(), 2);
+}
+
+#[test]
 fn pgbench_fails_no_transaction_and_its_balances_agree() {
     let cluster = Cluster::start();
     let url = cluster.create("bank");

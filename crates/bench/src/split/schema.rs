@@ -1,0 +1,158 @@
+//! A bank as an ORM would make it: surrogate ids, a chain of foreign keys, and an index on each.
+//!
+//! Every row that is loaded is a function of its id, so that a tenant of any size can be checked
+//! row by row without being remembered.
+
+use std::io::Write;
+use std::pin::pin;
+use std::time::Instant;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::SinkExt;
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::database::Database;
+
+pub const OPENING_BALANCE: i64 = 1000;
+pub const BRANCHES: i64 = 256;
+const ACCOUNTS_PER_CUSTOMER: i64 = 2;
+/// What a row and its index entries take besides its note.
+const ROW_OVERHEAD_BYTES: u64 = 55;
+/// A row's parent is any of this many that were made at about the same time.
+const CONTEMPORARIES: i64 = 1 << 17;
+const COPY_CHUNK_BYTES: usize = 1 << 20;
+const CHUNKS_AHEAD_MAX: usize = 4;
+
+const TABLES: &str = "
+    CREATE TABLE branch (id bigint PRIMARY KEY);
+    INSERT INTO branch SELECT generate_series(0, 255);
+    CREATE TABLE customer (id bigserial PRIMARY KEY, branch_id bigint, number bigint, note text);
+    CREATE TABLE account (id bigserial PRIMARY KEY, customer_id bigint, balance bigint, note text);
+    CREATE TABLE entry (id bigserial PRIMARY KEY, account_id bigint, transfer bigint, note text)";
+/// They come after the rows, which is quicker. The foreign keys are checked only for new rows.
+const CONSTRAINTS: &str = "
+    CREATE UNIQUE INDEX ON customer (number);
+    CREATE INDEX ON entry (transfer);
+    ALTER TABLE customer ADD FOREIGN KEY (branch_id) REFERENCES branch NOT VALID;
+    ALTER TABLE account ADD FOREIGN KEY (customer_id) REFERENCES customer NOT VALID;
+    ALTER TABLE entry ADD FOREIGN KEY (account_id) REFERENCES account NOT VALID";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Table {
+    Customer,
+    Account,
+    Entry,
+}
+
+#[derive(Clone, Copy)]
+pub struct Schema {
+    customers: i64,
+    entries_per_account: i64,
+    note_bytes: usize,
+}
+
+impl Table {
+    /// Parents first.
+    pub const ALL: [Table; 3] = [Table::Customer, Table::Account, Table::Entry];
+
+    pub fn name(self) -> &'static str {
+        ["customer", "account", "entry"][self as usize]
+    }
+
+    pub fn parent_column(self) -> &'static str {
+        ["branch_id", "customer_id", "account_id"][self as usize]
+    }
+}
+
+impl Schema {
+    pub fn of_size(bytes: u64, note_bytes: usize, entries_per_account: i64) -> Schema {
+        let rows = (bytes / (note_bytes as u64 + ROW_OVERHEAD_BYTES)) as i64;
+        let customers = rows / (1 + ACCOUNTS_PER_CUSTOMER * (1 + entries_per_account));
+        let customers = (customers / BRANCHES).max(1) * BRANCHES;
+        Schema { customers, entries_per_account, note_bytes }
+    }
+
+    /// A branch is a family, and all that descends from it goes with it.
+    pub fn layout() -> Value {
+        json!({ "tables": {
+            "branch": { "by": { "columns": ["id"] } },
+            "customer": { "with_parent": "branch" },
+            "account": { "with_parent": "customer" },
+            "entry": { "with_parent": "account" },
+        } })
+    }
+
+    /// Those that are loaded, whose ids count from zero.
+    pub fn rows(self, table: Table) -> i64 {
+        let accounts = self.customers * ACCOUNTS_PER_CUSTOMER;
+        [self.customers, accounts, accounts * self.entries_per_account][table as usize]
+    }
+
+    /// A loaded row's branch is its id, modulo the number of branches.
+    pub fn parent(self, table: Table, id: i64) -> i64 {
+        let parents = match table {
+            Table::Customer => BRANCHES,
+            Table::Account => self.rows(Table::Customer),
+            Table::Entry => self.rows(Table::Account),
+        };
+        let due = id / (self.rows(table) / parents);
+        let earlier = SmallRng::seed_from_u64(id as u64).random_range(0..CONTEMPORARIES);
+        (due - earlier).rem_euclid(parents) / BRANCHES * BRANCHES + id % BRANCHES
+    }
+
+    /// The third column, as it is loaded.
+    pub fn number(table: Table, id: i64) -> i64 {
+        [id, OPENING_BALANCE, -1][table as usize]
+    }
+
+    /// Half of it is chance, and the rest repeats that, so it compresses about as text does.
+    pub fn append_note(self, table: Table, id: i64, text: &mut Vec<u8>) {
+        let (start, half) = (text.len(), self.note_bytes / 2);
+        text.resize(start + half, 0);
+        SmallRng::seed_from_u64((id as u64) << 2 | table as u64).fill(&mut text[start..]);
+        text[start..].iter_mut().for_each(|byte| *byte = b'a' + *byte % 26);
+        text.extend_from_within(start..);
+    }
+
+    pub async fn load(self, database: &Database) -> Result<()> {
+        database.connect().await?.batch_execute(TABLES).await?;
+        try_join_all(Table::ALL.map(|table| self.load_table(database, table))).await?;
+        Ok(database.connect().await?.batch_execute(CONSTRAINTS).await?)
+    }
+
+    /// It is one COPY, since a table that is empty takes its rows without a second write.
+    async fn load_table(self, database: &Database, table: Table) -> Result<()> {
+        let (client, name, rows) = (database.connect().await?, table.name(), self.rows(table));
+        let (began, chunk_rows) = (Instant::now(), COPY_CHUNK_BYTES / (self.note_bytes + 32) + 1);
+        let chunks = (0..rows).step_by(chunk_rows).map(|first| {
+            let ids = first..rows.min(first + chunk_rows as i64);
+            tokio::task::spawn_blocking(move || self.lines(table, ids))
+        });
+        let mut chunks = stream::iter(chunks).buffered(CHUNKS_AHEAD_MAX);
+        let mut copy = pin!(client.copy_in(&format!("COPY {name} FROM STDIN")).await?);
+        while let Some(chunk) = chunks.next().await {
+            copy.send(chunk?).await?;
+        }
+        copy.finish().await?;
+        eprintln!("{rows} rows of {name} are in after {:.0?}", began.elapsed());
+        client.batch_execute(&format!("SELECT setval('{name}_id_seq', {rows} + 1)")).await?;
+        let index = format!("CREATE INDEX ON {name} ({})", table.parent_column());
+        Ok(client.batch_execute(&index).await?)
+    }
+
+    fn lines(self, table: Table, ids: std::ops::Range<i64>) -> Bytes {
+        let mut text = Vec::with_capacity(2 * COPY_CHUNK_BYTES);
+        for id in ids {
+            let (parent, number) = (self.parent(table, id), Schema::number(table, id));
+            write!(text, "{id}\t{parent}\t{number}\t").expect("memory takes it");
+            self.append_note(table, id, &mut text);
+            text.push(b'\n');
+        }
+        text.into()
+    }
+}

@@ -72,7 +72,7 @@ crash-points: build
 model: build
 	LARGE_MODEL=1 cargo test --release --workspace --lib model_of -- --nocapture --test-threads 1
 
-# Plants twenty bugs, one at a time, and shows that the simulator finds each.
+# Plants bugs, one at a time, and shows that the simulator finds each.
 mutants: prerequisites
 	@scripts/plant-bugs $(MUTANTS)
 

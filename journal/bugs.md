@@ -148,7 +148,7 @@ found it. The home now confirms a draw, on the asker's word if that node is a fo
 **A split and a writer waited for each other for five seconds,** during which the tenant was fenced nine
 times. Found by reading, and then seen in the `sql` workload's traces. A move locks the catalog and the
 tables that it copies, and its fence waited for transactions that were waiting for those locks. The
-ninth fence aborted them; the first now does. Story `writer_meets_a_copy`.
+ninth fence aborted them. A move [no longer locks them](rebuilding-beside.md). Story `writer_meets_a_copy`.
 **Index entries were left behind by a move**, so three quarters of a well-cut tenant's transactions crossed. No
 answer was wrong. Found by the first end-to-end test of a learnt layout, whose small table moved in one batch. A
 commit across partitions is acknowledged before it is applied, so the next pass, looking without locks, still saw

@@ -1,4 +1,6 @@
-# Rows move in ordinary transactions
+# Rows moved in ordinary transactions
+
+This design has been [replaced](rebuilding-beside.md), all but the fence and the pace.
 
 **Problem.** Rows must go from any layout to any other under load, with exactly one owner at every
 instant (R5), a pause that does not grow with the data, and recovery from a crash at any step.

@@ -36,6 +36,14 @@ whenever the code does.
 
 All twenty were found. Four were found only by stories, so for those a clean sweep of that size is no evidence.
 
+With the [new way of moving rows](rebuilding-beside.md), its last catch-up was planted again, and two more:
+
+| bug | first seed that found it | a story that found it |
+| --- | --- | --- |
+| a move skips its last catch-up | split 0, `LostWrite` | |
+| a parent in a shadow does not gather its entries | sql 1, `DivergentReads` | |
+| a batch of a bulk copy counts twice | **none** of 193 | `a_target_takes_each_row_of_a_bulk_copy_once_and_only_in_its_round`, written for it |
+
 **What planting them found in the simulator.**
 - *Acknowledging before the fsync survived 600 seeds.* A leader applies only what it has flushed itself,
   and a follower that restarts owes the longest log that it hears of, so one durable copy was enough. The

@@ -17,7 +17,7 @@ while it lasts. One mechanism has to serve first splits, re-cuts and merges, wit
    stay are copied too. In return the handover swaps one key prefix for another, the old index goes with one tombstone, so does a move
    that is abandoned, and no reader knows that anything is going on.
 
-**Decision.** The third. It is being built, and is not yet what moves rows. The first two were not built.
+**Decision.** The third (`coordinator/src/relayout.rs`). The first two were not built.
 
 ## How changes are caught
 Following the Raft log would hold it from being truncated for hours, and a new leader may not have it. A set of keys in the leader's memory

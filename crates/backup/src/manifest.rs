@@ -33,7 +33,6 @@ pub struct Manifest {
     pub quota: Quota,
     pub taken_at: UnixMicros,
     pub used_bytes: u64,
-    /// It may be in the midst of a move, which the restored tenant then finishes.
     pub layout: Layout,
     /// Each partition and its revision. Those that the rows belong in come first, in the scheme's order.
     pub parts: Vec<(PartitionId, u64)>,
@@ -93,6 +92,9 @@ impl Manifest {
             .ok_or_else(|| damaged(folder, "its manifest has the wrong checksum"))?;
         let body = &body[MAGIC.len()..];
         match Format::of(body).and_then(|format| Ok(Manifest { format, ..format::decode(body)? })) {
+            Ok(manifest) if manifest.layout.half_moved_from.is_some() => Err(Error::Refused(
+                format!("cannot use the backup {folder}: {}", Layout::HALF_MOVED),
+            )),
             Ok(manifest) if manifest.is_sound() => Ok((manifest, *sum)),
             Ok(_) | Err(FormatError::Malformed) => {
                 Err(damaged(folder, "its manifest makes no sense"))
@@ -103,23 +105,12 @@ impl Manifest {
 
     pub(crate) fn is_sound(&self) -> bool {
         self.layout.scheme.check().is_ok()
-            && self.layout.leaving.iter().all(|scheme| scheme.check_as_leaving().is_ok())
-            && self.parts.iter().map(|part| part.0).eq(in_order(&self.layout))
+            && self.parts.iter().map(|part| &part.0).eq(&self.layout.scheme.partitions)
     }
-}
-
-/// A layout's partitions, as a manifest lists them.
-pub(crate) fn in_order(layout: &Layout) -> Vec<PartitionId> {
-    let staying = &layout.scheme.partitions;
-    let leaving = layout.partitions().into_iter().filter(|it| !staying.contains(it));
-    staying.iter().copied().chain(leaving).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use rookery_kv::IndexId;
-    use rookery_layout::Placement;
-
     use super::*;
 
     fn sealed() -> Vec<u8> {
@@ -156,16 +147,10 @@ mod tests {
     }
 
     #[test]
-    fn a_backup_is_sound_in_the_midst_of_a_move_that_copies_a_parent() {
-        let [parent, table, index] = [16, 17, 18].map(IndexId);
+    fn a_backup_that_an_earlier_build_took_in_the_midst_of_a_move_is_refused_as_such() {
         let mut layout = Layout::whole(PartitionId(1));
-        layout.scheme.placements.insert(parent, Placement::Copied);
-        let mut leaving = layout.scheme.clone();
-        leaving
-            .placements
-            .insert(index, Placement::UnderParent { parent, fields: Vec::new(), table });
-        layout.leaving = Some(leaving);
-        Manifest::unseal(&sealed_with(layout), &Address::parse("/shop").unwrap()).unwrap();
+        layout.half_moved_from = Some(layout.scheme.clone());
+        assert!(refusal(&sealed_with(layout)).contains("an earlier build"));
     }
 
     #[test]

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use rookery_layout::{Layout, LayoutVersion, PartitionId};
+use rookery_layout::{LayoutVersion, PartitionId};
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
@@ -48,8 +48,7 @@ impl Backups {
     }
 
     /// Returns once `partitions`, which are new and as many as the manifest's parts, hold the backup.
-    /// If the layout that it returns is leaving a scheme, that move has yet to be finished.
-    pub async fn restore(&self, source: &Source, partitions: &[Placed]) -> Result<Layout> {
+    pub async fn restore(&self, source: &Source, partitions: &[Placed]) -> Result<()> {
         let Manifest { mut layout, parts, .. } = self.reopen(source).await?;
         assert_eq!(parts.len(), partitions.len());
         let tasks = Vec::from_iter((0..parts.len()).map(|part| Task::Load(source.clone(), part)));
@@ -62,14 +61,13 @@ impl Backups {
         let heir = |old: &mut PartitionId| {
             *old = partitions[parts.iter().position(|it| it.0 == *old).expect("it is sound")].0;
         };
-        let schemes = layout.leaving.iter_mut().chain([&mut layout.scheme]);
-        schemes.flat_map(|scheme| &mut scheme.partitions).for_each(heir);
+        layout.scheme.partitions.iter_mut().for_each(heir);
         // Orders are numbered by a directory, and this may be another.
         (layout.version, layout.order) = (LayoutVersion(1), 0);
         if !layout.is_whole() {
-            self.assign::<()>(&partitions[0], &Task::Unite(layout.clone())).await?;
+            self.assign::<()>(&partitions[0], &Task::Unite(layout)).await?;
         }
-        Ok(layout)
+        Ok(())
     }
 
     async fn reopen(&self, Source { address, checksum }: &Source) -> Result<Manifest> {

@@ -101,7 +101,7 @@ impl Backups {
             return Ok(not_due);
         }
         let (export, mut inventories) = (self.coordinator.export(home).await?, Vec::new());
-        for partition in manifest::in_order(&export.layout) {
+        for &partition in &export.layout.scheme.partitions {
             inventories.push((partition, export.inventory(partition).await?));
         }
         let parts = Vec::from_iter(inventories.iter().map(|(id, it)| (*id, it.revision)));

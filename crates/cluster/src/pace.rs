@@ -23,6 +23,8 @@ const BYTES_PER_SECOND_FIRST: f64 = 16.0 * MIB;
 const BYTES_PER_SECOND_MAX: f64 = 1024.0 * MIB;
 /// However many copies share the rate, none waits so long that its other side gives up.
 const WAIT_MAX: Duration = Duration::from_millis(500);
+const BURST: Duration = Duration::from_millis(12);
+const BURST_BYTES_MAX: usize = 2 << 20;
 
 /// The rate is reviewed after this many statements, or after this long with fewer.
 const SAMPLES_MIN: u32 = 1000;
@@ -35,6 +37,8 @@ const LEVELS_PER_DOUBLING: u32 = 8;
 const LEVELS: usize = 24 * LEVELS_PER_DOUBLING as usize;
 /// About one and a half times calm.
 const LEVELS_TOLERATED: f64 = 4.5;
+/// Or this much more than calm. A copy mostly delays commits, and a transaction has only one.
+const MICROS_TOLERATED: f64 = 5000.0;
 const CALM_LEARNING_RATE: f64 = 0.125;
 /// One window's p99 is ten statements, and says little by itself.
 const PRESENT_LEARNING_RATE: f64 = 0.4;
@@ -81,6 +85,12 @@ impl Pace {
         self.statements[(level as usize).min(LEVELS - 1)].fetch_add(1, Relaxed);
     }
 
+    /// How much a copy should take in one go. Statements may wait behind all of it.
+    pub fn burst_bytes(&self) -> usize {
+        let bytes = self.throttle.lock().bytes_per_second * BURST.as_secs_f64();
+        (bytes as usize).min(BURST_BYTES_MAX)
+    }
+
     /// Charges for a piece of a copy that began at `began`, and says when the next may.
     pub(crate) fn charge(&self, began: Moment, bytes: usize, purpose: Purpose) -> Moment {
         let throttle = &mut *self.throttle.lock();
@@ -125,7 +135,12 @@ impl Throttle {
     fn next_rate(&mut self, p99_level: f64, copied_per_second: f64) -> f64 {
         let (calm_level, present_level) = self.levels.get_or_insert((p99_level, p99_level));
         *present_level += (p99_level - *present_level) * PRESENT_LEARNING_RATE;
-        let is_disturbed = *present_level > *calm_level + LEVELS_TOLERATED;
+        let micros = |level: f64| (level / f64::from(LEVELS_PER_DOUBLING)).exp2();
+        let is_high = |level: f64| {
+            level > *calm_level + LEVELS_TOLERATED
+                && micros(level) > micros(*calm_level) + MICROS_TOLERATED
+        };
+        let (is_disturbed, has_eased) = (is_high(*present_level), !is_high(p99_level));
         if copied_per_second == 0.0 || is_disturbed && self.bytes_per_second == BYTES_PER_SECOND_MIN
         {
             *calm_level += (p99_level - *calm_level) * CALM_LEARNING_RATE;
@@ -133,6 +148,8 @@ impl Throttle {
         // A rate that the copies do not reach would have to fall a long way before they felt it.
         let rate = match is_disturbed {
             _ if copied_per_second == 0.0 => BYTES_PER_SECOND_FIRST,
+            // The average still has a spike in it, which has been answered already.
+            true if has_eased => self.bytes_per_second,
             true => self.bytes_per_second.min(copied_per_second) / 1.5,
             false => self.bytes_per_second * 1.2,
         };

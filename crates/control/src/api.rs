@@ -70,6 +70,14 @@ pub struct StartedSplit {
     pub note: Option<String>,
 }
 
+/// What has become of a database's latest split or merge.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct SplitState {
+    pub running: bool,
+    /// Why it is being called off, or was. The database then keeps the layout that it had.
+    pub cancelled: Option<String>,
+}
+
 /// How a database's rows are placed, why, and how well that works.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Explained {

@@ -15,8 +15,8 @@
 //!
 //! Sequences are still drawn from at the home, so ids come in order and without gaps.
 //!
-//! Left out: nothing is fresh during a move, since the mover does not keep F1. Nor is an id that a
-//! client chose, and after one far ahead of the sequence, nothing is until that row is gone.
+//! Left out: an id that a client chose is not fresh, and after one far ahead of the sequence, nothing
+//! is until that row is gone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -13,11 +13,13 @@
 //! Rows that are keyed by surrogate ids float, and would need every partition for an insert or for a
 //! look at their children. They are spared that by `fresh` and `parents`.
 //!
-//! Rows move by the same transactions (`relayout`, `mover`), so a move needs no recovery of its own.
+//! A new layout is built beside the old one and then handed over to (`relayout`, `bulk_copy`, `catch_up`).
 //!
 //! Left out: a transaction keeps the anchor of its first row that is no copy, so a later statement
 //! whose rows lie elsewhere pays a round trip for each read. And only the anchor borrows hot rows.
 
+mod bulk_copy;
+mod catch_up;
 mod commit;
 mod deadlock;
 mod export;
@@ -26,7 +28,6 @@ mod fresh;
 mod glance;
 mod member;
 mod merge;
-mod mover;
 mod op;
 mod parents;
 mod participant;
@@ -42,6 +43,7 @@ mod split;
 mod tenant;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -54,6 +56,7 @@ use rookery_runtime::{NodeId, ServiceId, SharedEnv, format};
 use rookery_share::Shares;
 use rookery_transaction::Owner;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
 pub use deadlock::Bond;
 pub use export::{Export, Inventory};
@@ -74,6 +77,9 @@ pub struct Coordinator {
     anchored: Mutex<BTreeMap<Owner, Weak<snapshot::Cell>>>,
     evaluator: OnceLock<kv::Evaluator>,
     shares: OnceLock<Arc<Shares>>,
+    batch_rows_max: AtomicUsize,
+    /// The streams of bulk copies that this node is the source of.
+    streams: Semaphore,
 }
 
 impl Coordinator {
@@ -87,6 +93,8 @@ impl Coordinator {
             anchored,
             evaluator,
             shares,
+            batch_rows_max: usize::MAX.into(),
+            streams: Semaphore::new(bulk_copy::STREAMS_PER_NODE_MAX),
         });
         let service = Arc::new(participant::Services(coordinator.clone()));
         cluster.serve(ServiceId::Participant, service.clone());

@@ -11,11 +11,11 @@ use rookery_transaction::LocalTransaction;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::Coordinator;
 use crate::export::{Ask, Inventory};
 use crate::foresight::{self, Sighting};
 use crate::fresh::Ceilings;
 use crate::participant::Request;
+use crate::{Coordinator, catch_up};
 
 /// Goes to every part of a transaction, in order, and cannot fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +42,6 @@ pub(crate) enum Op {
         lookups: Vec<Lookup>,
         finding: bool,
     },
-    /// Says which of the keys are here, and locks none.
-    Which(Vec<(IndexId, ByteBuf)>),
     Scan(Scan),
     /// A scan whose rows go through a fragment: see [`kv::Spread`].
     Evaluate(Scan, ByteBuf),
@@ -77,10 +75,7 @@ pub(crate) enum Op {
     OpenView,
     ReopenGate,
     KeepView,
-    /// Inserts those of the rows whose keys nobody has locked, and says which.
-    Adopt(IndexId, #[serde(with = "pairs")] Vec<Pair>),
-    /// Inserts copies, without locks: the commit will have a fence up.
-    Copy(IndexId, #[serde(with = "pairs")] Vec<Pair>),
+    Move(Box<catch_up::Ask>),
     RaiseFence {
         patience: Duration,
         force: bool,
@@ -102,7 +97,6 @@ pub(crate) struct Lookup {
 pub(crate) enum Answer {
     Done,
     Flag(bool),
-    Flags(Vec<bool>),
     Row(Option<ByteBuf>),
     Sightings(Vec<Sighting>),
     /// With what is left of the range.
@@ -112,6 +106,7 @@ pub(crate) enum Answer {
     /// To a request that would join: the leader has handed over, and did nothing.
     Departed,
     Inventory(Box<Inventory>),
+    Move(Box<catch_up::Reply>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -207,7 +202,7 @@ impl Op {
         matches!(
             self,
             Insert { .. } | Update { .. } | Delete { .. } | Discard(_) | DiscardSequence(_)
-        ) || matches!(self, Id | ClaimIdempotencyKey(_) | Adopt(..) | Copy(..) | SetLayout(_))
+        ) || matches!(self, Id | ClaimIdempotencyKey(_) | Move(_) | SetLayout(_))
     }
 
     /// Whether it is a step into or out of a snapshot, which no member may take without the rest.
@@ -283,7 +278,6 @@ impl Op {
             Op::Look { lookups, finding } => {
                 foresight::look(at, lookups, finding, ceilings).await.map(Answer::Sightings)
             }
-            Op::Which(keys) => which(at, keys).await.map(Answer::Flags),
             Op::Scan(mut scan) => Ok(Answer::Rows(at.scan(&mut scan).await?, scan.range)),
             Op::Evaluate(mut scan, fragment) => {
                 // Without one, the node is still starting.
@@ -297,8 +291,6 @@ impl Op {
                 at.lock_range(index, &range, access).await.map(done)
             }
             Op::Discard(index) => {
-                // The catalog keeps statements out, but not a mover.
-                at.lock_range(index, &KeyRange::ALL, Access::EXCLUSIVE).await?;
                 at.discard(index);
                 Ok(Answer::Done)
             }
@@ -312,8 +304,7 @@ impl Op {
             Op::OpenView => at.open_view().map(done),
             Op::ReopenGate => at.reopen_gate().await.map(Answer::Flag),
             Op::KeepView => at.keep_view().map(done),
-            Op::Adopt(index, rows) => adopt(at, index, rows).await.map(Answer::Flags),
-            Op::Copy(index, rows) => at.insert_unlocked(index, rows).await.map(done),
+            Op::Move(ask) => Ok(Answer::Move(Box::new(Box::pin(ask.answer(at)).await?))),
             Op::RaiseFence { patience, force } => {
                 at.raise_fence(patience, force).await.map(Answer::Flag)
             }
@@ -373,30 +364,4 @@ async fn lock(
 async fn get(at: &mut LocalTransaction, lookup: &Lookup) -> kv::Result<Answer> {
     let row = at.get(lookup.index, &lookup.key, lookup.access, lookup.sees).await?;
     Ok(Answer::Row(row.map(ByteBuf::from)))
-}
-
-async fn which(at: &mut LocalTransaction, keys: Vec<(IndexId, ByteBuf)>) -> kv::Result<Vec<bool>> {
-    // The batch that moved them may have been acknowledged, and not yet applied.
-    at.leader().await_rows().await?;
-    let mut has = Vec::with_capacity(keys.len());
-    for (index, key) in keys {
-        has.push(at.has(index, &key, Sees::Everything).await?);
-    }
-    Ok(has)
-}
-
-async fn adopt(
-    at: &mut LocalTransaction,
-    index: IndexId,
-    rows: Vec<Pair>,
-) -> kv::Result<Vec<bool>> {
-    let mut adopted = Vec::with_capacity(rows.len());
-    for (key, row) in rows {
-        let free = at.try_lock(index, &key, Access::EXCLUSIVE).await?;
-        if free {
-            at.insert(index, &key, row).await?;
-        }
-        adopted.push(free);
-    }
-    Ok(adopted)
 }

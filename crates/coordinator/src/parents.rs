@@ -8,8 +8,8 @@
 //! U2. An entry whose parent is missing is an *orphan*, and may be anywhere. Whoever adds one locks
 //!     the parent's key at every partition, as if to insert it, so that key is no longer fresh.
 //! U3. A new parent gathers its orphans. One with a fresh key has none.
-//! U4. An update leaves a parent where it is, and its children with it. Only a move takes it away,
-//!     so the promise is not relied on during one: see [`rookery_layout::Layout::left_to_leave`].
+//! U4. An update leaves a parent where it is, and its children with it. A move keeps the promise in its
+//!     own way: see `catch_up`.
 
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees};
 use rookery_layout::{Owners, PartitionId};
@@ -48,9 +48,7 @@ impl Parents {
 impl Router {
     /// Whether a read may keep to the partition of its parent.
     pub fn relies_on_parents(&self, access: Access, sees: Sees) -> bool {
-        self.layout.leaving.is_none()
-            && access != Access::UNLOCKED
-            && (sees == Sees::Everything || !self.parents.gathered)
+        access != Access::UNLOCKED && (sees == Sees::Everything || !self.parents.gathered)
     }
 
     pub async fn owners_of_key(
@@ -84,7 +82,7 @@ impl Router {
         let parent = self.layout.scheme.placement(index).parent_of_range(range);
         let is_here =
             |(index, key)| self.whereabouts(index, key).is_none_or(|it| it == self.anchor);
-        self.layout.leaving.is_none() && parent.is_some_and(is_here)
+        parent.is_some_and(is_here)
     }
 
     /// U1.
@@ -114,7 +112,7 @@ impl Router {
             let claim = lookup(index, key, Access::EXCLUSIVE, Sees::Everything);
             found = Box::pin(self.get_plainly(party, claim)).await?.map(|it| it.0);
         }
-        Ok(only(party.first_staying(found)))
+        Ok(only(found.unwrap_or(self.anchor)))
     }
 
     /// U3, for a parent that was just put `at` a partition.

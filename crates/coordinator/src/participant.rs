@@ -8,9 +8,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_cluster::LeaderService;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
-use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme};
+use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme, Transition};
 use rookery_runtime::{Caller, NodeId, Service, format};
-use rookery_transaction::{Counters, Drawn, Insistence, Leader, Owner, Tally};
+use rookery_transaction::{
+    CopyBatch, CopyStream, Counters, Drawn, IndexKey, Insistence, Leader, Owner, Shadowing, Tally,
+};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -48,12 +50,12 @@ pub(crate) enum Request {
     StatusOf(TransactionId),
     Relayout(Scheme, u64, Insistence),
     RaiseCounters(Counters),
-    // And this to a partition that has rows to give up.
-    Move {
-        version: LayoutVersion,
-        index: IndexId,
-        start: Vec<u8>,
-    },
+    Abandon(u64),
+    /// To a source of a move, and the next three from there to its targets.
+    Copy(CopyStream, Arc<Transition>),
+    CopyCursor(CopyStream),
+    ShadowsHave(Shadowing, Vec<IndexKey>),
+    AcceptCopy(CopyBatch),
     /// To any partition: its next keys from this one on.
     Neighbours(IndexId, ByteBuf),
 }
@@ -153,11 +155,21 @@ impl LeaderService for Services {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
-            Request::Move { .. } if leader.is_draining() => {
+            Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
+            // A leader that is handing over needs a lull.
+            Request::AcceptCopy(_) | Request::ShadowsHave(..) if leader.is_draining() => {
                 reply(Err::<(), _>(kv::Error::LeaderLost))
             }
-            Request::Move { version, index, start } => {
-                reply(coordinator.move_batch(&site, version, index, start).await)
+            Request::Copy(stream, transition) => {
+                reply(Box::pin(coordinator.copy(&site, stream, transition)).await)
+            }
+            Request::CopyCursor(stream) => reply(leader.copy_cursor(stream).await),
+            Request::ShadowsHave(shadowing, keys) => {
+                reply(leader.shadows_have(shadowing, &keys).await)
+            }
+            Request::AcceptCopy(batch) => {
+                let is_from_here = caller.node == coordinator.me();
+                reply(Box::pin(coordinator.accept_copy(&site, batch, is_from_here)).await)
             }
         }
     }

@@ -1,30 +1,43 @@
 //! Taking a tenant from any layout to any other, while it is in use.
 //!
-//! 1. One transaction makes the layout name both schemes, and fills the copies that the new one
-//!    calls for. From then on a key is looked for under both, and new rows go by the new one.
-//! 2. The `mover` carries the rows across, a batch to a transaction.
-//! 3. One transaction drops the old scheme.
+//! The old layout serves undisturbed, while each index that changes is built again as a *shadow* at
+//! the partitions of the new one. The home's leader drives that in *rounds*. A round brings the shadows
+//! up to date with the keys that were written during the last (`catch_up`), and copies in bulk the
+//! indexes that were replaced, which in the first round is all (`bulk_copy`). Once a round is short,
+//! one transaction raises every fence, catches up for the last time, and *hands over*.
 //!
-//! The two changes of layout are the only pauses. Each raises every fence, waits for the running
-//! transactions to end, and commits, none of which grows with the data.
+//! MOVE-1. Every change after the move has begun is noted, durably, with the change itself (SHADOW-1).
+//!         A row is read for its shadow only after its note's round has closed, so a later change is
+//!         in a later round. Rows may therefore be read at any time, and without locks.
+//! MOVE-2. All but the bulk copy is done in ordinary transactions, which lock and write the [`Record`]
+//!         at the home and enter every partition. So they happen one at a time and all or nothing, and
+//!         whoever leads the home goes on from the last. A deposed leader can add none.
+//! MOVE-3. The handover catches up with the open round once nothing is running anywhere, and in the
+//!         transaction that changes the layout. A partition that loses its leader, and with it its
+//!         fence, then fails to prepare.
+//! MOVE-4. Until the handover no row of the tenant is written or locked, so the move can be abandoned
+//!         at any time. That, like the handover, erases all else that the move has stored.
+//! MOVE-5. An order that was abandoned, or has been overtaken by a later one, never begins again.
+//! MOVE-6. The fence is up for the transactions that were running, one round's changes and one commit.
+//!         If either of the first two takes too long it is lowered, and there are more rounds.
 //!
-//! All that must survive a crash is in the layout and the rows. Whoever leads the home picks up from
-//! there when it is next asked, and finds the rows that have moved already gone.
+//! Left out: an index is rebuilt whole, even if few of its rows change partitions. And there must be
+//! room for it twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::stream::{self, StreamExt, TryStreamExt};
 use rookery_cluster::RouteError;
-use rookery_kv::{self as kv, Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees};
-use rookery_layout::{Layout, LayoutVersion, PartitionId, Placement, Scheme, Slot};
+use rookery_kv::{self as kv, IndexId};
+use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme, Transition};
 use rookery_runtime::NodeId;
-use rookery_transaction::{Insistence, Leader};
+use rookery_transaction::{Insistence, Leader, ShadowStep, Shadowing};
 use serde::{Deserialize, Serialize};
 
-use crate::mover::Moved;
+use crate::catch_up::{Ask, Backlog};
 use crate::op::{Answer, Op};
 use crate::participant::Request;
 use crate::party::Party;
@@ -33,17 +46,22 @@ use crate::{Coordinator, PartitionReport, SEARCH_MAX};
 
 /// The longest that a fence holds new transactions up while it waits for running ones.
 const FENCE_PATIENCE: Duration = Duration::from_millis(100);
+/// The last catch-up begins no further batch after this long.
+const LAST_CATCH_UP_MAX: Duration = Duration::from_millis(40);
 const FENCE_RETRY: Duration = Duration::from_millis(500);
 /// Transactions that have outlasted this many fences are aborted by the next.
-const FENCES_BEFORE_FORCE: usize = 8;
-/// Each has one batch in flight, and all keep to the pace of their nodes.
-const PASSES_AT_ONCE_MAX: usize = 8;
-const MOVE_RETRY: Duration = Duration::from_millis(50);
+const FENCES_BEFORE_FORCE: u32 = 8;
+/// A round with less to write is as short as one with nothing.
+const NEGLIGIBLE_BYTES: usize = 16 << 10;
+/// Once a long round has been hardly shorter than the last, catch-up no longer keeps to the pace.
+/// After this many, new transactions wait for one batch in [`THROTTLE_PERIOD`], then for two, and so on.
+const STALLED_ROUNDS_MAX: u32 = 2;
+const THROTTLE_PERIOD: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub done: bool,
-    /// Rows dealt with, out of about `rows`, since the home's present leader took the move up.
+    /// Rows dealt with, out of about `rows`, in the latest bulk copy.
     pub rows_seen: u64,
     pub rows: u64,
 }
@@ -52,14 +70,55 @@ pub struct Progress {
 #[derive(Default)]
 pub(crate) struct Pursuit {
     running: bool,
+    /// The latest that it has heard of.
+    pub order: u64,
     /// That of the latest order, so that an operator's does not wait behind the autopilot's.
     insistence: Insistence,
     pub progress: Progress,
 }
 
+/// What the home stores of its tenant's latest move.
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    order: u64,
+    /// Those of both schemes.
+    partitions: Vec<PartitionId>,
+    /// `None` once it has been handed over or abandoned.
+    shadowing: Option<Shadowing>,
+    /// What is left of the closed round, once that has been looked at.
+    backlog: Option<Backlog>,
+}
+
+/// One leader's work on one order. All that it remembers only saves time.
+struct Mover {
+    coordinator: Arc<Coordinator>,
+    site: Arc<Site>,
+    order: u64,
+    target: Scheme,
+    /// The round whose bulk copy is complete.
+    copied: Option<Shadowing>,
+    /// The batches of catch-up in this round.
+    batches: u32,
+    /// What they have written, and what those of the last round did.
+    bytes: usize,
+    bytes_before: usize,
+    stalled_rounds: u32,
+    failed_handovers: u32,
+}
+
+/// What a mover does once its transaction has committed.
+enum Then {
+    Stop,
+    GoOn,
+    Pause,
+    /// For this many bytes.
+    KeepPace(usize),
+    Copy(Arc<Transition>, Shadowing, BTreeMap<IndexId, u64>),
+}
+
 impl Coordinator {
-    /// Has a tenant work toward `target`, whose partitions must exist, after finishing any move
-    /// that is under way. Call it until it is done: that is also what resumes it after a failure.
+    /// Has a tenant work toward `target`, whose partitions must exist, and abandon any earlier move.
+    /// Call it until it is done: that is also what resumes it after a failure.
     /// Each new target has a higher `order`, from one, so that a late call for an old one changes nothing.
     /// Partitions that it has left should stay for a few minutes, to answer for their last commits.
     pub async fn relayout(
@@ -75,6 +134,23 @@ impl Coordinator {
         progress.map_err(|_| RouteError::Unavailable)
     }
 
+    /// Ends the move of this order, unless it has been handed over. Either way, returns the layout
+    /// that the tenant keeps.
+    pub async fn abandon_relayout(
+        &self,
+        home: PartitionId,
+        order: u64,
+        hints: &[NodeId],
+    ) -> Result<Arc<Layout>, RouteError> {
+        let (_, layout) = self.locate(home, hints, &Request::Abandon(order), SEARCH_MAX).await?;
+        layout.map_err(|_| RouteError::Unavailable)
+    }
+
+    /// Has moves take at most this many rows at a time, so that a few rows try all that many would.
+    pub fn limit_move_batches(&self, rows_max: usize) {
+        self.batch_rows_max.store(rows_max.max(1), Ordering::Relaxed);
+    }
+
     pub(crate) async fn pursue(
         self: &Arc<Self>,
         site: &Arc<Site>,
@@ -84,48 +160,38 @@ impl Coordinator {
     ) -> kv::Result<Progress> {
         let (_, layout) = site.leader.settled_state().await?;
         let mut pursuit = site.pursuit.lock();
-        pursuit.insistence = insistence;
-        let done = !pursuit.running && layout.leaving.is_none() && layout.order == order;
+        if order < pursuit.order {
+            return Ok(Progress::default());
+        }
+        (pursuit.order, pursuit.insistence) = (order, insistence);
+        let done = !pursuit.running && layout.order == order;
         if !done && !std::mem::replace(&mut pursuit.running, true) {
-            pursuit.progress = Progress::default();
-            let (coordinator, site) = (self.clone(), site.clone());
+            let mut mover = Mover::new(self.clone(), site.clone(), order, target);
             self.env.spawn(async move {
-                if let Err(error) = coordinator.reach(&site, &target, order).await {
-                    tracing::info!(home = %site.leader.partition(), %error, "a move was interrupted");
+                if let Err(error) = mover.run().await {
+                    let home = mover.site.leader.partition();
+                    tracing::info!(%home, %error, "a move was interrupted");
                 }
-                site.pursuit.lock().running = false;
+                mover.site.pursuit.lock().running = false;
             });
         }
         Ok(Progress { done, ..pursuit.progress })
     }
 
-    async fn reach(
+    /// MOVE-4, MOVE-5.
+    pub(crate) async fn abandon(
         self: &Arc<Self>,
         site: &Arc<Site>,
-        target: &Scheme,
         order: u64,
-    ) -> kv::Result<()> {
-        let (mut begun, mut emptied) = (None, None);
-        loop {
-            while self.must_spare(site).await? {
-                self.env.sleep(FENCE_RETRY).await;
-            }
-            let cell = self.own_party(site).await?.enrol();
-            let mut party = cell.party.lock().await;
-            let layout = party.layout.clone();
-            party.terms.version = None;
-            match &layout.leaving {
-                // Even an order that changes nothing is committed, to bar any that it replaced.
-                None if layout.order >= order => return Ok(()),
-                None => begun = Some(party.begin_move(target.clone(), order).await?),
-                Some(_) if emptied == Some(layout.version) => party.end_move().await?,
-                Some(_) => {
-                    party.disband(kv::Error::StaleLayout);
-                    self.move_rows(site, &layout, begun == Some(layout.version)).await?;
-                    emptied = Some(layout.version);
-                }
-            }
+    ) -> kv::Result<Arc<Layout>> {
+        let cell = self.own_party(site).await?.enrol();
+        let mut party = cell.party.lock().await;
+        let record: Record = party.here()?.move_progress().await?.unwrap_or_default();
+        if record.order <= order {
+            party.abandon_move(&record, &[]).await?;
+            party.record(&Record { order, ..Record::default() })?;
         }
+        party.commit(None).await.map(|()| party.layout.clone())
     }
 
     /// Joins partitions that were each filled from a backup into one tenant, with their rows where
@@ -136,9 +202,10 @@ impl Coordinator {
         if party.layout.version != LayoutVersion::default() {
             return Ok(());
         }
-        party.terms.version = None;
         let all = layout.partitions();
-        party.raise_fences(&all).await?;
+        if !party.raise_fences(&all, FENCE_PATIENCE, true).await? {
+            return Err(kv::Error::LockTimeout);
+        }
         party.broadcast(&all, Op::SetLayout(Box::new(layout))).await?;
         party.commit(None).await
     }
@@ -153,193 +220,231 @@ impl Coordinator {
         Ok(try_join_all(pleas).await?.contains(&true))
     }
 
-    /// A transaction for Rookery's own work.
-    pub(crate) async fn own_party(self: &Arc<Self>, site: &Arc<Site>) -> kv::Result<Party> {
+    /// A transaction of a move, which also reaches partitions that are not yet in the layout.
+    async fn own_party(self: &Arc<Self>, site: &Arc<Site>) -> kv::Result<Party> {
         let mut party =
             Party::new(site.clone(), self.clone(), None, site.leader.anchor(None).await?)?;
+        party.terms.version = None;
         party.intend_to_write().await?;
         Ok(party)
     }
+}
 
-    /// One pass is enough, because rows only ever leave a place where they do not belong.
-    /// `from_start` says that no row can have moved before this pass.
-    async fn move_rows(&self, site: &Site, layout: &Layout, from_start: bool) -> kv::Result<()> {
-        let (scheme, leaving) = (&layout.scheme, layout.leaving.as_ref().expect("it is moving"));
-        let mut work: BTreeMap<_, Vec<Source>> = BTreeMap::new();
-        for &partition in &leaving.partitions {
-            let report: PartitionReport = self.ask(partition, &Request::Report).await?;
-            for (index, size) in report.sizes {
-                if !layout.is_copied(index) && !scheme.places_alike(leaving, index) {
-                    let source = Source { partition, index, rows: size.rows.max(0) as u64 };
-                    site.pursuit.lock().progress.rows += source.rows;
-                    work.entry(scheme.depth(index)).or_default().push(source);
+impl Mover {
+    fn new(coordinator: Arc<Coordinator>, site: Arc<Site>, order: u64, target: Scheme) -> Mover {
+        Mover {
+            coordinator,
+            site,
+            order,
+            target,
+            copied: None,
+            batches: 0,
+            bytes: 0,
+            bytes_before: usize::MAX,
+            stalled_rounds: 0,
+            failed_handovers: 0,
+        }
+    }
+
+    async fn run(&mut self) -> kv::Result<()> {
+        let (coordinator, site) = (self.coordinator.clone(), self.site.clone());
+        while site.pursuit.lock().order == self.order && !site.leader.is_deposed() {
+            // A leader that is draining would wait for one transaction after another.
+            if site.leader.is_draining() || coordinator.must_spare(&site).await? {
+                coordinator.env.sleep(FENCE_RETRY).await;
+                continue;
+            }
+            let began = coordinator.env.now();
+            let then = {
+                let cell = coordinator.own_party(&site).await?.enrol();
+                let mut party = cell.party.lock().await;
+                let then = self.step(&mut party).await?;
+                party.commit(None).await.map(|()| then)?
+            };
+            match then {
+                Then::Stop => break,
+                Then::GoOn => {}
+                Then::Pause => coordinator.env.sleep(FENCE_RETRY).await,
+                Then::KeepPace(bytes) => coordinator.cluster.rest_after_copying(began, bytes).await,
+                Then::Copy(transition, shadowing, rows) => {
+                    tracing::info!(home = %site.leader.partition(), "a move copies in bulk");
+                    coordinator.copy_all(&site, self.order, &transition, shadowing, &rows).await?;
+                    self.copied = Some(shadowing);
                 }
             }
         }
-        let (mut intact, mut rows_read) = (BTreeSet::new(), 0);
-        for sources in work.into_values() {
-            let passes = Vec::from_iter(sources.iter().map(|source| {
-                // Rows that go with others have no reason to leave where none of those did.
-                let placement = scheme.placement(source.index);
-                let stays = placement == leaving.placement(source.index)
-                    && placement
-                        .follows()
-                        .is_some_and(|it| intact.contains(&(source.partition, it)));
-                self.empty(site, layout.version, source, stays)
-            }));
-            let passes: Vec<_> =
-                stream::iter(passes).buffered(PASSES_AT_ONCE_MAX).try_collect().await?;
-            for (source, pass) in sources.iter().zip(passes) {
-                rows_read += pass.rows_read;
-                if from_start && !pass.lost_rows && scheme.partitions.contains(&source.partition) {
-                    intact.insert((source.partition, source.index));
-                }
-            }
-        }
-        tracing::info!(home = %layout.home(), rows_read, "every row is in its place");
         Ok(())
     }
 
-    async fn empty(
-        &self,
-        site: &Site,
-        version: LayoutVersion,
-        source: &Source,
-        stays: bool,
-    ) -> kv::Result<Pass> {
-        let Source { partition, index, rows } = *source;
-        let (mut next, mut pass, mut counted) = ((!stays).then(Vec::new), Pass::default(), 0);
-        while let Some(start) = next.clone() {
-            match self.ask(partition, &Request::Move { version, index, start }).await {
-                Ok(Moved { rows_read, strays, resume_at }) => {
-                    (pass.rows_read, next) = (pass.rows_read + rows_read, resume_at);
-                    pass.lost_rows |= strays > 0;
-                    let seen = pass.rows_read.min(rows);
-                    site.pursuit.lock().progress.rows_seen += seen - counted;
-                    counted = seen;
-                }
-                Err(error) if site.leader.is_deposed() => return Err(error),
-                Err(_) => {
-                    pass.lost_rows = true;
-                    self.env.sleep(MOVE_RETRY).await;
-                }
+    /// One transaction of the move (MOVE-2), all but its commit.
+    async fn step(&mut self, party: &mut Party) -> kv::Result<Then> {
+        let mut record: Record = party.here()?.move_progress().await?.unwrap_or_default();
+        let is_over = record.order > self.order
+            || record.order == self.order && record.shadowing.is_none()
+            || party.layout.order >= self.order;
+        if is_over {
+            return Ok(Then::Stop); // MOVE-5
+        }
+        let transition = Transition::new(party.layout.scheme.clone(), self.target.clone());
+        let all = transition.partitions();
+        // Partitions disagree only if one has lost commits for good. The move then starts again.
+        let entered = party.enter_move(&all).await?;
+        let resumed =
+            entered.filter(|&it| (record.order, record.shadowing) == (self.order, Some(it)));
+        let then = match resumed {
+            Some(shadowing) => self.advance(party, transition, shadowing, &mut record).await?,
+            None => {
+                tracing::info!(home = %party.anchor(), order = self.order, "a move begins");
+                party.abandon_move(&record, &all).await?;
+                let shadowing = Shadowing::new(party.terms.owner.id);
+                party.take_step(&all, ShadowStep::Begin(shadowing)).await?;
+                (record.order, record.partitions) = (self.order, all.to_vec());
+                (record.shadowing, record.backlog) = (Some(shadowing), None);
+                Then::GoOn
+            }
+        };
+        party.record(&record).map(|()| then)
+    }
+
+    async fn advance(
+        &mut self,
+        party: &mut Party,
+        transition: Transition,
+        shadowing: Shadowing,
+        record: &mut Record,
+    ) -> kv::Result<Then> {
+        let (all, round) = (transition.partitions(), shadowing.closed_round());
+        let backlog = match &mut record.backlog {
+            Some(backlog) => backlog,
+            unread => {
+                let round = party.survey_round(&transition, round).await?;
+                party.discard_shadows(&all, &round).await?;
+                unread.insert(round.backlog)
+            }
+        };
+        if backlog.has_keys() {
+            if self.stalled_rounds > STALLED_ROUNDS_MAX + self.batches % THROTTLE_PERIOD {
+                party.raise_fences(&all, Duration::ZERO, false).await?;
+            }
+            let bytes = party.catch_up(&transition, round, backlog).await?;
+            (self.batches, self.bytes) = (self.batches + 1, self.bytes + bytes);
+            if backlog.has_keys() {
+                return Ok(if self.stalled_rounds > 0 {
+                    Then::GoOn
+                } else {
+                    Then::KeepPace(bytes)
+                });
             }
         }
-        site.pursuit.lock().progress.rows_seen += rows - counted;
-        Ok(pass)
+        let was_copied = !backlog.to_copy.is_empty();
+        if was_copied && self.copied != Some(shadowing) {
+            return Ok(Then::Copy(transition.into(), shadowing, backlog.to_copy.clone()));
+        }
+        let (batches, bytes) = (std::mem::take(&mut self.batches), std::mem::take(&mut self.bytes));
+        let (is_shrinking, mut then) = (bytes < self.bytes_before / 5 * 4, Then::GoOn);
+        if was_copied {
+            self.bytes_before = usize::MAX;
+        } else if batches > 1 || is_shrinking && bytes > NEGLIGIBLE_BYTES {
+            self.stalled_rounds += u32::from(!is_shrinking);
+            self.bytes_before = bytes;
+        } else if self.hand_over(party, &transition, shadowing).await? {
+            (record.shadowing, record.backlog) = (None, None);
+            return Ok(Then::Stop);
+        } else {
+            party.broadcast(&all, Op::LowerFence).await?;
+            self.failed_handovers += 1;
+            (self.bytes_before, self.stalled_rounds, then) = (usize::MAX, 0, Then::Pause);
+        }
+        tracing::info!(home = %party.anchor(), round, bytes, "a move ends a round");
+        party.take_step(&all, ShadowStep::NextRound).await?;
+        (record.shadowing, record.backlog) = (Some(shadowing.next()), None);
+        Ok(then)
     }
-}
 
-/// One index at one partition, which may have rows that belong elsewhere.
-struct Source {
-    partition: PartitionId,
-    index: IndexId,
-    rows: u64,
-}
-
-#[derive(Default)]
-struct Pass {
-    rows_read: u64,
-    /// Or may have: a batch that failed can still have committed.
-    lost_rows: bool,
-}
-
-fn copied(scheme: &Scheme) -> Vec<IndexId> {
-    let listed = scheme.placements.iter().filter(|it| *it.1 == Placement::Copied);
-    listed.map(|(&index, _)| index).collect()
+    /// MOVE-3, MOVE-6. Says whether the transaction is now one that changes the layout.
+    async fn hand_over(
+        &self,
+        party: &mut Party,
+        transition: &Transition,
+        Shadowing { open_round, .. }: Shadowing,
+    ) -> kv::Result<bool> {
+        let (all, env) = (transition.partitions(), &self.coordinator.env);
+        let began = env.now();
+        tracing::info!(home = %party.anchor(), "a move raises the fence");
+        let force = self.failed_handovers >= FENCES_BEFORE_FORCE;
+        if force && self.coordinator.must_spare(&self.site).await?
+            || !party.raise_fences(&all, FENCE_PATIENCE, force).await?
+        {
+            return Ok(false);
+        }
+        // It grows, so that a move ends even where everything is slow.
+        let patience = LAST_CATCH_UP_MAX * (1 + self.failed_handovers / FENCES_BEFORE_FORCE).pow(2);
+        let give_up = env.now() + patience;
+        let mut round = party.survey_round(transition, open_round).await?;
+        if !round.backlog.to_copy.is_empty() {
+            return Ok(false);
+        }
+        while round.backlog.has_keys() {
+            party.catch_up(transition, open_round, &mut round.backlog).await?;
+            if round.backlog.has_keys() && env.now() > give_up {
+                return Ok(false);
+            }
+        }
+        tracing::info!(home = %party.anchor(), after = ?env.now() - began, "a move hands over");
+        party.discard_shadows(&all, &round).await?;
+        party.promote(transition, &round.indexes, self.order).await.map(|()| true)
+    }
 }
 
 impl Party {
-    async fn begin_move(&mut self, scheme: Scheme, order: u64) -> kv::Result<LayoutVersion> {
-        let old = self.layout.clone();
-        let (mut leaving, mut uncopied) = (old.scheme.clone(), copied(&old.scheme));
-        uncopied.retain(|&index| *scheme.placement(index) != Placement::Copied);
-        leaving.placements.extend(uncopied.iter().map(|&index| (index, Placement::Whole(Slot(0)))));
-        leaving
-            .placements
-            .extend(copied(&scheme).into_iter().map(|index| (index, Placement::Copied)));
-        let version = LayoutVersion(old.version.0 + 1);
-        let new = Layout { version, order, scheme, leaving: Some(leaving) };
-        // The catalog first: its lock keeps an index from being dropped once it has been copied.
-        for index in [IndexId::CATALOG].into_iter().chain(copied(&new.scheme)) {
-            self.fill_copies(index, &new.partitions()).await?;
-        }
-        self.raise_fences(&new.partitions()).await?;
-        for &partition in &old.scheme.partitions[1..] {
-            for &index in &uncopied {
-                self.post(partition, Op::Discard(index)).await?;
-            }
-        }
-        self.broadcast(&new.partitions(), Op::SetLayout(Box::new(new))).await?;
-        self.commit(None).await.map(|()| version)
-    }
-
-    /// Gives every one of `all` the rows of `index` that it lacks. Its writers wait meanwhile.
-    async fn fill_copies(&mut self, index: IndexId, all: &[PartitionId]) -> kv::Result<()> {
-        let (old, was_copied) = (self.layout.partitions(), self.layout.is_copied(index));
-        let sources = if was_copied { vec![self.anchor()] } else { old.to_vec() };
-        for source in sources {
-            let lacks =
-                |it: &PartitionId| if was_copied { !old.contains(it) } else { *it != source };
-            let takers: Vec<_> = all.iter().copied().filter(lacks).collect();
-            let (access, sees) = (Access::read(ColumnSet::ALL), Sees::EarlierStatements);
-            let mut scan = Scan {
-                index,
-                range: KeyRange::ALL,
-                direction: Direction::Forward,
-                access,
-                sees,
-                limit: None,
-            };
-            while !takers.is_empty() && !scan.range.is_empty() {
-                let rows;
-                (rows, scan.range) = self.call(source, Op::Scan(scan.clone())).await?.into_rows();
-                self.broadcast(&takers, Op::Copy(index, rows)).await?;
-            }
-        }
+    fn record(&mut self, record: &Record) -> kv::Result<()> {
+        self.here()?.set_move_progress(record);
+        // The home takes part in the commit even if nothing else was written there.
+        self.members.entry(self.anchor()).and_modify(|home| home.wrote = true);
         Ok(())
     }
 
-    async fn end_move(&mut self) -> kv::Result<()> {
-        let (old, all) = (self.layout.clone(), self.layout.partitions());
-        let new = Layout {
-            version: LayoutVersion(old.version.0 + 1),
-            order: old.order,
-            scheme: old.scheme.clone(),
-            leaving: old.left_to_leave(),
-        };
-        self.raise_fences(&all).await?;
-        for &retiring in all.iter().filter(|it| !new.scheme.partitions.contains(it)) {
-            let report: PartitionReport =
-                self.terms.coordinator.ask(retiring, &Request::Report).await?;
-            self.tally += report.tally;
-            // A later move may take the partition back, and it hears of no dropped index meanwhile.
-            let emptied =
-                report.sizes.iter().filter(|it| *it.0 >= IndexId::FIRST_USER && it.1.rows == 0);
-            let discards = BTreeSet::from_iter(emptied.map(|it| *it.0).chain(copied(&new.scheme)));
-            for index in discards {
-                self.post(retiring, Op::Discard(index)).await?;
-            }
-        }
-        self.broadcast(&all, Op::SetLayout(Box::new(new))).await?;
-        self.commit(None).await
+    async fn take_step(&mut self, all: &[PartitionId], step: ShadowStep) -> kv::Result<()> {
+        self.broadcast(all, Ask::Step(step).into()).await.map(drop)
     }
 
-    async fn raise_fences(&mut self, all: &[PartitionId]) -> kv::Result<()> {
-        // Leaders are found and woken before anything is held up.
-        self.broadcast(all, Op::Flush).await?;
-        for attempt in 0.. {
-            let force = attempt >= FENCES_BEFORE_FORCE;
-            if force && self.terms.coordinator.must_spare(&self.terms.site).await? {
-                return Err(kv::Error::LockTimeout);
-            }
-            let raise = Op::RaiseFence { patience: FENCE_PATIENCE, force };
-            if self.broadcast(all, raise).await?.iter().all(Answer::is_true) {
-                break;
-            }
-            self.broadcast(all, Op::LowerFence).await?;
-            self.terms.coordinator.env.sleep(FENCE_RETRY).await;
+    /// Erases what the recorded move has stored, if it is under way, at all partitions but `spared`.
+    async fn abandon_move(&mut self, record: &Record, spared: &[PartitionId]) -> kv::Result<()> {
+        let mut partitions = record.partitions.clone();
+        partitions.retain(|it| record.shadowing.is_some() && !spared.contains(it));
+        self.enter_move(&partitions).await?;
+        self.take_step(&partitions, ShadowStep::Abandon).await
+    }
+
+    /// Has the commit put the shadows in place of `indexes`, and change the layout.
+    async fn promote(
+        &mut self,
+        transition: &Transition,
+        indexes: &BTreeSet<IndexId>,
+        order: u64,
+    ) -> kv::Result<()> {
+        let (all, coordinator) = (transition.partitions(), self.terms.coordinator.clone());
+        let retiring = all.iter().filter(|it| !transition.to.partitions.contains(it));
+        let reports = retiring.map(|&it| coordinator.ask::<PartitionReport>(it, &Request::Report));
+        try_join_all(reports).await?.into_iter().for_each(|report| self.tally += report.tally);
+        for &partition in &all {
+            let replaced = indexes.iter().copied().filter(|&it| !transition.keeps(partition, it));
+            self.post(partition, Ask::Step(ShadowStep::Promote(replaced.collect())).into()).await?;
         }
-        Ok(())
+        let version = LayoutVersion(self.layout.version.0 + 1);
+        let layout =
+            Layout { version, order, scheme: transition.to.clone(), half_moved_from: None };
+        self.broadcast(&all, Op::SetLayout(Box::new(layout))).await.map(drop)
+    }
+
+    /// Says whether nothing else is running anywhere. The fences stay up either way.
+    async fn raise_fences(
+        &mut self,
+        all: &[PartitionId],
+        patience: Duration,
+        force: bool,
+    ) -> kv::Result<bool> {
+        let answers = self.broadcast(all, Op::RaiseFence { patience, force }).await?;
+        Ok(answers.iter().all(Answer::is_true))
     }
 }

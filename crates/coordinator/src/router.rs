@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use rookery_kv::{self as kv, Access, IndexId, Read, Sees, SequenceId, cells};
-use rookery_layout::{Destination, Layout, Owners, PartitionId, Placement};
+use rookery_layout::{Destination, Layout, Owners, PartitionId};
 use rookery_transaction::Drawn;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -102,22 +102,17 @@ impl Router {
         self.detour = Some(Detour { partition, layout: self.layout.clone(), index, locator });
     }
 
-    /// [`Router::route_key`] for a row that is expected to exist. One that floats or moves is
-    /// found first.
+    /// [`Router::route_key`] for a row that is expected to exist. One that floats is found first.
     async fn route_to_row(
         &mut self,
         party: &mut Party,
         owners: &[PartitionId],
         (index, key): (IndexId, &[u8]),
     ) -> kv::Result<()> {
-        let holder = match *owners {
-            _ if !self.mooring.is_open() || self.layout.is_copied(index) => None,
-            [_, _, ..] if self.layout.scheme.placement(index).floats() => {
-                Box::pin(party.probe(index, key)).await?
-            }
-            [one, other] => Some(Box::pin(party.guess_holder([one, other], index, key)).await?),
-            _ => None,
-        };
+        let is_sought = self.mooring.is_open()
+            && owners.len() > 1
+            && self.layout.scheme.placement(index).floats();
+        let holder = if is_sought { Box::pin(party.probe(index, key)).await? } else { None };
         self.route_key(holder.as_ref().map_or(owners, std::slice::from_ref), index, key)
     }
 
@@ -125,7 +120,6 @@ impl Router {
         *sees == Sees::Everything
             && *access != Access::UNLOCKED
             && self.vouchers.has(key)
-            && self.layout.leaving.is_none()
             && self.layout.scheme.placement(*index).can_be_parent()
     }
 
@@ -141,11 +135,10 @@ impl Router {
         self.displaced = true;
     }
 
-    /// Whether an entry may change partitions while no client has its row locked: in a move, or
-    /// as an orphan that its parent gathers.
+    /// Whether an entry may change partitions while no client has its row locked, as an orphan does
+    /// when its parent gathers it.
     pub fn may_move(&self, index: IndexId) -> bool {
-        self.layout.leaving.is_some()
-            || matches!(self.layout.scheme.placement(index), Placement::UnderParent { .. })
+        self.layout.scheme.placement(index).parent().is_some()
     }
 
     pub fn reads_copy(&self, index: IndexId, access: Access) -> bool {
@@ -354,7 +347,6 @@ impl Router {
         }
         if let Destination::Beside(parent, key) = &destination
             && let Some(known) = self.whereabouts(*parent, key)
-            && self.layout.scheme.partitions.contains(&known)
         {
             destination = Destination::Partition(known);
         }

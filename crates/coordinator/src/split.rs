@@ -306,7 +306,7 @@ impl Party {
         };
         let layout = self.layout.clone();
         let scheme = &layout.scheme;
-        // A parent whose key says where it belongs is there, or on its way.
+        // A parent whose key says where it belongs is there.
         if let Some(partition) =
             scheme.locator(index, &key).and_then(|it| scheme.locate(index, &it))
         {
@@ -323,29 +323,7 @@ impl Party {
                 .into_iter()
                 .collect();
         }
-        Ok([self.first_staying(owners.first().copied())][..].into())
-    }
-
-    /// The partition that is `wanted`, unless there is none or it is being emptied.
-    pub fn first_staying(&self, wanted: Option<PartitionId>) -> PartitionId {
-        let mut choices = wanted.into_iter().chain([self.anchor()]);
-        choices.find(|it| self.layout.scheme.partitions.contains(it)).unwrap_or(self.layout.home())
-    }
-
-    /// Which of its old owner and its new one has a row, as far as the anchor can tell by itself.
-    pub async fn guess_holder(
-        &mut self,
-        owners: [PartitionId; 2],
-        index: IndexId,
-        key: &[u8],
-    ) -> kv::Result<PartitionId> {
-        let (anchor, scheme) = (self.anchor(), &self.layout.scheme);
-        let Some(at) = owners.iter().position(|&owner| owner == anchor) else {
-            let new_owner = scheme.locator(index, key).and_then(|it| scheme.locate(index, &it));
-            return Ok(new_owner.unwrap_or(anchor));
-        };
-        let is_here = self.here()?.has(index, key, Sees::Everything).await?;
-        Ok(if is_here { anchor } else { owners[1 - at] })
+        Ok([owners.first().copied().unwrap_or(self.anchor())][..].into())
     }
 
     /// Asks the anchor, and then the other owners at once, until one has a row.
@@ -657,7 +635,7 @@ impl Spread for SplitTransaction {
         let Router { layout, mooring, .. } = &self.router;
         let placement = layout.scheme.placement(index);
         let has_family = placement.floats() || matches!(placement, Placement::ByKey { .. });
-        has_family && *mooring == Mooring::Fast && layout.leaving.is_none()
+        has_family && *mooring == Mooring::Fast
     }
 
     fn partitions_for(&self, index: IndexId, stretch: &kv::Stretch) -> Vec<u64> {

@@ -56,9 +56,7 @@ impl Coordinator {
             transaction.moor(anchorage);
             return Ok(Begun::Here(TenantTransaction(Kind::Whole(transaction))));
         }
-        // One that is being emptied is a place to start only for a row that was found to be there.
-        let is_leaving = !layout.scheme.partitions.contains(&leader.partition());
-        if is_leaving && (loose || !layout.partitions().contains(&leader.partition())) {
+        if !layout.scheme.partitions.contains(&leader.partition()) {
             return Ok(Begun::Elsewhere(layout.home()));
         }
         let site = self.site(leader);

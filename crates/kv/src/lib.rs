@@ -54,6 +54,8 @@ impl IndexId {
     pub const TENANTS_OWN: [IndexId; 3] =
         [IndexId::CATALOG, IndexId::IDEMPOTENCY_KEYS, IndexId::SEQUENCES];
 
+    /// This id and those beyond it are for shadows, and for overflow indexes.
+    pub const FIRST_SHADOW: IndexId = IndexId(1 << 30);
     /// This id and those beyond it are for overflow indexes.
     pub const FIRST_OVERFLOW: IndexId = IndexId(1 << 31);
 
@@ -66,9 +68,23 @@ impl IndexId {
         self >= IndexId::FIRST_OVERFLOW
     }
 
+    /// Where a partition builds what this index will hold under the tenant's next layout.
+    pub const fn shadow(self) -> IndexId {
+        IndexId(self.0 | IndexId::FIRST_SHADOW.0)
+    }
+
+    pub fn is_shadow(self) -> bool {
+        self == self.shadow()
+    }
+
+    /// The index that this is the shadow of, or else this one.
+    pub fn live(self) -> IndexId {
+        IndexId(self.0 & !IndexId::FIRST_SHADOW.0)
+    }
+
     /// Whether a backup holds it.
     pub fn is_content(self) -> bool {
-        self >= IndexId::FIRST_USER || IndexId::TENANTS_OWN.contains(&self)
+        self >= IndexId::FIRST_USER && !self.is_shadow() || IndexId::TENANTS_OWN.contains(&self)
     }
 }
 

@@ -1,11 +1,14 @@
 //! Many new rows of one index in one buffer, so that a bulk load allocates nothing for each.
 
+use serde::{Deserialize, Serialize};
+
 /// Few enough that locking each by itself holds nobody up for long.
 const ROWS_MAX: usize = 2048;
 const BYTES_MAX: usize = 256 << 10;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PackedRows {
+    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     /// Where each key starts, where its row does, and where that ends.
     places: Vec<[usize; 3]>,

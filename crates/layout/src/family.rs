@@ -1,6 +1,5 @@
 //! Families, and the maps that deal them out to partitions.
 
-use rookery_kv::KeyRange;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -63,14 +62,6 @@ impl FamilyMap {
             Rule::Buckets(slots) => slots[spread(family, slots.len())],
             Rule::Ranges(ranges) => ranges[ranges.partition_point(|it| **it.0 <= *family) - 1].1,
         })
-    }
-
-    /// The range that `family` is in, if the map has ranges and makes no exceptions.
-    pub(crate) fn range_of(&self, family: &[u8]) -> Option<KeyRange> {
-        let Rule::Ranges(ranges) = &self.rule else { return None };
-        let next = ranges.partition_point(|it| **it.0 <= *family);
-        let (start, end) = (ranges[next - 1].0.to_vec(), ranges.get(next).map(|it| it.0.to_vec()));
-        (self.table.families() == 0).then_some(KeyRange { start, end })
     }
 
     /// Whether the map answers for every family, with one of the first `slots`.

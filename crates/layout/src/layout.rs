@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use rookery_kv::{IndexId, KeyRange, cells};
-use rookery_value::key::Order;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
@@ -21,10 +20,10 @@ pub struct Layout {
     pub version: LayoutVersion,
     /// The number of the order that asked for `scheme`. An order with a lower one is out of date.
     pub order: u64,
-    /// Where rows belong.
     pub scheme: Scheme,
-    /// Where they may still be, during a move. It copies the same indexes as `scheme`.
-    pub leaving: Option<Scheme>,
+    /// Earlier builds stored a second scheme here while they moved rows. This one cannot serve such a
+    /// layout, and says [`Layout::HALF_MOVED`].
+    pub half_moved_from: Option<Scheme>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,13 +49,16 @@ pub enum Destination {
 }
 
 impl Layout {
+    pub const HALF_MOVED: &str = "an earlier build of Rookery had begun to move this database's \
+        rows, and this build cannot finish that; let the earlier build finish it first";
+
     /// The layout of a new tenant.
     pub fn whole(home: PartitionId) -> Layout {
         Layout {
             version: LayoutVersion::default(),
             order: 0,
             scheme: Scheme::hashed(vec![home]),
-            leaving: None,
+            half_moved_from: None,
         }
     }
 
@@ -65,41 +67,32 @@ impl Layout {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.scheme.partitions.len() == 1 && self.leaving.is_none()
+        self.scheme.partitions.len() == 1
     }
 
     pub fn partitions(&self) -> Owners {
-        self.owners(|scheme| scheme.partitions[..].into())
+        self.owners(None)
     }
 
     pub fn is_copied(&self, index: IndexId) -> bool {
         *self.scheme.placement(index) == Placement::Copied
     }
 
-    /// What the layout is still leaving once a move has been through every index.
-    ///
-    /// Until a move has ended, a late batch may yet carry a parent away from what is under it. So
-    /// those indexes are gone through once more, in a move in which their parents stay.
-    pub fn left_to_leave(&self) -> Option<Scheme> {
-        let (leaving, mut rest) = (self.leaving.as_ref()?, self.scheme.clone());
-        let stayed = |parent| self.scheme.places_alike(leaving, parent);
-        rest.placements.retain(|_, placement| placement.parent().is_none_or(stayed));
-        (rest.placements.len() < self.scheme.placements.len()).then_some(rest)
-    }
-
     pub fn owners_of_key(&self, index: IndexId, key: &[u8]) -> Owners {
-        self.owners(|scheme| scheme.one_or_all(scheme.slot_of_key(index, key)))
+        self.owners(self.scheme.slot_of_key(index, key))
     }
 
     pub fn owners_of_range(&self, index: IndexId, range: &KeyRange) -> Owners {
-        self.owners(|scheme| scheme.one_or_all(scheme.slot_of_range(index, range)))
+        self.owners(self.scheme.slot_of_range(index, range))
     }
 
-    fn owners(&self, under: impl Fn(&Scheme) -> Owners) -> Owners {
-        let mut owners = under(&self.scheme);
-        owners.extend(self.leaving.iter().flat_map(under));
+    /// The one in this slot, or all.
+    fn owners(&self, slot: Option<Slot>) -> Owners {
+        let mut owners = match slot {
+            Some(slot) => smallvec![self.scheme.partitions[usize::from(slot.0)]],
+            None => Owners::from(&self.scheme.partitions[..]),
+        };
         owners.sort_unstable();
-        owners.dedup();
         owners
     }
 }
@@ -146,6 +139,11 @@ impl Scheme {
         Destination::Partition(self.partitions[usize::from(slot.0)])
     }
 
+    /// The one partition that may have a key, unless the index floats or is copied.
+    pub fn owner_of_key(&self, index: IndexId, key: &[u8]) -> Option<PartitionId> {
+        self.slot_of_key(index, key).map(|slot| self.partitions[usize::from(slot.0)])
+    }
+
     /// The bytes that decide where a key lives, if any do: its family, all of it, or none.
     pub fn locator(&self, index: IndexId, key: &[u8]) -> Option<Vec<u8>> {
         match self.placement(index) {
@@ -173,21 +171,6 @@ impl Scheme {
         Some((keyed, key_of_row(columns, row)))
     }
 
-    /// Keys around `key` that are known to belong where it does, without a look at their rows.
-    pub fn stretch(&self, index: IndexId, key: &[u8]) -> Option<KeyRange> {
-        match self.placement(index) {
-            Placement::Whole(_) => Some(KeyRange::ALL),
-            Placement::ByKey { fields, family, map } => {
-                let (name, length) = family_of_key(fields, family, key)?;
-                let keys_sort_as_families = family.iter().copied().eq(0..fields.len())
-                    && fields.iter().all(|field| field.order == Order::ASCENDING);
-                let range = self.maps[*map].range_of(&name).filter(|_| keys_sort_as_families);
-                Some(range.unwrap_or_else(|| KeyRange::prefixed(&key[..length])))
-            }
-            _ => None,
-        }
-    }
-
     /// Whether every row of `index` that is in place under `other` is in place under this scheme.
     pub fn places_alike(&self, other: &Scheme, index: IndexId) -> bool {
         let placement = self.placement(index);
@@ -209,19 +192,6 @@ impl Scheme {
 
     /// Says why the scheme cannot be used, if it cannot. The other methods rely on this.
     pub fn check(&self) -> Result<(), &'static str> {
-        self.check_with_parents(Placement::can_be_parent)
-    }
-
-    /// The same for a scheme that is being left. A move that is to copy a table copies it at its
-    /// start, whatever is under its rows.
-    pub fn check_as_leaving(&self) -> Result<(), &'static str> {
-        self.check_with_parents(|it| it.can_be_parent() || *it == Placement::Copied)
-    }
-
-    fn check_with_parents(
-        &self,
-        can_be_parent: fn(&Placement) -> bool,
-    ) -> Result<(), &'static str> {
         let slots = self.partitions.len();
         let distinct = self.partitions.iter().collect::<std::collections::BTreeSet<_>>().len();
         if !(1..=Scheme::PARTITIONS_MAX).contains(&slots) || distinct != slots {
@@ -237,7 +207,7 @@ impl Scheme {
                     *map < self.maps.len()
                 }
                 Placement::UnderParent { parent, .. }
-                    if !can_be_parent(self.placement(*parent)) =>
+                    if !self.placement(*parent).can_be_parent() =>
                 {
                     false
                 }
@@ -272,13 +242,6 @@ impl Scheme {
                 Some(self.maps[*map].slot(&family_of_range(fields, family, range)?))
             }
             _ => None,
-        }
-    }
-
-    fn one_or_all(&self, slot: Option<Slot>) -> Owners {
-        match slot {
-            Some(slot) => smallvec![self.partitions[usize::from(slot.0)]],
-            None => self.partitions[..].into(),
         }
     }
 }

@@ -12,12 +12,13 @@
 //!   asks until it finds the row, and has missed only when it has missed everywhere. An index may
 //!   also be *under* a floating parent, and then whoever has found the parent knows where to ask.
 //!
-//! While rows move, a layout holds two schemes, and a key may be with its owner in either.
+//! A [`Transition`] says how to build one scheme from another.
 
 mod declaration;
 mod family;
 mod layout;
 mod placement;
+mod transition;
 
 use std::fmt;
 
@@ -29,6 +30,7 @@ pub use declaration::{
 pub use family::{Family, FamilyMap, KeyHash, Rule, Slot, Table};
 pub use layout::{Destination, Layout, LayoutVersion, Owners, Scheme};
 pub use placement::{Field, KeyColumn, Placement};
+pub use transition::Transition;
 
 /// One customer's database. Ids are never reused, though names are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

@@ -35,7 +35,7 @@ pub enum Placement {
         table: IndexId,
     },
     /// Floating, beside the entry of `parent` whose key its own starts with. This one is a promise:
-    /// between moves, all that is under a parent is in the parent's partition.
+    /// all that is under a parent is in the parent's partition.
     UnderParent {
         parent: IndexId,
         fields: Vec<Field>,

@@ -77,25 +77,31 @@ impl Applier<'_> {
             let prefix = self.state.prefix(self.partition, write.index);
             push(self.batch, &prefix, write.key, write.change);
         }
+        self.note_writes(&commit.writes);
         for &(index, growth) in &commit.growth {
             let size = self.state.sizes.entry(index).or_default();
             size.rows += growth.rows;
             size.bytes += growth.bytes;
         }
-        for index in &commit.discards {
-            let prefix = self.state.prefix(self.partition, *index);
-            let holds_rows = self.state.sizes.remove(index).is_some_and(|size| size.rows != 0);
-            // Range tombstones slow every read, so an index that is empty gets none.
-            if self.state.adopted.remove(index).is_some() || holds_rows {
-                prefix.erase(self.batch);
-            }
+        for &index in &commit.discards {
+            self.discard(index);
+            self.note_replacement(index);
         }
         self.state.schema.0 += u64::from(commit.changes_schema);
         self.state.revision += u64::from(commit.changes_content());
         self.state.tally += commit.tally;
         self.state.staged.extend(commit.pins.iter().map(|&run| (run, true)));
         self.unstage(&commit.drops);
-        Ok(())
+        self.take_shadow_step(&commit.writes)
+    }
+
+    pub fn discard(&mut self, index: IndexId) {
+        let prefix = self.state.prefix(self.partition, index);
+        let holds_rows = self.state.sizes.remove(&index).is_some_and(|size| size.rows != 0);
+        // Range tombstones slow every read, so an index that is empty gets none.
+        if self.state.adopted.remove(&index).is_some() || holds_rows {
+            prefix.erase(self.batch);
+        }
     }
 
     fn publish(&mut self, run: RunId) -> storage::Result<()> {
@@ -107,10 +113,12 @@ impl Applier<'_> {
             let index = IndexId(u32::from_be_bytes(*id));
             let (staged, committed) =
                 (whole.clone().index(index), self.state.prefix(self.partition, index));
-            if self.first_key(committed.bytes(), &committed.end())?.is_none() {
+            if !index.is_shadow() && self.first_key(committed.bytes(), &committed.end())?.is_none()
+            {
                 self.state.adopted.insert(index, run);
+                self.note_replacement(index);
             } else {
-                self.copy(&staged, &committed)?;
+                self.copy(&staged, &committed, self.changed_keys(index))?;
                 staged.erase(self.batch);
             }
             rest = staged.end();
@@ -128,11 +136,18 @@ impl Applier<'_> {
         Ok(first)
     }
 
-    fn copy(&self, staged: &Prefix, committed: &Prefix) -> storage::Result<()> {
+    fn copy(
+        &self,
+        staged: &Prefix,
+        committed: &Prefix,
+        changed: Option<Prefix>,
+    ) -> storage::Result<()> {
         let (mut batch, mut written) = (StoreBatch::default(), Ok(()));
         let keys = staged.bytes()..&staged.end();
         self.store.snapshot().scan(keys, Order::Ascending, Reach::Disk, &mut |key, value| {
-            push(&mut batch, committed, &key[staged.bytes().len()..], Change::from_staged(value));
+            let key = &key[staged.bytes().len()..];
+            push(&mut batch, committed, key, Change::from_staged(value));
+            changed.iter().for_each(|changed| push(&mut batch, changed, key, Change::Put(&[])));
             if batch.size_bytes() >= PUBLISH_BATCH_BYTES {
                 written = self.store.write(std::mem::take(&mut batch));
             }
@@ -149,12 +164,12 @@ impl Applier<'_> {
         }
     }
 
-    fn rows(&self) -> Prefix {
+    pub fn rows(&self) -> Prefix {
         Prefix::rows(self.partition, self.state.generation)
     }
 }
 
-fn push(batch: &mut StoreBatch, prefix: &Prefix, key: &[u8], change: Change<'_>) {
+pub(crate) fn push(batch: &mut StoreBatch, prefix: &Prefix, key: &[u8], change: Change<'_>) {
     batch.push_under(
         prefix.bytes(),
         match change {

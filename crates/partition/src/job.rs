@@ -93,7 +93,7 @@ impl Job {
     pub fn copied_bytes(&self) -> Option<(PartitionId, usize, Purpose)> {
         match &self.0 {
             Work::ReadChunk { view, purpose, .. } => {
-                let bytes = CHUNK_BYTES_MAX.min(view.state.used_bytes() as usize);
+                let bytes = CHUNK_BYTES_MAX.min(view.state.stored_bytes() as usize);
                 Some((view.partition, bytes, *purpose))
             }
             Work::Install(it) => Some((it.partition, it.chunk.size_bytes(), it.purpose)),

@@ -19,7 +19,7 @@ use rookery_storage::{self as storage, Reach, Snapshot, StoreBatch, StoreWrite};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
-use crate::{Members, Position, RunId, Tally};
+use crate::{Members, Position, RunId, Shadowing, Tally};
 
 /// Written in the same batch as the rows that it describes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,16 +36,24 @@ pub struct State {
     /// Indexes that were empty when a run was published to them, and so simply took it over.
     pub(crate) adopted: BTreeMap<IndexId, RunId>,
     pub(crate) generation: Generation,
+    /// It comes last, and older records end before it: see [`State::read`].
+    pub shadowing: Option<Shadowing>,
 }
 
 impl State {
+    /// What counts against the tenant's size.
     pub fn used_bytes(&self) -> u64 {
+        self.sizes.range(..IndexId::FIRST_SHADOW).map(|(_, size)| size.bytes.max(0) as u64).sum()
+    }
+
+    /// Shadows included.
+    pub fn stored_bytes(&self) -> u64 {
         self.sizes.values().map(|size| size.bytes.max(0) as u64).sum()
     }
 
     /// Of the indexes that transactions can name.
     pub fn index_sizes(&self) -> BTreeMap<IndexId, IndexSize> {
-        self.sizes.range(..IndexId::FIRST_OVERFLOW).map(|(&index, &size)| (index, size)).collect()
+        self.sizes.range(..IndexId::FIRST_SHADOW).map(|(&index, &size)| (index, size)).collect()
     }
 
     /// Whether a large transaction has written here, and has yet to end.
@@ -56,6 +64,10 @@ impl State {
     /// Where an index's rows are.
     pub(crate) fn prefix(&self, partition: PartitionId, index: IndexId) -> Prefix {
         let rows = Prefix::rows(partition, self.generation);
+        if index.is_shadow() {
+            let run = self.shadowing.map_or(RunId(u64::MAX), |it| it.run);
+            return rows.run(run).index(index.live());
+        }
         match self.adopted.get(&index) {
             Some(&run) => rows.run(run).index(index),
             None => rows.index(index),
@@ -73,7 +85,8 @@ impl State {
         store: &dyn Snapshot,
     ) -> storage::Result<Option<State>> {
         let bytes = store.get(&state_key(partition), Reach::Disk)?;
-        bytes.map(|bytes| decode(&bytes, "the state", partition)).transpose()
+        // A zero after a record that lacks the last field reads as `None`, and is otherwise ignored.
+        bytes.map(|bytes| decode(&[&bytes[..], &[0]].concat(), "the state", partition)).transpose()
     }
 
     pub(crate) fn write(&self, partition: PartitionId, batch: &mut StoreBatch) {

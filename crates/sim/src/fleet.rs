@@ -1,12 +1,15 @@
 //! The machines: their disks, and the nodes that run on them.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rookery_cluster::{Cluster, DiskOrigin, Shape};
+use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
+use rookery_partition::View;
 use rookery_runtime::{CellId, NodeId, NodeInfo, SharedEnv};
 use rookery_storage::{MemoryLog, MemoryStore, Order, Reach, Store};
 use rookery_transaction::{Insistence, Leader};
@@ -190,6 +193,22 @@ impl Fleet {
         };
         let all = std::iter::successors(first_after(&PartitionId::ROOT), first_after);
         all.filter(|partition| !partition.is_directory()).collect()
+    }
+
+    /// How many keys of each index the machine's store has in the runs that moves have made for a replica.
+    pub fn moved_keys(&self, machine: usize, leader: &Leader) -> BTreeMap<IndexId, usize> {
+        let store = self.machines[machine].lock().disk.store.snapshot();
+        let rows = View::new(leader.partition(), leader.state(), store.clone()).keys();
+        let (runs, mut counts) =
+            ([&rows.start[..], &[0xff, 0xff, 0xff, 0xff, 0x80]].concat(), BTreeMap::new());
+        let scanned =
+            store.scan(&runs[..]..&rows.end, Order::Ascending, Reach::Disk, &mut |key, _| {
+                let index =
+                    key[runs.len() + 7..].first_chunk().expect("a run's key names its index");
+                *counts.entry(IndexId(u32::from_be_bytes(*index))).or_default() += 1;
+                ControlFlow::Continue(())
+            });
+        scanned.map(|()| counts).expect("memory does not fail")
     }
 
     /// Does nothing if the node is running.

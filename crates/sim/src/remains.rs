@@ -51,15 +51,22 @@ pub async fn count(fleet: &Fleet, tenant: usize) -> Option<BTreeMap<IndexId, usi
     for partition in fleet.stack.partitions(tenant) {
         fleet.stack.voters(fleet, partition).await?;
         let (machine, leader) = fleet.leader_of(partition)?;
-        let (known, indexes) = fleet.on(machine, |_| read(leader)).await??;
+        let (known, indexes) = fleet.on(machine, |_| read(leader.clone())).await??;
+        // What moves have stored and no index has adopted, no reader can see.
+        let rows = |index| leader.state().sizes.get(&index).map_or(0, |it| it.rows as usize);
+        let is_adopted = |(index, keys): (IndexId, usize)| {
+            index == IndexId::CATALOG || index.is_overflow() || keys <= rows(index)
+        };
+        fleet.moved_keys(machine, &leader).into_iter().all(is_adopted).then_some(())?;
         // The autopilot may be at work.
         let layout = layout.get_or_insert(known.clone());
         let agrees = !layout.partitions().contains(&partition) || known == *layout;
-        (agrees && known.leaving.is_none()).then_some(())?;
+        agrees.then_some(())?;
         held.insert(partition, indexes);
     }
     let layout = layout.expect("a tenant has a home");
     layout.partitions().iter().all(|it| held.contains_key(it)).then_some(())?;
+    check_parents(&layout, &held);
     let indexes = held.values().flat_map(BTreeMap::keys);
     Some(indexes.map(|&index| (index, check(&layout, index, &held))).collect())
 }
@@ -67,7 +74,8 @@ pub async fn count(fleet: &Fleet, tenant: usize) -> Option<BTreeMap<IndexId, usi
 async fn read(leader: Arc<Leader>) -> Option<(Arc<Layout>, Indexes)> {
     leader.open().await.ok()?;
     let (state, layout) = leader.settled_state().await.ok()?;
-    leader.is_at_rest().then_some(())?;
+    (leader.is_at_rest() && state.shadowing.is_none()).then_some(())?;
+    assert!(!state.sizes.keys().any(|it| it.is_shadow()), "a move has left shadows behind");
     let (mut transaction, mut indexes) = (leader.begin(None).ok()?, Indexes::new());
     transaction.declare_read_only();
     for (index, size) in state.index_sizes() {
@@ -99,4 +107,18 @@ fn check(layout: &Layout, index: IndexId, held: &BTreeMap<PartitionId, Indexes>)
         assert!(holders.iter().all(|it| it.1 == holders[0].1), "copies of {index:?} differ");
     }
     holders.len()
+}
+
+/// An entry that is not in its parent's partition would be missed by whoever lists the children.
+fn check_parents(layout: &Layout, held: &BTreeMap<PartitionId, Indexes>) {
+    for (partition, indexes) in held {
+        let keys =
+            indexes.iter().flat_map(|(&index, rows)| rows.iter().map(move |it| (index, &it.0)));
+        for (parent, key) in keys.filter_map(|it| layout.scheme.placement(it.0).parent_of_key(it.1))
+        {
+            let has_it = |it: &Indexes| it.get(&parent).into_iter().flatten().any(|it| it.0 == key);
+            let is_astray = !has_it(indexes) && held.values().any(has_it);
+            assert!(!is_astray, "an entry at {partition} is apart from its parent in {parent:?}");
+        }
+    }
 }

@@ -122,6 +122,9 @@ impl Leader {
                     return (now >= *give_up.get_or_insert(now + STUCK_AFTER))
                         .then_some(Err(kv::Error::StaleLayout));
                 }
+                if shared.layout.half_moved_from.is_some() {
+                    return Some(Err(kv::Error::Disk(Layout::HALF_MOVED.into())));
+                }
                 Some(self.open_transaction(shared, None, account).map(|transaction| {
                     shared.harbour.anchor(transaction.owner(), false);
                     (transaction, shared.layout.clone())
@@ -240,11 +243,6 @@ impl LocalTransaction {
             let waited = leader.env.now() - began;
             if *shared.harbour.fence.get_or_insert(owner) != owner {
                 return (waited >= patience).then_some(false);
-            }
-            // Who waits for this transaction cannot end before it, and must start over after it.
-            let doomed: Vec<_> = shared.locks.waits().filter(|it| it.blocker == owner).collect();
-            for wait in doomed.into_iter().filter(|it| it.writes) {
-                leader.wound_locked(shared, wait.waiter, kv::Error::StaleLayout);
             }
             for running in shared.harbour.running(owner) {
                 if waited >= FENCE_READERS_AFTER {

@@ -83,8 +83,6 @@ pub(crate) struct Shared {
     /// Otherwise it is taken on demand, so that an idle partition pins nothing.
     view: Option<Arc<View>>,
     pub open: BTreeMap<Owner, Option<Nudge>>,
-    /// Those of them that are Rookery's own work, such as moving rows, and so soon over.
-    pub errands: BTreeSet<Owner>,
     /// Open transactions that have been aborted from outside, and what to tell them.
     wounded: BTreeMap<Owner, kv::Error>,
     pub locks: LockTable,
@@ -148,7 +146,6 @@ impl Leader {
             layout: Arc::new(Layout::whole(partition)),
             view: None,
             open: BTreeMap::new(),
-            errands: BTreeSet::new(),
             wounded: BTreeMap::new(),
             locks: LockTable::default(),
             lenders: VecDeque::new(),
@@ -275,9 +272,6 @@ impl Leader {
             return Err(kv::Error::LeaderLost);
         }
         shared.open.insert(owner, None);
-        if account.is_none() {
-            shared.errands.insert(owner);
-        }
         shared.used = true;
         Ok(LocalTransaction::new(self.clone(), owner, shared, account))
     }
@@ -514,7 +508,6 @@ impl Leader {
 
     pub(crate) fn let_go(&self, shared: &mut Shared, Hold { owner, id }: Hold) {
         shared.open.remove(&owner);
-        shared.errands.remove(&owner);
         shared.wounded.remove(&owner);
         shared.waiting.remove(&owner);
         shared.gave_way.remove(&owner);
@@ -592,7 +585,6 @@ impl Leader {
         (shared.deposed, shared.attachment) = (true, None);
         self.old_views.retire(shared.view.take());
         shared.open.clear();
-        shared.errands.clear();
         shared.waiting.clear();
         shared.prepared.clear();
         shared.confirming.clear();

@@ -113,7 +113,7 @@ impl OldViews {
     /// It gives up as soon as nobody else holds the view.
     async fn copy(&self, view: &Weak<View>, pinned_bytes: u64) -> Option<Copy> {
         let (size_bytes, used_bytes, mut rest) =
-            view.upgrade().map(|it| (partition_bytes(&it), it.state.used_bytes(), it.keys()))?;
+            view.upgrade().map(|it| (partition_bytes(&it), it.state.stored_bytes(), it.keys()))?;
         let held_bytes = self.copies.held_bytes();
         let bytes_max = if held_bytes == 0 { u64::MAX } else { COPIES_MAX * size_bytes };
         let is_late = held_bytes > 0 && pinned_bytes > DELAY_FACTOR_MAX * size_bytes;
@@ -136,7 +136,7 @@ impl OldViews {
 }
 
 fn partition_bytes(view: &View) -> u64 {
-    view.state.used_bytes().max(PARTITION_BYTES_MIN)
+    view.state.stored_bytes().max(PARTITION_BYTES_MIN)
 }
 
 impl Copy {

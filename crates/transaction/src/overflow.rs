@@ -107,7 +107,7 @@ impl LocalTransaction {
 /// Whether [`LocalTransaction::write_overflow`] can have anything to do.
 pub(crate) fn may_overflow(index: IndexId, old: &[u8], new_bytes: usize) -> bool {
     (old.len() > SMALL_CELL_BYTES_MAX || new_bytes > INLINE_ROW_BYTES_MAX)
-        && index >= IndexId::FIRST_USER
+        && index.live() >= IndexId::FIRST_USER
 }
 
 fn large_cells(row: &[u8]) -> impl Iterator<Item = (ColumnId, &[u8])> {

@@ -86,6 +86,15 @@ impl Staging {
     }
 }
 
+impl Leader {
+    /// G4.
+    pub(crate) async fn await_store(&self) {
+        for _ in (0..STORE_PAUSES_MAX).take_while(|_| self.store.is_behind()) {
+            self.env.sleep(STORE_PAUSE).await;
+        }
+    }
+}
+
 impl LocalTransaction {
     pub(crate) async fn insert_packed(
         &mut self,
@@ -170,9 +179,7 @@ impl LocalTransaction {
             if is_allowed && buffered_bytes.max(*in_flight_bytes) <= bytes_max {
                 return Ok(());
             }
-            for _ in (0..STORE_PAUSES_MAX).take_while(|_| self.leader.store.is_behind()) {
-                self.leader.env.sleep(STORE_PAUSE).await; // G4
-            }
+            self.leader.await_store().await;
             if !self.staging.await_oldest().await? {
                 self.stage()?;
             }

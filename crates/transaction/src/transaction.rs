@@ -454,33 +454,21 @@ impl LocalTransaction {
         let (leader, owner, mut give_up) = (&self.leader, self.owner, None);
         let attempt = |shared: &mut Shared| {
             if shared.locks.try_acquire(owner, claim.clone()).is_ok() {
-                return Some(Ok(true));
+                return Some(true);
             }
             shared.locks.clear_readers(owner, &claim);
             let granted = shared.locks.try_acquire(owner, claim.clone()).is_ok();
             leader.announce(shared);
-            let leaving = |(holder, writes): (Owner, bool)| {
-                !writes || shared.prepared.contains_key(&holder) || shared.errands.contains(&holder)
-            };
+            let leaving =
+                |(holder, writes): (Owner, bool)| !writes || shared.prepared.contains_key(&holder);
             let mut holders = shared.locks.holders(owner, &claim).peekable();
             // With no holder in the way, it is someone who waits.
-            let errand_waits = || shared.errands.iter().any(|it| shared.waiting.contains_key(it));
-            let passing = (holders.peek().is_some() || errand_waits()) && holders.all(leaving);
+            let passing = holders.peek().is_some() && holders.all(leaving);
             let now = leader.env.now();
-            if granted || !passing {
-                return Some(Ok(granted));
-            }
-            // A change of layout may be waiting for this very transaction. That is no reason to
-            // tell the client that another has its row.
-            let is_moving =
-                shared.locks.holders(owner, &claim).all(|it| shared.errands.contains(&it.0));
-            (now >= *give_up.get_or_insert(now + PASSING_MAX)).then_some(if is_moving {
-                Err(kv::Error::StaleLayout)
-            } else {
-                Ok(false)
-            })
+            (granted || !passing || now >= *give_up.get_or_insert(now + PASSING_MAX))
+                .then_some(granted)
         };
-        leader.until(attempt).await?
+        leader.until(attempt).await
     }
 
     async fn wait_for(&mut self, mut verdict: oneshot::Receiver<kv::Result<()>>) -> kv::Result<()> {
@@ -591,7 +579,7 @@ impl LocalTransaction {
         Ok(batch.rows)
     }
 
-    async fn write(
+    pub(crate) async fn write(
         &mut self,
         claim: Claim,
         (key, old): (&[u8], &[u8]),

@@ -94,8 +94,11 @@ pub enum Command {
     Split {
         name: String,
         /// How many it is to have; 1 merges
-        #[arg(long, allow_hyphen_values = true)]
-        partitions: usize,
+        #[arg(long, allow_hyphen_values = true, required_unless_present = "cancel")]
+        partitions: Option<usize>,
+        /// Call off the one that is under way, and keep the present layout
+        #[arg(long, conflicts_with_all = ["partitions", "by", "layout"])]
+        cancel: bool,
         /// How to choose the partition of each row
         #[arg(long, default_value = "hash")]
         by: By,
@@ -169,7 +172,8 @@ impl Command {
             Command::Backup(order) => order.run(client),
             Command::Backups { name } => backup::list(client, &name),
             Command::Restore(order) => order.run(client),
-            Command::Split { name, partitions, by, layout, wait } => {
+            Command::Split { name, partitions: None, .. } => moves::cancel_split(client, &name),
+            Command::Split { name, partitions: Some(partitions), by, layout, wait, .. } => {
                 let by = match (layout, by) {
                     (Some(file), _) => moves::read_layout(&file)?,
                     (None, By::Hash) => Cut::Hash,

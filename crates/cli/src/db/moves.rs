@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rookery_control::api::{
-    ChangeCell, Cut, Database, DatabaseDetail, MovePartition, NodeName, SplitDatabase, StartedSplit,
+    ChangeCell, Cut, Database, DatabaseDetail, MovePartition, NodeName, SplitDatabase, SplitState,
+    StartedSplit,
 };
 use ureq::http::Method;
 
@@ -32,10 +33,23 @@ pub fn split(client: &Client, name: &str, order: &SplitDatabase, wait: bool) -> 
     let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
         bar.set_length(now.split_rows.max(1));
         bar.set_position(now.split_rows_done);
-        (now.database.moves_done > started.moves_done && now.database.moves_running == 0)
-            .then_some(now)
-    })?;
+        (now.database.moves_running == 0).then_some(())?;
+        if now.database.moves_done > started.moves_done {
+            return Some(Ok(now));
+        }
+        // It was called off, unless the node that answered has yet to hear of it.
+        let state: SplitState = client.get(&["databases", name, "splits"]).ok()?;
+        Some(Err(anyhow!("{name} keeps the layout that it had: {}", state.cancelled?)))
+    })??;
     Ok(Output::new(&finished, format!("{name} now has {count}{note}")))
+}
+
+pub fn cancel_split(client: &Client, name: &str) -> Result<Output> {
+    let _: Database = client.call(Method::DELETE, &["databases", name, "splits"], &())?;
+    let has_ended = |now: SplitState| (!now.running).then_some(now);
+    let ended = client.poll(&["databases", name, "splits"], has_ended)?;
+    ensure!(ended.cancelled.is_some(), "too late: {name} has its new layout already");
+    Ok(Output::new(&ended, format!("{name} keeps the layout that it had")))
 }
 
 pub fn change_cell(client: &Client, name: &str, cell: u16, wait: bool) -> Result<Output> {

@@ -29,6 +29,7 @@ mod pools;
 mod protocol;
 mod random;
 mod reference;
+mod relayout;
 mod script_client;
 mod scripts;
 mod security;

@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use crate::harness::{Cluster, connect, eventually, sql, text};
+use crate::harness::{Cluster, connect, eventually, sql};
 
 const ACCOUNTS: &str =
     "create table account (branch int, id int, balance int, primary key (branch, id));
@@ -63,35 +63,6 @@ fn transfers_go_on_unharmed_while_a_tenant_is_split_cut_again_moved_and_merged()
     assert_eq!((&shown["moves_running"], &shown["moves_done"]), (&0.into(), &6.into()));
 }
 
-#[test]
-fn moving_one_family_reads_little_more_than_its_rows() {
-    let cluster = Cluster::start();
-    let url = cluster.create("bank");
-    sql(&url, &ACCOUNTS.replace("n % 8", "n % 20").replace("3999", "9999"));
-    let cut = |rule: Value, families: Value| {
-        let by_branch = json!({"by": {"columns": ["branch"], "map": "m"}});
-        let maps = json!({"m": {"rule": rule, "families": families}});
-        let file = cluster.dir.path().join("layout.json");
-        let layout = json!({"maps": maps, "tables": {"account": by_branch}});
-        std::fs::write(&file, layout.to_string()).unwrap();
-        cluster.run(&format!("db split bank --partitions 2 --layout {} --wait", file.display()));
-        assert_eq!(sql(&url, "select count(*) from account where branch in (3, 10)"), "1000");
-        let log = text(&cluster.node(cluster.leader("bank"))["log"]);
-        let log = std::fs::read_to_string(log).unwrap();
-        let line = log.lines().rfind(|line| line.contains("rows_read")).unwrap();
-        serde_json::from_str::<Value>(line).unwrap()["rows_read"].as_u64().unwrap()
-    };
-    let from = |branch| json!({"ranges": [{"values": [], "partition": 0}, {"values": [branch], "partition": 1}]});
-    cut(from(10), json!([]));
-    // A family has 500 rows, and the table twenty times that.
-    for (rule, families) in
-        [(from(11), json!([])), (from(11), json!([{"values": [3], "partition": 1}]))]
-    {
-        let rows_read = cut(rule, families);
-        assert!((500..1000).contains(&rows_read), "{rows_read}");
-    }
-}
-
 /// Stops the clients however the test ends.
 pub struct Stop<'a>(pub &'a AtomicBool);
 
@@ -115,7 +86,7 @@ fn a_split_that_cannot_work_is_refused_and_one_that_is_dropped_midway_leaves_not
         .refuses(&format!("db split bank --partitions 2 --layout {}", layout.display()), "acount");
     assert_eq!(partitions(&cluster).len(), 1);
 
-    // The locked row cannot move, so the split cannot finish.
+    // A transaction that is open keeps the fence from closing, so the split cannot finish.
     let mut holder = connect(&url).unwrap();
     holder.batch_execute("begin; update account set balance = 0").unwrap();
     cluster.run("db split bank --partitions 4 --by hash");

@@ -7,7 +7,7 @@ use rookery_layout::{PartitionId, Scheme};
 
 use super::CHANGE_PATIENCE;
 use super::databases::summary;
-use crate::api::{Cut, Explained, SplitDatabase, StartedSplit};
+use crate::api::{Cut, Database, Explained, SplitDatabase, SplitState, StartedSplit};
 use crate::directory::{self, Request};
 use crate::record::{Author, Provenance, TenantRecord};
 use crate::{Control, Error, Result};
@@ -45,6 +45,17 @@ impl Control {
         let request = Request::Split { name: name.to_owned(), id: record.id, scheme, provenance };
         let database = summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?);
         Ok(StartedSplit { database, note })
+    }
+
+    /// Returns once the cancellation is recorded. It has no effect if the split ends first.
+    pub async fn cancel_split(&self, name: &str) -> Result<Database> {
+        let request = Request::CancelSplit { name: name.into(), id: self.current(name).await?.id };
+        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+    }
+
+    pub async fn split_state(&self, name: &str) -> Result<SplitState> {
+        let request = Request::SplitState(self.current(name).await?.id);
+        directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await
     }
 
     pub async fn explain_database(&self, name: &str) -> Result<Explained> {

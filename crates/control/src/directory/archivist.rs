@@ -116,19 +116,15 @@ impl Office {
 
     async fn restore(&self, seen: &TenantRecord, source: &Source, partitions: usize) -> Result<()> {
         let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
-        let layout = match self.directory.backups.restore(source, &placed(&record)).await {
-            Ok(layout) => layout,
+        match self.directory.backups.restore(source, &placed(&record)).await {
+            Ok(()) => {}
             Err(backup::Error::Refused(reason)) => {
                 return self.conclude_chore(seen, Some(Chore::FailedRestore(reason))).await;
             }
             Err(error) => return Err(error.into()),
-        };
-        let Some((mut rows, mut record)) = self.still(seen).await? else { return Ok(()) };
-        (record.chore, record.splitting) = (None, layout.leaving.is_some()); // V2
-        if record.splitting {
-            record.schemes_ordered += 1;
-            rows.set_target(record.id, record.schemes_ordered, &layout.scheme).await?;
         }
+        let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
+        record.chore = None; // V2
         tracing::info!(tenant = %record.id, "a tenant has been restored");
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }

@@ -6,6 +6,7 @@
 mod access;
 mod archivist;
 mod autopilot;
+mod cancellation;
 mod charter;
 mod feed;
 mod ids;
@@ -96,6 +97,10 @@ pub enum Request {
     Drain { node: String, draining: bool },
     /// `TenantRecord`, once the split is recorded. The directory chooses the scheme's partitions.
     Split { name: String, id: TenantId, scheme: Scheme, provenance: Box<Provenance> },
+    /// `TenantRecord`, once it is recorded that the split is called off.
+    CancelSplit { name: String, id: TenantId },
+    /// `SplitState`
+    SplitState(TenantId),
     /// `Option<Provenance>`
     Provenance(TenantId),
     /// `Autopilot`, after switching it if `on` is given.
@@ -275,6 +280,10 @@ impl LeaderService for Service {
             Ok(Request::Split { name, id, scheme, provenance }) => {
                 reply(office.order_split(&name, id, scheme, &provenance).await)
             }
+            Ok(Request::CancelSplit { name, id }) => {
+                reply(office.cancel_split(&name, id, None, "an operator cancelled it").await)
+            }
+            Ok(Request::SplitState(id)) => reply(office.split_state(id).await),
             Ok(Request::Provenance(id)) => reply(office.provenance(id).await),
             Ok(Request::Autopilot { on }) => reply(office.autopilot(on).await),
             Ok(Request::Profile { name }) => reply(office.profile(&name)),

@@ -189,6 +189,7 @@ impl Office {
             rows.set_retired_for(partition.id, None).await?;
         }
         rows.take_provenance(left.id).await?;
+        rows.set_cancellation(left.id, None).await?;
         let (subject, at) = (Subject::Tenant(left.name.clone()), self.cluster().env().wall_clock());
         rows.publish(&self.directory.feed, Change::Removed { subject, at }).await
     }

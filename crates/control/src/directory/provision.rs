@@ -156,6 +156,8 @@ impl Office {
         }
         rows.take_target(id).await?;
         rows.take_provenance(id).await?;
+        rows.take_saved_provenance(id).await?;
+        rows.set_cancellation(id, None).await?;
         let at = self.cluster().env().wall_clock();
         let removal = Change::Removed { subject: Subject::Tenant(record.name), at };
         rows.publish(&self.directory.feed, removal).await?;

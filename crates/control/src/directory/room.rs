@@ -3,10 +3,11 @@
 //! It is an estimate: rows are counted before compression, and a new layout is taken to be even. A
 //! node that does not answer is not held against the order, since its replica is only filled later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use futures::future::join_all;
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, NodeInfo};
 
@@ -16,20 +17,16 @@ use crate::record::{PartitionRecord, TenantRecord};
 use crate::{Error, Result, agent};
 
 const SURVEY_PATIENCE: Duration = Duration::from_secs(2);
-/// What leaves a node frees its room only once it is compacted. Until then this much of what arrives
-/// needs room of its own.
+const SHORTAGE_INTERVAL: Duration = Duration::from_millis(250);
+/// What arrives is first in the log, and in files that are yet to be compacted.
 const SLACK_PERCENT: u64 = 25;
+/// A split leaves each node this much, or the slack of its whole tenant if that is less.
+const RESERVE_BYTES_MAX: u64 = 2 << 30;
 
 /// How large some partitions are, and how much more each node can hold.
 pub struct Room {
     sizes: BTreeMap<PartitionId, u64>,
     nodes: Vec<(NodeInfo, u64)>,
-}
-
-#[derive(Default)]
-struct Traffic {
-    arriving_bytes: u64,
-    leaving_bytes: u64,
 }
 
 impl Office {
@@ -42,6 +39,40 @@ impl Office {
         let report = self.directory.coordinator.report(home, &hints, SURVEY_PATIENCE).await;
         let reports = report.into_iter().flat_map(|report| report.partitions);
         self.room(reports.filter_map(|(id, seen)| Some((id, seen?.1.used_bytes))).collect()).await
+    }
+
+    /// Resolves, with the reason, once a node that a split is filling is short of room. One whose disk
+    /// is full would stop.
+    pub(super) async fn await_shortage(
+        &self,
+        record: &TenantRecord,
+        targets: &[PartitionId],
+    ) -> String {
+        let filling = record.serving().filter(|it| targets.contains(&it.id));
+        let (nodes, mut reserve_bytes) =
+            (BTreeSet::from_iter(filling.flat_map(PartitionRecord::holders)), 0);
+        loop {
+            self.cluster().env().sleep(SHORTAGE_INTERVAL).await;
+            if reserve_bytes == 0 {
+                reserve_bytes = self.room_for_tenant(&record.name).await.reserve_bytes();
+            }
+            let ask = async |node: NodeInfo| {
+                let room =
+                    agent::ask(self.cluster(), &node, &agent::Request::Room, SHORTAGE_INTERVAL);
+                room.await.ok().filter(|&free: &u64| free < reserve_bytes).zip(Some(node))
+            };
+            let asks =
+                self.agent().mates().into_iter().filter(|it| nodes.contains(&it.id)).map(ask);
+            if let Some((free_bytes, node)) =
+                join_all(Vec::from_iter(asks)).await.into_iter().flatten().next()
+            {
+                let (node, free) = (node.name, ByteSize(free_bytes).display().si());
+                return format!(
+                    "there was no room on node {node}, where only {free} was left; add a node, or free \
+                     some of the disk"
+                );
+            }
+        }
     }
 
     /// Sizes are as they were last measured, so that no partition is woken.
@@ -63,25 +94,24 @@ impl Office {
 }
 
 impl Room {
-    /// `record` has the partitions of both the old scheme and the new, whose ids are `kept`.
+    /// `record` has the partitions of both the old scheme and the new, whose ids are `kept`. The new
+    /// one is built beside the old, so what leaves a node makes no room for it.
     pub fn admit_split(&self, record: &TenantRecord, kept: &[PartitionId]) -> Result<()> {
         let share_bytes = self.sizes.values().sum::<u64>() / kept.len() as u64;
-        let mut traffic = BTreeMap::<NodeId, Traffic>::new();
-        for partition in record.serving() {
-            let after = if kept.contains(&partition.id) { share_bytes } else { 0 };
-            for &node in &partition.replicas {
-                let traffic = traffic.entry(node).or_default();
-                traffic.arriving_bytes += after.saturating_sub(self.size(partition));
-                traffic.leaving_bytes += self.size(partition).saturating_sub(after);
-            }
+        let mut arriving = BTreeMap::<NodeId, u64>::new();
+        for partition in record.serving().filter(|it| kept.contains(&it.id)) {
+            partition
+                .replicas
+                .iter()
+                .for_each(|&it| *arriving.entry(it).or_default() += share_bytes);
         }
-        self.admit(&traffic)
+        let needed = |bytes| with_slack(bytes).max(bytes + self.reserve_bytes());
+        self.admit(&arriving.into_iter().map(|(node, bytes)| (node, needed(bytes))).collect())
     }
 
     pub fn admit_move(&self, partition: &PartitionRecord, voters: &[NodeId]) -> Result<()> {
         let newcomers = voters.iter().filter(|node| !partition.replicas.contains(node));
-        let traffic = || Traffic { arriving_bytes: self.size(partition), leaving_bytes: 0 };
-        self.admit(&newcomers.map(|&node| (node, traffic())).collect())
+        self.admit(&newcomers.map(|&node| (node, with_slack(self.size(partition)))).collect())
     }
 
     /// The replicas of a drained node may go to any node that is open, so their room is pooled.
@@ -100,33 +130,36 @@ impl Room {
         }
         let rooms = self.nodes.iter().filter(|(node, _)| heirs.contains(&node.id));
         let room_bytes = rooms.fold(0, |sum: u64, (_, bytes)| sum.saturating_add(*bytes));
-        let traffic = Traffic { arriving_bytes, leaving_bytes: 0 };
-        traffic.fit_into("the nodes that could take its replicas", room_bytes)
+        fit(with_slack(arriving_bytes), "the nodes that could take its replicas", room_bytes)
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        RESERVE_BYTES_MAX.min(self.sizes.values().sum::<u64>() * SLACK_PERCENT / 100)
     }
 
     fn size(&self, partition: &PartitionRecord) -> u64 {
         self.sizes.get(&partition.id).copied().unwrap_or_default()
     }
 
-    fn admit(&self, traffic: &BTreeMap<NodeId, Traffic>) -> Result<()> {
-        self.nodes.iter().try_for_each(|(node, room_bytes)| match traffic.get(&node.id) {
-            Some(traffic) => traffic.fit_into(&format!("node {}", node.name), *room_bytes),
+    fn admit(&self, needs: &BTreeMap<NodeId, u64>) -> Result<()> {
+        self.nodes.iter().try_for_each(|(node, room_bytes)| match needs.get(&node.id) {
+            Some(&needed_bytes) => fit(needed_bytes, &format!("node {}", node.name), *room_bytes),
             None => Ok(()),
         })
     }
 }
 
-impl Traffic {
-    fn fit_into(&self, place: &str, room_bytes: u64) -> Result<()> {
-        let needed_bytes = self.arriving_bytes.saturating_sub(self.leaving_bytes)
-            + self.arriving_bytes * SLACK_PERCENT / 100;
-        if needed_bytes <= room_bytes {
-            return Ok(());
-        }
-        let [needed, free] = [needed_bytes, room_bytes].map(|it| ByteSize(it).display().si());
-        Err(Error::Refused(format!(
-            "there is no room on {place}: {needed} is needed, and {free} is free; add a node, or \
-             free some of the disk"
-        )))
+fn with_slack(arriving_bytes: u64) -> u64 {
+    arriving_bytes + arriving_bytes * SLACK_PERCENT / 100
+}
+
+fn fit(needed_bytes: u64, place: &str, room_bytes: u64) -> Result<()> {
+    if needed_bytes <= room_bytes {
+        return Ok(());
     }
+    let [needed, free] = [needed_bytes, room_bytes].map(|it| ByteSize(it).display().si());
+    Err(Error::Refused(format!(
+        "there is no room on {place}: {needed} is needed, and {free} is free; add a node, or free \
+         some of the disk"
+    )))
 }

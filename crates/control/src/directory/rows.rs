@@ -357,7 +357,11 @@ impl Rows {
         row.as_deref().map(decode).transpose()
     }
 
-    async fn take<T: DeserializeOwned>(&mut self, index: IndexId, key: &[u8]) -> Result<Option<T>> {
+    pub async fn take<T: DeserializeOwned>(
+        &mut self,
+        index: IndexId,
+        key: &[u8],
+    ) -> Result<Option<T>> {
         let row = self.0.get(index, key, EXCLUSIVE, Sees::Everything).await?;
         let Some(row) = row else { return Ok(None) };
         self.0.delete(index, key, &row).await?;

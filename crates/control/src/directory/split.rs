@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use rookery_cluster::RouteError;
-use rookery_layout::{Scheme, TenantId};
+use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_transaction::Insistence;
 
 use super::Office;
@@ -27,7 +27,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 impl Office {
     /// Of `scheme.partitions` only the number counts. The tenant's own are used first, in order, so
-    /// that rows which need not move do not.
+    /// that indexes which need not move do not.
     pub(super) async fn order_split(
         &self,
         name: &str,
@@ -68,7 +68,10 @@ impl Office {
         room.admit_split(&record, &scheme.partitions)?;
         let fleet = self.fleet(members);
         try_join_all(born.iter().map(|partition| self.found(partition, &fleet))).await?;
-        record.splitting = true;
+        if !std::mem::replace(&mut record.splitting, true) {
+            rows.save_provenance(id).await?;
+        }
+        rows.set_cancellation(id, None).await?;
         if provenance.author == Author::Operator {
             record.ordered_at = self.cluster().env().wall_clock();
         }
@@ -121,25 +124,62 @@ impl Office {
         let Some((order, scheme)) = Rows::snapshot(&self.leader)?.target(record.id).await? else {
             return Ok(());
         };
-        let hints: Vec<_> = record.home().holders().collect();
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.pursue_split(&record, order, &scheme) => outcome?,
+            reason = self.await_shortage(&record, &scheme.partitions) => {
+                return self.cancel_split(&record.name, record.id, Some(order), &reason).await.map(drop);
+            }
+        };
+        let Some((kept, was_handed_over)) = outcome else { return Ok(()) };
+        self.conclude_split(&record, order, &kept, was_handed_over).await
+    }
+
+    /// Returns the partitions that the tenant keeps, and whether that is by this order. `None` means
+    /// that the tenant is gone or the order replaced.
+    async fn pursue_split(
+        &self,
+        record: &TenantRecord,
+        order: u64,
+        scheme: &Scheme,
+    ) -> Result<Option<(Vec<PartitionId>, bool)>> {
+        let (coordinator, hints) =
+            (&self.directory.coordinator, Vec::from_iter(record.home().holders()));
         let provenance = Rows::snapshot(&self.leader)?.provenance(record.id).await?;
         let is_ordered = provenance.is_none_or(|it| it.author == Author::Operator);
         let insistence = if is_ordered { Insistence::Firm } else { Insistence::Sparing };
-        loop {
-            // An operator's order may have replaced this one, and must not wait behind it.
-            let is_held = |now: Arc<TenantRecord>| now.ordered_at != record.ordered_at;
-            if insistence == Insistence::Sparing
-                && self.agent().mirror.tenant(&record.name).is_some_and(is_held)
-            {
-                return Ok(());
+        let outcome = loop {
+            let mut rows = Rows::snapshot(&self.leader)?;
+            // An order that has replaced this one must not wait behind it.
+            if rows.target(record.id).await?.is_none_or(|(latest, _)| latest != order) {
+                return Ok(None);
             }
-            match self.directory.coordinator.relayout(&scheme, order, insistence, &hints).await {
-                Ok(progress) if progress.done => break,
-                Ok(_) => self.cluster().env().sleep(POLL_PAUSE).await,
-                Err(RouteError::Gone) => return Ok(()),
-                Err(error) => return Err(Error::Unavailable(error.to_string())),
+            let is_cancelled = rows.cancellation(record.id).await?.is_some();
+            drop(rows);
+            if is_cancelled {
+                let layout = coordinator.abandon_relayout(record.home().id, order, &hints).await;
+                break layout.map(|it| (it.scheme.partitions.clone(), it.order == order));
             }
+            match coordinator.relayout(scheme, order, insistence, &hints).await {
+                Ok(progress) if !progress.done => self.cluster().env().sleep(POLL_PAUSE).await,
+                ended => break ended.map(|_| (scheme.partitions.clone(), true)),
+            }
+        };
+        match outcome {
+            Ok(outcome) => Ok(Some(outcome)),
+            Err(RouteError::Gone) => Ok(None),
+            Err(error) => Err(Error::Unavailable(error.to_string())),
         }
+    }
+
+    async fn conclude_split(
+        &self,
+        record: &TenantRecord,
+        order: u64,
+        kept: &[PartitionId],
+        was_handed_over: bool,
+    ) -> Result<()> {
+        let hints: Vec<_> = record.home().holders().collect();
         let report = self.directory.coordinator.report(record.home().id, &hints, PATIENCE).await;
         let baseline = report.and_then(|report| report.tally());
         let mut rows = Rows::locking(&self.leader).await?;
@@ -150,17 +190,22 @@ impl Office {
         if rows.take_target(record.id).await?.is_none_or(|(running, _)| running != order) {
             return Ok(());
         }
-        if let Some(provenance) = rows.take_provenance(record.id).await? {
-            rows.set_provenance(record.id, &Provenance { baseline, ..provenance }).await?;
+        let ordered =
+            rows.take_provenance(record.id).await?.map(|it| Provenance { baseline, ..it });
+        let former = rows.take_saved_provenance(record.id).await?;
+        if let Some(provenance) = if was_handed_over { ordered } else { former } {
+            rows.set_provenance(record.id, &provenance).await?;
+        }
+        if was_handed_over {
+            rows.set_cancellation(record.id, None).await?;
+            record.moves_done += 1;
         }
         let now = self.cluster().env().wall_clock();
-        for partition in
-            record.partitions.iter_mut().filter(|it| !scheme.partitions.contains(&it.id))
-        {
+        for partition in record.partitions.iter_mut().filter(|it| !kept.contains(&it.id)) {
             partition.retired_at.get_or_insert(now);
         }
-        self.end_division(&record, &scheme.partitions);
-        (record.splitting, record.moves_done) = (false, record.moves_done + 1);
+        self.end_division(&record, kept);
+        record.splitting = false;
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 

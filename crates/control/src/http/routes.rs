@@ -49,6 +49,8 @@ fn databases() -> Routes {
         .api_route("/v1/databases/{name}/moves", post_with(move_partition, does("Move a partition's leader")))
         .api_route("/v1/databases/{name}/passages", post_with(change_cell, does("Move a database to another cell")))
         .api_route("/v1/databases/{name}/splits", post_with(split, does("Split or merge a database")).layer(large))
+        .api_route("/v1/databases/{name}/splits", get_with(split_state, does("Show what has become of the latest split")))
+        .api_route("/v1/databases/{name}/splits", delete_with(cancel_split, does("Cancel a split or a merge")))
         .api_route("/v1/databases/{name}/profile", get_with(profile, does("Show what a database uses")))
 }
 
@@ -208,6 +210,14 @@ async fn split(
     Body(order): Body<SplitDatabase>,
 ) -> Answer<StartedSplit> {
     control.split_database(&name, order).await.map(Json)
+}
+
+async fn split_state(State(control): Shared, Path(name): Name) -> Answer<SplitState> {
+    control.split_state(&name).await.map(Json)
+}
+
+async fn cancel_split(State(control): Shared, Path(name): Name) -> Answer<Database> {
+    control.cancel_split(&name).await.map(Json)
 }
 
 async fn profile(State(control): Shared, Path(name): Name) -> Answer<DatabaseProfile> {

@@ -401,7 +401,7 @@ impl Replica {
     }
 
     pub fn stored_bytes(&self) -> u64 {
-        self.state.used_bytes()
+        self.state.stored_bytes()
     }
 
     pub fn flush_started(&mut self) {
@@ -419,7 +419,7 @@ impl Replica {
         }
         let (start, end) = (self.record().truncated.index, self.record().last_index);
         let (least, most) = RETAINED_BYTES.into_inner();
-        let retained_entries_max = self.state.used_bytes().clamp(least, most)
+        let retained_entries_max = self.state.stored_bytes().clamp(least, most)
             / (self.log_bytes / (end - start).max(1)).max(1);
         let needed = self.followers().filter(|&(node, _)| out.peers.is_remembered(node));
         let needed = needed.map(|(_, progress)| match progress.state {

@@ -591,7 +591,13 @@ impl Nemesis {
                 self.wait(SPELL.start..SPELL.start * 10).await;
             }
         };
-        let _ = fleet.outside.timeout(SPELL.end, pursuit).await;
+        let cancellation = async {
+            if self.dice().one_in(4) {
+                self.wait(MOMENT).await;
+                fleet.stack.cancel_split(fleet, tenant).await;
+            }
+        };
+        let _ = fleet.outside.timeout(SPELL.end, join(pursuit, cancellation)).await;
     }
 
     pub async fn lull(&self, duration: Duration) {

@@ -29,9 +29,14 @@ pub fn for_scenario(scenario: &Scenario) -> Box<dyn Stack> {
         Workload::Kv | Workload::Split => Box::new(kv::KvStack::new(scenario)),
         Workload::Sql | Workload::Garbled | Workload::Cells | Workload::Churn => {
             let stack = sql::SqlStack::new(scenario.tenants, scenario.cell_nodes);
-            Box::new(stack.in_zones(scenario.zones))
+            Box::new(stack.in_zones(scenario.zones).moving_in_small_batches())
         }
     }
+}
+
+/// Tenants have few rows, so most machines take very few at a time when they move them.
+fn move_batch_rows(machine: usize) -> usize {
+    [2, 7, usize::MAX][machine % 3]
 }
 
 pub struct Hardware {
@@ -88,6 +93,9 @@ pub trait Stack: Send + Sync {
 
     /// Succeeds once the last split that was ordered is done.
     async fn pursue_split(&self, fleet: &Fleet, tenant: usize) -> Option<()>;
+
+    /// Calls off that split, if it still can be. To pursue it is then to order it again.
+    async fn cancel_split(&self, fleet: &Fleet, tenant: usize);
 
     /// Asserts that a tenant with these rows and this many witnesses can have indexes of these sizes.
     fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: &[Row], witnesses: usize);

@@ -13,12 +13,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use rookery_history::Key;
+
 use super::{Command, Runner, perform, reshape, split};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::scenario::Workload;
-use crate::stack::Cut;
+use crate::stack::{Cut, Place};
 
+/// Enough to outlast a move that nothing interrupts.
+const APPENDS_MAX: Key = 40;
 const SAMPLED_STEPS: usize = 20;
 /// What follows an operation's answer, such as applying it, is over by then.
 const AFTERMATH: Duration = Duration::from_millis(40);
@@ -141,6 +146,37 @@ fn move_rows(workload: Workload, from: Option<&Command>, slots: &[u8]) {
     Operation { workload, begin, outlast: |_: &Runner| {} }.crash_everywhere();
 }
 
+/// From one floating layout to another, while rows are written, which at first takes them to other
+/// families. If the move is `cancelled` meanwhile, it is then ordered again.
+fn move_busy_rows(workload: Workload, cancelled: bool) {
+    let begin = |runner: &Runner, fleet: Arc<Fleet>| {
+        runner.play(Command::Float);
+        let mut client = runner.stage.blocking_lock().client(3);
+        let cut = Cut { rows: Place::ByColumn { changes: true }, ..Cut::by_row(vec![1, 0, 1]) };
+        runner.outside.run(async move {
+            let moving = split(&fleet, cut).shared();
+            let meddle = async {
+                let home = fleet.stack.partitions(0)[0];
+                let has_begun =
+                    || fleet.leader_of(home).is_none_or(|it| it.1.state().shadowing.is_some());
+                for _ in (0..1000).take_while(|_| !has_begun()) {
+                    fleet.outside.sleep(Duration::from_millis(1)).await;
+                }
+                for turn in (0..APPENDS_MAX).take_while(|_| moving.peek().is_none()) {
+                    let (key, mark) = (turn % 3, (turn + 1).into());
+                    drop(client.alone(rookery_history::Step::Append { key, list: 0, mark }).await);
+                    if cancelled && turn == 0 {
+                        fleet.stack.cancel_split(&fleet, 0).await;
+                    }
+                }
+            };
+            futures::future::join(moving.clone(), meddle).await;
+            String::new()
+        })
+    };
+    Operation { workload, begin, outlast: |_: &Runner| {} }.crash_everywhere();
+}
+
 /// To the one machine that has no replica, which is then to lead.
 fn move_replica(workload: Workload) {
     let begin = |runner: &Runner, fleet: Arc<Fleet>| {
@@ -175,6 +211,16 @@ fn a_commit_of_copied_rows() {
 #[test]
 fn a_move_of_rows() {
     move_rows(Workload::Kv, None, &[0, 1, 1]);
+}
+
+#[test]
+fn a_move_of_rows_that_change_meanwhile() {
+    move_busy_rows(Workload::Sql, false);
+}
+
+#[test]
+fn a_move_of_rows_that_is_cancelled() {
+    move_busy_rows(Workload::Sql, true);
 }
 
 #[test]

@@ -7,9 +7,11 @@ use rookery_backend::resolve_layout;
 use rookery_cluster::Shape;
 use rookery_cluster::Zones;
 use rookery_history::{Counter, Step};
-use rookery_kv::{Access, IndexId, Transaction, TransactionStatus, Wait, cells};
+use rookery_kv::{Access, IndexId, KeyRange, PackedRows, Transaction, TransactionStatus, cells};
 use rookery_layout::{Account, PartitionId, Quota, TenantId};
-use rookery_transaction::{Counters, Insistence, Leader, Tally};
+use rookery_transaction::{
+    CopyBatch, CopyStream, Counters, Insistence, Leader, ShadowStep, Shadowing, Tally,
+};
 
 use super::{HOME, Schedule, Stage, perform, reshape, schedules, split, spread, with_crowd};
 use crate::fleet::Fleet;
@@ -287,15 +289,35 @@ fn a_learner_of_the_directory_whose_disk_is_lost_does_not_stay_a_member() {
     });
 }
 
-/// A change of layout may be waiting for the very transaction that asks.
+/// COPY-1, COPY-2. After a failure a source may cut its batches elsewhere, and old ones may yet arrive.
 #[test]
-fn nowait_is_told_to_retry_when_only_a_move_is_in_its_way() {
+fn a_target_takes_each_row_of_a_bulk_copy_once_and_only_in_its_round() {
     on_stage(async |fleet| {
-        let (leader, index) = (leader(&fleet).await, IndexId(99));
-        let (mut mover, mut asker) = (leader.begin(None).unwrap(), leader.begin(None).unwrap());
-        mover.insert(index, b"key", cells::single(b"row")).await.unwrap();
-        let taken = asker.lock(index, b"key", Access::EXCLUSIVE, Wait::No).await;
-        assert_eq!(taken, Err(rookery_kv::Error::StaleLayout));
+        let (leader, index, shadowing) = (leader(&fleet).await, IndexId(99), Shadowing::new(1));
+        let step = async |step| {
+            let mut transaction = leader.begin(None).unwrap();
+            transaction.enter_move().await.unwrap();
+            transaction.set_shadow_step(&step);
+            transaction.commit(None).await.unwrap();
+        };
+        let send = async |keys: std::ops::Range<u8>| {
+            let start = if keys.start == 0 { Vec::new() } else { vec![keys.start] };
+            let (range, mut rows) =
+                (KeyRange { start, end: Some(vec![keys.end]) }, PackedRows::default());
+            keys.for_each(|key| rows.push(&[key], &cells::single(b"row")));
+            let stream = CopyStream { shadowing, index, source: HOME };
+            let taken =
+                leader.accept_copy(CopyBatch { stream, range, rows, may_repeat_keys: false }).await;
+            (taken.is_ok(), leader.state().sizes[&index.shadow()].rows)
+        };
+        step(ShadowStep::Begin(shadowing)).await;
+        assert_eq!(send(0..3).await, (true, 3));
+        assert_eq!(send(1..5).await, (true, 5));
+        assert_eq!(send(0..2).await, (true, 5));
+        assert_eq!(send(6..8).await, (false, 5));
+        step(ShadowStep::NextRound).await;
+        assert_eq!(send(0..8).await, (false, 5));
+        step(ShadowStep::Abandon).await;
     });
 }
 

@@ -25,7 +25,7 @@ const ID_RULE: SequenceRule = SequenceRule {
     start: Oid::FIRST_USER.0 as i64,
     increment: BLOCK_IDS as i64,
     min: 0,
-    max: (IndexId::FIRST_OVERFLOW.0 - 2 * BLOCK_IDS) as i64,
+    max: (IndexId::FIRST_SHADOW.0 - 2 * BLOCK_IDS) as i64,
     cycle: false,
 };
 

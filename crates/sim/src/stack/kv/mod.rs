@@ -112,6 +112,7 @@ impl Stack for KvStack {
         let Hardware { env, network, log, store, origin } = hardware;
         let cluster = Cluster::start(env.clone(), network, log, store, origin);
         let coordinator = Coordinator::start(&cluster);
+        coordinator.limit_move_batches(super::move_batch_rows(machine));
         cluster.serve(ServiceId::Backend, Arc::new(KvService::new(env, coordinator.clone())));
         self.coordinators.lock().insert(machine, coordinator);
         cluster.env().spawn(bar_former_disks(cluster.clone()));
@@ -209,16 +210,29 @@ impl Stack for KvStack {
         let ordered =
             Some(tenant.lock()).filter(|it| it.moving).map(|it| (it.scheme.clone(), it.order));
         let Some((target, order)) = ordered else { return Some(()) };
-        let (coordinator, asked) = (self.coordinators.lock()[&machine].clone(), target.clone());
+        let coordinator = self.coordinators.lock()[&machine].clone();
         let progress = fleet.on(machine, |_| async move {
-            coordinator.relayout(&asked, order, Insistence::Firm, &[]).await
+            coordinator.relayout(&target, order, Insistence::Firm, &[]).await
         });
         progress.await?.ok().filter(|progress| progress.done)?;
         let mut tenant = tenant.lock();
-        if tenant.scheme == target && std::mem::take(&mut tenant.moving) {
+        if tenant.order == order && std::mem::take(&mut tenant.moving) {
             info!("a split is done");
         }
         Some(())
+    }
+
+    async fn cancel_split(&self, fleet: &Fleet, tenant: usize) {
+        let (machine, home) = (fleet.any_machine(), self.partitions(tenant)[0]);
+        let cancelled = Some(self.tenants[tenant].lock()).filter(|it| it.moving).map(|mut it| {
+            it.order += 1;
+            it.order - 1
+        });
+        let Some(order) = cancelled else { return };
+        let coordinator = self.coordinators.lock()[&machine].clone();
+        fleet
+            .on(machine, |_| async move { coordinator.abandon_relayout(home, order, &[]).await })
+            .await;
     }
 
     fn check_sizes(&self, sizes: &BTreeMap<kv::IndexId, usize>, rows: &[Row], witnesses: usize) {

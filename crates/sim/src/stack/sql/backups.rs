@@ -133,8 +133,12 @@ impl Bank {
         self.call("split", |it| async move { it.split_database(&name(0), order()).await }).await;
     }
 
-    async fn settle(&self, tenant: usize) {
-        self.fleet.insist("finish its moves", || self.stack.settled(&self.fleet, tenant)).await;
+    /// Returns how many partitions the tenant then has.
+    async fn settle(&self, tenant: usize) -> usize {
+        self.fleet
+            .insist("finish its moves", || self.stack.settled(&self.fleet, tenant))
+            .await
+            .len()
     }
 
     async fn open(&self, partitions: usize) {
@@ -235,7 +239,8 @@ impl Bank {
         let steer = async {
             let is_ordered = || async { self.show(0).await.backing_up.then_some(()) };
             self.fleet.insist("order a backup", is_ordered).await;
-            let is_moving = || self.home_leader().is_some_and(|it| it.1.layout().leaving.is_some());
+            let is_moving =
+                || self.home_leader().is_some_and(|it| it.1.state().shadowing.is_some());
             let release = async {
                 self.until("begin a move", is_moving).await;
                 self.set_speed(Speed { reads_ms: &[0], ..SLOW });
@@ -247,17 +252,10 @@ impl Bank {
         join(self.back_up(), steer).await.0
     }
 
-    /// Restores the latest backup and audits it. Returns whether it was taken in mid-move.
-    async fn copy(&self, tenant: usize, transfers: usize) -> bool {
+    /// Restores the latest backup and audits it.
+    async fn copy(&self, tenant: usize, transfers: usize) {
         let machine = self.restore(tenant, &name(0)).await;
-        let Database { moves_running, moves_done, .. } = self.show(tenant).await;
-        let was_moving = moves_running + moves_done > 0;
         self.audit(tenant, machine, transfers).await;
-        if was_moving {
-            self.settle(tenant).await;
-            self.audit(tenant, machine, transfers).await;
-        }
-        was_moving
     }
 
     /// Nothing is left but finished backups and tombstones, once one has been taken in peace.
@@ -368,7 +366,9 @@ fn crash_points_by_chance_while_money_and_rows_move_and_the_vault_fails() {
                 }
                 partitions = 1 + (partitions + dice.below(3)) % 4;
                 let transfers = bank.back_up_in_mid_move(partitions).await;
-                let was_in_mid_move = bank.copy(tenant, transfers).await;
+                bank.copy(tenant, transfers).await;
+                // It was held up until the move had begun, and has the layout from before the handover.
+                let was_in_mid_move = bank.settle(tenant).await != partitions;
                 assert!(was_in_mid_move || tenant < 3);
                 in_mid_move += usize::from(was_in_mid_move && tenant < 3);
                 bank.settle(0).await;

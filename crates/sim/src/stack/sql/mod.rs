@@ -106,6 +106,7 @@ pub struct SqlStack {
     tenants: usize,
     cell_nodes: usize,
     zones: usize,
+    moves_in_small_batches: bool,
     /// Only in a fleet that is too large for every node to have its own copy of everything.
     thrift: Option<Arc<scale::Thrift>>,
     listing: Arc<Listing>,
@@ -117,7 +118,12 @@ fn name(tenant: usize) -> String {
 
 impl SqlStack {
     pub fn new(tenants: usize, cell_nodes: usize) -> SqlStack {
-        SqlStack { tenants, cell_nodes, zones: 0, thrift: None, listing: Arc::default() }
+        let (zones, moves_in_small_batches, thrift, listing) = Default::default();
+        SqlStack { tenants, cell_nodes, zones, moves_in_small_batches, thrift, listing }
+    }
+
+    pub fn moving_in_small_batches(self) -> SqlStack {
+        SqlStack { moves_in_small_batches: true, ..self }
     }
 
     pub fn in_zones(self, zones: usize) -> SqlStack {
@@ -200,6 +206,9 @@ impl Stack for SqlStack {
             is_tracing: true,
         };
         let node = Arc::new(rookery_node::Node::assemble(parts).expect("memory does not fail"));
+        if self.moves_in_small_batches {
+            node.coordinator.limit_move_batches(super::move_batch_rows(machine));
+        }
         self.listing.nodes.lock().insert(machine, node.clone());
         node.cluster.clone()
     }
@@ -335,6 +344,11 @@ impl Stack for SqlStack {
         // If it is not, an order that was held up on its way has come after this one.
         self.listing.tenants.lock()[tenant].split = (!done).then_some((cut, false));
         done.then(|| info!("a split is done"))
+    }
+
+    async fn cancel_split(&self, fleet: &Fleet, tenant: usize) {
+        self.about(fleet, name(tenant), |it, name| async move { it.cancel_split(&name).await })
+            .await;
     }
 
     fn check_sizes(&self, sizes: &BTreeMap<IndexId, usize>, rows: &[Row], witnesses: usize) {

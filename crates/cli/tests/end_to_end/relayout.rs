@@ -1,0 +1,139 @@
+//! Moves of rows that are killed at each step, cancelled, or left without room.
+
+use std::fs::{self, File};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::harness::{Cluster, eventually, sql, text, try_sql};
+use crate::splits::Stop;
+
+const SCHEMA: &str = "
+    CREATE TABLE team (id int PRIMARY KEY);
+    CREATE TABLE project (id serial PRIMARY KEY, team int REFERENCES team);
+    CREATE TABLE task (id serial PRIMARY KEY, project int REFERENCES project, tag int UNIQUE, body text);
+    CREATE INDEX ON task (project);
+    INSERT INTO team SELECT generate_series(1, 8);
+    INSERT INTO project (team) SELECT 1 + n % 8 FROM generate_series(1, 50) n;
+    INSERT INTO task (project, tag, body)
+        SELECT 1 + n % 50, -n, repeat('x', 1000) FROM generate_series(1, 2000) n";
+/// Through the table, and through each parent's list of children.
+const COUNTS: &str = "SELECT (SELECT count(DISTINCT tag) FROM task),
+    sum((SELECT count(*) FROM task WHERE task.project = project.id)) FROM project";
+/// What the home's leader logs, in order.
+const STEPS: [&str; 5] = [
+    "a move begins",
+    "a move copies in bulk",
+    "a move ends a round",
+    "a move raises the fence",
+    "a move hands over",
+];
+
+fn tracker(options: &str) -> (Cluster, String) {
+    let cluster = Cluster::start_with(options);
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("tracker");
+    sql(&url, SCHEMA);
+    (cluster, url)
+}
+
+fn order(cluster: &Cluster, partitions: usize) -> String {
+    let layout = json!({"tables": {
+        "team": {"by": {"columns": ["id"]}},
+        "project": {"with_parent": "team"},
+        "task": {"with_parent": "project"},
+    }});
+    let file = cluster.dir.path().join("layout.json");
+    fs::write(&file, layout.to_string()).unwrap();
+    format!("db split tracker --partitions {partitions} --layout {}", file.display())
+}
+
+fn partitions(cluster: &Cluster) -> usize {
+    cluster.show("tracker")["partitions"].as_array().unwrap().len()
+}
+
+/// Kills every node as soon as one has logged `step`, once `order` has been given.
+fn kill_all_after(cluster: &Cluster, order: &str, step: &str) {
+    let nodes = [0, 1, 2].map(|node| cluster.node(node));
+    let logged = || {
+        let logs = nodes.iter().map(|node| fs::read_to_string(text(&node["log"])).unwrap());
+        logs.map(|log| log.matches(step).count()).sum::<usize>()
+    };
+    let (before, give_up) = (logged(), Instant::now() + Duration::from_secs(60));
+    cluster.run(order);
+    while logged() == before {
+        assert!(Instant::now() < give_up, "no node has logged that {step}");
+        thread::sleep(Duration::from_millis(1));
+    }
+    for node in &nodes {
+        let pid = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
+        kill_process(pid, Signal::KILL).unwrap();
+    }
+    (0..3).for_each(|it| eventually("its death", || cluster.node(it)["pid"].as_null()));
+}
+
+#[test]
+fn a_move_goes_on_and_loses_nothing_when_every_node_is_killed_after_any_of_its_steps() {
+    let (cluster, url) = tracker("--disk fsync=10ms");
+    let stop = AtomicBool::new(false);
+    let acknowledged = thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let add = |tag: &u32| {
+                let project = "INSERT INTO project (team) VALUES (1) RETURNING id";
+                let task = format!("INSERT INTO task (project, tag) SELECT id, {tag} FROM new");
+                let added = try_sql(&url, &format!("WITH new AS ({project}) {task}"));
+                added.inspect_err(|_| thread::sleep(Duration::from_millis(50))).is_ok()
+            };
+            Vec::from_iter((0..).take_while(|_| !stop.load(Ordering::Relaxed)).filter(add))
+        });
+        let _stop = Stop(&stop);
+        for (done, (step, count)) in (1..).zip(STEPS.into_iter().zip([3, 2, 4, 3, 1])) {
+            kill_all_after(&cluster, &order(&cluster, count), step);
+            cluster.run("local up");
+            eventually("the move", || {
+                (cluster.show("tracker")["moves_done"] == done).then_some(())
+            });
+            let counts = eventually("the counts", || try_sql(&url, COUNTS).ok());
+            let (tags, listed) = counts.split_once('|').unwrap();
+            assert_eq!((partitions(&cluster), tags), (count, listed), "after {step}");
+        }
+        drop(_stop);
+        writer.join().unwrap()
+    });
+    let found =
+        format!("SELECT count(*) FROM task WHERE tag < 0 OR tag = ANY(ARRAY{acknowledged:?})");
+    assert_eq!(sql(&url, &found), (2000 + acknowledged.len()).to_string());
+}
+
+#[test]
+fn a_move_that_is_cancelled_or_runs_out_of_room_leaves_the_old_layout_serving() {
+    let (cluster, url) = tracker("--disk fsync=30ms,size=1GB");
+    let is_as_it_was = || {
+        let shown = cluster.show("tracker");
+        assert_eq!([&shown["moves_running"], &shown["moves_done"]], [0, 0]);
+        assert_eq!((partitions(&cluster), sql(&url, COUNTS)), (1, "2000|2000".into()));
+    };
+    cluster.refuses("db split tracker --cancel", "is not being split");
+    cluster.run(&order(&cluster, 3));
+    eventually("a copy", || cluster.show("tracker")["split_rows"].as_u64().filter(|&it| it > 0));
+    cluster.run("db split tracker --cancel");
+    eventually("the end", || (cluster.show("tracker")["moves_running"] == 0).then_some(()));
+    is_as_it_was();
+
+    let ballast = cluster.data_dir(1).join("ballast");
+    thread::scope(|scope| {
+        let waiting = format!("{} --wait", order(&cluster, 3));
+        let cluster = &cluster;
+        scope.spawn(move || cluster.refuses(&waiting, "it had: there was no room on node 1"));
+        eventually("the order", || (cluster.show("tracker")["moves_running"] == 1).then_some(()));
+        File::create(&ballast).unwrap().set_len(1_000_000_000).unwrap();
+    });
+    is_as_it_was();
+
+    fs::remove_file(ballast).unwrap();
+    cluster.run(&format!("{} --wait", order(&cluster, 3)));
+    assert_eq!((partitions(&cluster), sql(&url, COUNTS)), (3, "2000|2000".into()));
+}

@@ -1,0 +1,301 @@
+//! Copying whole indexes into their shadows, straight from each source to the targets.
+//!
+//! The home's leader only says which *stream* is next. Its source reads ahead, finds the rows'
+//! destinations, and sends each target its share of a batch, which that commits by itself. After a
+//! failure the stream goes on from the earliest of its targets' cursors (COPY-1).
+//!
+//! BULK-1. A row that has not changed gets the same destination at every attempt, or it could be
+//!         sent to two targets or to none. So an index is begun only when all of a lower rank are
+//!         complete, and a parent that several targets have counts as being at the first.
+//!
+//! A row that has changed may end up anywhere, or twice. The next round's catch-up mends that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows, Pair};
+use rookery_layout::{Destination, PartitionId, Transition};
+use rookery_transaction::{CopyBatch, CopyStream, IndexKey, Shadowing};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::participant::Request;
+use crate::site::Site;
+use crate::{Coordinator, Progress};
+
+/// With the limits on batches and holders, this bounds the memory that copies take at a source.
+pub(crate) const STREAMS_PER_NODE_MAX: usize = 4;
+/// Batches of one stream that are on their way to being sent.
+const BATCHES_AHEAD_MAX: usize = 3;
+const HOLDERS_BYTES_MAX: usize = 16 << 20;
+const HOLDER_OVERHEAD_BYTES: usize = 80;
+/// A source reports after this long, and is then told to go on.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Copied {
+    rows: u64,
+    is_complete: bool,
+}
+
+/// A stretch of an index, dealt out.
+struct Shares {
+    range: KeyRange,
+    /// In the order of the index's targets.
+    rows: Vec<PackedRows>,
+    rows_read: u64,
+    cost_bytes: usize,
+}
+
+/// Where a stream has lately found parents. That does not change while it lasts (BULK-1).
+#[derive(Default)]
+struct Holders {
+    partitions: FxHashMap<IndexKey, PartitionId>,
+    bytes: usize,
+}
+
+/// Rows whose floating parents have yet to be found.
+struct Unplaced {
+    rows: Vec<(Pair, Destination)>,
+    /// In order, and each once.
+    parents: Vec<IndexKey>,
+}
+
+impl Coordinator {
+    /// At the home. `rows` has the indexes, and about how many rows each has.
+    pub(crate) async fn copy_all(
+        &self,
+        site: &Site,
+        order: u64,
+        transition: &Arc<Transition>,
+        shadowing: Shadowing,
+        rows: &BTreeMap<IndexId, u64>,
+    ) -> kv::Result<()> {
+        site.pursuit.lock().progress =
+            Progress { rows: rows.values().sum(), ..Progress::default() };
+        let mut ranks = BTreeMap::<usize, BTreeMap<PartitionId, Vec<CopyStream>>>::new();
+        for &index in rows.keys() {
+            for source in transition.sources(index) {
+                let streams = ranks.entry(transition.rank(index)).or_default().entry(source);
+                streams.or_default().push(CopyStream { shadowing, index, source });
+            }
+        }
+        // BULK-1.
+        for sources in ranks.into_values() {
+            let copy = |streams: Vec<CopyStream>| {
+                let copies = streams.into_iter().map(|it| self.follow(site, order, transition, it));
+                let copies = stream::iter(Vec::from_iter(copies));
+                copies.buffer_unordered(STREAMS_PER_NODE_MAX).try_collect::<()>()
+            };
+            try_join_all(sources.into_values().map(copy)).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps a source at a stream until that is complete, or no longer wanted.
+    async fn follow(
+        &self,
+        site: &Site,
+        order: u64,
+        transition: &Arc<Transition>,
+        stream: CopyStream,
+    ) -> kv::Result<()> {
+        let request = Request::Copy(stream, transition.clone());
+        while site.pursuit.lock().order == order && !site.leader.is_deposed() {
+            match self.ask(stream.source, &request).await {
+                Ok(Copied { rows, is_complete }) => {
+                    let progress = &mut site.pursuit.lock().progress;
+                    progress.rows_seen = progress.rows.min(progress.rows_seen + rows);
+                    if is_complete {
+                        return Ok(());
+                    }
+                }
+                Err(kv::Error::StaleLayout) => break,
+                Err(_) => self.env.sleep(RETRY_PAUSE).await,
+            }
+        }
+        Err(kv::Error::StaleLayout)
+    }
+
+    /// At the source.
+    pub(crate) async fn copy(
+        &self,
+        site: &Site,
+        stream: CopyStream,
+        transition: Arc<Transition>,
+    ) -> kv::Result<Copied> {
+        let _turn = self.streams.acquire().await;
+        let (targets, request) = (transition.targets(stream.index), Request::CopyCursor(stream));
+        let cursors = targets.iter().map(|&it| self.ask::<Option<Vec<u8>>>(it, &request));
+        let Some(start) = try_join_all(cursors).await?.into_iter().flatten().min() else {
+            return Ok(Copied { rows: 0, is_complete: true });
+        };
+        let report_at = self.env.now() + REPORT_INTERVAL;
+        let read = async |mut rest: KeyRange| {
+            if rest.is_empty() {
+                return Ok(None);
+            }
+            let limits =
+                (self.batch_rows_max.load(Ordering::Relaxed), self.cluster.pace().burst_bytes());
+            let start = rest.start.clone();
+            let rows = site.leader.read_for_copy(stream, &mut rest, limits).await?;
+            let range = KeyRange { start, end: (!rest.is_empty()).then(|| rest.start.clone()) };
+            let is_due = self.env.now() >= report_at;
+            Ok(Some(((range, rows), if is_due { KeyRange::EMPTY } else { rest })))
+        };
+        let ((ready, batches), known) = (mpsc::channel(1), Arc::default());
+        let prepare = stream::try_unfold(KeyRange { start, end: None }, read)
+            .map_ok(|(range, rows)| self.deal(stream, transition.clone(), &known, range, rows))
+            .try_buffered(BATCHES_AHEAD_MAX)
+            .try_for_each(move |shares| {
+                let ready = ready.clone();
+                async move { ready.send(shares).await.map_err(|_| kv::Error::Interrupted) }
+            });
+        let deliver = self.deliver(stream, &transition, batches);
+        Ok(futures::try_join!(prepare.boxed(), deliver)?.1)
+    }
+
+    async fn deal(
+        &self,
+        stream: CopyStream,
+        transition: Arc<Transition>,
+        known: &Arc<Mutex<Holders>>,
+        range: KeyRange,
+        rows: Vec<Pair>,
+    ) -> kv::Result<Shares> {
+        let (index, targets) = (stream.index, transition.targets(stream.index));
+        let (shared, known_before) = (transition.clone(), known.clone());
+        let sort = move || Unplaced::new(&shared, index, rows, &known_before);
+        let unplaced = self.env.offload(sort).await;
+        let mut holders = vec![None; unplaced.parents.len()];
+        if !holders.is_empty() {
+            let request = Request::ShadowsHave(stream.shadowing, unplaced.parents.clone());
+            let answers = targets.iter().map(|&it| self.ask::<Vec<bool>>(it, &request));
+            for (&target, has) in targets.iter().zip(try_join_all(answers).await?) {
+                let found = holders.iter_mut().zip(has).filter(|it| it.1);
+                found.for_each(|(holder, _)| _ = holder.get_or_insert(target)); // BULK-1
+            }
+        }
+        let known = known.clone();
+        let deal = move || {
+            known.lock().remember(&unplaced.parents, &holders);
+            unplaced.deal(&transition, index, &holders, range)
+        };
+        Ok(self.env.offload(deal).await)
+    }
+
+    async fn deliver(
+        &self,
+        stream: CopyStream,
+        transition: &Transition,
+        mut batches: mpsc::Receiver<Shares>,
+    ) -> kv::Result<Copied> {
+        let (targets, mut copied) =
+            (transition.targets(stream.index), Copied { rows: 0, is_complete: false });
+        let may_repeat_keys = transition.may_repeat_keys(stream.index);
+        while let Some(Shares { range, rows, rows_read, cost_bytes }) = batches.recv().await {
+            let began = self.env.now();
+            let send = async |(target, rows): (PartitionId, PackedRows)| {
+                let batch = CopyBatch { stream, range: range.clone(), rows, may_repeat_keys };
+                self.ask::<()>(target, &Request::AcceptCopy(batch)).await
+            };
+            try_join_all(Vec::from_iter(targets.iter().copied().zip(rows).map(send))).await?;
+            copied = Copied { rows: copied.rows + rows_read, is_complete: range.end.is_none() };
+            self.cluster.rest_after_copying(began, cost_bytes).await;
+        }
+        Ok(copied)
+    }
+
+    /// At a target, whose node keeps to its own pace too.
+    pub(crate) async fn accept_copy(
+        &self,
+        site: &Site,
+        batch: CopyBatch,
+        is_from_here: bool,
+    ) -> kv::Result<()> {
+        let costs = batch.rows.iter().map(|(key, row)| CopyBatch::cost_bytes(key, row));
+        let (began, cost_bytes) = (self.env.now(), costs.sum());
+        site.leader.accept_copy(batch).await?;
+        if !is_from_here {
+            self.cluster.rest_after_copying(began, cost_bytes).await;
+        }
+        Ok(())
+    }
+}
+
+impl Holders {
+    fn remember(&mut self, parents: &[IndexKey], holders: &[Option<PartitionId>]) {
+        if self.bytes >= HOLDERS_BYTES_MAX {
+            *self = Holders::default();
+        }
+        for (parent, &holder) in parents.iter().zip(holders) {
+            self.partitions.extend(holder.map(|holder| (parent.clone(), holder)));
+            self.bytes += parent.1.len() + HOLDER_OVERHEAD_BYTES;
+        }
+    }
+}
+
+impl Unplaced {
+    fn new(
+        transition: &Transition,
+        index: IndexId,
+        rows: Vec<Pair>,
+        known: &Mutex<Holders>,
+    ) -> Unplaced {
+        let mut parents = Vec::<IndexKey>::new();
+        let place = |(key, row): Pair| {
+            let mut destination = transition.destination(index, &key, &row);
+            if let Destination::Beside(parent, key) = &destination {
+                let parent = (parent.shadow(), key.clone().into());
+                match known.lock().partitions.get(&parent) {
+                    Some(&holder) => destination = Destination::Partition(holder),
+                    None => parents.push(parent),
+                }
+            }
+            ((key, row), destination)
+        };
+        let rows = rows.into_iter().map(place).collect();
+        parents.sort_unstable();
+        parents.dedup();
+        Unplaced { rows, parents }
+    }
+
+    /// `holders` says where each of the parents is.
+    fn deal(
+        self,
+        transition: &Transition,
+        index: IndexId,
+        holders: &[Option<PartitionId>],
+        range: KeyRange,
+    ) -> Shares {
+        let (targets, rows_read) = (transition.targets(index), self.rows.len() as u64);
+        let rows = vec![PackedRows::default(); targets.len()];
+        let mut shares = Shares { range, rows, rows_read, cost_bytes: 0 };
+        for ((key, row), destination) in self.rows {
+            let only = match destination {
+                Destination::Everywhere => None,
+                Destination::Partition(partition) => Some(partition),
+                Destination::Beside(parent, parent_key) => {
+                    let at = self.parents.binary_search(&(parent.shadow(), parent_key.into()));
+                    let holder = holders[at.expect("it was listed")];
+                    Some(holder.unwrap_or_else(|| transition.place_orphan(&key)))
+                }
+            };
+            for (&target, rows) in targets.iter().zip(&mut shares.rows) {
+                if only.is_none_or(|only| only == target) {
+                    rows.push(&key, &row);
+                    shares.cost_bytes += CopyBatch::cost_bytes(&key, &row);
+                }
+            }
+        }
+        shares
+    }
+}

@@ -1,0 +1,372 @@
+//! Bringing shadows up to date with the keys that were written in one round, a batch at a time.
+//!
+//! A batch does not replay changes. For each key it reads the row wherever the old layout may have
+//! it, and makes the shadows hold that row at its destination and nowhere else. So it does no harm
+//! to do a key twice, and it does not matter how often or in what order the row had changed.
+//!
+//! CATCH-UP-1. After each batch, all that is under a parent in the shadows is in that parent's
+//!             partition, as [`rookery_layout::Placement::UnderParent`] promises. An entry goes where
+//!             its parent is, and a parent that arrives at a partition gathers its entries.
+//!
+//! Keys come in order of rank, so that rows find their parents there. One that does not is only
+//! placed less well.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
+
+use rookery_kv::{self as kv, IndexId};
+use rookery_layout::{Destination, Owners, PartitionId, Transition};
+use rookery_transaction::{Changes, IndexKey, LocalTransaction, ShadowStep, Shadowing};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::op::{Answer, Op};
+use crate::party::Party;
+
+/// The last batch is done while the tenant waits.
+const BATCH_KEYS_MAX: usize = 4096;
+const BATCH_BYTES: usize = 1 << 20;
+
+/// What the tenant's partitions say of one round.
+pub(crate) struct Round {
+    pub backlog: Backlog,
+    replaced: BTreeSet<IndexId>,
+    /// All that the tenant has now.
+    pub indexes: BTreeSet<IndexId>,
+}
+
+/// What is still to be done about one round's changes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Backlog {
+    /// The indexes with keys to catch up on, in order of rank, and the next key in the first.
+    written: Vec<IndexId>,
+    start: Vec<u8>,
+    /// Those whose shadows have been emptied for a bulk copy, with about how many rows each has.
+    pub to_copy: BTreeMap<IndexId, u64>,
+}
+
+/// What a move's transaction asks of one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Ask {
+    Enter,
+    Step(ShadowStep),
+    Changes(u32),
+    ChangedKeys { round: u32, indexes: Vec<IndexId>, start: Vec<u8>, keys_max: usize },
+    Rows(Vec<IndexKey>),
+    Has(Vec<IndexKey>),
+    Assign(Vec<IndexKey>, Vec<Option<ByteBuf>>),
+    TakePrefixed(Vec<IndexKey>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    Entered(Option<Shadowing>),
+    Changes(Box<Changes>),
+    /// And whether they are all.
+    Keys(Vec<IndexKey>, bool),
+    Rows(Vec<Option<ByteBuf>>),
+    Has(Vec<bool>),
+    Taken(Vec<(IndexKey, ByteBuf)>),
+}
+
+/// A key that was written, and its row now.
+type Change = (IndexKey, Option<ByteBuf>);
+/// The partitions whose shadows have a floating key.
+type Holders = BTreeMap<IndexKey, Owners>;
+type Assignments = BTreeMap<PartitionId, (Vec<IndexKey>, Vec<Option<ByteBuf>>)>;
+
+impl Backlog {
+    pub fn has_keys(&self) -> bool {
+        !self.written.is_empty()
+    }
+
+    fn position(&self, index: IndexId) -> usize {
+        self.written.iter().position(|&it| it == index).expect("its keys were asked for")
+    }
+}
+
+impl Party {
+    /// Says how far the move has come at these partitions, if they agree.
+    pub async fn enter_move(&mut self, all: &[PartitionId]) -> kv::Result<Option<Shadowing>> {
+        let replies = self.ask_all(all, Ask::Enter).await?;
+        let Some(&Reply::Entered(first)) = replies.first() else { return Ok(None) };
+        let agrees = |reply: &Reply| matches!(*reply, Reply::Entered(it) if it == first);
+        Ok(first.filter(|_| replies.iter().all(agrees)))
+    }
+
+    pub async fn survey_round(&mut self, transition: &Transition, round: u32) -> kv::Result<Round> {
+        let (all, mut sum) = (transition.partitions(), Changes::default());
+        for reply in self.ask_all(&all, Ask::Changes(round)).await? {
+            let Reply::Changes(changes) = reply else { unreachable!("it was asked for") };
+            sum.written.extend(changes.written);
+            sum.replaced.extend(changes.replaced);
+            changes.rows.into_iter().for_each(|it| *sum.rows.entry(it.0).or_default() += it.1);
+        }
+        // Its rows are not counted.
+        sum.rows.insert(IndexId::CATALOG, 1);
+        let is_rebuilt = |index: &IndexId| !transition.targets(*index).is_empty();
+        let rows = |index: &IndexId| sum.rows.get(index).copied().unwrap_or(0);
+        sum.replaced.retain(is_rebuilt);
+        // An index that was dropped has no rows for others to be beside.
+        let filled = sum.replaced.iter().copied().filter(|it| rows(it) > 0);
+        sum.replaced.append(&mut transition.with_followers(filled.collect()));
+        let mut written = Vec::from_iter(sum.written.difference(&sum.replaced).copied());
+        written.retain(is_rebuilt);
+        written.sort_by_key(|&index| transition.rank(index));
+        let to_copy = sum.replaced.iter().map(|it| (*it, rows(it))).filter(|it| it.1 > 0).collect();
+        let backlog = Backlog { written, start: Vec::new(), to_copy };
+        Ok(Round { backlog, replaced: sum.replaced, indexes: sum.rows.into_keys().collect() })
+    }
+
+    /// Has the commit empty the shadows of the indexes that a round has replaced.
+    pub async fn discard_shadows(&mut self, all: &[PartitionId], round: &Round) -> kv::Result<()> {
+        for &partition in all {
+            for index in &round.replaced {
+                self.post(partition, Op::Discard(index.shadow())).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a batch of keys off the backlog, and returns about how many bytes that wrote.
+    pub async fn catch_up(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+        backlog: &mut Backlog,
+    ) -> kv::Result<usize> {
+        let (keys, is_all) = self.changed_keys(transition, round, backlog).await?;
+        let count = keys.len();
+        let changes = self.read_changes(transition, keys).await?;
+        match changes.last().filter(|_| !is_all || changes.len() < count) {
+            Some(((index, key), _)) => {
+                backlog.written.drain(..backlog.position(*index));
+                backlog.start = kv::KeyRange::successor(key);
+            }
+            None => backlog.written.clear(),
+        }
+        let bytes = changes.iter().map(size_bytes).sum();
+        self.apply_changes(transition, changes).await.map(|()| bytes)
+    }
+
+    /// The next keys of all sources, in order, and whether they are the last.
+    async fn changed_keys(
+        &mut self,
+        transition: &Transition,
+        round: u32,
+        backlog: &Backlog,
+    ) -> kv::Result<(Vec<IndexKey>, bool)> {
+        let rows_max = self.terms.coordinator.batch_rows_max.load(Ordering::Relaxed);
+        let (indexes, start, keys_max) =
+            (backlog.written.clone(), backlog.start.clone(), BATCH_KEYS_MAX.min(rows_max));
+        let ask = Ask::ChangedKeys { round, indexes, start, keys_max };
+        let ranked = |(index, key): IndexKey| (transition.rank(index), index, key);
+        let (mut keys, mut ends) = (BTreeSet::new(), BTreeSet::new());
+        for reply in self.ask_all(&transition.partitions(), ask).await? {
+            let Reply::Keys(some, is_all) = reply else { unreachable!("they were asked for") };
+            ends.extend(some.last().filter(|_| !is_all).cloned().map(ranked));
+            keys.extend(some.into_iter().map(ranked));
+        }
+        let is_all = ends.is_empty() && keys.len() <= keys_max;
+        let keys = keys.into_iter().take_while(|key| ends.first().is_none_or(|end| key <= end));
+        Ok((keys.take(keys_max).map(|(_, index, key)| (index, key)).collect(), is_all))
+    }
+
+    /// The first of the keys, with their rows.
+    async fn read_changes(
+        &mut self,
+        transition: &Transition,
+        keys: Vec<IndexKey>,
+    ) -> kv::Result<Vec<Change>> {
+        let mut asked = BTreeMap::<PartitionId, Vec<usize>>::new();
+        for (at, (index, key)) in keys.iter().enumerate() {
+            for source in transition.sources_of_key(*index, key) {
+                asked.entry(source).or_default().push(at);
+            }
+        }
+        let ask = |places: &[usize]| Ask::Rows(places.iter().map(|&at| keys[at].clone()).collect());
+        let replies = self.ask_each(asked.iter().map(|it| (*it.0, ask(it.1))).collect()).await?;
+        let mut changes = Vec::from_iter(keys.into_iter().map(|key| (key, None)));
+        for (places, reply) in asked.into_values().zip(replies) {
+            let Reply::Rows(rows) = reply else { unreachable!("they were asked for") };
+            changes.truncate(places.get(rows.len()).copied().unwrap_or(usize::MAX));
+            for (at, row) in places.into_iter().zip(rows).filter(|it| it.1.is_some()) {
+                if let Some(change) = changes.get_mut(at) {
+                    change.1 = row;
+                }
+            }
+        }
+        let mut bytes = 0;
+        changes.retain(|change| {
+            let room = bytes < BATCH_BYTES;
+            bytes += size_bytes(change);
+            room
+        });
+        Ok(changes)
+    }
+
+    async fn apply_changes(
+        &mut self,
+        transition: &Transition,
+        changes: Vec<Change>,
+    ) -> kv::Result<()> {
+        let destination = |((index, key), row): &Change| {
+            row.as_ref().map(|row| transition.destination(*index, key, row))
+        };
+        let destinations = Vec::from_iter(changes.iter().map(destination));
+        let own = changes
+            .iter()
+            .map(|it| it.0.clone())
+            .filter(|it| transition.to.placement(it.0).floats());
+        let parents = destinations.iter().filter_map(|destination| match destination {
+            Some(Destination::Beside(parent, key)) => Some((*parent, key.clone().into())),
+            _ => None,
+        });
+        let mut holders = self.holders(transition, own.chain(parents).collect()).await?;
+        let (mut assignments, mut arrivals) = (Assignments::new(), Vec::new());
+        for ((change, row), destination) in changes.into_iter().zip(destinations) {
+            let (index, key) = (change.0, &change.1);
+            let wanted = match destination {
+                None => Owners::new(),
+                Some(Destination::Everywhere) => transition.targets(index),
+                Some(Destination::Partition(partition)) => [partition][..].into(),
+                Some(Destination::Beside(parent, parent_key)) => {
+                    let holder = holders[&(parent, parent_key.into())].first().copied();
+                    [holder.unwrap_or_else(|| transition.place_orphan(key))][..].into()
+                }
+            };
+            let former = match holders.get_mut(&change) {
+                Some(holders) => std::mem::replace(holders, wanted.clone()),
+                None => transition
+                    .to
+                    .owner_of_key(index, key)
+                    .map_or_else(|| transition.targets(index), only),
+            };
+            for &partition in former.iter().filter(|it| !wanted.contains(it)) {
+                assign(&mut assignments, partition, (index.shadow(), key.clone()), None);
+            }
+            for &partition in &wanted {
+                assign(&mut assignments, partition, (index.shadow(), key.clone()), row.clone());
+            }
+            if let (&[partition], true) = (&wanted[..], former != wanted) {
+                arrivals.extend(
+                    transition.to.under(index).map(|it| ((it.shadow(), key.clone()), partition)),
+                );
+            }
+        }
+        self.assign(assignments).await?;
+        self.gather_in_shadows(transition, arrivals.into_iter().collect()).await
+    }
+
+    async fn holders(
+        &mut self,
+        transition: &Transition,
+        keys: BTreeSet<IndexKey>,
+    ) -> kv::Result<Holders> {
+        let mut holders = Holders::from_iter(keys.into_iter().map(|key| (key, Owners::new())));
+        if let Some((index, _)) = holders.keys().next() {
+            let shadows = holders.keys().map(|(index, key)| (index.shadow(), key.clone()));
+            let targets = transition.targets(*index);
+            let replies = self.ask_all(&targets, Ask::Has(shadows.collect())).await?;
+            for (partition, reply) in targets.into_iter().zip(replies) {
+                let Reply::Has(has) = reply else { unreachable!("it was asked for") };
+                holders.values_mut().zip(has).filter(|it| it.1).for_each(|it| it.0.push(partition));
+            }
+        }
+        Ok(holders)
+    }
+
+    /// CATCH-UP-1. `arrivals` says where the keys with each of some prefixes now belong.
+    async fn gather_in_shadows(
+        &mut self,
+        transition: &Transition,
+        arrivals: BTreeMap<IndexKey, PartitionId>,
+    ) -> kv::Result<()> {
+        let mut partitions = transition.partitions();
+        partitions.retain(|it| transition.to.partitions.contains(it));
+        while !arrivals.is_empty() && !partitions.is_empty() {
+            let ask = |&partition: &PartitionId| {
+                let elsewhere = arrivals.iter().filter(|it| *it.1 != partition);
+                (partition, Ask::TakePrefixed(elsewhere.map(|it| it.0.clone()).collect()))
+            };
+            let (mut assignments, mut unfinished) = (Assignments::new(), Owners::new());
+            let replies = self.ask_each(partitions.iter().map(ask).collect()).await?;
+            for (partition, reply) in partitions.into_iter().zip(replies) {
+                let Reply::Taken(rows) = reply else { unreachable!("they were asked for") };
+                unfinished.extend((!rows.is_empty()).then_some(partition));
+                for (key, row) in rows {
+                    // No key of a parent starts with another's.
+                    let parent =
+                        arrivals.range(..=key.clone()).next_back().expect("it has a prefix");
+                    assign(&mut assignments, *parent.1, key, Some(row));
+                }
+            }
+            self.assign(assignments).await?;
+            partitions = unfinished;
+        }
+        Ok(())
+    }
+
+    async fn assign(&mut self, assignments: Assignments) -> kv::Result<()> {
+        let asks = assignments.into_iter().map(|(it, (keys, rows))| (it, Ask::Assign(keys, rows)));
+        self.ask_each(asks.collect()).await.map(drop)
+    }
+
+    async fn ask_all(&mut self, partitions: &[PartitionId], ask: Ask) -> kv::Result<Vec<Reply>> {
+        self.ask_each(partitions.iter().map(|&it| (it, ask.clone())).collect()).await
+    }
+
+    async fn ask_each(&mut self, asks: Vec<(PartitionId, Ask)>) -> kv::Result<Vec<Reply>> {
+        let answers = self.call_each(asks.into_iter().map(|it| (it.0, it.1.into())).collect());
+        let reply = |answer| match answer {
+            Answer::Move(reply) => *reply,
+            _ => unreachable!("a move asked"),
+        };
+        Ok(answers.await?.into_iter().map(reply).collect())
+    }
+}
+
+impl From<Ask> for Op {
+    fn from(ask: Ask) -> Op {
+        Op::Move(Box::new(ask))
+    }
+}
+
+impl Ask {
+    pub async fn answer(self, at: &mut LocalTransaction) -> kv::Result<Reply> {
+        Ok(match self {
+            Ask::Enter => Reply::Entered(at.enter_move().await?),
+            Ask::Step(step) => {
+                at.set_shadow_step(&step);
+                Reply::Done
+            }
+            Ask::Changes(round) => Reply::Changes(Box::new(at.changes(round).await?)),
+            Ask::ChangedKeys { round, indexes, start, keys_max } => {
+                let (keys, is_all) = at.changed_keys(round, indexes, start, keys_max).await?;
+                Reply::Keys(keys, is_all)
+            }
+            Ask::Rows(keys) => {
+                let rows = at.read_rows(&keys).await?;
+                Reply::Rows(rows.into_iter().map(|row| row.map(ByteBuf::from)).collect())
+            }
+            Ask::Has(keys) => Reply::Has(at.has_rows(&keys).await?),
+            Ask::Assign(keys, rows) => at.assign(&keys, rows).await.map(|()| Reply::Done)?,
+            Ask::TakePrefixed(prefixes) => Reply::Taken(at.take_prefixed(&prefixes).await?),
+        })
+    }
+}
+
+fn assign(all: &mut Assignments, partition: PartitionId, key: IndexKey, row: Option<ByteBuf>) {
+    let (keys, rows) = all.entry(partition).or_default();
+    keys.push(key);
+    rows.push(row);
+}
+
+fn only(partition: PartitionId) -> Owners {
+    [partition][..].into()
+}
+
+fn size_bytes(((_, key), row): &Change) -> usize {
+    key.len() + row.as_ref().map_or(0, |row| row.len())
+}

@@ -54,6 +54,8 @@ struct Second {
     /// Over 50 ms, or missed.
     late: u64,
     slowest_ms: f64,
+    /// The late ones, by the node that led their tenant at the start.
+    late_by_leader: BTreeMap<String, u64>,
     /// The tenants that are over the limit, counting from this second to the end.
     tenants_over_from_here: u64,
 }
@@ -129,7 +131,7 @@ impl Report {
     }
 
     pub fn add(&mut self, tenant: &Tenant, leader: Option<String>, samples: Vec<Sample>) {
-        let own = timeline_of(&samples, self.timeline.len());
+        let own = timeline_of(&samples, self.timeline.len(), leader.as_deref());
         if tenant.class.keeps_to_target() {
             self.timeline.iter_mut().zip(&own).for_each(|(all, own)| all.merge(own));
         }
@@ -196,17 +198,19 @@ impl Report {
     }
 }
 
-fn timeline_of(samples: &[Sample], seconds: usize) -> Vec<Second> {
+fn timeline_of(samples: &[Sample], seconds: usize, leader: Option<&str>) -> Vec<Second> {
     let mut timeline = vec![Second::default(); seconds];
     for sample in samples {
         let (late, slowest_ms) = ((sample.micros > LIMIT_MICROS).into(), millis(sample.micros));
-        let one = Second { due: 1, late, slowest_ms, tenants_over_from_here: 0 };
+        let one = Second { due: 1, late, slowest_ms, ..Second::default() };
         timeline[usize::from(sample.second)].merge(&one);
     }
     let (mut due, mut late) = (0, 0);
     for second in timeline.iter_mut().rev() {
         (due, late) = (due + second.due, late + second.late);
         second.tenants_over_from_here = (late * 100 > due).into();
+        let leader = leader.filter(|_| second.late > 0);
+        second.late_by_leader.extend(leader.map(|leader| (leader.to_owned(), second.late)));
     }
     timeline
 }
@@ -219,6 +223,9 @@ impl Second {
     fn merge(&mut self, other: &Second) {
         self.due += other.due;
         self.late += other.late;
+        for (leader, late) in &other.late_by_leader {
+            *self.late_by_leader.entry(leader.clone()).or_default() += late;
+        }
         self.slowest_ms = self.slowest_ms.max(other.slowest_ms);
         self.tenants_over_from_here += other.tenants_over_from_here;
     }

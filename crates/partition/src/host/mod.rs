@@ -517,6 +517,8 @@ impl Host {
             let Some(Slot::Loaded(replica)) = self.slots.get_mut(&partition) else { continue };
             replica.is_dozing = replica.may_doze(&self.out);
             if replica.is_dozing {
+                replica.end_deferral();
+                self.touched.insert(partition);
                 self.dozing.push_back((self.out.now + DOZE, partition));
             } else {
                 self.awake.insert(partition);

@@ -12,6 +12,7 @@
 //! D6. A replica's rows are erased only after its tombstone is durable. One with neither could not
 //!     vote, and could not say that it was removed.
 
+mod backlog;
 mod confirming;
 mod election;
 mod leading;
@@ -57,6 +58,7 @@ pub(crate) struct Replica {
     unwritten: VecDeque<Unwritten>,
     /// Answers to a campaign that came before its own vote was durable (D1).
     early_votes: Vec<eraftpb::Message>,
+    backlog: backlog::Backlog,
     store_busy: bool,
     reading_entries: bool,
     /// What was applied when the running flush of the store began.
@@ -106,6 +108,7 @@ impl Replica {
             state: Arc::new(state),
             unwritten: VecDeque::new(),
             early_votes: Vec::new(),
+            backlog: backlog::Backlog::default(),
             store_busy: false,
             reading_entries: false,
             flushing: 0,
@@ -211,8 +214,15 @@ impl Replica {
         }
     }
 
+    /// Entries that it has only put off count as applied, since they would take no time.
     pub fn applied_index(&self) -> u64 {
-        self.state.applied.index
+        let (applied, digested) = (self.state.applied.index, self.record().digested);
+        if applied < self.backlog.due_through() { applied } else { applied.max(digested) }
+    }
+
+    /// Stops putting off the entries that have been committed so far.
+    pub fn end_deferral(&mut self) {
+        self.backlog.make_due(self.record().digested);
     }
 
     /// Makes whatever progress is possible. The host calls it after any event that touched us.
@@ -295,6 +305,7 @@ impl Replica {
 
     /// Takes note of a committed entry. Members change now; rows change when it is applied.
     fn digest(&mut self, entry: &Entry, out: &mut Outside) {
+        self.backlog.add(entry);
         let record = &mut self.raft.mut_store().record;
         record.digested = entry.index;
         let swap = record.members.swap;
@@ -354,6 +365,9 @@ impl Replica {
                 Need::Snapshot => view_wanted |= self.want_offer(),
             }
         }
+        if self.is_leader() || !self.may_doze(out) {
+            self.end_deferral();
+        }
         let (applied, through) = (self.state.applied.index, self.last_to_apply(out));
         if !self.store_busy && !self.is_switching() && (applied < through || view_wanted) {
             self.store_busy = true;
@@ -367,7 +381,7 @@ impl Replica {
     fn last_to_apply(&self, out: &Outside) -> u64 {
         let (applied, digested) = (self.state.applied.index, self.record().digested);
         if applied < digested || !self.is_serving() || out.log.is_backlogged() {
-            return digested.max(applied);
+            return digested.min(self.backlog.due_through()).max(applied);
         }
         self.raft.store().last_plain(self.raft.raft.raft_log.committed).max(applied)
     }

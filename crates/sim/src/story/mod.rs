@@ -10,6 +10,7 @@
 
 mod crash_points;
 mod delays;
+mod followers;
 mod inside;
 mod packets;
 mod snapshots;

@@ -18,9 +18,10 @@ const ROUTES_MAX: usize = 1 << 17;
 /// The pause after asking every likely node in vain doubles between these.
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
-/// A replica that has yet to notice that its leader is gone is given this long, this often.
+/// A replica that has yet to notice that its leader is gone is given this long, this often. Two
+/// replicas may notice a pulse and a tick apart, and their clocks need not run alike.
 const NAP: Duration = Duration::from_millis(50);
-const NAPS_MAX: u32 = 6;
+const NAPS_MAX: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RouteError {

@@ -620,6 +620,10 @@ length. Only the siege shows it.
 - **Two cells that both had the disks of all their contacts replaced stayed apart.** The root now also tries whichever node has a contact's address.
   `two_cells_find_each_other_again_after_the_disks_of_all_their_contacts_were_replaced`.
 
+## A lost leader's heir was passed over
+**Found** by `a_lost_leader_is_followed_by_its_heir_though_another_replica_notices_first`, when another change altered its schedule. **Cause:** a caller waited 300 ms for the heir
+to notice, which is just the most by which two replicas can differ if their clocks run alike. **Now** it waits 500 ms. Only placement was at stake.
+
 ## Still open
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.

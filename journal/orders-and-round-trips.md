@@ -23,7 +23,7 @@ earlier runs had measured how long a busy host takes to wake a thread, 200 times
 machine that we took for idle had 90 ms.
 
 **What the product could do** was wake fewer threads for each statement, which is the scheduler's doing. Keeping the
-gateway at the leader would halve the trips, and give up the one address.
+gateway at the leader would halve the trips. We thought that this gave up the one address, and [it does not](names-that-follow-leaders.md).
 
 **Across a real network nothing can.** Even with the gateway at the leader, 52 trips of 0.9 ms are the whole limit, for
 PostgreSQL as for us. Pipelining in the client saves only the first hop. An application that far from its database sends sets,

@@ -33,7 +33,9 @@ fn a_follower_applies_many_commits_at_once_and_all_of_them_before_it_leads() {
 
         fleet.crash(leader);
         let count = format!("SELECT 1 / (count(*) = {COMMITS})::integer FROM visits");
-        operator.connect(&fleet, follower).run_script(&count).await.unwrap();
+        let mut session = operator.connect(&fleet, follower);
+        session.run_script(&count).await.unwrap();
+        session.run_script("DROP TABLE visits").await.unwrap();
         fleet.start(leader);
     });
 }

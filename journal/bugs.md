@@ -623,6 +623,9 @@ length. Only the siege shows it.
 ## A lost leader's heir was passed over
 **Found** by `a_lost_leader_is_followed_by_its_heir_though_another_replica_notices_first`, when another change altered its schedule. **Cause:** a caller waited 300 ms for the heir
 to notice, which is just the most by which two replicas can differ if their clocks run alike. **Now** it waits 500 ms. Only placement was at stake.
+**A tenant was cut again for a chance unevenness.** Found by the simulator's story of a split, once probes had changed its schedule. With 200 transactions
+in four partitions, the busiest is often a quarter above the mean, which was enough to move rows. Two standard deviations are now taken off first.
+`a_tenant_is_split_cut_again_and_merged_unasked_until_an_operator_steps_in`.
 
 ## Still open
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).

@@ -43,6 +43,10 @@ together fitted in one memtable, and were overwritten before they were flushed.
 
 Those three mixes have thereby been fitted to, and three others replace them in [the figures](../docs/benchmarks.md).
 
+**A bad spell was learned as the disk.** On shared hosts one node had a knee of 1.3 MB a second, beside others' 1 GB. Three slow periods at its highest load
+were proof, and were kept for a day, during which nothing tested them. Waits that are too long at under half of the curve's knee are now believed only after ten
+unbroken minutes, and for an hour. That can be slow, since [a slow node](slow-nodes.md) loses its leaders within seconds anyway.
+
 **The judge was wrong too.** It drew one line through 1 / p99 over all steps, and on a curve that is flat and then a cliff it
 put the break beyond a step that was already ten times over the limit. It now interpolates between the two steps around the break. That was
 changed after a run of the new mixes, which by the old judge had 20 of 27 within 15%. The figures are of fresh runs: 24 of 27.

@@ -63,7 +63,12 @@ impl Calm {
 
     /// A tenant is too near the limit.
     pub fn postpone(&mut self, now: Moment) {
-        self.from = self.from.max(now + RELIEF_PAUSE);
+        self.delay(now, RELIEF_PAUSE);
+    }
+
+    /// Unlike a disturbance, this ends no rest.
+    pub fn delay(&mut self, now: Moment, time: Duration) {
+        self.from = self.from.max(now + time);
     }
 
     /// A node that is at `pressure` times its ceiling is being relieved.

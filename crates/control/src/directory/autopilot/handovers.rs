@@ -24,7 +24,7 @@ const RETURN_PAUSE: Duration = Duration::from_secs(8);
 /// After a handover, until the census has surely seen the new leader.
 const SETTLING: Duration = Duration::from_secs(5);
 /// A partition is not moved again so soon, unless its node is slow or pressed.
-const REST: Duration = Duration::from_secs(90);
+const REST: Duration = Duration::from_secs(60);
 const DISPLACEMENT_MEMORY: Duration = Duration::from_secs(3600);
 /// A node takes only this part of its free space in one round. The packer sees to the rest.
 const FREE_BYTES_DIVISOR: u64 = 8;
@@ -174,7 +174,7 @@ impl Office {
     }
 
     fn note_handovers(&self, chosen: &[Handover], owners: &[Owner], now: Moment) {
-        self.packing().calm.disturb(now);
+        self.packing().calm.delay(now, REST);
         let Handovers { partitions, balance_at, .. } = &mut self.monitor().handovers;
         for handover in chosen {
             let pause = match handover.motive {

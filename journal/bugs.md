@@ -633,3 +633,11 @@ in four partitions, the busiest is often a quarter above the mean, which was eno
 - **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
   nor make good a lost change of cells, after which two cells may move one partition to and fro. And a returning disk whose lost commits changed the members has a list that looks like the later one.
 - **Two cells stay apart if both lose all their contacts at once, and no node of the later cell has a contact's address.** Replaced disks are no longer enough for that; it takes new machines.
+- **A partition waits for ever for a replaced disk of another cell** (`churn` 807501031; this and the next two are from [one check](promise-checks.md#the-check-after-reconciling)). A late order made a node of the tenant's
+  former cell a voter. That node's disk was replaced, barred in its own cell, and struck off that roster, since no record there counted on it. The other two voters had restarted. They look for it by its id
+  (`Errand::Locate`), find nobody, and so link to no node that has the bar. The directory orders the partition back, but it has no leader. By reading, `fleet forget` is refused too, since no roster has the disk.
+- **An order that was sent twice can undo a later one** (`churn` 806200414). The end of a drain was sent again after a lost connection, and one copy was acknowledged. The other waited for the lock on the members, and
+  took effect after the next `fleet drain` of that node had been acknowledged. `Request::Drain` has nothing by which the directory could tell that it is stale. Other orders that set a value were not examined.
+- **A round of confirmation can be lost for good** (`cells` 802182523, where `db show` never answers). If a tick comes in the same batch of events as the wish for a round, `tick_leadership` sees none in flight yet, and the
+  replica is ticked no more. Should the round's messages then be lost, nothing sends them again until another event touches that partition. The race is older than confirmation by one follower.
+- **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known.

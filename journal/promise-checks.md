@@ -257,3 +257,47 @@ On the code of 421d864, with new seeds, by a second checker who had written none
 
 The `split` and `sql` failures are of kinds that the 100,000 seeds at 7a1dbf3 did not show, so the fixes between may have caused them. Separate machines were not used again. One later
 change, to when a node is `up`, has had only `make test`.
+
+## The check after reconciling
+On 4225e90 with the change that became 1511c95, built as it is shipped. The checker wrote none of it. Seeds were new, from 800,000,000, and no failed run
+was repeated but to read its trace. **No run lost a commit or gave a wrong answer. Three seeds stalled,** so the aim of no failure is missed. [bugs.md](bugs.md#still-open) has their causes.
+
+| run | volume | outcome |
+| --- | --- | --- |
+| `kv`, `split`, `sql` | 101,310, 101,035 and 100,760 seeds | passed |
+| `cells` | 100,715 seeds | **1 failed:** `db show` never answers |
+| `churn` | 88,150 seeds, short of the 100,000 for want of machine time | **2 failed:** a tenant is never repaired, and a drain is undone |
+| `garbled` | 1,650 seeds | passed |
+| chaos, 13 clusters of one cell, ten minutes each | 1,135 faults, 11,679,126 transactions (9,289,171 committed) | passed |
+| chaos, 14 clusters of two cells, likewise | 1,180 faults, 11,044,243 transactions (8,982,868) | passed |
+| chaos, one more of two cells (seed 80053) | not counted | stopped in its last audit for want of machine time, with nothing found until then |
+| chaos on one cell, beside a client of the checker's own that sends pipelines | 95 faults; 166,097 transactions of that client | passed |
+
+Each cluster had a virtual machine of eight cores, on which up to four simulators also ran at idle priority. Chaos had the seeds 80028 to 80056. A seed of `churn` takes about 0.5 s of processor time.
+No tenant went more than 11 s without a commit. **One near miss:** every node was `up` only after 68 s of the 90 allowed (seed 80031, `old-disk-meets-laggard`). In the other runs it was 37 s at most.
+The record does not say what was waited for.
+
+**Not in this build,** and so not checked: a leader that commits on its two followers (f0859f0), rare heartbeats (3b2c0ea), shorter handovers (dcc7413), the new balancer (c86d522),
+the new way to move rows (2d7ea62), and all that is later. Separate machines were not used, nor `make mutants` or `make regressions`.
+
+**The client of pipelines** speaks the protocol itself, since chaos sends one statement at a time and the simulator's clients only simple queries of several. On a whole and a split tenant it sends transfers
+and pairs of reads: up to one Sync, inside BEGIN and COMMIT, or in two parts. Some have a statement that fails, or one at which the leader ends its step. Afterwards each acknowledged transfer must be there once
+and no refused one, and every pair of reads must add up and be no older than its sending. Of 301 transfers that ended in 40003 or a lost connection, 46 had committed. It was not tried on a build with a planted bug.
+Nothing checks a history of connections that came by the name, and so none that was retired.
+
+**Read for safety, with nothing found:** confirmation by one follower (da73bb8), pipelines (e8ef1e6), retirement and failing fast (e87be0a), reconciling (37e18ef) and `up` after a new disk (38b0385).
+The reading missed all three stalls.
+
+### A second reading of the fault tests changed from 819d9f9 to 2d7ea62
+| test or change | verdict |
+| --- | --- |
+| The story of a snapshot and a recall holds the node's disk | As strict: it still asserts that the node is switching when the term rises |
+| The zone that is lost in a move between cells | As strict: it stops early only once the last list of members is in force |
+| `ROLLBACK TO` in a lost transaction | As strict: both a query and the COMMIT after it must fail |
+| The simulator's clients send pipelines | The same checks. But a quarter of the transactions of several steps now have no pauses and only plain statements, and their steps' times are wider. In `kv` and `split` that buys nothing. Fixed seeds have other schedules |
+| `churn`, and the refactoring around it | New. The other workloads draw the same scenarios and make the same checks |
+| The stories of name lookups | As strict: only the new ones may wait until the commit |
+| The tests of when a link is given up; `--rtt 0` in the tests of workloads | As strict: the same limits and timing |
+| The simulator's moves of rows | Stricter: cancellations, small batches, parents and leftovers. `writer_meets_a_copy` demands a success where it took a refusal |
+| A backup in mid-move | As strict in effect. The restored copy now shows only that the backup came before the handover; that the move had begun rests on the vault's holding it up |
+| Tests and regression patches that went with the old mover | Three tests, where the commit says two, and four patches. Their code is gone. `skip_locked_skips_no_row_for_being_moved` and `an_index_that_is_dropped_during_a_split_is_not_copied` remain, but nothing shows that they can still fail |

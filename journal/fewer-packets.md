@@ -27,6 +27,20 @@ Three rules were rejected without being built.
 
 A commit was already announced with the next entry, and not by a message of its own.
 
+**Simulated,** since the machine was too busy to carry the target load: 12 nodes in three zones, 2 ms apart, for one second. Of 520 tenants with
+random replica sets, 40 have seven tenths of the transactions. Three fifths only confirm, and the rest confirm and commit. A simulated packet costs nothing, so the
+times show only what waiting adds. One run each, by a harness that was not kept.
+
+| envelopes for each transaction (median ms of a read, and of an order's two rounds) | 18,000 tps | 60,000 tps |
+| --- | --- | --- |
+| both followers are asked, and nothing waits | 5.2 (2.0, 7.1) | 3.6 (2.5, 7.8) |
+| one follower is asked | 3.4 (2.0, 7.1) | 2.4 (2.5, 7.7) |
+| **and 4,000 envelopes a second** | 2.6 (2.8, 8.2) | 0.8 (4.5, 10.9) |
+| or 2,000 | 1.6 (4.8, 11.6) | 0.6 (5.8, 13.1) |
+
+Asking one follower is free. The budget costs 1 to 3 ms, which a limit of 50 ms can spare on a node that is short of processor time. Half of it
+saves few more packets where they matter, and costs most where they do not.
+
 **Measured.** TCP segments between nodes for each transaction, from `ss` in a network namespace. Six nodes on four cores of a busy machine, `--rtt 2ms`,
 200 tenants connected to their leaders, half of the transactions lone reads and half payments of four exchanges. Answers to clients are 2.5 more.
 

@@ -13,8 +13,6 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use crate::database::Database;
 
-/// Not the neighbour's, since a flood of logins does compete with others from its own address.
-pub const OFFENDERS_ADDRESS: [u8; 4] = [127, 0, 0, 3];
 const KEPT_BYTES_MAX: u64 = 1024;
 const CANCEL_PAUSE: Duration = Duration::from_millis(500);
 const CANCEL_HEADER: [u8; 8] = [0, 0, 0, 16, 4, 210, 22, 46];
@@ -56,7 +54,7 @@ impl From<io::Error> for Failure {
 impl Connection {
     pub async fn open(database: &Database) -> Result<Connection, Failure> {
         let (address, config) = (database.address(), database.config());
-        let stream = dial(OFFENDERS_ADDRESS, &address).await?;
+        let stream = dial(&address).await?;
         stream.set_nodelay(true)?;
         let (reader, writer) = stream.into_split();
         let (mut reader, mut writer) = (BufReader::new(reader), BufWriter::new(writer));
@@ -148,7 +146,7 @@ impl Canceller {
     /// Never returns: a request that comes before its statement has arrived does nothing.
     pub async fn insist(&self) {
         loop {
-            if let Ok(mut stream) = dial(OFFENDERS_ADDRESS, &self.address).await {
+            if let Ok(mut stream) = dial(&self.address).await {
                 _ = stream.write_all(&[&CANCEL_HEADER[..], &self.key].concat()).await;
                 _ = stream.read_u8().await;
             }
@@ -157,11 +155,11 @@ impl Canceller {
     }
 }
 
-pub async fn dial(from: [u8; 4], address: &str) -> io::Result<TcpStream> {
+/// From the same address as the neighbour and the health checks.
+pub async fn dial(address: &str) -> io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     // Closing by a reset leaves no port waiting, of which there would soon be none.
     socket.set_zero_linger()?;
-    socket.bind((from, 0).into())?;
     socket.connect(address.parse().map_err(io::Error::other)?).await
 }
 

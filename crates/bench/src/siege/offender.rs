@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::cluster::{Cluster, Tenant};
-use super::connection::{Connection, Failure, OFFENDERS_ADDRESS, Pieces, dial, terminated};
+use super::connection::{Connection, Failure, Pieces, dial, terminated};
 use super::grammar::Grammar;
 use super::script::{Attack, Step, Stranger, Via};
 use crate::database::Database;
@@ -28,7 +28,6 @@ const OVERLOADED: &str = "the database is overloaded";
 const PATIENCE: Duration = Duration::from_secs(15);
 const SETUP_PATIENCE: Duration = Duration::from_secs(120);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(10);
-const STRANGERS_ADDRESS: [u8; 4] = [127, 0, 0, 2];
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 const ORDINARY_WORK: &str = "create table ordinary (id int primary key, a text);
     insert into ordinary values (1, 'a'), (2, 'b'); select string_agg(a, '' order by id) from ordinary";
@@ -306,7 +305,7 @@ impl Session {
             String::from_utf8_lossy(&call.concat()),
             body.iter().map(Bytes::len).sum::<usize>()
         );
-        let mut stream = dial(OFFENDERS_ADDRESS, api_address).await?;
+        let mut stream = dial(api_address).await?;
         let (mut reader, mut writer) = stream.split();
         let send = async {
             for piece in [head.into()].iter().chain(&body) {
@@ -333,12 +332,14 @@ impl Session {
             Stranger::Handshake => (sql, vec![TLS_REQUEST.to_vec(), CLIENT_HELLO.clone()]),
             Stranger::Rubbish => (sql, vec![vec![0; 4]]),
             Stranger::Silence => (sql, vec![Vec::new()]),
+            Stranger::SilenceAtApi => (api, vec![Vec::new()]),
+            Stranger::Login => (sql, vec![b"\0\0\0\x10\0\x03\0\0user\0x\0\0".to_vec()]),
             Stranger::Request(call) => {
                 let request = format!("{call} HTTP/1.1\r\nauthorization: Bearer guess\r\n\r\n");
                 (api, vec![request.into_bytes()])
             }
         };
-        let mut stream = dial(STRANGERS_ADDRESS, &address).await?;
+        let mut stream = dial(&address).await?;
         for part in parts {
             stream.write_all(&part).await?;
             timeout(PATIENCE, stream.read(&mut [0; 4096])).await??;

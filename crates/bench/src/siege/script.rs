@@ -61,6 +61,9 @@ pub enum Stranger {
     Handshake,
     Rubbish,
     Silence,
+    SilenceAtApi,
+    /// To a database that does not exist.
+    Login,
     Request(&'static str),
 }
 
@@ -145,6 +148,8 @@ impl Step<&'static str> {
             ("stranger", ["handshake"]) => Step::Stranger(Stranger::Handshake),
             ("stranger", ["rubbish"]) => Step::Stranger(Stranger::Rubbish),
             ("stranger", ["silence"]) => Step::Stranger(Stranger::Silence),
+            ("stranger", ["silence at the API"]) => Step::Stranger(Stranger::SilenceAtApi),
+            ("stranger", ["login"]) => Step::Stranger(Stranger::Login),
             ("stranger", &[call]) => Step::Stranger(Stranger::Request(call)),
             _ => return None,
         })

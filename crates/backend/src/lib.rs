@@ -120,7 +120,9 @@ impl LeaderService for Backend {
                     self.pace.observe(self.env.now() - began);
                     return reply;
                 }
-                Action::Cancel(step) => self.shelf.cancel(step),
+                Action::Cancel(step) => {
+                    self.shelf.cancel(step, &self.shares.memory().tenant(account.tenant.0))
+                }
                 Action::Unlock { session } => drop(self.shelf.take_locks(session)),
                 Action::Rollback(transaction) => {
                     if let Some(open) = self.withdraw(transaction) {

@@ -57,6 +57,13 @@ pub struct StepId {
     pub number: u64,
 }
 
+impl StepId {
+    /// For its budget. Sessions are random, so no two steps have the same.
+    pub(crate) fn label(self) -> u64 {
+        self.session.wrapping_add(self.number)
+    }
+}
+
 /// Unique within a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PortalId(pub u64);

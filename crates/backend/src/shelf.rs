@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rookery_budget::{Budget, Stop};
+use rookery_budget::{Budget, Stop, TenantMemory};
 use rookery_runtime::{Link, SharedEnv};
 use rustc_hash::FxHashMap;
 
@@ -110,7 +110,7 @@ impl Shelf {
         }
     }
 
-    /// Resolves once the step is cancelled or evicted. It can be cancelled from the first poll on.
+    /// Resolves once the step is cancelled or evicted. A step that never waits need never call this.
     pub async fn stopped(&self, step: StepId, budget: &Budget) -> Stop {
         struct Listed<'a>(&'a Shelf, StepId);
         impl Drop for Listed<'_> {
@@ -123,7 +123,9 @@ impl Shelf {
         poll_fn(|context| budget.poll_stop(context)).await
     }
 
-    pub fn cancel(&self, step: StepId) {
-        self.shard(step.session).lock().running.get(&step).inspect(|budget| budget.cancel());
+    /// A step is not listed until it waits. If its first poll is long, the gateway's next try finds it.
+    pub fn cancel(&self, step: StepId, tenant: &TenantMemory) {
+        let listed = self.shard(step.session).lock().running.get(&step).cloned();
+        listed.or_else(|| tenant.overrunning(step.label())).inspect(Budget::cancel);
     }
 }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, poll_fn};
 use rookery_budget::{Budget, Reservation, Stop, interruptible_polls, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
@@ -270,10 +271,22 @@ impl Backend {
         budget: &Budget,
         mut work: Pin<&mut OptionFuture<impl Future<Output = Result<Result<T, Stop>, Panic>>>>,
     ) -> Result<Result<T, Stop>, Panic> {
-        let stop = tokio::select! {
-            biased;
-            stop = self.shelf.stopped(step, budget) => stop,
-            Some(result) = &mut work => return result,
+        budget.label(step.label());
+        let (mut stopped, mut has_waited) = (pin!(self.shelf.stopped(step, budget)), false);
+        let outcome = poll_fn(|context| {
+            if std::mem::replace(&mut has_waited, true)
+                && let Poll::Ready(stop) = stopped.as_mut().poll(context)
+            {
+                return Poll::Ready(Err(stop));
+            }
+            match work.as_mut().poll(context) {
+                Poll::Ready(Some(result)) => Poll::Ready(Ok(result)),
+                _ => stopped.as_mut().poll(context).map(Err),
+            }
+        });
+        let stop = match outcome.await {
+            Ok(result) => return result,
+            Err(stop) => stop,
         };
         Box::pin(self.shares.free(budget, || work.set(None.into()))).await;
         Ok(Err(stop))

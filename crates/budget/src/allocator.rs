@@ -81,18 +81,20 @@ impl<A> Allocator<A> {
 // SAFETY: a block lies within an inner one, at a multiple of its alignment. `inspect` finds that
 // offset again, so the inner allocator always gets back the pointer and the layout that it gave.
 // Charging neither allocates nor unwinds.
+//
+// Inlined, these would be copied into everything that drops a value, and fill the instruction cache.
 unsafe impl<A: GlobalAlloc> GlobalAlloc for Allocator<A> {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         unsafe { Self::make(layout, |inner| self.0.alloc(inner)) }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         unsafe { Self::make(layout, |inner| self.0.alloc_zeroed(inner)) }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         unsafe {
             let (offset, owner) = inspect(block, layout);
@@ -104,7 +106,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Allocator<A> {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         unsafe {
             let resized = Layout::from_size_align_unchecked(size, layout.align());

@@ -79,6 +79,11 @@ impl Budget {
         self.alert(CANCELLED);
     }
 
+    /// Names its present work, so that [`TenantMemory::overrunning`] can find it.
+    pub fn label(&self, label: u64) {
+        self.0.label.store(label, Relaxed);
+    }
+
     /// Forgets what stopped its last statement, unless it was evicted.
     pub fn resume(&self) {
         if self.0.alerts.load(Relaxed) & (CANCELLED | OVERDUE) != 0 {

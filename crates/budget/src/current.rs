@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{ptr, thread};
 
 use crate::slot::{STEP_BYTES, Slot};
-use crate::{Budget, Stop};
+use crate::{Budget, Stop, observer};
 
 /// Of a thread's 8 MiB. The rest is for what has no checkpoint, such as dropping a tree.
 const STACK_BYTES_MAX: usize = 7 << 20;
@@ -26,6 +26,7 @@ struct Current {
     /// The lowest address that the stack may reach, or zero if the work is not interruptible.
     stack_floor: Cell<usize>,
     is_overdrawing: Cell<bool>,
+    is_pausable: Cell<bool>,
 }
 
 thread_local! {
@@ -36,6 +37,7 @@ thread_local! {
             unsettled_bytes: Cell::new(0),
             stack_floor: Cell::new(0),
             is_overdrawing: Cell::new(false),
+            is_pausable: Cell::new(false),
         }
     };
 }
@@ -72,6 +74,9 @@ impl Current {
     #[cold]
     fn settle_after(&self, slot: &Slot, change_bytes: i64) {
         self.settle();
+        if self.is_pausable.get() {
+            observer::wait_while_paused();
+        }
         if change_bytes >= LARGE_BYTES_MIN && self.stack_floor.get() != 0 {
             self.wait_for_room(slot);
         }
@@ -138,6 +143,19 @@ pub fn uninterruptible<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// Runs a library's code, which has no checkpoint and must take no lock. If its thread overruns, it
+/// can be paused where it allocates.
+pub fn pausable<T>(work: impl FnOnce() -> T) -> T {
+    struct Outer(bool);
+    impl Drop for Outer {
+        fn drop(&mut self) {
+            CURRENT.with(|current| current.is_pausable.set(self.0));
+        }
+    }
+    let _outer = Outer(CURRENT.with(|current| current.is_pausable.replace(true)));
+    work()
+}
+
 /// Runs `work`, and unwinds it at a [`checkpoint`] if this thread's budget must stop.
 #[inline]
 pub fn interruptible<T>(work: impl FnOnce() -> T) -> Result<T, Stop> {
@@ -186,6 +204,7 @@ pub fn checkpoint() {
 #[cold]
 fn stop_if_due(stack_floor: usize) {
     if stack_floor != 0 && !thread::panicking() {
+        observer::wait_while_paused();
         let is_too_deep = stack_address() < stack_floor;
         if let Err(stop) = if is_too_deep { Err(Stop::TooDeep) } else { check() } {
             stop.unwind();

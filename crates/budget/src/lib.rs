@@ -29,8 +29,8 @@ mod slot;
 pub use allocator::Allocator;
 pub use budget::{Budget, Lease, Stop};
 pub use current::{
-    Reservation, check, checkpoint, interruptible, interruptible_polls, reserve, uncharged,
-    uninterruptible,
+    Reservation, check, checkpoint, interruptible, interruptible_polls, pausable, reserve,
+    uncharged, uninterruptible,
 };
 pub use lazy::Lazy;
 pub use limits::{NodeMemory, TenantMemory, is_memory_tight};

@@ -31,6 +31,7 @@ pub struct NodeMemory {
     peak_bytes: AtomicI64,
     /// Whether a thread that is about to be stopped is going on beyond the capacity.
     is_overdrawn: AtomicBool,
+    pub(crate) overruns: AtomicU32,
     tenants: Mutex<BTreeMap<u64, Weak<TenantMemory>>>,
 }
 
@@ -44,9 +45,16 @@ pub struct TenantMemory {
 
 impl NodeMemory {
     pub fn new(capacity_bytes: u64) -> Arc<NodeMemory> {
-        let (held_bytes, peak_bytes, is_overdrawn, tenants) = Default::default();
+        let (held_bytes, peak_bytes, is_overdrawn, overruns, tenants) = Default::default();
         let capacity_bytes = AtomicI64::new(capacity_bytes as i64);
-        Arc::new(NodeMemory { capacity_bytes, held_bytes, peak_bytes, is_overdrawn, tenants })
+        Arc::new(NodeMemory {
+            capacity_bytes,
+            held_bytes,
+            peak_bytes,
+            is_overdrawn,
+            overruns,
+            tenants,
+        })
     }
 
     pub fn set_capacity(&self, bytes: u64) {
@@ -60,6 +68,11 @@ impl NodeMemory {
     /// The most that was held since the last call.
     pub fn take_peak_bytes(&self) -> u64 {
         self.peak_bytes.swap(self.held_bytes.load(Relaxed), Relaxed).max(0) as u64
+    }
+
+    /// Whether any tenant [is](TenantMemory::is_overrunning).
+    pub fn is_overrunning(&self) -> bool {
+        self.overruns.load(Relaxed) > 0
     }
 
     fn free_bytes(&self) -> i64 {
@@ -147,6 +160,13 @@ impl TenantMemory {
     /// Whether a thread has been taken off its other tasks for this tenant, and is still at work.
     pub fn is_overrunning(&self) -> bool {
         self.overruns.load(Relaxed) > 0
+    }
+
+    /// Its budget with that label, if a thread may be overrunning for it.
+    pub fn overrunning(&self, label: u64) -> Option<Budget> {
+        let has_label = |slot: &&Slot| slot.label.load(Relaxed) == label;
+        let slots = self.is_overrunning().then(Slot::all)?.into_iter().filter(has_label);
+        slots.filter_map(Budget::of).find(|it| std::ptr::eq(&*it.0.tenant(), self))
     }
 
     pub(crate) fn add(&self, change_bytes: i64) {

@@ -2,20 +2,29 @@
 //!
 //! A session whose leader is on its own node runs its steps on its own task. So a thread may be
 //! working for a transaction's budget within a session's, and the session is then its *caller*.
+//!
+//! The watchdog can also *pause* a thread that overruns. It then sleeps at its next checkpoint, where
+//! it holds no lock that others need (BUDGET-2). One that the kernel preempts may hold any.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::thread::{self, Thread};
 use std::time::Duration;
 
-use crate::slot::{CANCELLED, EVICTED, OVERDUE, Slot};
+use crate::slot::{CANCELLED, EVICTED, OVERDUE, PAUSED, Slot};
 use crate::{Budget, TenantMemory};
 
 const NOBODY: usize = usize::MAX;
 
 thread_local! {
-    static PUBLISHED: Observer =
-        Observer(Arc::new(Numbers { innermost: NOBODY.into(), outermost: NOBODY.into() }));
+    static PUBLISHED: Observer = Observer(Arc::new(Numbers {
+        innermost: NOBODY.into(),
+        outermost: NOBODY.into(),
+        is_paused: false.into(),
+        is_asleep: false.into(),
+        thread: thread::current(),
+    }));
 }
 
 /// Sees into one thread.
@@ -27,6 +36,9 @@ pub struct Observer(Arc<Numbers>);
 struct Numbers {
     innermost: AtomicUsize,
     outermost: AtomicUsize,
+    is_paused: AtomicBool,
+    is_asleep: AtomicBool,
+    thread: Thread,
 }
 
 /// A thread that has lost its place as a worker and is still at work, until this is dropped.
@@ -63,6 +75,16 @@ impl Drop for Published {
     }
 }
 
+pub(crate) fn wait_while_paused() {
+    PUBLISHED.with(|Observer(numbers)| {
+        while numbers.is_paused.load(Acquire) {
+            numbers.is_asleep.store(true, Relaxed);
+            thread::park();
+            numbers.is_asleep.store(false, Relaxed);
+        }
+    });
+}
+
 fn budget_in(published: &AtomicUsize) -> Option<Budget> {
     let number = published.load(Acquire);
     // By now the slot may have passed to someone else.
@@ -78,18 +100,25 @@ impl Observer {
     pub fn overrun(&self) -> Option<Overrun> {
         let tenant = budget_in(&self.0.innermost)?.0.tenant();
         tenant.overruns.fetch_add(1, Relaxed);
+        tenant.node.overruns.fetch_add(1, Relaxed);
         Some(Overrun { tenant, observer: self.clone() })
     }
 }
 
 impl Overrun {
-    /// Does for the thread's task what it cannot do while it is not polled. Call it often.
-    pub fn attend(&self, now: Duration, is_too_long: bool) {
+    pub fn is_asleep(&self) -> bool {
+        self.observer.0.is_asleep.load(Relaxed)
+    }
+
+    /// Does for the thread's task what it cannot do while it is not polled. Call it often. Without
+    /// a turn the thread is paused. Says whether it has been told to stop.
+    pub fn attend(&self, now: Duration, is_too_long: bool, has_turn: bool) -> bool {
         let numbers = &self.observer.0;
         let (Some(budget), Some(caller)) =
             (budget_in(&numbers.innermost), budget_in(&numbers.outermost))
         else {
-            return;
+            self.resume();
+            return false;
         };
         budget.end_lease();
         caller.end_lease();
@@ -100,11 +129,26 @@ impl Overrun {
         } else if is_late(&budget) || is_too_long {
             budget.alert(OVERDUE);
         }
+        if has_turn {
+            self.resume();
+        } else {
+            numbers.is_paused.store(true, Release);
+            budget.0.alerts.fetch_or(PAUSED, Release);
+        }
+        budget.0.alerts.load(Relaxed) & (CANCELLED | EVICTED | OVERDUE) != 0
+    }
+
+    fn resume(&self) {
+        if self.observer.0.is_paused.swap(false, Release) {
+            self.observer.0.thread.unpark();
+        }
     }
 }
 
 impl Drop for Overrun {
     fn drop(&mut self) {
+        self.resume();
         self.tenant.overruns.fetch_sub(1, Relaxed);
+        self.tenant.node.overruns.fetch_sub(1, Relaxed);
     }
 }

@@ -23,6 +23,8 @@ pub const GROWN: u8 = 1;
 pub const CANCELLED: u8 = 2;
 pub const OVERDUE: u8 = 4;
 pub const EVICTED: u8 = 8;
+/// Its thread is overrunning, and may have to wait for its turn.
+pub const PAUSED: u8 = 16;
 
 static ALL: Mutex<Vec<&'static Slot>> = Mutex::new(Vec::new());
 static CLOSED: Mutex<VecDeque<&'static Slot>> = Mutex::new(VecDeque::new());
@@ -37,6 +39,8 @@ pub struct Slot {
     pub is_running: AtomicBool,
     pub holders: AtomicU32,
     pub number: usize,
+    /// See `Budget::label`.
+    pub label: AtomicU64,
     pub waker: AtomicWaker,
     /// The least that it has held since it was last refused.
     pub refused_at_bytes: AtomicI64,
@@ -136,7 +140,7 @@ impl Slot {
         if self.alerts.load(Relaxed) == 0 {
             return Ok(());
         }
-        let alerts = self.alerts.fetch_and(!GROWN, Relaxed);
+        let alerts = self.alerts.fetch_and(!(GROWN | PAUSED), Relaxed);
         let reasons =
             [(EVICTED, Stop::Evicted), (CANCELLED, Stop::Cancelled), (OVERDUE, Stop::TooLong)];
         if let Some((_, stop)) = reasons.into_iter().find(|(alert, _)| alerts & alert != 0) {

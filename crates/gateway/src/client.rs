@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use futures::future::poll_fn;
 use rookery_budget::{Budget, Stop, reserve};
 use rookery_runtime::Env;
@@ -27,6 +27,8 @@ const QUERY_BYTES_MAX: usize = rookery_runtime::MESSAGE_BYTES_MAX / 2 - (1 << 20
 const SMALL_BYTES_MAX: usize = 10_000;
 /// How far to read ahead while a statement runs.
 const AHEAD_BYTES_MAX: usize = 256 << 10;
+/// A large message is read this much at a time, with a yield after each. Fresh memory is slow to fill.
+const TURN_BYTES: usize = 256 << 10;
 const INPUT_BYTES: usize = 8 << 10;
 /// The least room that a read is given.
 const READ_BYTES: usize = 1 << 10;
@@ -53,6 +55,7 @@ pub struct Client {
     hung_up: bool,
     /// The rest of a frame for which there was no room.
     skipped_bytes: usize,
+    turn_bytes_read: usize,
     /// Once it has logged in.
     budget: Option<Budget>,
     pub output: BytesMut,
@@ -67,6 +70,7 @@ impl Client {
             input_grew: false,
             hung_up: false,
             skipped_bytes: 0,
+            turn_bytes_read: 0,
             budget: None,
             output,
         }
@@ -185,15 +189,22 @@ impl Client {
     }
 
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        if self.turn_bytes_read >= TURN_BYTES {
+            self.turn_bytes_read = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         if !self.hung_up {
             if self.input.len() < IDLE_BYTES_MAX || self.input.len() == self.input.capacity() {
                 self.input.reserve(READ_BYTES.max(self.input.len().min(AHEAD_BYTES_MAX)));
             }
-            let Poll::Ready(read) = pin!(self.stream.read_buf(&mut self.input)).poll(context)
-            else {
+            let mut room = (&mut self.input).limit(TURN_BYTES);
+            let Poll::Ready(read) = pin!(self.stream.read_buf(&mut room)).poll(context) else {
+                self.turn_bytes_read = 0;
                 return poll_evicted(&self.budget, context).map(Err);
             };
             self.hung_up = !matches!(read, Ok(1..));
+            self.turn_bytes_read += read.unwrap_or(0);
             let skipped_bytes = self.skipped_bytes.min(self.input.len());
             self.input.advance(skipped_bytes);
             self.skipped_bytes -= skipped_bytes;

@@ -30,7 +30,7 @@ impl Session {
             let waiting = async move {
                 tokio::select! {
                     biased;
-                    permit = share.permit_long_parse() => Ok(permit),
+                    permit = share.permit_long_parse(text.len()) => Ok(Some(permit)),
                     error = watch.alarm() => Err(error),
                 }
             };

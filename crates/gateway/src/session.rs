@@ -160,7 +160,8 @@ impl Session {
     pub async fn end(mut self, reason: Option<Error>) {
         let reason = self.seat.signal.termination().or(reason);
         reason.iter().for_each(|error| self.gateway.note_error(&self.database, error));
-        (self.statements, self.portals) = Default::default();
+        let free = || (self.statements, self.portals) = Default::default();
+        self.gateway.shares.free(self.share.budget(), free).await;
         self.remote.reset().await;
         self.remote.unlock().await;
         self.seat.status.withdraw();

@@ -9,7 +9,7 @@ use pgwire::messages::startup::{
 };
 use rookery_backend::settings::{self, Settings};
 use rookery_control::Tenant;
-use rookery_guard::{Certificate, Origin, Visit};
+use rookery_guard::{Certificate, Origin, Purpose, Visit};
 use rookery_share::{Errand, SessionShare};
 use rookery_value::{Error, Result, SqlState};
 use tokio_rustls::TlsAcceptor;
@@ -44,7 +44,7 @@ pub async fn host(
 ) -> Option<(Client, Admission)> {
     let visit = gateway.lobby.enter(origin.address);
     let stranger = Stranger { gateway, origin, visit: &visit, tls: None, server_name: None };
-    let Some(admission) = visit.host(stranger.admit(&mut client)).await else {
+    let Some(admission) = visit.host_at_once(stranger.admit(&mut client)).await else {
         let error = Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients are logging in");
         client.part(&*gateway.env, Some(error.with_hint("Try again, or use a pool."))).await;
         return None;
@@ -68,9 +68,14 @@ impl Stranger<'_> {
         let refusal = loop {
             let mut packet = match client.opening().await {
                 Ok(packet) => packet,
-                Err(error) => break Some(error),
+                Err(error) => {
+                    self.visit.await_turn().await;
+                    break Some(error);
+                }
             };
+            self.visit.declare(self.purpose(&packet));
             self.visit.take_turn().await;
+            gateway.env.defer().await;
             match (&packet[..]).get_u32() {
                 SSL_REQUEST if !std::mem::replace(&mut asked_tls, true) => {
                     self.tls = gateway.tls.as_ref().map(|latest| latest.borrow().clone());
@@ -106,6 +111,17 @@ impl Stranger<'_> {
         None
     }
 
+    fn purpose(&self, packet: &BytesMut) -> Purpose {
+        if matches!((&packet[..]).get_u32(), SSL_REQUEST | GSSENC_REQUEST) {
+            return Purpose::Handshake;
+        }
+        let words = Vec::from_iter(packet[4..].split(|&byte| byte == 0));
+        let named = |key: &str| words.chunks_exact(2).rfind(|pair| pair[0] == key.as_bytes());
+        let name = named("database").or(named("user")).and_then(|it| str::from_utf8(it[1]).ok());
+        let tenant = name.and_then(|name| self.gateway.tenants.get(name));
+        tenant.map_or(Purpose::Other, |tenant| Purpose::Database(tenant.account.tenant.0))
+    }
+
     async fn start(&self, client: &mut Client, packet: BytesMut) -> Result<Admission> {
         let gateway = self.gateway;
         let mut parameters = negotiate(client, packet)?;
@@ -128,7 +144,9 @@ impl Stranger<'_> {
             return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .with_hint("Its rows are safe. Ask the operator to resume it."));
         }
-        // Not before: a stranger must not be able to spend a tenant's share.
+        // From here on the tenant pays, and not its address, which others may share. Not before: a
+        // stranger must not be able to spend a tenant's share.
+        self.visit.welcome();
         let tab = gateway.shares.tab(tenant.account, None, gateway.cluster.network().me());
         let too_fast = |error| Error::new(SqlState::TOO_MANY_CONNECTIONS, format!("{error}"));
         let note = |error: &Error| gateway.note_error(&tenant.name, error);
@@ -141,8 +159,6 @@ impl Stranger<'_> {
         let seat = gateway.roster.seat(tenant.account.tenant, secret, budget, address, now);
         let seat = seat.inspect_err(note)?;
         client.charge_to(share.budget().clone());
-        // Only now has anyone paid for the handshake.
-        self.visit.welcome();
         let pools = gateway.pools.as_ref().filter(|_| !self.origin.is_balanced);
         let pool = pools.and_then(|pools| {
             pools.join(&tenant, address, self.server_name.as_deref(), seat.pid, seat.signal.clone())

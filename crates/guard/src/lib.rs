@@ -16,7 +16,7 @@ mod token;
 
 pub use certificate::{Certificate, Certificates};
 pub use keys::{cryptography, hash, hex, sign};
-pub use lobby::{Lobby, Visit};
+pub use lobby::{Lobby, Purpose, Visit};
 pub use origin::{Circle, Origin};
 pub use secret::{Fingerprint, Keyring, Secret};
 pub use token::{TokenHash, TokenId};

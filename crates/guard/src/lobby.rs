@@ -8,8 +8,10 @@
 //! L3. A full lobby shows its oldest the door: refusing newcomers would let anyone who opens sockets
 //!     and says nothing keep everybody out. Suspects cannot take more than half of it from others.
 //! L4. Failures are kept in a table of fixed size. Addresses that share a slot share their record.
+//! L5. Clients may share their address with an attacker. So visits are grouped by their [`Purpose`]:
+//!     the groups get turns in rotation, and the oldest that is evicted is one of the largest group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -30,6 +32,8 @@ const KNOCK_COST: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_millis(2);
 /// How long a suspect waits to hear that it has failed again.
 const REBUKE_DELAY: Duration = Duration::from_secs(1);
+/// Those who have named a database are evicted this much sooner than those who may yet name another.
+const DATABASE_WEIGHT: usize = 32;
 const SLOTS: u64 = 4096;
 
 pub struct Lobby {
@@ -41,14 +45,67 @@ pub struct Lobby {
     next_turn: tokio::sync::Mutex<Moment>,
 }
 
+/// What a connection has said that it comes for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    Unknown,
+    Handshake,
+    HealthCheck,
+    /// One that exists, so that nobody can make up groups.
+    Database(u64),
+    Other,
+}
+
 #[derive(Default)]
 struct State {
-    /// By order of arrival, each with the means to evict it.
-    strangers: BTreeMap<u64, Arc<Notify>>,
-    suspects: BTreeMap<u64, Arc<Notify>>,
+    strangers: Visits,
+    suspects: Visits,
     arrivals: u64,
     /// By slot: when all its failures will have been forgiven.
     forgiven_at: BTreeMap<u64, Moment>,
+}
+
+#[derive(Default)]
+struct Visits {
+    groups: BTreeMap<Purpose, Group>,
+    by_size: BTreeSet<(usize, Purpose)>,
+    count: usize,
+}
+
+#[derive(Default)]
+struct Group {
+    /// By order of arrival, each with the means to evict it.
+    members: BTreeMap<u64, Arc<Notify>>,
+    /// Only its holder waits with the other groups for a turn.
+    head: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Visits {
+    fn change<T>(&mut self, purpose: Purpose, change: impl FnOnce(&mut Group) -> T) -> T {
+        let group = self.groups.entry(purpose).or_default();
+        let (before, outcome, after) = (group.members.len(), change(group), group.members.len());
+        self.count = self.count + after - before;
+        let weight = if matches!(purpose, Purpose::Database(_)) { DATABASE_WEIGHT } else { 1 };
+        self.by_size.remove(&(before * weight, purpose));
+        if after == 0 {
+            self.groups.remove(&purpose);
+        } else {
+            self.by_size.insert((after * weight, purpose));
+        }
+        outcome
+    }
+
+    fn evict(&mut self) {
+        let Some(&(_, largest)) = self.by_size.last() else { return };
+        let oldest = self.change(largest, |group| group.members.pop_first());
+        oldest.inspect(|(_, eviction)| eviction.notify_one());
+    }
+}
+
+impl State {
+    fn visits(&mut self, of_suspects: bool) -> &mut Visits {
+        if of_suspects { &mut self.suspects } else { &mut self.strangers }
+    }
 }
 
 /// One connection's stay. If it ends without a verdict, it has failed, or else only knocked.
@@ -56,6 +113,8 @@ pub struct Visit {
     lobby: Arc<Lobby>,
     slot: u64,
     arrival: u64,
+    came_as_suspect: bool,
+    purpose: Mutex<Purpose>,
     eviction: Arc<Notify>,
     has_waited: AtomicBool,
     has_tried: AtomicBool,
@@ -75,17 +134,26 @@ impl Lobby {
             IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
         };
         let slot = xxh3_64_with_seed(&network.to_be_bytes(), self.seed) % SLOTS;
-        let (is_suspect, eviction) = (self.suspects(slot), Arc::<Notify>::default());
-        let State { strangers, suspects, arrivals, .. } = &mut *self.state.lock();
-        if strangers.len() + suspects.len() >= self.capacity {
-            let crowd =
-                if suspects.len() > strangers.len() { &mut *suspects } else { &mut *strangers };
-            crowd.pop_first().inspect(|(_, oldest)| oldest.notify_one());
+        let (came_as_suspect, eviction) = (self.suspects(slot), Arc::<Notify>::default());
+        let mut state = self.state.lock();
+        let (strangers, suspects) = (state.strangers.count, state.suspects.count);
+        if strangers + suspects >= self.capacity {
+            state.visits(suspects > strangers).evict();
         }
-        *arrivals += 1;
-        (if is_suspect { suspects } else { strangers }).insert(*arrivals, eviction.clone());
-        let (lobby, (has_waited, has_tried, has_verdict)) = (self.clone(), Default::default());
-        Visit { lobby, slot, arrival: *arrivals, eviction, has_waited, has_tried, has_verdict }
+        state.arrivals += 1;
+        let (arrival, visits) = (state.arrivals, state.visits(came_as_suspect));
+        visits.change(Purpose::Unknown, |group| group.members.insert(arrival, eviction.clone()));
+        Visit {
+            lobby: self.clone(),
+            slot,
+            arrival,
+            came_as_suspect,
+            purpose: Mutex::new(Purpose::Unknown),
+            eviction,
+            has_waited: AtomicBool::new(false),
+            has_tried: AtomicBool::new(false),
+            has_verdict: AtomicBool::new(false),
+        }
     }
 
     fn suspects(&self, slot: u64) -> bool {
@@ -108,20 +176,40 @@ impl Visit {
             self.wait_if_suspect().await;
             connection.await
         };
+        self.host_at_once(connection).await
+    }
+
+    /// The same for a connection that will first [`Visit::declare`] its purpose, and then wait.
+    pub async fn host_at_once<T>(&self, connection: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
             outcome = connection => Some(outcome),
             () = self.eviction.notified() => {
-                self.has_verdict.store(true, Relaxed);
-                self.lobby.blame(self.slot, FORGIVENESS);
+                if !self.has_verdict.swap(true, Relaxed) {
+                    self.lobby.blame(self.slot, FORGIVENESS);
+                }
                 None
             }
+        }
+    }
+
+    pub fn declare(&self, purpose: Purpose) {
+        let mut state = self.lobby.state.lock();
+        let visits = state.visits(self.came_as_suspect);
+        let former = std::mem::replace(&mut *self.purpose.lock(), purpose);
+        if let Some(eviction) = visits.change(former, |it| it.members.remove(&self.arrival)) {
+            visits.change(purpose, |group| group.members.insert(self.arrival, eviction));
         }
     }
 
     /// Comes before anything costly, and before any credential is looked at. It waits only once.
     pub async fn take_turn(&self) {
         self.has_tried.store(true, Relaxed);
+        self.await_turn().await;
+    }
+
+    /// The same for one that may try nothing, or is about to be refused and would come back at once.
+    pub async fn await_turn(&self) {
         if !self.has_waited.load(Relaxed) {
             self.wait_if_suspect().await;
         }
@@ -134,8 +222,12 @@ impl Visit {
     }
 
     async fn wait_if_suspect(&self) {
-        let Lobby { env, next_turn, .. } = &*self.lobby;
+        let Lobby { env, next_turn, state, .. } = &*self.lobby;
         if self.lobby.suspects(self.slot) {
+            let purpose = *self.purpose.lock();
+            let head =
+                state.lock().visits(self.came_as_suspect).change(purpose, |it| it.head.clone());
+            let _head = head.lock().await;
             let mut next_turn = next_turn.lock().await;
             let turn = env.now().max(*next_turn);
             env.sleep(turn - env.now().min(turn)).await;
@@ -168,8 +260,8 @@ impl Drop for Visit {
             self.lobby.blame(self.slot, cost);
         }
         let mut state = self.lobby.state.lock();
-        state.strangers.remove(&self.arrival);
-        state.suspects.remove(&self.arrival);
+        let visits = state.visits(self.came_as_suspect);
+        visits.change(*self.purpose.get_mut(), |group| group.members.remove(&self.arrival));
     }
 }
 
@@ -261,6 +353,29 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_from_a_clients_own_address_neither_evicts_it_nor_takes_its_turn() {
+        for flood_purpose in [Purpose::Unknown, Purpose::Handshake, Purpose::Database(2)] {
+            let lobby = lobby();
+            turns(&lobby, ATTACKER, |_| {});
+            let enter = |purpose| {
+                let visit = lobby.enter(ATTACKER.into());
+                visit.declare(purpose);
+                visit
+            };
+            let client = enter(Purpose::Database(1));
+            let flood = Vec::from_iter((0..1000).map(|_| enter(flood_purpose)));
+            assert!(client.host_at_once(pending::<()>()).now_or_never().is_none());
+
+            let present_turn = lobby.next_turn.try_lock().unwrap();
+            let line = flood[950..].iter().chain([&client]);
+            let mut line = Vec::from_iter(line.map(|visit| Box::pin(visit.take_turn())));
+            assert!(line.iter_mut().all(|turn| turn.now_or_never().is_none()));
+            drop(present_turn);
+            assert!([0, 50].iter().all(|&place| (&mut line[place]).now_or_never().is_some()));
+        }
+    }
+
+    #[test]
     fn failures_from_any_number_of_addresses_take_bounded_memory() {
         let lobby = lobby();
         for address in 0..100_000_u32 {
@@ -268,6 +383,6 @@ mod tests {
         }
         let state = lobby.state.lock();
         assert_eq!(state.forgiven_at.len() as u64, SLOTS);
-        assert!(state.strangers.is_empty() && state.suspects.is_empty());
+        assert!(state.strangers.groups.is_empty() && state.suspects.groups.is_empty());
     }
 }

@@ -19,7 +19,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rookery_control::api::Failure;
 use rookery_control::{Bearer, http};
-use rookery_guard::{Certificates, Lobby, Origin, TokenHash, Visit};
+use rookery_guard::{Certificates, Lobby, Origin, Purpose, TokenHash, Visit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -32,6 +32,8 @@ const CONNECTIONS_MAX: usize = 2048;
 /// For the first byte, for the handshake, and for the head of each request.
 const PATIENCE: Duration = Duration::from_secs(30);
 const HEAD_BYTES_MAX: usize = 32 << 10;
+/// Enough for the method and the path of a health check.
+const OPENING_BYTES: usize = 16;
 const TLS_FIRST_BYTE: u8 = 0x16;
 const HEALTH_CHECKS: [&str; 3] = ["/ping", "/healthz", "/readyz"];
 
@@ -56,17 +58,19 @@ impl Api {
     pub async fn serve(&self, stream: TcpStream, origin: Origin, latency: &Latency) {
         let visit = self.lobby.enter(origin.address);
         let conversation = async {
-            let mut first = [0];
-            timeout(PATIENCE, stream.peek(&mut first)).await.ok()?.ok()?;
-            let stream = latency.to_client(stream);
-            if first != [TLS_FIRST_BYTE] {
+            let mut opening = [0; OPENING_BYTES];
+            timeout(PATIENCE, stream.peek(&mut opening)).await.ok()?.ok()?;
+            let (stream, purpose) = (latency.to_client(stream), purpose(&opening));
+            visit.declare(purpose);
+            if purpose != Purpose::Handshake {
+                visit.await_turn().await;
                 return self.converse(stream, origin, &visit).await;
             }
             visit.take_turn().await;
             let stream = timeout(PATIENCE, self.tls.accept(stream)).await.ok()?.ok()?;
             self.converse(stream, Origin { needs_tls: false, ..origin }, &visit).await
         };
-        visit.host(conversation).await;
+        visit.host_at_once(conversation).await;
     }
 
     async fn converse(
@@ -118,6 +122,15 @@ impl Api {
         }
         let is_turned_away = origin.needs_tls || response.status() == StatusCode::UNAUTHORIZED;
         if is_turned_away { last(response) } else { response }
+    }
+}
+
+fn purpose(opening: &[u8; OPENING_BYTES]) -> Purpose {
+    let path = opening.split(|&byte| byte == b' ').nth(1).unwrap_or_default();
+    match opening[0] {
+        TLS_FIRST_BYTE => Purpose::Handshake,
+        _ if HEALTH_CHECKS.iter().any(|check| check.as_bytes() == path) => Purpose::HealthCheck,
+        _ => Purpose::Other,
     }
 }
 

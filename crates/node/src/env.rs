@@ -52,6 +52,10 @@ impl Env for ServerEnv {
         });
     }
 
+    fn lower_priority(&self) {
+        crate::scheduler::defer_present_task();
+    }
+
     fn fill_random(&self, bytes: &mut [u8]) {
         rand::rng().fill_bytes(bytes);
     }

@@ -24,6 +24,7 @@ mod process;
 mod scheduler;
 mod server;
 mod shared_ports;
+mod spares;
 mod thread_clock;
 mod vault;
 mod watchdog;

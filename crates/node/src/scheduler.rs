@@ -10,19 +10,23 @@
 //!
 //! If a tenant's task holds a worker up for longer still, the `watchdog` gives it a new thread.
 //!
+//! A task that is likely to be heavy *defers* itself, and runs again when no other is ready. So a
+//! small transaction never queues behind them, and some workers are kept from them altogether. When
+//! ordinary tasks never let up, the deferred ones get a round after each [`PRECEDENCE_MAX`].
+//!
 //! A worker that finds nothing to do waits on the sockets if nobody else is about to look at them,
 //! and otherwise sleeps. Sockets and timers are tokio's, in a runtime that has no thread of its own.
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Poll;
 use std::thread;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use async_task::Runnable;
+use async_task::{Runnable, ScheduleInfo, WithInfo};
 use crossbeam_deque::{Injector, Steal, Stealer, Worker};
 use crossbeam_utils::CachePadded;
 use futures::future::poll_fn;
@@ -31,12 +35,16 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::coop::has_budget_remaining;
 
-use crate::process::exit_at_once;
+use crate::spares::Spares;
 use crate::thread_clock;
 use crate::watchdog::{Thread, Watchdog};
 
 /// Several times what it costs to wake a thread.
 const ROUND_MAX: Duration = Duration::from_micros(300);
+/// So deferred tasks get at least a quarter of each thread.
+const PRECEDENCE_MAX: Duration = Duration::from_micros(600);
+/// One in so many workers, and at least one of several, is kept from deferred tasks.
+const WORKERS_PER_KEPT: usize = 4;
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// The SQL engine's limits on nesting are set for this.
 const STACK_BYTES: usize = 8 << 20;
@@ -45,6 +53,12 @@ const BLOCKING_THREADS_MAX: usize = 512;
 
 thread_local! {
     static SEAT: Cell<Option<Seat>> = const { Cell::new(None) };
+    static DEFERS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Takes effect if the task yields at the end of this poll.
+pub fn defer_present_task() {
+    DEFERS.set(true);
 }
 
 pub struct Scheduler {
@@ -55,6 +69,7 @@ pub struct Scheduler {
     bell: Arc<AtomicWaker>,
     /// Tasks that were woken by other threads than the workers.
     arrivals: Injector<Runnable>,
+    deferred: Injector<Runnable>,
     desks: Box<[CachePadded<Desk>]>,
     crew: Mutex<Crew>,
     watch: Condvar,
@@ -71,6 +86,7 @@ struct Desk {
     round: AtomicU64,
     /// When its round began, or [`RESTING`].
     round_began_nanos: AtomicU64,
+    is_in_deferred_round: AtomicBool,
     call: Condvar,
 }
 
@@ -111,25 +127,35 @@ impl Scheduler {
             .build()?;
         let desk = |_| {
             let (queue, round_began_nanos) = (Worker::new_fifo(), RESTING.into());
-            let (tasks, (thread, round, call)) = (queue.stealer(), Default::default());
+            let (tasks, (thread, round, is_in_deferred_round, call)) =
+                (queue.stealer(), Default::default());
             let queue = Mutex::new(queue);
-            CachePadded::new(Desk { tasks, queue, thread, round, round_began_nanos, call })
+            CachePadded::new(Desk {
+                tasks,
+                queue,
+                thread,
+                round,
+                round_began_nanos,
+                is_in_deferred_round,
+                call,
+            })
         };
         let scheduler: &Scheduler = Box::leak(Box::new(Scheduler {
             reactor,
             looking: Mutex::default(),
             bell,
             arrivals: Injector::new(),
+            deferred: Injector::new(),
             desks: (0..workers).map(desk).collect(),
             crew: Mutex::new(Crew { awake: workers, ..Crew::default() }),
             watch: Condvar::new(),
             started: Instant::now(),
         }));
-        for number in 0..workers {
-            Seat { scheduler, number, round: 0 }.fill()?;
-        }
-
-        thread::Builder::new().name("rookery-watch".into()).spawn(|| scheduler.keep_watch())?;
+        let spares = Spares::start(STACK_BYTES, Seat::work)?;
+        (0..workers).for_each(|number| spares.give(Seat { scheduler, number, round: 0 }));
+        thread::Builder::new()
+            .name("rookery-watch".into())
+            .spawn(move || scheduler.keep_watch(&spares))?;
         Ok(scheduler)
     }
 
@@ -143,13 +169,15 @@ impl Scheduler {
     }
 
     pub fn spawn(&'static self, task: impl Future<Output = ()> + Send + 'static) {
-        let (runnable, task) = async_task::spawn(task, |ready| self.queue(ready));
+        let queue = |ready, info: ScheduleInfo| self.queue(ready, info.woken_while_running);
+        let (runnable, task) = async_task::spawn(task, WithInfo(queue));
         task.detach();
         runnable.schedule();
     }
 
-    fn queue(&self, task: Runnable) {
+    fn queue(&self, task: Runnable, has_yielded: bool) {
         match SEAT.get().filter(|seat| std::ptr::eq(seat.scheduler, self) && seat.is_held()) {
+            Some(_) if has_yielded && DEFERS.take() => self.deferred.push(task),
             Some(seat) => seat.desk().queue.lock().push(task),
             None => {
                 self.arrivals.push(task);
@@ -181,17 +209,17 @@ impl Scheduler {
         }
     }
 
-    fn keep_watch(&'static self) {
+    fn keep_watch(&'static self, spares: &Spares<Seat>) {
         let mut watchdog = Watchdog::new(self.desks.len());
         loop {
             thread::sleep(WATCH_INTERVAL);
-            self.replace_overrunning(&mut watchdog);
+            self.replace_overrunning(&mut watchdog, spares);
             let mut crew = self.crew.lock();
             let is_unattended = !crew.is_one_waiting && !self.is_anyone_within(WATCH_INTERVAL);
             let holds_up = |desk: &CachePadded<Desk>| {
                 !desk.tasks.is_empty() && !self.is_within(desk, WATCH_INTERVAL)
             };
-            if is_unattended || self.desks.iter().any(holds_up) {
+            if is_unattended || self.desks.iter().any(holds_up) || self.may_run_deferred() {
                 self.call(&mut crew);
             }
             if !mem::take(&mut crew.has_stirred) && crew.awake == 0 && watchdog.is_idle() {
@@ -201,17 +229,23 @@ impl Scheduler {
         }
     }
 
-    fn replace_overrunning(&'static self, watchdog: &mut Watchdog) {
+    fn replace_overrunning(&'static self, watchdog: &mut Watchdog, spares: &Spares<Seat>) {
         for (number, desk) in self.desks.iter().enumerate() {
             let seat = Seat { scheduler: self, number, round: desk.round.load(Acquire) };
             if seat.round % 2 == 1 && !self.is_within(desk, WATCH_INTERVAL) {
                 let thread = desk.thread.lock().clone().expect("it has begun a round");
-                let fill = |seat: Seat| seat.fill().unwrap_or_else(|_| exit_at_once(1));
-                let replace = || seat.end_round().map(fill).is_some();
+                let replace = || seat.end_round().map(|seat| spares.give(seat)).is_some();
                 watchdog.inspect((number, seat.round), thread, self.now(), replace);
             }
         }
         watchdog.attend(self.now());
+    }
+
+    fn may_run_deferred(&self) -> bool {
+        !self.deferred.is_empty() && {
+            let busy = self.desks.iter().filter(|it| it.is_in_deferred_round.load(SeqCst)).count();
+            busy == 0 || busy < self.desks.len() - self.desks.len().div_ceil(WORKERS_PER_KEPT)
+        }
     }
 
     fn now_nanos(&self) -> u64 {
@@ -244,15 +278,12 @@ impl Scheduler {
 }
 
 impl Seat {
-    fn fill(self) -> io::Result<()> {
-        let thread = thread::Builder::new().name("rookery".into()).stack_size(STACK_BYTES);
-        thread.spawn(move || self.work()).map(drop)
-    }
-
     /// Returns only if another thread has taken over.
     fn work(mut self) {
         let (scheduler, desk, thread) = (self.scheduler, self.desk(), Thread::current());
         *desk.thread.lock() = Some(thread.clone());
+        desk.is_in_deferred_round.store(false, SeqCst);
+        let mut deferred_due = Duration::ZERO;
         loop {
             SEAT.set(Some(self));
             self.find_tasks();
@@ -261,7 +292,15 @@ impl Seat {
             desk.round.store(self.round, Release);
             let began = scheduler.now();
             thread_clock::note(began);
-            let next = || desk.queue.lock().pop();
+            let is_deferred_round =
+                scheduler.may_run_deferred() && (began >= deferred_due || desk.tasks.is_empty());
+            if is_deferred_round {
+                desk.is_in_deferred_round.store(true, SeqCst);
+            }
+            let next = || match is_deferred_round {
+                true => scheduler.deferred.steal().success(),
+                false => desk.queue.lock().pop(),
+            };
             // Within this, tokio makes a task yield whose socket or channel is always ready.
             scheduler.reactor().block_on(async {
                 while let Some(task) = next() {
@@ -272,6 +311,14 @@ impl Seat {
                 }
             });
             let Some(seat) = self.end_round() else { break };
+            if is_deferred_round {
+                // Linux lets a thread finish its slice, though one that has just woken waits for it.
+                if desk.tasks.len() <= 1 {
+                    thread::yield_now();
+                }
+                desk.is_in_deferred_round.store(false, SeqCst);
+                deferred_due = scheduler.now() + PRECEDENCE_MAX;
+            }
             self = seat;
         }
         thread.end();
@@ -296,7 +343,7 @@ impl Seat {
             return;
         }
         self.begin_round();
-        if self.desk().tasks.is_empty() && !self.steal() {
+        if self.desk().tasks.is_empty() && !self.steal() && !self.scheduler.may_run_deferred() {
             self.rest();
         }
     }
@@ -351,7 +398,7 @@ mod tests {
     use std::sync::mpsc;
 
     use futures::FutureExt;
-    use rookery_budget::{Budget, NodeMemory};
+    use rookery_budget::{Budget, NodeMemory, checkpoint, interruptible};
     use tokio::sync::{Semaphore, oneshot};
 
     use super::*;
@@ -390,6 +437,39 @@ mod tests {
     }
 
     #[test]
+    fn threads_that_overrun_take_turns() {
+        const HOGS: usize = 16;
+        static BEGUN: AtomicU64 = AtomicU64::new(0);
+        static HAVE_SLEPT: AtomicU64 = AtomicU64::new(0);
+        let (scheduler, (end, ended)) = (Scheduler::start(1).unwrap(), mpsc::channel());
+        let sleeps = || {
+            let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+            let count = status.split("\nvoluntary_ctxt_switches:").nth(1).unwrap();
+            count.split_whitespace().next().unwrap().parse::<u64>().unwrap()
+        };
+        let hog = move || {
+            BEGUN.fetch_add(1, SeqCst);
+            while BEGUN.load(SeqCst) < HOGS as u64 {
+                checkpoint();
+            }
+            // Nothing here blocks, so it sleeps again and again only if it is paused and resumed.
+            let enough = sleeps() + 10;
+            while sleeps() < enough {
+                (0..100_000).for_each(|_| checkpoint());
+            }
+            HAVE_SLEPT.fetch_add(1, SeqCst);
+            while HAVE_SLEPT.load(SeqCst) < HOGS as u64 {
+                checkpoint();
+            }
+        };
+        for end in vec![end; HOGS] {
+            let budget = Budget::open(&NodeMemory::new(1 << 30).tenant(1));
+            scheduler.spawn(async move { end.send(budget.charge(|| interruptible(hog))).unwrap() });
+        }
+        (0..HOGS).for_each(|_| ended.recv_timeout(PATIENCE).unwrap().unwrap());
+    }
+
+    #[test]
     fn a_task_that_never_has_to_wait_still_takes_turns() {
         beside(1, |stopping| async move {
             let open = Semaphore::new(1);
@@ -397,6 +477,39 @@ mod tests {
                 drop(open.acquire().await);
             }
         });
+    }
+
+    #[test]
+    fn deferred_tasks_run_after_those_that_come_later_and_are_not_starved() {
+        let (scheduler, (order, ran)) = (Scheduler::start(1).unwrap(), mpsc::channel());
+        let yield_now = || {
+            let mut has_yielded = false;
+            poll_fn(move |context| match mem::replace(&mut has_yielded, true) {
+                true => Poll::Ready(()),
+                false => {
+                    context.waker().wake_by_ref();
+                    Poll::Pending
+                }
+            })
+        };
+        scheduler.spawn(async move {
+            for order in vec![order.clone(); 100] {
+                scheduler.spawn(async move {
+                    defer_present_task();
+                    yield_now().await;
+                    thread::sleep(ROUND_MAX);
+                    order.send("deferred").unwrap();
+                });
+            }
+            yield_now().await;
+            yield_now().await;
+            order.send("ordinary").unwrap();
+            while order.send("busy").is_ok() {
+                yield_now().await;
+            }
+        });
+        let order = ran.iter().filter(|it| *it != "busy").take(101);
+        assert_eq!(Vec::from_iter(order).last(), Some(&"deferred"));
     }
 
     #[test]

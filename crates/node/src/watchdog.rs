@@ -4,28 +4,38 @@
 //! to *overrun*. It finishes its poll at a low priority and ends, while a new one does its other
 //! tasks. The tenant's throttle bounds their number. A thread that is stuck in the node's own work
 //! is not replaced: such a node had better fall silent, so that its peers go on without it.
+//!
+//! Low priority alone is not enough for many such threads: one that is preempted inside the allocator
+//! keeps its lock until all the others have run. So they take turns, as many at once as there are
+//! workers, and the rest are paused at a checkpoint.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use rookery_budget::{Observer, Overrun};
-use rustix::process::{Pid, setpriority_process};
+use rustix::process::Pid;
 
 use crate::thread_clock;
 
 /// Of processor time, so that a busy machine takes nobody's place. A statement's turn is shorter.
 const POLL_CPU_MAX: Duration = Duration::from_millis(4);
 /// While some overrun already, a long poll is likely to be one more of them.
-const REPEATED_POLL_CPU_MAX: Duration = Duration::from_millis(2);
+const REPEATED_POLL_CPU_MAX: Duration = Duration::from_millis(1);
 /// A thread may also be waiting: for memory, or for a lock that an overrunning one holds.
 const POLL_TIME_MAX: Duration = Duration::from_millis(20);
-/// Not at once, since a thread that is about to finish may take a lock that others wait for.
+/// A lone one not at once, since it may be about to finish, and take a lock that others wait for.
 const DEMOTED_AFTER_CPU: Duration = Duration::from_millis(10);
 /// A tenth of a worker's weight. At less, it would hold such a lock for too long.
 const DEMOTED_NICENESS: i32 = 10;
 /// Three more halve a thread's weight, so that many together weigh no more than a few.
 const NICENESS_PER_DOUBLING: i32 = 3;
+/// Since Linux 6.12, a thread that wakes takes the core at once only from one with a longer time
+/// slice. The usual slice is at most 3 ms.
+const DEMOTED_SLICE: Duration = Duration::from_millis(4);
+const NICENESS_MAX: i32 = 19;
+const TURN: Duration = Duration::from_millis(5);
 const OVERRUN_CPU_MAX: Duration = Duration::from_secs(10);
 /// For a whole node. Beyond it, a worker is left to its task.
 const OVERRUNS_MAX: usize = 256;
@@ -50,6 +60,19 @@ impl Thread {
     fn cpu_time(&self) -> Duration {
         thread_clock::of_thread(self.id)
     }
+
+    /// If that is not allowed, the thread only competes on equal terms.
+    #[allow(unsafe_code)]
+    fn demote(&self, niceness: i32) {
+        // SAFETY: all its fields are numbers.
+        let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
+        attributes.size = size_of_val(&attributes) as u32;
+        (attributes.sched_policy, attributes.sched_nice) = (libc::SCHED_OTHER as u32, niceness);
+        attributes.sched_runtime = DEMOTED_SLICE.as_nanos() as u64;
+        let id = self.id.as_raw_nonzero().get();
+        // SAFETY: it only reads `attributes`, as far as their size says.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, id, &raw const attributes, 0) };
+    }
 }
 
 /// A round that has been seen to last, and the clocks when it first was.
@@ -65,17 +88,21 @@ struct Overrunning {
     overrun: Overrun,
     cpu_time_before: Duration,
     niceness: i32,
+    is_stopping: bool,
 }
 
 pub struct Watchdog {
     /// By worker.
     sightings: Vec<Option<Sighting>>,
-    overrunning: Vec<Overrunning>,
+    /// The first have their turn, and so have the first of those that are to stop.
+    overrunning: VecDeque<Overrunning>,
+    turn_ends_at: Duration,
 }
 
 impl Watchdog {
     pub fn new(workers: usize) -> Watchdog {
-        Watchdog { sightings: vec![None; workers], overrunning: Vec::new() }
+        let (overrunning, turn_ends_at) = Default::default();
+        Watchdog { sightings: vec![None; workers], overrunning, turn_ends_at }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -102,22 +129,42 @@ impl Watchdog {
             && let Some(overrun) = thread.observer.overrun()
             && replace()
         {
-            let (cpu_time_before, niceness) = (cpu_time, 0);
-            self.overrunning.push(Overrunning { thread, overrun, cpu_time_before, niceness });
+            let (cpu_time_before, niceness, is_stopping) = (cpu_time, 0, false);
+            self.overrunning.push_back(Overrunning {
+                thread,
+                overrun,
+                cpu_time_before,
+                niceness,
+                is_stopping,
+            });
         }
     }
 
     pub fn attend(&mut self, now: Duration) {
         self.overrunning.retain(|it| !it.thread.has_ended.load(Relaxed));
-        let doublings = (self.overrunning.len() / self.sightings.len()).max(1).ilog2() as i32;
-        let demoted = DEMOTED_NICENESS + doublings * NICENESS_PER_DOUBLING;
-        for Overrunning { thread, overrun, cpu_time_before, niceness } in &mut self.overrunning {
-            let cpu_time = thread.cpu_time().saturating_sub(*cpu_time_before);
-            overrun.attend(now, cpu_time >= OVERRUN_CPU_MAX);
-            if cpu_time >= DEMOTED_AFTER_CPU / (1 << doublings) && *niceness < demoted {
-                *niceness = demoted;
-                // If that is not allowed, it only competes on equal terms.
-                let _ = setpriority_process(Some(thread.id), demoted);
+        let (workers, count) = (self.sightings.len(), self.overrunning.len());
+        let is_new_turn = now >= self.turn_ends_at;
+        if is_new_turn {
+            self.turn_ends_at = now + TURN;
+            self.overrunning.rotate_left(workers.min(count));
+        }
+        let awake = self.overrunning.iter().filter(|it| !it.overrun.is_asleep()).count();
+        let doublings = (awake / workers).max(1).ilog2() as i32;
+        let demoted = NICENESS_MAX.min(DEMOTED_NICENESS + doublings * NICENESS_PER_DOUBLING);
+        let grace = if count == 1 { DEMOTED_AFTER_CPU } else { Duration::ZERO };
+        let mut stopping = 0;
+        for (place, it) in self.overrunning.iter_mut().enumerate() {
+            let has_turn = place < workers || it.is_stopping && stopping < workers;
+            stopping += usize::from(it.is_stopping);
+            if it.overrun.is_asleep() && !has_turn {
+                it.is_stopping |= is_new_turn && it.overrun.attend(now, false, false);
+                continue;
+            }
+            let cpu_time = it.thread.cpu_time().saturating_sub(it.cpu_time_before);
+            it.is_stopping = it.overrun.attend(now, cpu_time >= OVERRUN_CPU_MAX, has_turn);
+            if cpu_time >= grace && it.niceness < demoted {
+                it.niceness = demoted;
+                it.thread.demote(demoted);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::{Add, Sub};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, pending, poll_fn};
@@ -30,10 +30,8 @@ pub trait Env: Send + Sync + 'static {
     /// Runs a job that may block, such as a disk write, where it holds up no task.
     fn offload_boxed(&self, job: Box<dyn FnOnce() + Send>);
 
-    /// Wakes the task once the others that are ready, and those that I/O makes ready, have run.
-    fn wake_later(&self, context: &mut Context<'_>) {
-        context.waker().wake_by_ref();
-    }
+    /// The task that is being polled is about to yield, and may then wait for all ordinary tasks.
+    fn lower_priority(&self) {}
 
     /// Unpredictable on a server, so fit for passwords; drawn from the seed in the simulator.
     fn fill_random(&self, bytes: &mut [u8]);
@@ -83,10 +81,16 @@ impl dyn Env {
             if std::mem::replace(&mut yielded, true) {
                 return Poll::Ready(());
             }
-            self.wake_later(context);
+            context.waker().wake_by_ref();
             Poll::Pending
         })
         .await;
+    }
+
+    /// Yields to the tasks that are ready and to those that become so, unless they never let up.
+    pub async fn defer(&self) {
+        self.lower_priority();
+        self.yield_now().await;
     }
 
     pub fn random_u64(&self) -> u64 {

@@ -165,7 +165,7 @@ impl Shares {
             return free();
         }
         let _head = self.freeing.lock().await;
-        self.env.yield_now().await;
+        self.env.defer().await;
         budget.charge(free);
     }
 

@@ -22,6 +22,10 @@ use crate::{Line, Share, log_bytes};
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// A step that has held a thread for this long takes turns.
 const LONG_STEP: Duration = Duration::from_millis(4);
+/// In a crowd, so does one that holds this much. It may be keeping the disk's threads busy instead.
+const LARGE_STEP_BYTES: u64 = 8 << 20;
+/// In a crowd, the further polls of a step that has held a thread for this long are deferred.
+const DEFERRED_STEP: Duration = Duration::from_micros(100);
 const TURN: Duration = Duration::from_millis(2);
 /// A transaction that has used this many credits waits for more, though its steps be short.
 const LONG_CREDITS: f64 = 8.0;
@@ -124,6 +128,11 @@ impl Tab {
         let is_long = self.credits_spent >= LONG_CREDITS && shares.pool.is_crowded();
         loop {
             let (mut began, mut permits) = (shares.env.now(), None);
+            if (busy >= DEFERRED_STEP || throttles.defers_steps(began)) && shares.pool.is_crowded()
+            {
+                shares.env.defer().await;
+                began = shares.env.now();
+            }
             if is_long || throttles.holds_steps_back(began) {
                 permits = Some(Box::pin(throttles.admit_step(&self.budget)).await);
                 began = shares.env.now();
@@ -136,12 +145,16 @@ impl Tab {
             busy += took;
             match progress {
                 Poll::Ready(outcome) => return (Some(outcome), busy),
-                Poll::Pending if busy >= LONG_STEP && shares.resources.is_fair => {
-                    return (None, busy);
-                }
+                Poll::Pending if self.takes_turns(busy) => return (None, busy),
                 Poll::Pending => futures::pending!(),
             }
         }
+    }
+
+    fn takes_turns(&self, busy: Duration) -> bool {
+        let shares = &self.share.shares;
+        let is_large = || self.budget.held_bytes() >= LARGE_STEP_BYTES && shares.pool.is_crowded();
+        (busy >= LONG_STEP || is_large()) && shares.resources.is_fair
     }
 
     async fn pace_long<T>(&mut self, mut work: Pin<&mut impl Future<Output = T>>) -> T {

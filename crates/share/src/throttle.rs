@@ -6,10 +6,14 @@
 //! which time pays off. While it is in debt, or one of its threads is overrunning, each of its
 //! polls needs a permit, of which all such tenants together have fewer than there are workers.
 //! Its other tasks then wait here, and not in front of its neighbours'.
+//!
+//! Many tenants can each start with a few long polls before any is in debt. So from its first long
+//! poll on, a tenant's polls are *deferred* for a while, behind all ordinary tasks. While any
+//! tenant's steps are, so are those of *newcomers*, which have yet to run a few short ones.
 
 use std::cell::Cell;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
@@ -26,6 +30,9 @@ const LONG_POLL: Duration = Duration::from_millis(1);
 /// So a tenant is in debt once its long polls take a quarter of a thread.
 const DEBT_PER_LONG_POLL_TIME: u32 = 4;
 const DEBT_IGNORED_MAX: Duration = Duration::from_millis(20);
+/// The parser cannot be paused, and may take tens of milliseconds for this much.
+const HUGE_PARSE_BYTES: usize = 64 << 10;
+const NEWCOMER_POLLS: u32 = 16;
 const DEBT_MAX: Duration = Duration::from_secs(1);
 
 thread_local! {
@@ -40,6 +47,8 @@ pub(crate) struct Throttles {
     pub memory: Arc<TenantMemory>,
     at_gateway: Throttle,
     at_leader: Throttle,
+    /// Of its steps. It stops counting at [`NEWCOMER_POLLS`].
+    short_polls: AtomicU32,
     /// Bounds the threads that its steps overrun on.
     threads: Semaphore,
     /// The same for its sessions.
@@ -50,17 +59,37 @@ pub(crate) struct Throttles {
 pub(crate) struct Permits {
     at_gateway: Arc<Semaphore>,
     at_leader: Arc<Semaphore>,
+    huge_parses: Semaphore,
+    newcomers: Deferral,
 }
 
 impl Permits {
     pub fn new(workers: usize) -> Permits {
         let [at_gateway, at_leader] = [(); 2].map(|()| Semaphore::new(workers).into());
-        Permits { at_gateway, at_leader }
+        let (huge_parses, newcomers) = (Semaphore::new(workers), Deferral::default());
+        Permits { at_gateway, at_leader, huge_parses, newcomers }
+    }
+}
+
+#[derive(Default)]
+struct Deferral {
+    until_nanos: AtomicU64,
+}
+
+impl Deferral {
+    fn is_on(&self, now: Moment) -> bool {
+        self.until_nanos.load(Relaxed) > nanos(now)
+    }
+
+    fn note_long_poll(&self, now: Moment, took: Duration) {
+        let until = now + DEBT_MAX.min(took * DEBT_PER_LONG_POLL_TIME);
+        self.until_nanos.fetch_max(nanos(until), Relaxed);
     }
 }
 
 struct Throttle {
     debt_paid_at_nanos: AtomicU64,
+    deferral: Deferral,
     /// One tenant's tasks queue here first, so that their number buys no more permits.
     own: Arc<Semaphore>,
     shared: Arc<Semaphore>,
@@ -69,7 +98,8 @@ struct Throttle {
 impl Throttle {
     fn new(workers: usize, shared: &Arc<Semaphore>) -> Throttle {
         let (own, shared) = (Semaphore::new(workers).into(), shared.clone());
-        Throttle { debt_paid_at_nanos: AtomicU64::new(0), own, shared }
+        let (debt_paid_at_nanos, deferral) = Default::default();
+        Throttle { debt_paid_at_nanos, deferral, own, shared }
     }
 
     fn is_in_debt(&self, now: Moment) -> bool {
@@ -88,7 +118,10 @@ impl Throttle {
         let is_free = self.own.available_permits() > 0 && self.shared.available_permits() > 0;
         let own = self.own.clone().acquire_owned().await;
         let lease = budget.lease((own, self.shared.clone().acquire_owned().await));
-        if is_free {
+        if shares.memory.is_overrunning() {
+            // The cores are short, so it must not keep one from a worker that wakes.
+            shares.env.defer().await;
+        } else if is_free {
             shares.env.yield_now().await;
         }
         lease
@@ -109,6 +142,7 @@ impl Throttles {
                 memory: shares.memory.tenant(tenant.0),
                 at_gateway: Throttle::new(workers, &shares.permits.at_gateway),
                 at_leader: Throttle::new(workers, &shares.permits.at_leader),
+                short_polls: AtomicU32::new(0),
                 threads: Semaphore::new(shares.resources.cores + 1),
                 long_parses: Semaphore::new(workers),
             })
@@ -123,6 +157,13 @@ impl Throttles {
     /// Whether a step must call [`Throttles::admit_step`] before its next poll.
     pub fn holds_steps_back(&self, now: Moment) -> bool {
         self.memory.is_overrunning() || self.at_leader.is_in_debt(now)
+    }
+
+    pub fn defers_steps(&self, now: Moment) -> bool {
+        let Shares { permits, memory, .. } = &*self.shares;
+        let is_newcomer = self.short_polls.load(Relaxed) < NEWCOMER_POLLS;
+        self.at_leader.deferral.is_on(now)
+            || is_newcomer && (permits.newcomers.is_on(now) || memory.is_overrunning())
     }
 
     pub async fn admit_step<'a>(
@@ -140,7 +181,11 @@ impl Throttles {
     pub fn note_step(&self, now: Moment, took: Duration) {
         note_time_at_leader(took);
         if took >= LONG_POLL {
+            self.at_leader.deferral.note_long_poll(now, took);
+            self.shares.permits.newcomers.note_long_poll(now, took);
             self.at_leader.owe(now, took * DEBT_PER_LONG_POLL_TIME);
+        } else if self.short_polls.load(Relaxed) < NEWCOMER_POLLS {
+            self.short_polls.fetch_add(1, Relaxed);
         }
     }
 }
@@ -177,8 +222,16 @@ impl SessionShare {
     }
 
     /// Hold it while parsing a text that may overrun.
-    pub async fn permit_long_parse(&self) -> Option<SemaphorePermit<'_>> {
-        self.throttles.long_parses.acquire().await.ok()
+    pub async fn permit_long_parse(&self, text_bytes: usize) -> [Option<SemaphorePermit<'_>>; 2] {
+        let Throttles { shares, long_parses, .. } = &*self.throttles;
+        let mut permits = [long_parses.acquire().await.ok(), None];
+        if text_bytes >= HUGE_PARSE_BYTES {
+            permits[1] = shares.permits.huge_parses.acquire().await.ok();
+        }
+        if shares.pool.is_crowded() {
+            shares.env.defer().await;
+        }
+        permits
     }
 
     /// Runs the whole session, and charges its tenant for the memory and the time.
@@ -187,8 +240,11 @@ impl SessionShare {
         let (mut session, mut unpaid) = (self.budget.charge_polls(session), Duration::ZERO);
         loop {
             let (mut began, mut lease) = (shares.env.now(), None);
-            if shares.pool.is_crowded() && at_gateway.is_in_debt(began) {
+            if at_gateway.is_in_debt(began) && shares.pool.is_crowded() {
                 lease = Some(Box::pin(at_gateway.take_worker(shares, &self.budget)).await);
+                began = shares.env.now();
+            } else if at_gateway.deferral.is_on(began) && shares.pool.is_crowded() {
+                shares.env.defer().await;
                 began = shares.env.now();
             }
             TIME_AT_LEADER.set(Duration::ZERO);
@@ -212,6 +268,9 @@ impl SessionShare {
         let Throttles { shares, at_gateway, .. } = &*self.throttles;
         let threads_bought = f64::from(self.account.quota.tps.max(1)) * CREDIT_CPU.as_secs_f64();
         let long_debt = if was_long { time * DEBT_PER_LONG_POLL_TIME } else { Duration::ZERO };
+        if was_long {
+            at_gateway.deferral.note_long_poll(now, time);
+        }
         at_gateway.owe(now, long_debt.max(time.div_f64(threads_bought)));
         if at_gateway.is_in_debt(now) && !shares.pool.is_crowded() {
             // It is active, though it may never come to a leader, so there may be a crowd.

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,6 +44,7 @@ const TERM_BITS: u32 = 63 - COUNT_BITS;
 pub type Nudge = Arc<dyn Fn() + Send + Sync>;
 
 pub struct Leader {
+    this: Weak<Leader>,
     partition: PartitionId,
     term: u64,
     pub(crate) env: SharedEnv,
@@ -172,7 +173,8 @@ impl Leader {
         let bulletin = Bulletin::default();
         bulletin.post(&shared.lock());
         let (opened, changing, deposing, sequences, meter) = Default::default();
-        Arc::new(Leader {
+        Arc::new_cyclic(|this| Leader {
+            this: this.clone(),
             partition,
             term,
             old_views: OldViews::new(env.clone(), store.clone()),
@@ -282,6 +284,13 @@ impl Leader {
         shared.used = true;
         let attachment = shared.attachment.get_or_insert_with(|| Arc::new(T::default())).clone();
         attachment.downcast().expect("one service uses a partition")
+    }
+
+    /// A tenant can make it hundreds of megabytes of small pieces, so no task waits for that.
+    fn drop_attachment(&self, shared: &mut Shared) {
+        if let Some(attachment) = shared.attachment.take() {
+            self.env.offload_boxed(Box::new(move || drop(attachment)));
+        }
     }
 
     /// Resolves when this leadership has ended, and with it all transactions that hold locks.
@@ -433,6 +442,9 @@ impl Leader {
             };
             shared.waiting.remove(&owner).map(|(_, waiter)| waiter.send(result));
         }
+        if shared.locks.begin_sweeping() {
+            self.this.upgrade().inspect(|leader| self.env.spawn(leader.clone().sweep_locks()));
+        }
     }
 
     pub(crate) fn unique_id(&self) -> kv::Result<u64> {
@@ -582,7 +594,8 @@ impl Leader {
 
     pub fn on_deposed(&self) {
         let mut shared = self.shared();
-        (shared.deposed, shared.attachment) = (true, None);
+        shared.deposed = true;
+        self.drop_attachment(&mut shared);
         self.old_views.retire(shared.view.take());
         shared.open.clear();
         shared.waiting.clear();
@@ -603,6 +616,7 @@ impl Leader {
             self.old_views.retire(shared.view.take());
         }
         self.flush_forgotten(&mut shared);
+        self.announce(&mut shared);
         if std::mem::take(&mut shared.used) || !shared.open.is_empty() {
             let last_use = shared.used_at.replace(now);
             if std::mem::take(&mut shared.rests) {
@@ -622,7 +636,8 @@ impl Leader {
                 self.env.spawn(async move { drop(leader.sweep().await) });
             }
         } else if !shared.rests && shared.used_at.is_some_and(|it| now - it >= shared.rest_after) {
-            (shared.rests, shared.attachment) = (true, None);
+            shared.rests = true;
+            self.drop_attachment(&mut shared);
             self.meter.working_set.rest();
             shared.locks.shrink();
             shared.in_flight.shrink_to_fit();

@@ -37,7 +37,7 @@ const READER_PATIENCE: Duration = Duration::from_millis(100);
 /// One that would not wait for a lock waits this long for a holder that is on its way out.
 const PASSING_MAX: Duration = Duration::from_millis(500);
 /// A transaction that reads more than this after giving way can no longer go on to write.
-const UNLOCKED_READS_MAX: usize = 4096;
+pub(crate) const UNLOCKED_READS_MAX: usize = 4096;
 const CALLS_BETWEEN_YIELDS: usize = 256;
 
 /// Dropping it rolls it back.

@@ -70,13 +70,16 @@ impl LockTable {
     fn held_by_key(&self, index: IndexId) -> impl Iterator<Item = ListedLock> {
         let keys = self.indexes.get(&index).into_iter().flat_map(|locks| &locks.keys);
         keys.flat_map(move |(key, holders)| {
-            holders.against(Access::EXCLUSIVE).map(move |(owner, access)| ListedLock {
-                owner,
-                index,
-                key: Some(key.to_vec()),
-                access,
-                wait: None,
-            })
+            let holders = holders.against(Access::EXCLUSIVE);
+            holders.filter(|(owner, _)| !self.stale.is_released(*owner)).map(
+                move |(owner, access)| ListedLock {
+                    owner,
+                    index,
+                    key: Some(key.to_vec()),
+                    access,
+                    wait: None,
+                },
+            )
         })
     }
 }

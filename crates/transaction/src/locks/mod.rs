@@ -9,6 +9,7 @@
 
 mod holders;
 mod listing;
+mod stale;
 
 use std::collections::BTreeMap;
 
@@ -20,13 +21,16 @@ use smallvec::SmallVec;
 
 use holders::Holders;
 pub use listing::ListedLock;
+use stale::{REMOVED_AT_ONCE_MAX, Stale};
+
+use crate::transaction::UNLOCKED_READS_MAX;
 
 /// Each time a transaction's locks on one index come to weigh this much, they are replaced by one
 /// range that spans them, if that is free. A short key weighs one.
 const SPAN_WEIGHT: usize = 1 << 16;
 /// At this weight the transaction waits for that range, which bounds its memory.
 const WEIGHT_MAX: usize = 8 * SPAN_WEIGHT;
-/// A long key takes longer to free, and the whole node may be waiting for that.
+/// A long key takes more memory.
 const KEY_BYTES_PER_WEIGHT: usize = 64;
 /// Ranges are searched one by one, so there may be far fewer of them.
 const RANGE_WEIGHT: usize = 256;
@@ -97,6 +101,7 @@ pub(crate) struct LockTable {
     holdings: FxHashMap<Owner, Holdings>,
     /// In order of arrival.
     waiters: Vec<Waiter>,
+    stale: Stale,
     pub verdicts: Vec<(Owner, Verdict)>,
 }
 
@@ -249,6 +254,7 @@ impl IndexLocks {
 impl LockTable {
     /// Grants `claim` if that needs no waiting, and otherwise hands it back.
     pub fn try_acquire(&mut self, owner: Owner, claim: Claim) -> Result<(), Claim> {
+        self.sweep_if_released(owner);
         if self.indexes.get(&claim.index).is_some_and(|locks| locks.holds(owner, &claim)) {
             return Ok(());
         }
@@ -293,7 +299,8 @@ impl LockTable {
         let locks = self.indexes.get(&index)?;
         let claims = |access: Access| access.writes().overlaps(ColumnSet::EXISTENCE);
         let mut keys = locks.keys.range::<[u8], _>(range.bounds());
-        let key = keys.rfind(|(_, holders)| holders.against(Access::EXISTS).any(|it| claims(it.1)));
+        let counts = |(holder, access)| claims(access) && !self.stale.is_released(holder);
+        let key = keys.rfind(|(_, holders)| holders.against(Access::EXISTS).any(counts));
         let ranges = locks.ranges.iter().filter(|it| claims(it.1) && it.2.overlaps(range));
         let ends = ranges.map(|it| it.2.end.clone().unwrap_or(vec![u8::MAX]));
         ends.chain(key.map(|it| it.0.to_vec())).max()
@@ -305,7 +312,8 @@ impl LockTable {
     }
 
     pub fn release(&mut self, owner: Owner) {
-        self.surrender(owner);
+        self.remove_all(owner);
+        self.cancel_wait(owner);
     }
 
     pub fn set_role(&mut self, owner: Owner, role: Role) {
@@ -326,6 +334,7 @@ impl LockTable {
     /// Gives back the locks that a prepared transaction had at an earlier leader. Ranges may be
     /// wider than they were, and so overlap those of another, which does no harm.
     pub fn restore(&mut self, owner: Owner, claims: impl Iterator<Item = Claim>) {
+        self.sweep_if_released(owner);
         self.set_role(owner, Role::Writer);
         claims.for_each(|claim| self.record(owner, claim));
     }
@@ -369,6 +378,10 @@ impl LockTable {
     }
 
     pub fn clear_readers(&mut self, owner: Owner, claim: &Claim) {
+        // A range may have any number of writers' keys in it.
+        if matches!(claim.span, Span::Range(_)) && !self.has_reader(claim.index) {
+            return;
+        }
         let holders = self.conflicting(owner, claim);
         let mut readers: Vec<_> =
             holders.map(|it| it.owner).filter(|&it| !self.is_writer(it)).collect();
@@ -421,14 +434,22 @@ impl LockTable {
         matches!(self.role(owner), Role::Writer | Role::Lender)
     }
 
+    fn has_reader(&self, index: IndexId) -> bool {
+        let on_index = |it: &Holdings| it.weights.iter().any(|(class, _)| class.0 == index);
+        self.holdings.iter().any(|(&owner, it)| on_index(it) && !self.is_writer(owner))
+    }
+
     fn position(&self, owner: Owner) -> Option<usize> {
         self.waiters.iter().position(|waiter| waiter.owner == owner)
     }
 
     fn clashing(&self, owner: Owner, claim: &Claim) -> impl Iterator<Item = (Owner, Access)> {
         let locks = self.indexes.get(&claim.index).into_iter().flat_map(|it| it.overlapping(claim));
-        locks
-            .filter(move |&(holder, access)| holder != owner && access.conflicts_with(claim.access))
+        locks.filter(move |&(holder, access)| {
+            holder != owner
+                && access.conflicts_with(claim.access)
+                && !self.stale.is_released(holder)
+        })
     }
 
     fn conflicting(&self, owner: Owner, claim: &Claim) -> impl Iterator<Item = Blocker> {
@@ -495,11 +516,15 @@ impl LockTable {
     /// One claim that covers `claim` and all that `owner` holds of its class.
     fn spanning(&self, owner: Owner, claim: Claim) -> Claim {
         let (mut span, mut access) = (claim.to_range(), claim.access);
+        // Keys mostly come in order, so the first and `claim` leave little to extend.
         for held in self.holdings[&owner].claims.iter().filter(|it| it.class() == claim.class()) {
+            access = access | held.access;
+            if matches!(&held.span, Span::Key(key) if span.contains(key)) {
+                continue;
+            }
             let KeyRange { start, end } = held.to_range();
             span.start = span.start.min(start);
             span.end = span.end.zip(end).map(|(one, other)| one.max(other));
-            access = access | held.access;
         }
         Claim::range(claim.index, span, access)
     }
@@ -512,7 +537,7 @@ impl LockTable {
         if !holdings.spanned.contains(&span.class()) {
             holdings.spanned.push(span.class());
         }
-        self.remove(owner, &claims);
+        self.remove(owner, claims, [span.class()]);
         self.record(owner, span);
         // To the front, where `stretch` finds it at once however much else the owner holds.
         self.holdings.entry(owner).or_default().claims.rotate_right(1);
@@ -546,25 +571,37 @@ impl LockTable {
         true
     }
 
+    /// Of more than can be locked again, it returns only enough to tell that.
     fn take_claims(&mut self, owner: Owner) -> Vec<Claim> {
-        let claims = self.holdings.remove(&owner).unwrap_or_default().claims;
-        self.remove(owner, &claims);
+        let claims = self.holdings.get(&owner).map_or(&[][..], |holdings| &holdings.claims);
+        let claims = claims[..claims.len().min(UNLOCKED_READS_MAX + 1)].to_vec();
+        self.remove_all(owner);
         claims
     }
 
-    /// `claims` are all that `owner` holds of their classes, so one pass finds a class's ranges.
-    fn remove(&mut self, owner: Owner, claims: &[Claim]) {
-        let mut classes = SmallVec::<[Class; 8]>::new();
-        for claim in claims {
-            let locks = self.indexes.entry(claim.index).or_default();
-            match &claim.span {
-                Span::Key(key) => locks.remove_key(owner, key, claim.access),
-                Span::Range(_) if classes.contains(&claim.class()) => {}
-                Span::Range(_) => {
-                    classes.push(claim.class());
-                    let class = |access: Access| (claim.index, !access.writes().is_empty());
-                    locks.ranges.retain(|it| it.0 != owner || class(it.1) != claim.class());
-                }
+    fn remove_all(&mut self, owner: Owner) {
+        let Some(Holdings { claims, weights, .. }) = self.holdings.remove(&owner) else { return };
+        self.remove(owner, claims, weights.iter().map(|(class, _)| *class));
+        self.stale.release(owner);
+    }
+
+    /// `claims` are all that `owner` holds of `classes`, so one pass finds a class's ranges.
+    fn remove(
+        &mut self,
+        owner: Owner,
+        claims: Vec<Claim>,
+        classes: impl IntoIterator<Item = Class>,
+    ) {
+        for (index, writes) in classes {
+            let ranges = &mut self.indexes.entry(index).or_default().ranges;
+            ranges.retain(|it| it.0 != owner || it.1.writes().is_empty() == writes);
+        }
+        if claims.len() > REMOVED_AT_ONCE_MAX {
+            return self.stale.add(owner, claims);
+        }
+        for claim in &claims {
+            if let Span::Key(key) = &claim.span {
+                self.indexes.entry(claim.index).or_default().remove_key(owner, key, claim.access);
             }
         }
     }

@@ -22,6 +22,10 @@ enum Command {
     /// It reads in other partitions too.
     Tether(char),
     Held(char),
+    /// Removes the keys that no longer count.
+    Sweep,
+    /// How many keys are in the table.
+    Keys,
 }
 
 #[derive(Default)]
@@ -83,6 +87,10 @@ impl goldenscript::Runner for Runner {
             Command::End(name) => self.0.release(owner(*name)),
             Command::Insist(name) => self.0.clear_readers_before(owner(*name)),
             Command::Tether(name) => self.0.set_role(owner(*name), Role::Tethered),
+            Command::Sweep => while self.0.sweep() {},
+            Command::Keys => {
+                writeln!(told, "{} keys", self.0.indexes[&IndexId::FIRST_USER].keys.len())?
+            }
             Command::Held(name) => {
                 writeln!(told, "{name} holds {}", self.0.holdings[&owner(*name)].claims.len())?
             }
@@ -105,7 +113,7 @@ impl goldenscript::Runner for Runner {
 
 #[test]
 fn stories_read_as_written() {
-    for name in ["columns", "ranges", "queues", "deadlocks", "giving_way", "bulk"] {
+    for name in ["columns", "ranges", "queues", "deadlocks", "giving_way", "bulk", "stale"] {
         goldenscript::run(&mut Runner::default(), format!("stories/{name}")).unwrap();
     }
 }

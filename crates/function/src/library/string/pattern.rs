@@ -14,6 +14,7 @@ use regex_automata::util::captures::Captures;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::hir::{Hir, HirKind};
+use rookery_budget::pausable;
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Effort;
@@ -101,7 +102,8 @@ struct Scout {
 impl Scout {
     /// Calls `step` for each byte. Says whether there is a match, if it can tell.
     fn follow(&self, input: &Input, mut step: impl FnMut() -> Result<()>) -> Result<Option<bool>> {
-        let Some((automaton, cache)) = self.automaton.get_or_init(|| self.build()) else {
+        let Some((automaton, cache)) = self.automaton.get_or_init(|| pausable(|| self.build()))
+        else {
             return Ok(None);
         };
         let (cache, mut has_matched) = (&mut cache.borrow_mut(), false);
@@ -149,7 +151,7 @@ impl Pattern {
                 cache.push_front(pattern.clone());
                 return Ok(pattern);
             }
-            let pattern = Rc::new(Pattern::compile(source, flags)?);
+            let pattern = Rc::new(pausable(|| Pattern::compile(source, flags))?);
             effort.spend(pattern.memory_bytes() * COMPILING_STEPS_PER_BYTE)?;
             cache.truncate(CACHED_PATTERNS_MAX - 1);
             let mut bytes = pattern.memory_bytes();

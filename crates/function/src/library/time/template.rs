@@ -72,6 +72,7 @@ pub fn tokens(mut rest: &str) -> impl Iterator<Item = Token> {
     let mut quoted = false;
     std::iter::from_fn(move || {
         loop {
+            rookery_budget::checkpoint();
             if !quoted && let Some((keyword, after)) = keyword(rest) {
                 rest = after;
                 return Some(Token::Keyword(keyword));

@@ -40,8 +40,8 @@ With the [new way of moving rows](rebuilding-beside.md), its last catch-up was p
 
 | bug | first seed that found it | a story that found it |
 | --- | --- | --- |
-| a move skips its last catch-up | split 0, `LostWrite` | |
-| a parent in a shadow does not gather its entries | sql 1, `DivergentReads` | |
+| a move skips its last catch-up | split 0, `LostWrite` | `a_move_of_rows_that_change_meanwhile` |
+| a parent in a shadow does not gather its entries | sql 1, `DivergentReads` | not tried |
 | a batch of a bulk copy counts twice | **none** of 193 | `a_target_takes_each_row_of_a_bulk_copy_once_and_only_in_its_round`, written for it |
 
 **What planting them found in the simulator.**

@@ -17,7 +17,7 @@ while it lasts. One mechanism has to serve first splits, re-cuts and merges, wit
    stay are copied too. In return the handover swaps one key prefix for another, the old index goes with one tombstone, so does a move
    that is abandoned, and no reader knows that anything is going on.
 
-**Decision.** The third (`coordinator/src/relayout.rs`). The first two were not built.
+**Decision.** The third (`coordinator/src/relayout.rs`). The first two were not built. The old mover is last in 3952e30, and 2d7ea62 removes it.
 
 ## How changes are caught
 Following the Raft log would hold it from being truncated for hours, and a new leader may not have it. A set of keys in the leader's memory
@@ -40,3 +40,39 @@ There each target commits by itself, and keeps a cursor that makes a repeated ba
 ## Rows that go with their parents
 A child goes where its parent *is in the shadows*, which the source asks of the targets, for a whole batch at once. Working it out from the parent's
 present columns would need no messages, but the answer could change between two attempts at one batch, and an unchanged row would then be lost or doubled.
+A source remembers the answers, which cannot change while its index is being copied.
+
+## The race
+`rookery-bench split`: a chain of three foreign keys, with an index on each, one that is unique and one more; rows of 550 bytes; whole to four partitions.
+Three nodes at `--rtt 1ms` *and* the clients shared four cores of a virtual machine whose load was 70 to 100, with the data on tmpfs. One run each.
+The old mover's build was fully optimised, and the new one's was not.
+
+| | in small transactions | rebuilt beside |
+| --- | --- | --- |
+| idle, MB/s (46 and 467 MB, before the last index was added) | 5.2 | 36, and 51 on eight cores |
+| 16 clients in a closed loop, 96 MB: MB/s | 2.1 | 8.2 |
+| the share of transactions that cross meanwhile | 99.8% | 0.0% |
+| throughput meanwhile, of that before | 59% | 74% |
+| the longest time in which no transaction ended | 44 ms | 69 ms |
+
+Both are credited with the bytes of the whole tenant, though a quarter of them end up where they were.
+
+**The aims of 50 MB/s and 80% were missed under load on this machine,** and have yet to be measured on separate ones. Idle, the copy is bound by the processor: about 0.13 s
+for each MB over all three replicas, most of it RocksDB's memtables, flushes and compactions. So 50 MB/s takes two cores at each node that holds a replica of everything.
+Under load it is bound by the pace, which saw the statements' p99 go from 6 ms to 15 or 25 whenever the four cores were full. Three things were tried, and none made more difference
+than the machine's own noise (7.5 to 12 MB/s in all): tolerating 5 ms over calm as well as half of it, bursts of half the size, and slowing only once for one spike. They are kept, on reasoning.
+
+## What was wrong at first
+- *Handing over as soon as a round fitted one batch.* That batch was then in the handover's commit, and the pause was 150 to 200 ms. Rounds now go on while they shrink, and it is 60 to 95.
+- *A new leader took a full-speed copy for calm.* Its node had been idle, so nothing held the copy back, and its first p99 was one with the copy and the failover in it. Seen as a backlog of 8 s
+  after a kill in mid-copy. Such a node now starts from the least rate, and calm follows the p99 down.
+- *Emptying shadows before deciding to hand over.* A handover that was given up had then emptied those of indexes that the next round need not copy again. Found by reading.
+- *The first crash test could not see a missing last catch-up,* since its three writes were over by then. It now writes until the move ends.
+
+## What it costs
+- **A re-cut rewrites every index whose placement changes, however few families move.** The old mover read little more than what moved. And there must be room for those indexes twice.
+- Every write is noted while a move lasts, which is one more insertion into the memtable.
+- An entry that goes beside a floating row costs a lookup at every target, so a move to eight partitions is slower than one to four (22 MB/s against 36, idle). Where such lookups are random
+  and the table is far larger than memory, they will be bound by the disk. That was not measured.
+- Catch-up takes one batch at a time through the home, 35,000 to 70,000 keys a second here. A tenant that writes faster is slowed until a round is short.
+- A replica that does not lead has no say in the pace.

@@ -39,6 +39,8 @@ const LEVELS: usize = 24 * LEVELS_PER_DOUBLING as usize;
 const LEVELS_TOLERATED: f64 = 4.5;
 /// Or this much more than calm. A copy mostly delays commits, and a transaction has only one.
 const MICROS_TOLERATED: f64 = 5000.0;
+/// A p99 that stays further below calm shows that calm was learned at a bad time, such as a failover.
+const LEVELS_BELOW_CALM_MAX: f64 = 3.0;
 const CALM_LEARNING_RATE: f64 = 0.125;
 /// One window's p99 is ten statements, and says little by itself.
 const PRESENT_LEARNING_RATE: f64 = 0.4;
@@ -133,8 +135,15 @@ impl Pace {
 
 impl Throttle {
     fn next_rate(&mut self, p99_level: f64, copied_per_second: f64) -> f64 {
+        // A node that was idle, as a new leader's may have been, has yet to learn what calm is.
+        let is_unchecked =
+            copied_per_second > 0.0 && self.bytes_per_second > BYTES_PER_SECOND_FIRST;
+        if self.levels.is_none() && is_unchecked {
+            return BYTES_PER_SECOND_MIN;
+        }
         let (calm_level, present_level) = self.levels.get_or_insert((p99_level, p99_level));
         *present_level += (p99_level - *present_level) * PRESENT_LEARNING_RATE;
+        *calm_level = calm_level.min(*present_level + LEVELS_BELOW_CALM_MAX);
         let micros = |level: f64| (level / f64::from(LEVELS_PER_DOUBLING)).exp2();
         let is_high = |level: f64| {
             level > *calm_level + LEVELS_TOLERATED
@@ -195,6 +204,15 @@ mod tests {
         node.run(10, false, knee_at_50_mib);
         let rate = node.run(100, true, knee_at_50_mib);
         assert!((25.0..50.0).contains(&rate), "{rate}");
+    }
+
+    #[test]
+    fn a_node_that_begins_to_serve_in_the_midst_of_a_copy_does_not_take_that_for_calm() {
+        let mut node = Node::default();
+        node.run(3, true, |_| 0.0);
+        node.run(2, true, |_| 500.0);
+        let rate = node.run(100, true, |mib| if mib > 50.0 { 20.0 } else { 4.0 });
+        assert!((20.0..50.0).contains(&rate), "{rate}");
     }
 
     #[test]

@@ -627,6 +627,10 @@ to notice, which is just the most by which two replicas can differ if their cloc
 in four partitions, the busiest is often a quarter above the mean, which was enough to move rows. Two standard deviations are now taken off first.
 `a_tenant_is_split_cut_again_and_merged_unasked_until_an_operator_steps_in`.
 
+**A read could wait for ever for its confirmation** (suspected from `cells`, seed 802182523, and then shown by its test). If it was asked for in the same batch of events
+as a tick, the tick found no round in flight and let the replica sleep. Nobody sent the round again if its messages were lost.
+`a_round_that_is_asked_for_along_with_a_tick_is_sent_again_if_it_is_lost`.
+
 ## Still open
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.

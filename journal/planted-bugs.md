@@ -36,6 +36,16 @@ whenever the code does.
 
 All twenty were found. Four were found only by stories, so for those a clean sweep of that size is no evidence.
 
+With [fewer packets](fewer-packets.md) and [pipelines](fewer-trips.md) came five more:
+
+| bug | first seed that found it | a test that found it |
+| --- | --- | --- |
+| a late follower is counted as if it had answered | kv 28, `Cycle` | `only_a_voter_that_has_seen_no_later_term_is_a_witness` |
+| an entry confirms its leader when it is proposed | kv 138, `Cycle` | `a_sequence_is_not_drawn_from_at_a_leader_that_may_have_been_replaced` |
+| a leader applies what is not yet committed | kv 3, `LostWrite` | `a_leader_and_one_follower_are_no_majority_until_both_have_written` |
+| a pipeline is answered unconfirmed | **none** of 51 | `no_result_of_a_pipeline_is_shown_unless_its_leader_is_confirmed` |
+| a pipeline that was cut short commits | **none** of 46 | `a_pipeline_that_takes_two_steps_is_still_one_transaction` |
+
 With the [new way of moving rows](rebuilding-beside.md), its last catch-up was planted again, and two more:
 
 | bug | first seed that found it | a story that found it |

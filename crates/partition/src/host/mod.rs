@@ -7,7 +7,7 @@ mod model;
 mod salvage;
 mod slots;
 #[cfg(test)]
-mod slow_log;
+mod trio;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -254,6 +254,8 @@ impl Replica {
     pub(super) fn tick_leadership(&mut self, out: &mut Outside) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         let phase = leadership.phase;
+        // A round that was asked for in this batch of events has yet to be sent, and may be lost.
+        let is_round_due = leadership.rounds.wanted > leadership.rounds.sent;
         if self.is_stranded(out)
             || self.is_unanswered(out.now)
             || matches!(phase, Phase::HandingOver { until } if out.now >= until)
@@ -274,6 +276,6 @@ impl Replica {
         if unfinished {
             self.raft.ping();
         }
-        unfinished || phase != Phase::Serving
+        unfinished || is_round_due || phase != Phase::Serving
     }
 }

@@ -1,4 +1,4 @@
-//! Three hosts whose jobs run at once, except for the writes to the leader's log.
+//! Three hosts, for tests that hold back the writes to the leader's log or choose its batches of events.
 
 use std::collections::VecDeque;
 
@@ -13,25 +13,28 @@ use crate::{Change, Command, Commit, DiskOrigin, Effect, Event, Host, Job, Surve
 const PARTITION: PartitionId = PartitionId(7);
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const LEADER: usize = 0;
-const NOW: Moment = Moment(TICK);
 
 struct Trio {
     nodes: [(Host, MemoryLog, MemoryStore); 3],
+    now: Moment,
     term: u64,
     /// `Some` while the leader's log writes nothing.
     held: Option<Vec<Job>>,
-    /// Nothing reaches this one.
-    deaf: Option<NodeId>,
+    /// Nothing reaches these.
+    deaf: Vec<NodeId>,
     committed: usize,
+    confirmed: u64,
 }
 
 impl Trio {
     fn with_held_log() -> Trio {
+        let now = Moment(TICK);
         let nodes = NODES.map(|me| {
-            let host = Host::new(me, DiskOrigin::New, Survey::default(), me.0 << 1, NOW);
+            let host = Host::new(me, DiskOrigin::New, Survey::default(), me.0 << 1, now);
             (host, MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge))
         });
-        let mut trio = Trio { nodes, term: 0, held: None, deaf: None, committed: 0 };
+        let mut trio =
+            Trio { nodes, now, term: 0, held: None, deaf: Vec::new(), committed: 0, confirmed: 0 };
         (0..3).for_each(|node| trio.tell(node, Event::Tick { linked: NODES.into() }));
         trio.tell(LEADER, Event::Create { partition: PARTITION, voters: NODES.into() });
         Trio { held: Some(Vec::new()), ..trio }
@@ -41,19 +44,20 @@ impl Trio {
         let mut events = VecDeque::from([(node, event)]);
         while let Some((node, event)) = events.pop_front() {
             let (host, log, store) = &mut self.nodes[node];
-            host.step(NOW, event);
+            host.step(self.now, event);
             for effect in host.flush() {
                 match (effect, self.held.as_mut().filter(|_| node == LEADER)) {
                     (Effect::Run(job @ Job(Work::WriteLog(_))), Some(held)) => held.push(job),
                     (Effect::Run(job), _) => {
                         events.push_back((node, Event::Done(job.run(log, store).unwrap())));
                     }
-                    (Effect::Send { to, envelope }, _) if Some(to) != self.deaf => {
+                    (Effect::Send { to, envelope }, _) if !self.deaf.contains(&to) => {
                         let received = Event::Received { from: NODES[node], envelope };
                         events.push_back((to.0 as usize - 1, received));
                     }
                     (Effect::Leading { term, .. }, _) => self.term = term,
                     (Effect::Applied { commands, .. }, _) => self.committed += commands,
+                    (Effect::Confirmed { round, .. }, _) => self.confirmed = round,
                     _ => {}
                 }
             }
@@ -90,7 +94,7 @@ fn a_leader_commits_on_its_followers_while_its_own_log_is_being_written() {
 
 #[test]
 fn a_leader_and_one_follower_are_no_majority_until_both_have_written() {
-    let mut trio = Trio { deaf: Some(NODES[2]), ..Trio::with_held_log() };
+    let mut trio = Trio { deaf: vec![NODES[2]], ..Trio::with_held_log() };
     trio.propose(b"");
     assert_eq!(trio.committed, 0);
     trio.release_log();
@@ -104,4 +108,22 @@ fn a_leader_gets_only_so_far_ahead_of_its_log() {
     assert!((50..100).contains(&trio.committed), "{}", trio.committed);
     trio.release_log();
     assert_eq!(trio.committed, 100);
+}
+
+#[test]
+fn a_round_that_is_asked_for_along_with_a_tick_is_sent_again_if_it_is_lost() {
+    let (mut trio, tick) = (Trio::with_held_log(), || Event::Tick { linked: NODES.into() });
+    trio.release_log();
+    // Long enough after the last entry for the leader to have nothing left to tick for.
+    for _ in 0..30 {
+        trio.now = trio.now + TICK;
+        (0..3).for_each(|node| trio.tell(node, tick()));
+    }
+    trio.deaf = NODES.into();
+    let confirm = Event::Confirm { partition: PARTITION, term: trio.term, round: 1 };
+    trio.nodes[LEADER].0.step(trio.now, confirm);
+    trio.tell(LEADER, tick());
+    trio.deaf.clear();
+    trio.tell(LEADER, tick());
+    assert_eq!(trio.confirmed, 1);
 }

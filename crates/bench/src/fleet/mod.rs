@@ -292,13 +292,12 @@ async fn cpu_used(servers: &Processes, clock: Clock) -> Result<Duration> {
 /// Of each tenant with lasting traffic, as the measuring starts, if that can be told.
 async fn leaders(side: &Side, residents: &[Resident], clock: Clock) -> Result<Vec<Option<String>>> {
     sleep_until(clock.start).await;
-    let leaders =
-        stream::iter(residents).then(async |Resident { tenant, .. }| match tenant.class {
-            Class::Idle | Class::Waking => None,
-            _ if Instant::now() > clock.end => None,
-            _ => side.leader(tenant.name.clone()).await.ok().flatten(),
-        });
-    Ok(leaders.collect().await)
+    let leaders = stream::iter(residents).map(async |Resident { tenant, .. }| match tenant.class {
+        Class::Idle | Class::Waking => None,
+        _ if Instant::now() > clock.end => None,
+        _ => side.leader(tenant.name.clone()).await.ok().flatten(),
+    });
+    Ok(leaders.buffered(AT_ONCE).collect().await)
 }
 
 /// A tenant that has moved in.

@@ -27,6 +27,8 @@ fn a_plan_empties_nodes_on_paper_only_and_spares_what_an_operator_placed() {
         (shows("log_bytes") && shows("rows_written") && profile["stored_bytes"] != 0).then_some(())
     });
 
+    // On a busy machine, starting and those writes may have been slow enough to hold packing back.
+    eventually("slack", || (plan(&cluster)["nodes_min"].as_u64()? <= 2).then_some(()));
     let (loads, first) = (cluster.loads(), plan(&cluster));
     assert_eq!([&first["nodes_in_use"], &first["nodes_planned"]], [6, 3]);
     assert_eq!(first["nodes"][0]["capacity"]["cores"], 2.0);

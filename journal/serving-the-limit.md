@@ -35,10 +35,15 @@ Ceilings are again the process's own, and the whole machine enters in two other 
   lowers the sum of squared utilizations enough, largest first and all in one round. A node that is strained or over 70% may also send a tenant to nodes that lack a replica, or are empty.
   The slope is refitted only while loads differ: once they are balanced, slow machines have less load at the same use, and a fit would give zero.
 - **Packing** may not aim below `nodes_min` (`slack.rs`), where the slowest tenant's p99, grown by `1 / (1 - utilization)`, would reach 40 ms, or machines would be 65% busy. This uses the mean
-  cost on purpose. It errs towards more nodes, and is measured again after each step.
+  cost on purpose. It errs towards more nodes.
 
 On a model of those machines (`packer/tests/plans/leaders.rs`; a model, not a run) the fresh fleet's busiest node goes from over 85% to 70% in one round of 12 moves, and
 the packed one's to 72% in one of 31.
+
+**On separate machines it balanced within seconds, and never settled** (c86d522). At a steady 18,000 to 60,000 tps it moved one to four leaders every 16 s, mostly off
+nodes that were 40 to 62% busy with a service time under 20 ms. A machine's use wavers by ten points between readings, and a large tenant's arrival, with its hundred
+logins, makes the next hot node. So only a load that is half a minute old or less is now balanced on principle. After that, utilization is a mean over a minute, and a node must
+be 62% busy, or strained in six rounds of eight. Packing likewise takes one step in half an hour, though the next measurement would often allow another.
 
 **A load that pauses comes back.** Hours are means, so 90 s of silence used to pack a fleet onto three nodes. Keeping peaks in the profiles would add up thousands of
 peaks that never coincide. The fleet instead remembers, for 45 minutes, how many nodes each busy half minute needed. That binds only while the load is

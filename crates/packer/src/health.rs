@@ -202,6 +202,11 @@ impl Health {
         self.nodes.get(&node).is_some_and(|it| latest(it.strained_rounds, 4) >= 3)
     }
 
+    /// The same in six of its last eight. A compaction or a tenant's arrival does not last so long.
+    pub fn has_long_been_strained(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| latest(it.strained_rounds, 8) >= 6)
+    }
+
     fn hold(&mut self, node: NodeId, slowness: Slowness, now: Moment) {
         if self.slow().count() >= (self.nodes.len() / 4).max(1) {
             let recovering = self.slow().map(|it| it.0).find(|&it| !self.is_suspect(it));

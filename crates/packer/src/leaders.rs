@@ -4,6 +4,7 @@
 //! Each move costs its tenant a pause and its connections. So the largest steps are taken first, and
 //! all at once, and it stops short of even. A leader goes to one of its followers if that will do, since
 //! that copies nothing. Only a node that is *pressed* sends one further, and to nodes that are empty.
+//! A new load is balanced on principle. After that a node must be near trouble, or it would never settle.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +28,9 @@ const RELIEF_SHARE_MIN: f32 = 0.2;
 /// Between two nodes' utilizations, for a leader to go from one to the other.
 const GAP_MIN: f32 = 0.1;
 const PRESSED_GAP_MIN: f32 = 0.05;
+/// Under a load that has lasted, for a node that is not pressed.
+const LASTING_GIVER_UTILIZATION_MIN: f32 = 0.62;
+const LASTING_GAP_MIN: f32 = 0.15;
 /// A lighter leader is moved only off a node that is pressed, and only across the wider gap.
 const STEP_MIN: f32 = 0.003;
 /// A move that copies must gain this many times what a handover would.
@@ -41,6 +45,12 @@ const OUTSIDERS_MAX: usize = 3;
 const RETURN_TOLERANCE: f32 = 0.03;
 /// One in so many goes back each time.
 const RETURN_DIVISOR: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    NewLoad,
+    LastingLoad,
+}
 
 #[derive(Clone, Debug)]
 pub struct Host {
@@ -114,12 +124,16 @@ impl Led {
     }
 }
 
-/// Only slow nodes are seen to unless `may_balance`.
-pub fn handovers(hosts: &BTreeMap<NodeId, Host>, led: &[Led], may_balance: bool) -> Vec<Handover> {
+/// Without a `phase`, only slow nodes are seen to.
+pub fn handovers(
+    hosts: &BTreeMap<NodeId, Host>,
+    led: &[Led],
+    phase: Option<Phase>,
+) -> Vec<Handover> {
     let mut planner = Planner::new(hosts, led);
     planner.evacuate();
-    if may_balance {
-        planner.balance();
+    if let Some(phase) = phase {
+        planner.balance(phase);
         planner.return_some();
     }
     planner.handovers
@@ -189,7 +203,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn balance(&mut self) {
+    fn balance(&mut self, phase: Phase) {
         let pressed = self.utilization.iter().filter_map(|(&node, &utilization)| {
             let aim = RELIEVED_UTILIZATION.min(utilization * (1.0 - RELIEF_SHARE_MIN));
             (self.hosts[&node].is_strained || utilization > PRESSED_UTILIZATION)
@@ -202,7 +216,13 @@ impl<'a> Planner<'a> {
             givers.sort_by(|one, other| other.1.total_cmp(&one.1));
             let best = givers.into_iter().find_map(|(giver, utilization)| {
                 let aim = aims.get(&giver).copied().filter(|&aim| utilization > aim);
-                Some((utilization, self.best_move(giver, aim)?))
+                let gap_min = match (aim, phase) {
+                    (Some(_), _) => PRESSED_GAP_MIN,
+                    (None, Phase::NewLoad) => GAP_MIN,
+                    (None, _) if utilization >= LASTING_GIVER_UTILIZATION_MIN => LASTING_GAP_MIN,
+                    (None, _) => return None,
+                };
+                Some((utilization, self.best_move(giver, aim, gap_min)?))
             });
             let Some((utilization, (partition, voters))) = best else { return };
             let copies = self.newcomers(partition, &voters).count();
@@ -211,7 +231,12 @@ impl<'a> Planner<'a> {
     }
 
     /// `aim` is the utilization that it should get down to, if it is pressed.
-    fn best_move(&self, giver: NodeId, aim: Option<f32>) -> Option<(usize, Vec<NodeId>)> {
+    fn best_move(
+        &self,
+        giver: NodeId,
+        aim: Option<f32>,
+        gap_min: f32,
+    ) -> Option<(usize, Vec<NodeId>)> {
         let mobility_min = if aim.is_some() { Mobility::Resting } else { Mobility::Free };
         let partitions = self.movable.get(&giver)?.iter().copied();
         let partitions = partitions.filter(|&it| self.led[it].mobility >= mobility_min);
@@ -225,19 +250,25 @@ impl<'a> Planner<'a> {
             Vec::from_iter(near.chain(far.take(OUTSIDERS_MAX)).map(|voters| (partition, voters)))
         });
         let gains = options.filter_map(|(partition, voters)| {
-            Some((self.gain(partition, &voters, aim.is_some())?, (partition, voters)))
+            Some((self.gain(partition, &voters, aim.is_some(), gap_min)?, (partition, voters)))
         });
         least(gains, |(gain, _)| -gain).map(|(_, option)| option)
     }
 
     /// By how much a move lowers the sum of the squares of all utilizations, if it is worth making.
-    fn gain(&self, partition: usize, voters: &[NodeId], is_pressed: bool) -> Option<f32> {
+    fn gain(
+        &self,
+        partition: usize,
+        voters: &[NodeId],
+        is_pressed: bool,
+        gap_min: f32,
+    ) -> Option<f32> {
         let (led, to) = (&self.led[partition], voters[0]);
         let step = self.step(partition, to);
         let gap = self.utilization[&led.voters[0]] - self.utilization[&to];
         let gap_min = match (is_pressed, step >= STEP_MIN) {
-            (true, true) => PRESSED_GAP_MIN,
-            (true, false) | (false, true) => GAP_MIN,
+            (_, true) => gap_min,
+            (true, false) => GAP_MIN,
             (false, false) => return None,
         };
         // A large leader that only traded its two nodes' places would be sent back by any noise.

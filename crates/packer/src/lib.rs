@@ -36,7 +36,7 @@ pub use bounds::Bounds;
 pub use demand::{Amounts, Capacity, Demand, Resource};
 pub use disk::{DiskLearner, DiskModel, Lessons, Written};
 pub use health::{Health, Slowness, Symptom, Vitals, round_trips};
-pub use leaders::{Condition, Handover, Host, Led, Mobility, Motive, handovers};
+pub use leaders::{Condition, Handover, Host, Led, Mobility, Motive, Phase, handovers};
 pub use peaks::{Arrivals, Level, Peaks};
 pub use processor::{CpuUse, Line, Processor, Processors};
 pub use profile::{Estate, Load, Profile, RECENT_SLOTS, SLOTS, Second};

@@ -7,15 +7,20 @@
 //! load. Each machine keeps its own distance from that line, which is how a slower one gets less.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// What each round keeps of the earlier ones.
-const MEMORY: f32 = 0.75;
-/// When the fleet's load grows by this factor in one round, they are forgotten.
+use crate::Phase;
+
+/// A machine's use wavers by ten points from round to round, so it is taken over about a minute.
+const LASTING_ROUNDS: u32 = 25;
+const LATEST_ROUNDS: u32 = 4;
+/// When the fleet's load grows by this factor in one round, earlier rounds are forgotten.
 const SURGE_FACTOR: f32 = 1.3;
+/// The rounds after a surge in which a load is known, and new.
+const NEW_LOAD_ROUNDS: Range<u32> = 2..15;
 /// The kernel and a tunnel may together make the node's work this many times as dear.
 const OVERHEAD_MAX: f32 = 2.5;
 /// With less of its cores in tenants' use, a machine says nothing of what load costs.
@@ -61,7 +66,7 @@ impl CpuUse {
     }
 }
 
-/// One machine over the last few rounds, in shares of its cores.
+/// One machine over some rounds, in shares of its cores.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Processor {
     pub utilization: f32,
@@ -69,6 +74,14 @@ pub struct Processor {
     pub attributable: f32,
     /// What the profiles of its replicas add up to.
     pub demand: f32,
+}
+
+impl Processor {
+    fn approach(&mut self, new: Processor, rounds: u32) {
+        self.utilization += (new.utilization - self.utilization) / rounds as f32;
+        self.attributable += (new.attributable - self.attributable) / rounds as f32;
+        self.demand += (new.demand - self.demand) / rounds as f32;
+    }
 }
 
 /// A machine's utilization is expected to be `base + slope * demand`.
@@ -81,6 +94,7 @@ pub struct Line {
 #[derive(Debug, Default)]
 pub struct Processors {
     machines: BTreeMap<NodeId, Processor>,
+    latest: BTreeMap<NodeId, Processor>,
     /// As last fitted.
     marginal_share: Option<f32>,
     rounds_since_surge: u32,
@@ -91,44 +105,47 @@ impl Processors {
     pub fn observe(&mut self, round: &[(NodeId, f32, CpuUse)]) {
         let round = round.iter().filter(|(_, cores, cpu)| (cores + cpu.utilization()).is_finite());
         let demand: f32 = round.clone().map(|(_, cores, cpu)| cores / cpu.cores).sum();
-        let usual: f32 = self.machines.values().map(|it| it.demand).sum();
+        let usual: f32 = self.latest.values().map(|it| it.demand).sum();
         let is_surge = demand > SURGE_FACTOR * usual + TELLING_SHARE;
         self.rounds_since_surge =
             if is_surge { 0 } else { self.rounds_since_surge.saturating_add(1) };
-        let memory = if is_surge { 0.0 } else { MEMORY };
         for &(node, cores, cpu) in round {
             let (utilization, attributable) = (cpu.utilization(), cpu.attributable());
             let new = Processor { utilization, attributable, demand: cores / cpu.cores };
-            let old = self.machines.entry(node).or_insert(new);
-            let blend = |old: &mut f32, new: f32| *old = new + (*old - new) * memory;
-            blend(&mut old.utilization, new.utilization);
-            blend(&mut old.attributable, new.attributable);
-            blend(&mut old.demand, new.demand);
+            let rounds = self.rounds_since_surge.saturating_add(1);
+            self.machines.entry(node).or_insert(new).approach(new, rounds.min(LASTING_ROUNDS));
+            self.latest.entry(node).or_insert(new).approach(new, rounds.min(LATEST_ROUNDS));
         }
         self.marginal_share = self.fit().or(self.marginal_share);
     }
 
-    /// Whether the load has stopped growing, so that it is known what there is to balance.
-    pub fn is_steady(&self) -> bool {
-        self.rounds_since_surge >= 2
+    /// `None` while the load is growing, and it is not yet known what there is to balance.
+    pub fn phase(&self) -> Option<Phase> {
+        let is_new = NEW_LOAD_ROUNDS.contains(&self.rounds_since_surge);
+        let is_known = self.rounds_since_surge >= NEW_LOAD_ROUNDS.start;
+        is_known.then_some(if is_new { Phase::NewLoad } else { Phase::LastingLoad })
     }
 
     pub fn retain(&mut self, is_member: impl Fn(NodeId) -> bool) {
         self.machines.retain(|&node, _| is_member(node));
+        self.latest.retain(|&node, _| is_member(node));
     }
 
     pub fn of(&self, node: NodeId) -> Processor {
         self.machines.get(&node).copied().unwrap_or_default()
     }
 
-    pub fn line(&self, node: NodeId) -> Line {
+    /// A machine that `is_strained` counts by its latest rounds, if those were worse.
+    pub fn line(&self, node: NodeId, is_strained: bool) -> Line {
         let Some(mean) = self.mean_loaded() else {
             return Line { base: self.of(node).utilization, slope: 1.0 };
         };
         let marginal_share = self.marginal_share.unwrap_or(MARGINAL_SHARE_GUESS);
         let slope = marginal_share * mean.attributable / mean.demand;
         let base_of = |it: Processor| it.utilization - slope * it.demand;
-        let (own, usual) = (base_of(self.of(node)), base_of(mean));
+        let latest = self.latest.get(&node).filter(|_| is_strained).map(|&it| base_of(it));
+        let (own, usual) =
+            (latest.into_iter().fold(base_of(self.of(node)), f32::max), base_of(mean));
         // One that has little load has yet to pay the cost of having any.
         let trust = (2.0 * self.of(node).demand / mean.demand).min(1.0);
         Line { base: own.max(usual + (own - usual) * trust), slope }

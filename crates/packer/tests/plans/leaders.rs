@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rookery_packer::{
     Condition, CpuUse, Handover, Host, Led, Mobility, Motive, Processors, handovers,
 };
@@ -22,6 +24,9 @@ struct Floor {
     conditions: BTreeMap<u64, Condition>,
     slowness: BTreeMap<u64, f32>,
     processors: Processors,
+    /// Each reading is off by up to this much, and stays so for three rounds.
+    noise: f32,
+    readings: u64,
 }
 
 impl Floor {
@@ -64,9 +69,11 @@ impl Floor {
         (0..NODES).map(|node| self.utilization(node)).fold(0.0, f32::max)
     }
 
-    fn round(&mut self) -> Vec<Handover> {
+    fn measure(&mut self) {
+        let mut random = SmallRng::seed_from_u64(self.readings / 3);
+        self.readings += 1;
         let readings = Vec::from_iter((0..NODES).map(|node| {
-            let used = 4.0 * self.utilization(node);
+            let used = 4.0 * (self.utilization(node) + self.noise * random.random_range(-1.0..1.0));
             let (own_cores, idle_cores, waiting_threads) = (used / 2.0, 4.0 - used, used);
             let cpu = CpuUse {
                 cores: 4.0,
@@ -78,17 +85,22 @@ impl Floor {
             };
             (NodeId(node), self.cores(node), cpu)
         }));
-        (0..10).for_each(|_| self.processors.observe(&readings));
+        self.processors.observe(&readings);
+    }
+
+    /// About 15 s.
+    fn round(&mut self) -> Vec<Handover> {
+        (0..8).for_each(|_| self.measure());
         let host = |node: u64| Host {
             zone: Some((node % 3).to_string()),
             condition: self.conditions.get(&node).copied().unwrap_or(Condition::Sound),
             is_strained: self.utilization(node) > 0.67,
             cores: 4.0,
-            line: self.processors.line(NodeId(node)),
+            line: self.processors.line(NodeId(node), self.utilization(node) > 0.67),
             room_bytes: 1 << 40,
         };
         let hosts = (0..NODES).map(|node| (NodeId(node), host(node))).collect();
-        let made = handovers(&hosts, &self.led, true);
+        let made = handovers(&hosts, &self.led, self.processors.phase());
         for Handover { partition, from, voters, motive } in made.clone() {
             assert_eq!(BTreeSet::from_iter(voters.iter().map(|node| node.0 % 3)).len(), 3);
             let is_spare = |node: &u64, it: &Condition| {
@@ -157,6 +169,18 @@ fn large_tenants_that_fell_unevenly_are_spread_in_one_round() {
     assert!(floor.busiest() < 0.69, "{}", floor.busiest());
     assert!(moves + more.iter().sum::<usize>() < 20 && more.len() <= 2, "{moves} {more:?}");
     assert!(floor.copysets() <= 10, "{}", floor.copysets());
+}
+
+#[test]
+fn machines_whose_use_wavers_by_ten_points_are_balanced_once_and_then_left_alone() {
+    for load_share in [0.3, 0.5, 0.8] {
+        let mut floor = Floor { noise: 0.1, ..Floor::at(1000.0 * load_share) };
+        for (number, tps) in large_tenants() {
+            floor.add(number * number % 11, 1, tps * load_share);
+        }
+        let moves = Vec::from_iter((0..120).map(|_| floor.round().len()));
+        assert!(moves[0] > 0 && moves[8..].iter().sum::<usize>() <= 2, "{load_share}: {moves:?}");
+    }
 }
 
 fn packed(load_share: f32) -> Floor {

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rookery_layout::PartitionId;
-use rookery_packer::{self as packer, Condition, FILL, Handover, Host, Led, Mobility, Motive};
+use rookery_packer::{
+    self as packer, Condition, FILL, Handover, Host, Led, Mobility, Motive, Phase,
+};
 use rookery_runtime::{Moment, NodeId};
 
 use super::packing::{CROSSING_MIN, seats};
@@ -61,12 +63,12 @@ impl Office {
         let now = self.cluster().env().now();
         let is_tightening = self.packing().calm.is_time_to_tighten(now);
         let is_emptying = is_tightening && !self.being_emptied().is_empty();
-        let may_balance = !is_emptying && self.directory.census.lock().processors.is_steady();
+        let phase = self.directory.census.lock().processors.phase();
         let (may_balance, is_any_slow) = {
             let super::Monitor { health, handovers, .. } = &mut *self.monitor();
             let memory = |it: &Handed| it.displaced_from.map_or(REST, |_| DISPLACEMENT_MEMORY);
             handovers.partitions.retain(|_, it| now - it.at < memory(it));
-            let may_balance = may_balance && health.is_informed() && now >= handovers.balance_at;
+            let may_balance = !is_emptying && health.is_informed() && now >= handovers.balance_at;
             (may_balance, health.slow().next().is_some())
         };
         if !may_balance && !is_any_slow || self.directory.census.lock().is_quiet() {
@@ -75,7 +77,7 @@ impl Office {
         let office = self.clone();
         let choose = move || {
             let (led, owners) = office.partitions_in_use(now);
-            (packer::handovers(&office.hosts(), &led, may_balance), owners)
+            (packer::handovers(&office.hosts(phase), &led, phase.filter(|_| may_balance)), owners)
         };
         let (mut chosen, owners) = self.cluster().env().offload(choose).await;
         chosen.truncate(HANDOVERS_MAX);
@@ -99,13 +101,17 @@ impl Office {
         Ok(chosen.iter().any(|it| it.motive != Motive::Evacuate))
     }
 
-    fn hosts(&self) -> BTreeMap<NodeId, Host> {
+    fn hosts(&self, phase: Option<Phase>) -> BTreeMap<NodeId, Host> {
         let fleet = self.mirrored_fleet();
         let hosts = fleet.nodes().filter(|it| it.is_alive() && it.is_open()).filter_map(|node| {
             let id = node.id();
+            let is_strained = match phase {
+                Some(Phase::NewLoad) => self.monitor().health.is_strained(id),
+                _ => self.monitor().health.has_long_been_strained(id),
+            };
             let (capacity, line) = {
                 let census = self.directory.census.lock();
-                (census.capacity(id)?, census.processors.line(id))
+                (census.capacity(id)?, census.processors.line(id, is_strained))
             };
             let has_room = self.packing().outlooks.get(&id).is_some_and(|(_, outlook)| {
                 let [_processor, others @ ..] = outlook.fullness.0;
@@ -121,7 +127,7 @@ impl Office {
             let host = Host {
                 zone: node.member.info.zone.clone(),
                 condition,
-                is_strained: health.is_strained(id),
+                is_strained,
                 cores: capacity.cores,
                 line,
                 room_bytes: if has_room { capacity.free_bytes / FREE_BYTES_DIVISOR } else { 0 },

@@ -1,11 +1,17 @@
 //! Holding the packing to what tenants' latency allows, now and at their latest peaks.
 
+use std::time::Duration;
+
 use rookery_packer::{self as packer, Arrivals, Busy, Level, Peaks};
 use rookery_runtime::Moment;
 
 use crate::Result;
 use crate::directory::Office;
 use crate::directory::rows::{Rows, Single};
+
+/// Once nodes are being emptied, no more are for this long, unless traffic falls to this share.
+const STEP_PAUSE: Duration = Duration::from_secs(1800);
+const STEP_TPS_SHARE: f32 = 0.8;
 
 #[derive(Default)]
 pub struct Limits {
@@ -14,6 +20,8 @@ pub struct Limits {
     /// `None` until it has been read from the directory.
     peaks: Option<Peaks>,
     arrivals: Arrivals,
+    /// When nodes were last chosen for emptying, with the traffic and the `nodes_min` of then.
+    step: Option<(Moment, Level)>,
 }
 
 impl Office {
@@ -28,6 +36,7 @@ impl Office {
             let census = self.directory.census.lock();
             (census.now(), census.lasting_tps())
         };
+        let is_emptying = !self.being_emptied().is_empty();
         let unsaved = {
             let packing = &mut *self.packing();
             let by_latency = packer::nodes_min(&busy);
@@ -37,12 +46,15 @@ impl Office {
             let by_latency = by_latency.unwrap_or(busy.len());
             let by_ceilings = packing.bounds.map_or(0, |bounds| bounds.at_least);
             let cores_each = packing.outlooks.values().map(|it| it.0.cores).fold(1.0, f32::max);
-            let Limits { nodes_min, peaks, arrivals, .. } = &mut packing.limits;
+            let Limits { nodes_min, peaks, arrivals, step } = &mut packing.limits;
             let (peaks, nodes) = (peaks.get_or_insert_default(), by_latency.max(by_ceilings));
             let is_unsaved = peaks.observe(second, Level { tps, nodes: nodes.min(busy.len()) });
             arrivals.observe(second, declared_tps);
             let for_young = (arrivals.cores_min(tps) / cores_each) as usize;
-            *nodes_min = by_latency.max(peaks.nodes_min(tps)).max(for_young);
+            step.take_if(|(at, then)| now - *at >= STEP_PAUSE || tps <= STEP_TPS_SHARE * then.tps);
+            *step = step.or(is_emptying.then_some((now, Level { tps, nodes: *nodes_min })));
+            let for_step = step.map_or(0, |(_, then)| then.nodes);
+            *nodes_min = by_latency.max(peaks.nodes_min(tps)).max(for_young).max(for_step);
             is_unsaved.then(|| peaks.clone())
         };
         let Some(peaks) = unsaved else { return Ok(()) };
@@ -54,7 +66,8 @@ impl Office {
     /// Gives up on nodes that are half emptied, so that they take load again like any other.
     pub(super) async fn stop_emptying_if_strained(&self, now: Moment) -> Result<()> {
         let (unfinished, nodes) = (self.being_emptied(), self.agent().mates());
-        let strained = nodes.iter().find(|node| self.monitor().health.is_strained(node.id));
+        let strained =
+            nodes.iter().find(|node| self.monitor().health.has_long_been_strained(node.id));
         let Some(node) = strained.filter(|_| !unfinished.is_empty()) else { return Ok(()) };
         self.take_back(&unfinished).await?;
         self.packing().calm.regret(now);

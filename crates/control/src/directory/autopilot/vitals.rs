@@ -76,7 +76,7 @@ impl Office {
     pub(in crate::directory) fn loads(&self) -> BTreeMap<NodeId, NodeLoad> {
         let nodes = self.monitor().nodes.clone().into_iter();
         let load = |(node, Latest { vitals, cpu, usual_round_trip })| {
-            let slope = self.directory.census.lock().processors.line(node).slope;
+            let slope = self.directory.census.lock().processors.line(node, false).slope;
             let Monitor { health, latency, .. } = &*self.monitor();
             let (recent, millis) = (latency.summary(node, usual_round_trip), |it: f32| it * 1e3);
             let load = NodeLoad {

@@ -5,6 +5,7 @@
 //! `pipeline` of statements. Rows leave
 //! as the bytes that the client will read (`rows`, `wire`), a bounded batch at a time. Some
 //! transactions leave a `trace` of the rows they touched, from which a layout is made (`cutting`).
+//! What transactions are seen to read and then write keeps later ones from aborting each other (`contention`).
 //!
 //! B1. Nothing that depends on data leaves until the leader is confirmed or the commit is durable.
 //! B2. A commit that writes leaves a receipt that holds the step's whole reply.
@@ -16,6 +17,7 @@
 //! its `advisory` locks.
 
 mod advisory;
+mod contention;
 mod cutting;
 mod declared;
 pub mod hint;

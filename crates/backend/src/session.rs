@@ -12,6 +12,7 @@ use rookery_sql::{AdvisoryLock, Drawn};
 use rookery_value::{self as value, Error, Notice, Result, SqlState, Timestamp};
 
 use crate::advisory::Keeper;
+use crate::contention::Surroundings;
 use crate::protocol::{Change, Effects, SessionView};
 use crate::settings::{self, IDEMPOTENCY_KEY, Settings};
 use crate::survey::{Survey, Surveyor};
@@ -76,6 +77,12 @@ impl<'a, 'k> Session<'a, 'k> {
     /// Whether the session has held advisory locks during this step.
     pub fn has_held_locks(&self) -> bool {
         self.keeper.holds_any().is_some()
+    }
+
+    pub fn surroundings(&self) -> Surroundings {
+        let Keeper { backend, leader, .. } = *self.keeper;
+        let (env, coordinator) = (backend.env.clone(), backend.coordinator.clone());
+        Surroundings { env, coordinator, leader: leader.clone() }
     }
 
     fn survey(&self) -> Survey<'k> {

@@ -23,6 +23,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
 use crate::advisory::{Holder, Keeper};
+use crate::contention::Predictor;
 use crate::owners::Listed;
 use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, StepId, Then, Work};
 use crate::resend::{self, Resent};
@@ -37,6 +38,13 @@ const REPLY_BYTES: usize = 256;
 const UNCHARGED_REQUEST_BYTES_MAX: usize = 32 << 10;
 const MEMORY_PAUSE: Duration = Duration::from_secs(1);
 
+/// What a leader keeps for its tenant while it is busy.
+#[derive(Default)]
+pub(crate) struct Attachment {
+    pub cache: sql::Cache,
+    pub predictor: Arc<Predictor>,
+}
+
 pub(crate) struct Open {
     pub leader: Arc<Leader>,
     pub link: Link,
@@ -49,7 +57,7 @@ pub(crate) struct Open {
     pub tab: Option<Tab>,
     pub budget: Budget,
     resent: Option<Resent>,
-    pub cache: Arc<sql::Cache>,
+    pub attachment: Arc<Attachment>,
     pub state: sql::TransactionState,
     pub savepoints: Vec<sql::Savepoint>,
     /// The gateway bounds their number.
@@ -67,7 +75,8 @@ impl Open {
             && matches!(result, Ok(Progress::Done { .. }))
             && self.savepoints.is_empty()
             && self.portals.is_empty()
-            && self.kv.drift();
+            && self.kv.drift()
+            && self.kv.scheduling.as_mut().is_none_or(|it| it.let_drift());
         if *is_adrift { None } else { self.kv.moor() }
     }
 }
@@ -330,7 +339,7 @@ impl Backend {
         let mut open = Box::new(Open {
             _listed: self.owners.list(kv.owner(), keeper.pid, ()),
             kv: Traced::new(kv, self.traces.sample(account.tenant)),
-            cache: leader.attachment(),
+            attachment: leader.attachment(),
             leader: leader.clone(),
             link: caller.link.clone(),
             is_local: caller.node == self.network.me(),

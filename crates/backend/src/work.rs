@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use rookery_kv::Advice;
 use rookery_layout::LayoutVersion;
 use rookery_runtime::NodeId;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
+use crate::contention::Scheduling;
 use crate::hint::{Hint, Recipe};
 use crate::protocol::{
     self, Arguments, Backlog, Description, Encoded, Output, Progress, Query, Then, Work,
@@ -29,7 +31,8 @@ pub(crate) struct Worker<'a, 's, 'k> {
 
 impl Worker<'_, '_, '_> {
     pub fn sql(&mut self) -> (sql::Context<'_>, &mut Vec<u8>) {
-        let Open { kv, cache, state, .. } = &mut *self.open;
+        let Open { kv, attachment, state, .. } = &mut *self.open;
+        let cache = &attachment.cache;
         (sql::Context { kv: kv.kv(), cache, state, session: self.session }, self.wire)
     }
 
@@ -44,7 +47,11 @@ impl Worker<'_, '_, '_> {
         {
             self.open.kv.declare_read_only();
         }
+        let replays =
+            self.session.settings().explicit("race.rival").is_some_and(|it| it.contains("replay"));
+        self.open.kv.draws = replays.then(Vec::new);
         let progress = self.perform(work, then).await;
+        self.session.effects.draws = self.open.kv.draws.take();
         self.sql().0.lock_lookups(progress.as_ref().err()).await?;
         self.confirm_again(&progress).await?;
         let progress = progress?;
@@ -59,6 +66,12 @@ impl Worker<'_, '_, '_> {
             self.sql().0.before_commit().await?;
         }
         self.open.kv.close_statement(commits || is_followed).await.map_err(kv_error)?;
+        self.open.kv.scheduling.iter_mut().for_each(|it| it.end_statement());
+        if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
+            self.open.kv.certify().await.map_err(kv_error)?;
+            // It has all its locks, so the next in the queue need not wait for its flush.
+            self.open.kv.scheduling = None;
+        }
         Ok(progress)
     }
 
@@ -164,7 +177,7 @@ impl Worker<'_, '_, '_> {
         }
         self.session.effects.is_adrift = prepared.is_pure_read();
         self.open.kv.name_statement(query.text);
-        self.open.kv.advise(rookery_kv::Advice { statement: Some(prepared.id()) });
+        self.advise(&prepared, self.begins && lone).await;
         let outcome = self.sql().0.execute(&prepared, arguments).await?;
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
@@ -182,6 +195,25 @@ impl Worker<'_, '_, '_> {
             }
         };
         self.pump(stream).await
+    }
+
+    async fn advise(&mut self, prepared: &Prepared, is_alone: bool) {
+        let (statement, is_plain_read) = (Some(prepared.id()), prepared.is_pure_read());
+        let mut advice = Advice { statement, is_plain_read, ..Advice::default() };
+        let rival = self.session.settings().explicit("race.rival").unwrap_or("").to_owned();
+        advice.is_plain_read &= !rival.contains("no_overtaking");
+        if !is_alone && !self.session.settings().is_read_only() && !rival.contains("unadvised") {
+            let (owner, predictor) = (self.open.kv.owner(), &self.open.attachment.predictor);
+            let new =
+                || Box::new(Scheduling::new(predictor.clone(), self.session.surroundings(), owner));
+            self.open
+                .kv
+                .scheduling
+                .get_or_insert_with(new)
+                .begin_statement(prepared, &mut advice, &rival)
+                .await;
+        }
+        self.open.kv.advise(advice);
     }
 
     /// For a query that is better begun at another partition.

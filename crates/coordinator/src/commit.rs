@@ -3,7 +3,7 @@
 //! The transaction has committed once every partition that it wrote has prepared. The anchor
 //! always counts as one of them, because it keeps the gateway's ticket. The order matters:
 //!
-//! 1. Queued writes are sent, so that all locks are held.
+//! 1. Queued writes are sent, so that all locks are held, and readers that overtook it have ended.
 //! 2. It passes the anchor's gate.
 //! 3. Partitions that it only read prove that its locks there still stand, and free them. This
 //!    comes before any prepare, since whoever finds all the prepares will commit (hazard H3).

@@ -8,6 +8,7 @@
 //! Nor can a lock table see that a session's advisory locks, each a transaction of its own, wait
 //! whenever the session does. A [`Bond`] adds those waits to the graph.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,7 +40,13 @@ impl Site {
         let mut waits = self.leader.waits(age);
         if age.is_zero() || !waits.is_empty() {
             let reason = Reason::SameSession;
-            let wait = |&(waiter, blocker)| Wait { waiter, blocker, reason, writes: true };
+            let wait = |&(waiter, blocker)| Wait {
+                waiter,
+                blocker,
+                reason,
+                writes: true,
+                may_overtake: false,
+            };
             waits.extend(self.bonds.lock().iter().map(wait));
         }
         waits
@@ -76,11 +83,12 @@ impl Coordinator {
         for wait in own.into_iter().filter(is_for_lock) {
             let Some(mut cycle) = cycle_through(wait, &graph) else { continue };
             cycle.retain(is_for_lock);
-            // A reader in it will give way by itself. Letting somebody jump a queue is free too.
-            let chosen =
-                cycle.iter().max_by_key(|it| (it.reason == Reason::QueuedEarlier, it.waiter));
+            // A reader in it will give way by itself, so nobody need be aborted for it.
+            let chosen = cycle
+                .iter()
+                .min_by_key(|it| (it.cost_of_ending().unwrap_or(u8::MAX), Reverse(it.waiter)));
             if chosen == Some(&wait)
-                && (wait.reason == Reason::QueuedEarlier || cycle.iter().all(|it| it.writes))
+                && (wait.cost_of_ending().is_some() || cycle.iter().all(|it| it.writes))
             {
                 leader.break_wait(wait, cycle.iter().all(|it| it.reason == Reason::BothWrite));
                 graph.entry(wait.waiter).or_default().retain(|it| *it != wait);

@@ -21,6 +21,7 @@
 mod bulk_copy;
 mod catch_up;
 mod commit;
+mod contention;
 mod deadlock;
 mod export;
 mod foresight;
@@ -58,6 +59,7 @@ use rookery_transaction::Owner;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
+pub use contention::SerialLock;
 pub use deadlock::Bond;
 pub use export::{Export, Inventory};
 use participant::{Notice, Request};

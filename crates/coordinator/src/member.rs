@@ -63,6 +63,7 @@ pub(crate) struct Member {
     /// The present statement has looked for rows there, or written some.
     pub visited: bool,
     pub wrote: bool,
+    has_waited: bool,
     /// It holds locks on something that was read. The anchor always does: on the layout.
     pub read: bool,
     /// It has shown that its locks stand, and no other member has read anything since.
@@ -83,6 +84,7 @@ impl Member {
         Member {
             place,
             advice,
+            has_waited: false,
             queue,
             queue_bytes,
             flight,
@@ -98,6 +100,10 @@ impl Member {
     pub fn has_queued_writes(&self) -> bool {
         let undoes = |op: &Op| matches!(op, Op::Mark(Mark::RollbackTo(_)));
         self.queue_bytes > 0 || self.wrote && self.queue.iter().any(undoes)
+    }
+
+    pub fn has_waited(&self) -> bool {
+        if let Place::Here(here) = &self.place { here.has_waited() } else { self.has_waited }
     }
 
     pub fn note(&mut self, op: &Op) {
@@ -170,7 +176,9 @@ impl Member {
         self.flight = None;
         let (node, worked) = landed.map_err(|_| kv::Error::LeaderLost)?;
         self.place = Place::At(node);
-        let Worked { answer, witnessed, witness } = worked?;
+        // A request that failed may have waited, too.
+        self.has_waited |= !worked.as_ref().is_ok_and(|worked| !worked.has_waited);
+        let Worked { answer, witnessed, witness, .. } = worked?;
         let for_anchor = witness.map(|term| (node, term));
         Ok((answer, Testimony { for_member: witnessed, for_anchor }))
     }

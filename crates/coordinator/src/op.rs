@@ -71,6 +71,7 @@ pub(crate) enum Op {
     /// Only sends what is queued.
     Flush,
     Reconfirm,
+    Certify,
     CloseGate,
     OpenView,
     ReopenGate,
@@ -300,6 +301,7 @@ impl Op {
             Op::ClaimIdempotencyKey(key) => at.claim_idempotency_key(&key).await.map(done),
             Op::Flush => Ok(Answer::Done),
             Op::Reconfirm => at.reconfirm().await.map(done),
+            Op::Certify => at.certify().await.map(done),
             Op::CloseGate => at.close_gate().await.map(Answer::Flag),
             Op::OpenView => at.open_view().map(done),
             Op::ReopenGate => at.reopen_gate().await.map(Answer::Flag),

@@ -50,6 +50,11 @@ pub(crate) enum Request {
     StatusOf(TransactionId),
     Relayout(Scheme, u64, Insistence),
     RaiseCounters(Counters),
+    TakeSerialLock(Owner, Duration),
+    RenewSerialLock(Owner),
+    FreeSerialLock(Owner),
+    Predictions,
+    StorePredictions(ByteBuf),
     Abandon(u64),
     /// To a source of a move, and the next three from there to its targets.
     Copy(CopyStream, Arc<Transition>),
@@ -81,6 +86,7 @@ pub(crate) struct Worked {
     pub witnessed: bool,
     /// Of the anchor, after the work was done.
     pub witness: Option<u64>,
+    pub has_waited: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,6 +161,19 @@ impl LeaderService for Services {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
+            Request::TakeSerialLock(owner, patience) => {
+                reply(leader.take_serial_lock(owner, patience).await)
+            }
+            Request::RenewSerialLock(owner) => {
+                leader.renew_serial_lock(owner);
+                reply(Ok(()))
+            }
+            Request::FreeSerialLock(owner) => {
+                leader.free_serial_lock(owner);
+                reply(Ok(()))
+            }
+            Request::Predictions => reply(leader.predictions().await),
+            Request::StorePredictions(bytes) => reply(leader.store_predictions(bytes).await),
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
             // A leader that is handing over needs a lull.
             Request::AcceptCopy(_) | Request::ShadowsHave(..) if leader.is_draining() => {
@@ -218,7 +237,12 @@ impl Coordinator {
         if let Some(Join { account, version, age }) = join {
             site.leader.await_wave(age).await;
             if site.leader.is_deposed() {
-                return Ok(Worked { answer: Answer::Departed, witnessed: false, witness: None });
+                return Ok(Worked {
+                    answer: Answer::Departed,
+                    witnessed: false,
+                    witness: None,
+                    has_waited: false,
+                });
             }
             let mut transaction = site.leader.join(owner, account, version).await?;
             transaction.tether(self.nudge(node, owner))?;
@@ -247,7 +271,13 @@ impl Coordinator {
                 None => work.await,
             }
         };
+        let has_waited = transaction.has_waited();
         site.return_guest(transaction, self.env.now());
-        Ok(Worked { answer: answer?, witnessed, witness: self.cluster.witness(owner.anchor) })
+        Ok(Worked {
+            answer: answer?,
+            witnessed,
+            witness: self.cluster.witness(owner.anchor),
+            has_waited,
+        })
     }
 }

@@ -333,6 +333,14 @@ impl Party {
             .map(drop)
     }
 
+    /// OVERTAKE-2. Call it after [`Party::flush`].
+    pub async fn certify(&mut self) -> kv::Result<()> {
+        if !self.members.values().any(Member::has_waited) {
+            return Ok(());
+        }
+        self.broadcast(&self.members_that(|_, it| it.wrote), Op::Certify).await.map(drop)
+    }
+
     /// Drops the queued writes of a statement that has failed, which could only wait or fail too.
     pub fn abandon_writes(&mut self) {
         self.members.values_mut().for_each(|member| member.queue.retain(|op| !op.writes()));

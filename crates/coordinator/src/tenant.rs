@@ -168,6 +168,15 @@ impl TenantTransaction {
         .await
     }
 
+    /// Waits for the readers that have overtaken it. Call it before a commit, after the last statement.
+    pub async fn certify(&mut self) -> kv::Result<()> {
+        match &mut self.0 {
+            Kind::Whole(whole) if !whole.has_waited() => Ok(()),
+            Kind::Whole(whole) => Box::pin(whole.certify()).await,
+            Kind::Split(split) => Box::pin(async { split.party().await?.certify().await }).await,
+        }
+    }
+
     /// For a statement that has failed, and whose writes will therefore be rolled back.
     pub fn abandon_statement(&mut self) {
         if let Kind::Split(split) = &mut self.0 {

@@ -19,7 +19,7 @@ mod transaction;
 
 use serde::{Deserialize, Serialize};
 
-pub use advice::{Advice, QueryId};
+pub use advice::{Advice, QueryId, Upgrade};
 pub use columns::{Access, ColumnId, ColumnSet};
 pub use error::{Error, Result};
 pub use packed::PackedRows;
@@ -47,6 +47,9 @@ impl IndexId {
     /// It has no rows. Its keys are locked for the names in the catalog, so what was read under
     /// such a lock is known to be unchanged only while the [`SchemaVersion`] is.
     pub const NAMES: IndexId = IndexId(10);
+    /// Its one row, at a tenant's home, has what was learned of how the tenant's transactions go on.
+    /// Its keys are also locked for transactions whose commits must wait for a reader.
+    pub const CONTENTION: IndexId = IndexId(14);
     /// The ids between the catalog and this one hold the partition's own records, which do not
     /// count against the tenant's size.
     pub const FIRST_USER: IndexId = IndexId(16);

@@ -1,5 +1,6 @@
 //! A statement's way from its tree to its outcome: plan, lock what the plan uses, and run.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -7,10 +8,11 @@ use rookery_kv::{IndexId, QueryId, Transaction};
 use rookery_syntax::Statement;
 use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::bind::{Binder, Bound};
-use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads};
+use crate::catalog::{Catalog, Entry, Lookups, Oid, Reads, Table};
 use crate::error::KvResult;
 use crate::execute::Frame;
 use crate::explain::Explain;
@@ -30,6 +32,7 @@ const USES_BETWEEN_DRIFT_CHECKS: u32 = 32;
 pub struct Prepared {
     statement: Arc<Statement>,
     id: QueryId,
+    outline: Option<u64>,
     declared: Vec<Option<Type>>,
     search_path: Arc<[String]>,
     catalog: Arc<Catalog>,
@@ -66,6 +69,19 @@ pub struct OutputColumn {
 impl Prepared {
     pub fn id(&self) -> QueryId {
         self.id
+    }
+
+    /// A digest of its command, its tables and its width, which unlike its id is the same for lists
+    /// of any length. `None` unless it reads or writes the rows of a table.
+    pub fn outline(&self) -> Option<u64> {
+        self.outline
+    }
+
+    /// Those of all its tables.
+    pub fn indexes(&self) -> impl Iterator<Item = IndexId> {
+        tables(&self.catalog, &self.bound).flat_map(|table| {
+            std::iter::once(table.rows).chain(table.secondary().map(|index| index.entries))
+        })
     }
 
     pub fn parameters(&self) -> &[Type] {
@@ -346,13 +362,21 @@ impl Context<'_> {
             Action::Explain(_) => Some(describe(&[Explain::output()])),
             _ => None,
         };
-        let sizes = bound.relations.iter().filter_map(|&oid| match catalog.entry(oid)? {
-            Entry::Table(table) => Some((table.rows, self.kv.size(table.rows).rows)),
+        let sizes =
+            tables(catalog, &bound).map(|table| (table.rows, self.kv.size(table.rows).rows));
+        let command = match &action {
+            Action::Query(_) => Some("SELECT"),
+            Action::Write(write) => Some(write.command()),
             _ => None,
+        };
+        let outline = command.filter(|_| tables(catalog, &bound).next().is_some()).map(|command| {
+            let width = columns.as_ref().map(|columns| columns.len());
+            FxBuildHasher.hash_one((command, &bound.relations, bound.writes, width))
         });
         Ok(Prepared {
             statement: statement.clone(),
             id: QueryId(rookery_syntax::normalize(&statement.text).id),
+            outline,
             declared: declared.to_vec(),
             search_path: search_path.clone(),
             catalog: catalog.clone(),
@@ -364,6 +388,13 @@ impl Context<'_> {
             action,
         })
     }
+}
+
+fn tables<'a>(catalog: &'a Catalog, bound: &'a Bound) -> impl Iterator<Item = &'a Table> {
+    bound.relations.iter().filter_map(|&oid| match catalog.entry(oid)? {
+        Entry::Table(table) => Some(&**table),
+        _ => None,
+    })
 }
 
 /// The binder counts a position in bytes, and a client in characters.

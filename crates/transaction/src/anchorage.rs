@@ -245,7 +245,9 @@ impl LocalTransaction {
                 return (waited >= patience).then_some(false);
             }
             for running in shared.harbour.running(owner) {
-                if waited >= FENCE_READERS_AFTER {
+                if waited
+                    >= FENCE_READERS_AFTER.max(shared.locks.patience(running).min(patience / 2))
+                {
                     shared.locks.ask_to_give_way(running);
                     leader.announce(shared);
                 }

@@ -75,7 +75,11 @@ impl Draining<'_> {
             let waited = leader.env.now() - began;
             {
                 let Ok(mut shared) = leader.lock() else { return true };
-                for owner in elders.extract_if(.., |_| waited >= READERS_PATIENCE) {
+                // One that is expected to write would fail if it gave way, so it gets longer to end.
+                let is_due = |owner: &mut Owner| {
+                    waited >= READERS_PATIENCE.max(shared.locks.patience(*owner).min(patience / 2))
+                };
+                for owner in Vec::from_iter(elders.extract_if(.., is_due)) {
                     if shared.open.contains_key(&owner) && !shared.viewers.contains(&owner) {
                         shared.locks.ask_to_give_way(owner);
                         leader.announce(&mut shared);

@@ -24,6 +24,7 @@ use crate::locks::{Claim, LockTable, Verdict};
 use crate::old_views::OldViews;
 use crate::prepared::Prepared;
 use crate::sequence::Sequences;
+use crate::soft_locks::SoftLocks;
 use crate::{Anchorage, LocalTransaction, Meter, Owner, Wait};
 
 const TRANSACTIONS_MAX: usize = 4096;
@@ -87,6 +88,9 @@ pub(crate) struct Shared {
     /// Open transactions that have been aborted from outside, and what to tell them.
     wounded: BTreeMap<Owner, kv::Error>,
     pub locks: LockTable,
+    pub update_locks: SoftLocks,
+    /// Only a tenant's home uses it.
+    pub serial_lock: SoftLocks,
     /// In the order of the log.
     pub lenders: VecDeque<Lender>,
     /// The nodes that make a majority together with this one.
@@ -149,6 +153,8 @@ impl Leader {
             open: BTreeMap::new(),
             wounded: BTreeMap::new(),
             locks: LockTable::default(),
+            update_locks: SoftLocks::default(),
+            serial_lock: SoftLocks::default(),
             lenders: VecDeque::new(),
             partners: Vec::new(),
             waiting: BTreeMap::new(),
@@ -333,14 +339,16 @@ impl Leader {
     /// Who waits for whom here, if anybody has waited for `age`.
     pub fn waits(&self, age: Duration) -> Vec<Wait> {
         let (shared, now) = (self.shared(), self.env.now());
-        let overdue = shared.waiting.values().any(|(since, _)| now - *since >= age);
-        if overdue { shared.locks.waits().collect() } else { Vec::new() }
+        let (soft, soft_since): (Vec<_>, Vec<_>) = shared.soft_waits().unzip();
+        let mut since = shared.waiting.values().map(|(since, _)| *since).chain(soft_since);
+        let overdue = since.any(|since| now - since >= age);
+        if overdue { shared.locks.waits().chain(soft).collect() } else { Vec::new() }
     }
 
     /// Ends a wait that is part of a deadlock across partitions, if it still stands.
     pub fn break_wait(&self, wait: Wait, among_writers: bool) {
         if let Ok(mut shared) = self.lock() {
-            shared.locks.break_wait(wait, among_writers);
+            shared.break_wait(wait, among_writers, self.env.now());
             self.announce(&mut shared);
         }
     }
@@ -348,6 +356,7 @@ impl Leader {
     /// Fails a transaction's wait for a lock, if it is in one. It keeps the locks that it has.
     pub fn interrupt(&self, owner: Owner) -> kv::Result<()> {
         let mut shared = self.lock()?;
+        shared.update_locks.release(owner, self.env.now());
         if let Some((_, waiter)) = shared.waiting.remove(&owner) {
             let _ = waiter.send(Err(kv::Error::Interrupted));
             shared.locks.cancel_wait(owner);
@@ -367,6 +376,7 @@ impl Leader {
         if shared.open.contains_key(&owner) && !shared.prepared.contains_key(&owner) {
             shared.waiting.remove(&owner).map(|(_, waiter)| waiter.send(Err(error.clone())));
             shared.wounded.insert(owner, error);
+            shared.update_locks.release(owner, self.env.now());
             shared.locks.release(owner);
             self.announce(shared);
         }
@@ -529,6 +539,9 @@ impl Leader {
         if shared.harbour.lift(owner) {
             self.changed();
         }
+        if !shared.update_locks.is_empty() {
+            shared.update_locks.release(owner, self.env.now());
+        }
         shared.locks.release(owner);
         self.announce(shared);
     }
@@ -617,6 +630,7 @@ impl Leader {
         }
         self.flush_forgotten(&mut shared);
         self.announce(&mut shared);
+        shared.serial_lock.expire(now);
         if std::mem::take(&mut shared.used) || !shared.open.is_empty() {
             let last_use = shared.used_at.replace(now);
             if std::mem::take(&mut shared.rests) {
@@ -640,6 +654,8 @@ impl Leader {
             self.drop_attachment(&mut shared);
             self.meter.working_set.rest();
             shared.locks.shrink();
+            shared.update_locks.shrink();
+            shared.serial_lock.shrink();
             shared.in_flight.shrink_to_fit();
             shared.lenders.shrink_to_fit();
             shared.confirming.shrink_to_fit();
@@ -657,7 +673,10 @@ impl Leader {
     pub fn is_at_rest(&self) -> bool {
         self.is_idle() && {
             let shared = self.shared.lock();
-            shared.locks.is_empty() && shared.harbour.is_empty() && shared.running.is_empty()
+            shared.locks.is_empty()
+                && shared.update_locks.is_empty()
+                && shared.harbour.is_empty()
+                && shared.running.is_empty()
         }
     }
 
@@ -677,5 +696,12 @@ impl Shared {
 
     pub fn check_unwounded(&self, owner: Owner) -> kv::Result<()> {
         self.wounded.get(&owner).cloned().map_or(Ok(()), Err)
+    }
+
+    /// OVERTAKE-3 and OVERTAKE-4.
+    pub fn check_certified(&mut self, owner: Owner) -> kv::Result<()> {
+        let (among_writers, is_upgrade, other_statement) = (false, false, None);
+        let deadlock = kv::Error::Deadlock { among_writers, is_upgrade, other_statement };
+        self.locks.bar_overtaking(owner).map_err(|_| deadlock)
     }
 }

@@ -14,6 +14,10 @@
 //! while it held them, so it simply goes on reading there. If it later wants to write, it locks
 //! its reads again and checks that they are unchanged.
 //!
+//! Most applications never retry, so aborts are avoided where they can be. A transaction that is
+//! expected to write is slower to give way, and keeps others like it from reading what it is expected
+//! to write (`soft_locks`).
+//!
 //! A transaction that spans partitions has a [`LocalTransaction`] at each. This crate keeps what a
 //! partition must know of it (`anchorage`, `prepared`), and knows nothing of how they are reached.
 //!
@@ -34,12 +38,14 @@ mod meter;
 mod old_views;
 mod outcome;
 mod overflow;
+mod predictions;
 mod prepared;
 mod read;
 mod restore;
 mod sequence;
 mod shadow;
 mod shadow_copy;
+mod soft_locks;
 mod spill;
 mod staging;
 mod transaction;
@@ -58,4 +64,5 @@ pub use rookery_partition::{ShadowStep, Shadowing, State, Tally};
 pub use sequence::{Drawn, Streak};
 pub use shadow::{Changes, IndexKey};
 pub use shadow_copy::{CopyBatch, CopyStream};
+pub use soft_locks::SoftWait;
 pub use transaction::LocalTransaction;

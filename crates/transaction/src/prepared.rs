@@ -116,6 +116,7 @@ impl LocalTransaction {
         let applied = {
             let mut shared = leader.lock()?;
             shared.check_unwounded(owner)?;
+            shared.check_certified(owner)?;
             let holds = [self.hold.take(), lane.as_mut().and_then(|lane| lane.hold.take())];
             let since = Some(leader.env.now());
             shared

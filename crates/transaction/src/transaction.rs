@@ -24,8 +24,9 @@ use crate::locks::{Claim, Owner, Role};
 use crate::overflow::may_overflow;
 use crate::prepared::STUCK_AFTER;
 use crate::read::{BATCH_ROWS_MAX, Glimpse, Reader};
+use crate::soft_locks::{self, Kind};
 use crate::staging::Staging;
-use crate::{Anchorage, Leader, Nudge, Receipt, sequence};
+use crate::{Anchorage, Leader, Nudge, Receipt, SoftWait, sequence};
 
 /// A writer waits this long for a transaction that has only read, which then gives way.
 const WRITER_PATIENCE: Duration = Duration::from_millis(10);
@@ -38,6 +39,7 @@ const READER_PATIENCE: Duration = Duration::from_millis(100);
 const PASSING_MAX: Duration = Duration::from_millis(500);
 /// A transaction that reads more than this after giving way can no longer go on to write.
 pub(crate) const UNLOCKED_READS_MAX: usize = 4096;
+const UPDATE_LOCKS_MAX: usize = 256;
 const CALLS_BETWEEN_YIELDS: usize = 256;
 
 /// Dropping it rolls it back.
@@ -67,6 +69,9 @@ pub struct LocalTransaction {
     pub(crate) ahead: Option<Box<Ahead>>,
     lock_timeout: Option<Duration>,
     advice: Advice,
+    /// How many it has asked for.
+    update_locks: usize,
+    has_waited: bool,
     /// The last statement behind which it gave up waiting.
     held_up_by: Option<kv::QueryId>,
     confirmed: bool,
@@ -127,6 +132,8 @@ impl LocalTransaction {
             ahead: None,
             lock_timeout: None,
             advice: Advice::default(),
+            update_locks: 0,
+            has_waited: false,
             held_up_by: None,
             confirmed: false,
             sequence_round: None,
@@ -205,7 +212,45 @@ impl LocalTransaction {
     }
 
     pub fn advise(&mut self, advice: Advice) {
-        self.advice = advice;
+        let patience = std::mem::replace(&mut self.advice, advice).patience;
+        let is_news = patience != advice.patience && matches!(self.mode, Mode::Reading);
+        if (is_news || self.update_locks > 0)
+            && let Ok(mut shared) = self.leader.lock()
+        {
+            shared.locks.set_patience(self.owner, advice.patience);
+            shared.update_locks.renew(self.owner, self.leader.env.now());
+        }
+    }
+
+    /// Whether it has waited for a lock here. One that has waited nowhere cannot have been overtaken.
+    pub fn has_waited(&self) -> bool {
+        self.has_waited
+    }
+
+    /// OVERTAKE-2. Call it once all other locks are held, at every partition that was written.
+    pub async fn certify(&mut self) -> kv::Result<()> {
+        loop {
+            let Err(marker) = self.leader.lock_for(self.owner)?.locks.bar_overtaking(self.owner)
+            else {
+                return Ok(());
+            };
+            self.take(marker).await?;
+        }
+    }
+
+    fn update_lock_for(&mut self, read: &Claim) -> Option<Claim> {
+        let is_locking = matches!(self.mode, Mode::Reading | Mode::Writing);
+        let lock = soft_locks::update_lock_for(read, &self.advice);
+        let lock = lock.filter(|_| is_locking && self.update_locks < UPDATE_LOCKS_MAX)?;
+        self.update_locks += 1;
+        Some(lock)
+    }
+
+    async fn take_update_lock(&mut self, claim: Claim) {
+        let (owner, patience) = (self.owner, self.advice.patience);
+        let wait = self.leader.take_soft_lock(Kind::Update, owner, claim, patience).await;
+        // If the leader is lost, a transaction that has given way meanwhile can still read.
+        self.has_waited |= wait != Ok(SoftWait::None);
     }
 
     /// Must succeed before anything that the transaction has read reaches a client (R1, R3).
@@ -299,6 +344,7 @@ impl LocalTransaction {
         let applied = {
             let mut shared = self.leader.lock()?;
             shared.check_unwounded(self.owner)?;
+            shared.check_certified(self.owner)?;
             if plain && entry.len() <= LENDER_BYTES_MAX && anchorage.is_some() {
                 shared.lenders.push_back((self.owner, entry.clone()));
                 shared.locks.lend(self.owner);
@@ -357,7 +403,10 @@ impl LocalTransaction {
             self.intend_to_write().await?;
         }
         let leader = self.leader.clone();
-        claim.statement = self.advice.statement;
+        claim = claim.advised(&self.advice);
+        if let Some(lock) = self.update_lock_for(&claim) {
+            Box::pin(self.take_update_lock(lock)).await;
+        }
         let to_write = (!claim.access.writes().is_empty()).then(|| claim.clone());
         loop {
             let (sender, verdict);
@@ -387,6 +436,7 @@ impl LocalTransaction {
                 shared.locks.wait(self.owner, claim.clone());
                 leader.announce(&mut shared);
             }
+            self.has_waited = true;
             let (began, waited) = (leader.env.now(), self.wait_for(verdict).await);
             if self.account.is_some() {
                 let lock_wait_micros = (leader.env.now() - began).as_micros() as u64;
@@ -441,9 +491,15 @@ impl LocalTransaction {
         if !access.writes().is_empty() {
             self.intend_to_write().await?;
         }
-        let (leader, mut claim) = (self.leader.clone(), Claim::key(index, key, access));
-        claim.statement = self.advice.statement;
+        let (leader, claim) =
+            (self.leader.clone(), Claim::key(index, key, access).advised(&self.advice));
         let mut shared = leader.lock_for(self.owner)?;
+        if let Some(lock) = self.update_lock_for(&claim) {
+            let (patience, now) = (self.advice.patience, leader.env.now());
+            if shared.update_locks.try_acquire(self.owner, lock, patience, now).is_err() {
+                return Ok(false);
+            }
+        }
         Ok(self.kept_view(&mut shared).is_some()
             || shared.locks.try_acquire(self.owner, claim).is_ok())
     }
@@ -456,7 +512,7 @@ impl LocalTransaction {
             if shared.locks.try_acquire(owner, claim.clone()).is_ok() {
                 return Some(true);
             }
-            shared.locks.clear_readers(owner, &claim);
+            shared.locks.clear_readers(owner, &claim, Duration::MAX);
             let granted = shared.locks.try_acquire(owner, claim.clone()).is_ok();
             leader.announce(shared);
             let leaving =
@@ -477,9 +533,10 @@ impl LocalTransaction {
         let writing = matches!(self.mode, Mode::Writing);
         loop {
             let patience = match (self.tethered, writing) {
-                (true, _) => TETHERED_PATIENCE,
+                (true, false) => TETHERED_PATIENCE.max(self.advice.patience),
+                (true, true) => TETHERED_PATIENCE,
                 (false, true) => WRITER_PATIENCE,
-                (false, false) => READER_PATIENCE,
+                (false, false) => READER_PATIENCE.max(self.advice.patience),
             };
             if let Ok(verdict) = env.timeout(patience, &mut verdict).await {
                 return verdict.unwrap_or(Err(kv::Error::LeaderLost));
@@ -495,7 +552,7 @@ impl LocalTransaction {
             }
             if writing {
                 if !self.tethered || shared.harbour.is_worth_a_pause(env.now() - began, env.now()) {
-                    shared.locks.clear_readers_before(self.owner);
+                    shared.locks.clear_readers_before(self.owner, env.now() - began);
                 }
             } else if shared.waiting.contains_key(&self.owner) {
                 shared.locks.ask_to_give_way(self.owner);
@@ -686,6 +743,9 @@ impl Transaction for LocalTransaction {
             self.kept_view(&mut shared);
             shared.viewers.remove(&self.owner);
             shared.locks.set_role(self.owner, Role::Writer);
+            if self.account.is_some() {
+                shared.locks.allow_overtaking(self.owner);
+            }
         }
         let Mode::GaveWay(kept) = std::mem::replace(&mut self.mode, Mode::Writing) else {
             return Ok(());

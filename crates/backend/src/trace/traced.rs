@@ -16,6 +16,7 @@ use rookery_value::Value;
 use rookery_value::key::{self, Order};
 
 use super::Sample;
+use crate::contention::{Accesses, Scheduling};
 
 /// Of each batch that a scan returns.
 const SCANNED_ROWS_MAX: usize = 16;
@@ -23,16 +24,41 @@ const SCANNED_ROWS_MAX: usize = 16;
 pub(crate) struct Traced {
     inner: TenantTransaction,
     sample: Option<Box<Sample>>,
+    /// Only a transaction of several statements has it.
+    pub scheduling: Option<Box<Scheduling>>,
+    /// The values that the step has drawn, if they are kept for a replay.
+    pub draws: Option<Vec<i64>>,
+    /// Those that it is to draw again.
+    pub redraws: std::collections::VecDeque<i64>,
 }
 
 impl Traced {
     pub fn new(inner: TenantTransaction, sample: Option<Box<Sample>>) -> Traced {
-        Traced { inner, sample }
+        Traced { inner, sample, scheduling: None, draws: None, redraws: Default::default() }
     }
 
     pub fn kv(&mut self) -> &mut dyn Transaction {
         let records = self.sample.as_ref().is_some_and(|sample| !sample.recording.is_bulk());
-        if records { self } else { self.inner.kv() }
+        if records || self.draws.is_some() || self.accesses().is_some() {
+            self
+        } else {
+            self.inner.kv()
+        }
+    }
+
+    fn accesses(&mut self) -> Option<&mut Accesses> {
+        self.scheduling.as_mut()?.accesses.as_mut().filter(|accesses| !accesses.is_full())
+    }
+
+    fn note_key_lock(&mut self, index: IndexId, key: &[u8], access: Access, is_absent: bool) {
+        self.accesses().into_iter().for_each(|it| it.note_key(index, key, access, is_absent));
+    }
+
+    fn note_scan(&mut self, scan: &Scan) {
+        self.note_range(scan.index, &scan.range);
+        self.accesses()
+            .into_iter()
+            .for_each(|it| it.note_range(scan.index, &scan.range, scan.access));
     }
 
     pub fn name_statement(&mut self, text: &str) {
@@ -125,7 +151,7 @@ impl Spread for Traced {
     }
 
     async fn sift(&mut self, scan: &mut Scan, fragment: &[u8]) -> Result<Vec<Pair>> {
-        self.note_range(scan.index, &scan.range);
+        self.note_scan(scan);
         let rows = self.inner_spread().sift(scan, fragment).await?;
         self.note_rows(scan, &rows);
         Ok(rows)
@@ -137,7 +163,7 @@ impl Spread for Traced {
         fragment: &[u8],
         rests: &mut Vec<KeyRange>,
     ) -> Result<Vec<Pair>> {
-        self.note_range(scan.index, &scan.range);
+        self.note_scan(scan);
         self.inner_spread().fold(scan, fragment, rests).await
     }
 }
@@ -151,7 +177,9 @@ impl Transaction for Traced {
         access: Access,
         sees: Sees,
     ) -> Result<Option<Vec<u8>>> {
-        let found = self.inner.kv().get(index, key, access, sees).await?;
+        let found = self.inner.kv().get(index, key, access, sees).await;
+        self.note_key_lock(index, key, access, found == Ok(None));
+        let found = found?;
         match &found {
             Some(row) => self.note_read(index, key, row, access),
             None => self.note(Act::Miss, index, key, &[]),
@@ -160,7 +188,7 @@ impl Transaction for Traced {
     }
 
     async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>> {
-        self.note_range(scan.index, &scan.range);
+        self.note_scan(scan);
         let rows = self.inner.kv().scan(scan).await?;
         self.note_rows(scan, &rows);
         Ok(rows)
@@ -177,11 +205,13 @@ impl Transaction for Traced {
 
     async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()> {
         self.note_range(index, range);
+        self.accesses().into_iter().for_each(|it| it.note_range(index, range, access));
         self.inner.kv().lock_range(index, range, access).await
     }
 
     async fn insert(&mut self, index: IndexId, key: &[u8], row: Vec<u8>) -> Result<()> {
         self.note(Act::Insert, index, key, &row);
+        self.note_key_lock(index, key, Access::EXCLUSIVE, true);
         self.inner.kv().insert(index, key, row).await
     }
 
@@ -189,12 +219,14 @@ impl Transaction for Traced {
         let inserted = self.inner.kv().insert_together(index, rows).await?;
         for (key, row) in rows.iter().take_while(|_| inserted) {
             self.note(Act::Insert, index, key, row);
+            self.note_key_lock(index, key, Access::EXCLUSIVE, true);
         }
         Ok(inserted)
     }
 
     async fn delete(&mut self, index: IndexId, key: &[u8], old: &[u8]) -> Result<()> {
         self.note(Act::Delete, index, key, old);
+        self.note_key_lock(index, key, Access::EXCLUSIVE, false);
         self.inner.kv().delete(index, key, old).await
     }
 
@@ -217,6 +249,7 @@ impl Transaction for Traced {
         access: Access,
         wait: Wait,
     ) -> Result<bool> {
+        self.note_key_lock(index, key, access, false);
         self.inner.kv().lock(index, key, access, wait).await
     }
 
@@ -269,7 +302,11 @@ impl Transaction for Traced {
     }
 
     async fn sequence_next(&mut self, id: SequenceId, rule: &SequenceRule) -> Result<Option<i64>> {
+        if let Some(value) = self.redraws.pop_front() {
+            return Ok(Some(value));
+        }
         let drawn = self.inner.kv().sequence_next(id, rule).await?;
+        self.draws.iter_mut().for_each(|draws| draws.extend(drawn));
         if let Some((value, sample)) = drawn.zip(self.sample.as_mut()) {
             let mut bytes = Vec::new();
             key::encode(&Value::Int(value), Order::ASCENDING, &mut bytes);

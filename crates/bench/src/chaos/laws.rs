@@ -80,13 +80,14 @@ const MISCHIEF: &[&str] = &[
 
 /// Makes up one transaction, and runs it once.
 pub async fn improvise(session: &mut Session) -> Result<(), Error> {
-    match session.below(16) {
+    match session.below(18) {
         0..3 => transfer(session).await?,
         3..5 => fly(session).await?,
         5..8 => make_mischief(session).await?,
         8 => add_up_slowly(session).await?,
         9 => read_stamps(session).await?,
         10..14 => flocks::improvise(session).await?,
+        14..16 => transfer_by_reading(session).await?,
         _ => {
             let (sql, lawful) = session.pick(LAWS);
             session.intend(Intent::Read, &[]).await?;
@@ -139,6 +140,24 @@ async fn transfer(session: &mut Session) -> Result<(), Error> {
     let add = "UPDATE chaos_accounts SET balance = balance + $2 WHERE id = $1 RETURNING id::text";
     expect(session, add, &[first, amount], first).await?;
     expect(session, add, &[second, -amount], second).await
+}
+
+/// As an ORM would: it reads the balances in no fixed order, and writes what it makes of them. So it
+/// takes update locks and the serial lock, and a lost update changes the sum.
+async fn transfer_by_reading(session: &mut Session) -> Result<(), Error> {
+    let from = session.below(ACCOUNTS);
+    let to = (from + 1 + session.below(ACCOUNTS - 1)) % ACCOUNTS;
+    session.intend(Intent::Write, &[]).await?;
+    session.begin().await?;
+    let mut balances = Vec::new();
+    for account in [from, to] {
+        let read = "SELECT balance::text FROM chaos_accounts WHERE id = $1";
+        balances.push(only_number(&session.query(read, &[account]).await?).unwrap_or_default());
+    }
+    let amount = session.below(balances[0] + 1);
+    let set = "UPDATE chaos_accounts SET balance = $2 WHERE id = $1 RETURNING id::text";
+    expect(session, set, &[from, balances[0] - amount], from).await?;
+    expect(session, set, &[to, balances[1] + amount], to).await
 }
 
 async fn fly(session: &mut Session) -> Result<(), Error> {

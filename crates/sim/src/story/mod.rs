@@ -495,4 +495,6 @@ stories! {
     Sql:
     borrowed_row
     borrowed_row_of_a_split_tenant
+    overtaken_writer
+    overtaken_writer_of_a_split_tenant
 }

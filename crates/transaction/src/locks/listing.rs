@@ -42,7 +42,20 @@ impl Leader {
             ListedLock { owner: *owner, index: claim.index, key, access: claim.access, wait }
         });
         let by_key = keyed.iter().flat_map(|&index| table.held_by_key(index));
-        awaited.chain(table.held_by_class(keyed)).chain(by_key).take(count_max).collect()
+        // A session that waits for a soft lock is shown to be blocked, like any other.
+        let soft = shared.soft_waits().map(|(wait, since)| ListedLock {
+            owner: wait.waiter,
+            index: shared.update_locks.awaited_index(wait.waiter).unwrap_or(IndexId::CONTENTION),
+            key: None,
+            access: Access::EXISTS,
+            wait: Some((wall_clock - (now - since), BTreeSet::from([wait.blocker]))),
+        });
+        awaited
+            .chain(soft)
+            .chain(table.held_by_class(keyed))
+            .chain(by_key)
+            .take(count_max)
+            .collect()
     }
 }
 

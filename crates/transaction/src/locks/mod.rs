@@ -5,13 +5,15 @@
 //! Waiting is first come, first served, so that a stream of readers cannot starve a writer. Each
 //! waiter points at one transaction that it cannot pass, and is looked at again when that one
 //! leaves. A deadlock is a cycle of those pointers, found at the moment that it closes. It costs an
-//! abort only if nobody in it can jump a queue and nobody in it has only read.
+//! abort only if nobody in it can jump a queue, give way, or read around a writer (`overtaking`).
 
 mod holders;
 mod listing;
+mod overtaking;
 mod stale;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange, QueryId};
 use rookery_layout::PartitionId;
@@ -21,6 +23,7 @@ use smallvec::SmallVec;
 
 use holders::Holders;
 pub use listing::ListedLock;
+use overtaking::Overtaking;
 use stale::{REMOVED_AT_ONCE_MAX, Stale};
 
 use crate::transaction::UNLOCKED_READS_MAX;
@@ -65,6 +68,21 @@ pub struct Wait {
     pub reason: Reason,
     /// If not, the waiter will give way sooner or later, and need not be aborted.
     pub writes: bool,
+    pub may_overtake: bool,
+}
+
+impl Wait {
+    /// Of the waits in a deadlock, the one for which this is least is ended. `None` if that would
+    /// abort its transaction.
+    pub fn cost_of_ending(&self) -> Option<u8> {
+        match self.reason {
+            Reason::SerialLock => Some(0),
+            Reason::QueuedEarlier => Some(1),
+            _ if self.may_overtake => Some(2),
+            Reason::UpdateLock => Some(3),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -75,7 +93,8 @@ pub(crate) struct Claim {
     /// Whether it may pass the locks of those that lend.
     passes: bool,
     /// The statement that asked for it.
-    pub statement: Option<QueryId>,
+    statement: Option<QueryId>,
+    is_plain_read: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -118,6 +137,11 @@ struct Holdings {
     /// The classes whose locks have been replaced by a span.
     spanned: Vec<Class>,
     role: Role,
+    /// How long a writer waits before it has this one give way, beyond what it waits for any reader.
+    patience: Duration,
+    overtaking: Overtaking,
+    /// The writers that it has overtaken.
+    overtaken: Vec<Owner>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -155,6 +179,9 @@ pub enum Reason {
     QueuedEarlier,
     /// Both are one session's, so the waiter cannot end while the other waits. No lock table says this.
     SameSession,
+    /// These two are for advisory waits, which are kept apart from the lock table (`soft_locks`).
+    UpdateLock,
+    SerialLock,
 }
 
 impl Claim {
@@ -165,11 +192,29 @@ impl Claim {
             access,
             passes: false,
             statement: None,
+            is_plain_read: false,
         }
     }
 
     pub fn range(index: IndexId, range: KeyRange, access: Access) -> Claim {
-        Claim { index, span: Span::Range(range), access, passes: false, statement: None }
+        Claim {
+            index,
+            span: Span::Range(range),
+            access,
+            passes: false,
+            statement: None,
+            is_plain_read: false,
+        }
+    }
+
+    pub fn advised(self, advice: &kv::Advice) -> Claim {
+        let is_plain_read = advice.is_plain_read && self.reads_rows();
+        Claim { statement: advice.statement, is_plain_read, ..self }
+    }
+
+    /// Whether it only reads, and in one of the tenant's tables.
+    pub fn reads_rows(&self) -> bool {
+        self.index >= IndexId::FIRST_USER && self.access.writes().is_empty()
     }
 
     pub fn passing(self) -> Claim {
@@ -320,6 +365,14 @@ impl LockTable {
         self.holdings.entry(owner).or_default().role = role;
     }
 
+    pub fn set_patience(&mut self, owner: Owner, patience: Duration) {
+        self.holdings.entry(owner).or_default().patience = patience;
+    }
+
+    pub fn patience(&self, owner: Owner) -> Duration {
+        self.holdings.get(&owner).map_or(Duration::ZERO, |holdings| holdings.patience)
+    }
+
     /// Lets those who wait for `owner`, and may pass a lender, do so.
     pub fn lend(&mut self, owner: Owner) {
         self.set_role(owner, Role::Lender);
@@ -355,36 +408,48 @@ impl LockTable {
     }
 
     pub fn waits(&self) -> impl Iterator<Item = Wait> {
-        self.waiters.iter().map(|&Waiter { owner: waiter, blocker, .. }| Wait {
-            waiter,
-            blocker: blocker.owner,
-            reason: blocker.reason,
-            writes: self.is_writer(waiter),
-        })
+        self.waiters.iter().map(|waiter| self.describe(waiter))
     }
 
-    /// Lets a waiter jump the queue if that is all that holds it up, and otherwise fails its wait.
+    pub fn wait_of(&self, owner: Owner) -> Option<Wait> {
+        Some(self.describe(&self.waiters[self.position(owner)?]))
+    }
+
+    fn describe(&self, waiter: &Waiter) -> Wait {
+        Wait {
+            waiter: waiter.owner,
+            blocker: waiter.blocker.owner,
+            reason: waiter.blocker.reason,
+            writes: self.is_writer(waiter.owner),
+            may_overtake: self.may_overtake(waiter),
+        }
+    }
+
+    /// Lets a waiter jump the queue or overtake, if it can, and otherwise fails its wait.
     pub fn break_wait(&mut self, wait: Wait, among_writers: bool) {
         let Some(position) = self.waits().position(|standing| standing == wait) else { return };
         let unblocked = self.end_wait(position, among_writers);
         self.reconsider(unblocked);
     }
 
-    /// Makes every transaction that has only read, and that holds up `waiter`, give way.
-    pub fn clear_readers_before(&mut self, waiter: Owner) {
+    /// Makes every transaction that has only read, and that holds up `waiter`, give way, unless it
+    /// is to be waited for longer.
+    pub fn clear_readers_before(&mut self, waiter: Owner, waited: Duration) {
         if let Some(position) = self.position(waiter) {
-            self.clear_readers(waiter, &self.waiters[position].claim.clone());
+            self.clear_readers(waiter, &self.waiters[position].claim.clone(), waited);
         }
     }
 
-    pub fn clear_readers(&mut self, owner: Owner, claim: &Claim) {
+    pub fn clear_readers(&mut self, owner: Owner, claim: &Claim, waited: Duration) {
         // A range may have any number of writers' keys in it.
         if matches!(claim.span, Span::Range(_)) && !self.has_reader(claim.index) {
             return;
         }
         let holders = self.conflicting(owner, claim);
-        let mut readers: Vec<_> =
-            holders.map(|it| it.owner).filter(|&it| !self.is_writer(it)).collect();
+        let mut readers: Vec<_> = holders
+            .map(|it| it.owner)
+            .filter(|&it| !self.is_writer(it) && self.patience(it) <= waited)
+            .collect();
         readers.sort_unstable();
         readers.dedup();
         let unblocked = readers.into_iter().flat_map(|reader| self.evict(reader)).collect();
@@ -439,6 +504,10 @@ impl LockTable {
         self.holdings.iter().any(|(&owner, it)| on_index(it) && !self.is_writer(owner))
     }
 
+    fn expects_to_write(&self, owner: Owner) -> bool {
+        self.is_writer(owner) || !self.patience(owner).is_zero()
+    }
+
     fn position(&self, owner: Owner) -> Option<usize> {
         self.waiters.iter().position(|waiter| waiter.owner == owner)
     }
@@ -457,6 +526,7 @@ impl LockTable {
             !access.writes().overlaps(ColumnSet::EXISTENCE) && self.role(holder) == Role::Lender
         };
         let locks = self.clashing(owner, claim).filter(move |lock| !(claim.passes && lends(lock)));
+        let locks = locks.filter(move |lock| !self.has_overtaken(owner, claim, lock.0));
         locks.map(|(owner, access)| {
             let both_write = access.writes().overlaps(claim.access.writes());
             Blocker {
@@ -650,6 +720,12 @@ impl LockTable {
             return self.end_wait(queued, false);
         }
         let mut owners = cycle.iter().map(|&position| self.waiters[position].owner);
+        if let Some(reader) = owners.clone().find(|&owner| !self.expects_to_write(owner)) {
+            return self.evict(reader);
+        }
+        if let Some(&reading) = cycle.iter().find(|&&it| self.may_overtake(&self.waiters[it])) {
+            return self.end_wait(reading, false);
+        }
         if let Some(reader) = owners.find(|&owner| !self.is_writer(owner)) {
             return self.evict(reader);
         }
@@ -658,10 +734,13 @@ impl LockTable {
     }
 
     fn end_wait(&mut self, position: usize, among_writers: bool) -> Vec<Owner> {
-        let Waiter { owner, blocker, jumps_queue, .. } = &mut self.waiters[position];
-        let owner = *owner;
+        let Waiter { owner, blocker, .. } = self.waiters[position];
         if blocker.reason == Reason::QueuedEarlier {
-            *jumps_queue = true;
+            self.waiters[position].jumps_queue = true;
+            return vec![owner];
+        }
+        if self.may_overtake(&self.waiters[position]) {
+            self.overtake(owner, blocker.owner);
             return vec![owner];
         }
         let is_upgrade = self.holds_against(owner, &self.waiters[position].claim).is_some();

@@ -26,6 +26,12 @@ enum Command {
     Sweep,
     /// How many keys are in the table.
     Keys,
+    /// Like `read`, in a plain query.
+    Query(char, String, String),
+    /// It is expected to write, though it has only read.
+    Expect(char),
+    /// It is about to commit.
+    Certify(char),
 }
 
 #[derive(Default)]
@@ -50,8 +56,9 @@ fn claim(keys: &str, columns: &str, writes: bool) -> Claim {
 
 impl Runner {
     fn acquire(&mut self, name: char, claim: Claim) -> String {
-        if claim.class().1 {
+        if claim.class().1 && !self.0.is_writer(owner(name)) {
             self.0.set_role(owner(name), Role::Writer);
+            self.0.allow_overtaking(owner(name));
         }
         let Err(claim) = self.0.try_acquire(owner(name), claim) else {
             return format!("{name} locks\n");
@@ -85,7 +92,18 @@ impl goldenscript::Runner for Runner {
                 }
             }
             Command::End(name) => self.0.release(owner(*name)),
-            Command::Insist(name) => self.0.clear_readers_before(owner(*name)),
+            Command::Insist(name) => self.0.clear_readers_before(owner(*name), Duration::ZERO),
+            Command::Query(name, keys, columns) => {
+                let advice = kv::Advice { is_plain_read: true, ..kv::Advice::default() };
+                told = self.acquire(*name, claim(keys, columns, false).advised(&advice))
+            }
+            Command::Expect(name) => self.0.set_patience(owner(*name), Duration::from_secs(1)),
+            Command::Certify(name) => {
+                told = match self.0.bar_overtaking(owner(*name)) {
+                    Ok(()) => format!("{name} may commit\n"),
+                    Err(marker) => self.acquire(*name, marker),
+                }
+            }
             Command::Tether(name) => self.0.set_role(owner(*name), Role::Tethered),
             Command::Sweep => while self.0.sweep() {},
             Command::Keys => {
@@ -113,7 +131,9 @@ impl goldenscript::Runner for Runner {
 
 #[test]
 fn stories_read_as_written() {
-    for name in ["columns", "ranges", "queues", "deadlocks", "giving_way", "bulk", "stale"] {
+    for name in
+        ["columns", "ranges", "queues", "deadlocks", "giving_way", "bulk", "stale", "overtaking"]
+    {
         goldenscript::run(&mut Runner::default(), format!("stories/{name}")).unwrap();
     }
 }

@@ -23,6 +23,8 @@ pub mod scale;
 mod schema;
 mod session;
 #[cfg(test)]
+mod shoppers;
+#[cfg(test)]
 mod sizing;
 #[cfg(test)]
 mod slow_nodes;

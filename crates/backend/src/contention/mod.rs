@@ -1,0 +1,171 @@
+//! Keeping the transactions of an application that never retries from aborting each other.
+//!
+//! Such an application reads a row, and some statements later writes it. Once two have read it, one must
+//! fail, so the second must be kept from reading. That takes a prediction. The `accesses` of transactions
+//! are recorded, a `model` learns from them what follows each statement, and before each statement a
+//! [`Scheduling`] acts on that:
+//!
+//! - a read that is expected to be written takes an update lock;
+//! - a transaction that is expected to write is slow to give way;
+//! - one that will take update locks in no fixed order holds the serial lock until it has them all;
+//! - one of which nothing is known yet holds the serial lock to its end.
+//!
+//! Those locks are soft (see `rookery_transaction`), so nothing here can change an answer. A lone
+//! statement and a read-only transaction are left alone: the gateway retries the one, and the other
+//! cannot fail. See `journal/avoiding-aborts.md`.
+
+mod accesses;
+mod model;
+mod predictor;
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_coordinator::SerialLock;
+use rookery_kv::Advice;
+use rookery_sql::Prepared;
+use rookery_transaction::{Owner, SoftWait};
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
+
+pub(crate) use accesses::Accesses;
+use model::{Context, News, Prediction};
+pub(crate) use predictor::{Predictor, Surroundings};
+
+/// Later kinds of statement no longer change a transaction's context.
+const OUTLINES_MAX: usize = 128;
+
+/// One transaction's dealings with its predictor. It is learned from when this is dropped.
+pub(crate) struct Scheduling {
+    predictor: Arc<Predictor>,
+    surroundings: Surroundings,
+    owner: Owner,
+    outlines: SmallVec<[u64; 8]>,
+    patience: Duration,
+    pub accesses: Option<Accesses>,
+    /// Its last statement did not end well, so it may have had more to do.
+    is_cut_short: bool,
+    serial_lock: Option<SerialLock>,
+    is_unsure: bool,
+    has_update_locks: bool,
+}
+
+impl Scheduling {
+    pub fn new(predictor: Arc<Predictor>, surroundings: Surroundings, owner: Owner) -> Scheduling {
+        let now = surroundings.env.now();
+        Scheduling {
+            accesses: predictor.wants_sample(now).then(|| Accesses::new(now)),
+            predictor,
+            surroundings,
+            owner,
+            outlines: SmallVec::new(),
+            patience: Duration::ZERO,
+            is_cut_short: false,
+            serial_lock: None,
+            is_unsure: false,
+            has_update_locks: false,
+        }
+    }
+
+    /// Waits for the serial lock if the statement needs it, and adds what is predicted to `advice`.
+    pub async fn begin_statement(&mut self, prepared: &Prepared, advice: &mut Advice, rival: &str) {
+        self.is_cut_short = true;
+        self.serial_lock.iter_mut().for_each(SerialLock::renew);
+        if let Some(outline) = prepared.outline() {
+            if !self.predictor.is_loaded() {
+                Box::pin(self.predictor.load(&self.surroundings)).await;
+            }
+            let context = self.enter(outline, !prepared.is_pure_read());
+            let mut prediction = self.predict(context, prepared);
+            if rival.contains("queue_all") {
+                if self.serial_lock.is_none() {
+                    Box::pin(self.take_serial_lock()).await;
+                }
+                advice.patience = self.patience;
+                return;
+            }
+            if rival.contains("no_serial_lock") {
+                if prediction.patience.is_none() {
+                    let slots = prediction.upgrades.iter_mut();
+                    slots.zip(prepared.indexes()).for_each(|(slot, index)| {
+                        *slot = Some(rookery_kv::Upgrade { index, inserts: false })
+                    });
+                    self.patience = self.patience.max(Duration::from_secs(1));
+                }
+            } else if self.serial_lock.is_none() && (self.is_unsure || prediction.enters_hazard) {
+                tracing::debug!(
+                    statement = prepared.id().0,
+                    ?prediction,
+                    "a transaction takes the serial lock"
+                );
+                Box::pin(self.take_serial_lock()).await;
+                // Those who were ahead in the queue have been learned from.
+                self.is_unsure = false;
+                prediction = self.predict(context, prepared);
+            }
+            if !(self.is_unsure || prediction.enters_hazard || prediction.has_hazard_ahead) {
+                self.serial_lock = None;
+            }
+            advice.upgrades = prediction.upgrades;
+            self.has_update_locks |= prediction.upgrades[0].is_some();
+        }
+        advice.patience = self.patience;
+    }
+
+    pub fn end_statement(&mut self) {
+        self.is_cut_short = false;
+        self.serial_lock.iter_mut().for_each(SerialLock::renew);
+    }
+
+    /// For a transaction that may be begun again elsewhere, and would then wait for itself. Returns
+    /// whether it now holds no soft lock.
+    pub fn let_drift(&mut self) -> bool {
+        if !self.has_update_locks {
+            self.serial_lock = None;
+        }
+        !self.has_update_locks
+    }
+
+    fn enter(&mut self, outline: u64, writes: bool) -> Context {
+        let history = self.outlines.iter().fold(0, |sum: u64, it| sum.wrapping_add(*it));
+        let context = Context(FxBuildHasher.hash_one((history, outline)));
+        if self.outlines.len() < OUTLINES_MAX && !self.outlines.contains(&outline) {
+            self.outlines.push(outline);
+        }
+        self.accesses.iter_mut().for_each(|it| it.begin_statement(context, writes));
+        context
+    }
+
+    fn predict(&mut self, context: Context, prepared: &Prepared) -> Prediction {
+        let prediction = self.predictor.model.read().predict(context, prepared.indexes());
+        match prediction.patience {
+            Some(patience) => self.patience = patience,
+            None => self.predictor.meet_new_context(),
+        }
+        // Writes that nothing was read for take their locks as they would in PostgreSQL.
+        self.is_unsure |= prediction.is_unsure && prepared.is_pure_read();
+        prediction
+    }
+
+    async fn take_serial_lock(&mut self) {
+        let Surroundings { coordinator, leader, .. } = &self.surroundings;
+        let (lock, wait) = coordinator.take_serial_lock(leader, self.owner, self.patience).await;
+        self.serial_lock = Some(lock);
+        if wait != Ok(SoftWait::None) && self.predictor.model.read().is_warming_up() {
+            self.predictor.model.write().count_wait(wait.unwrap_or(SoftWait::Skipped));
+            self.predictor.hear(News::Change, &self.surroundings);
+        }
+    }
+}
+
+impl Drop for Scheduling {
+    fn drop(&mut self) {
+        let Some(accesses) = self.accesses.take() else { return };
+        let observation = accesses.into_observation(self.surroundings.env.now());
+        if observation.writes() || !self.is_cut_short {
+            let news = self.predictor.model.write().learn(observation);
+            self.predictor.hear(news, &self.surroundings);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! One leader's model of its tenant's transactions, shared by all that are anchored there.
+//!
+//! It is read from the tenant's home when it is first needed, and stored there a while after it has
+//! changed. So it outlasts a rest, a failover and a move, and one partition learns from another.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use rookery_coordinator::Coordinator;
+use rookery_runtime::{Moment, SharedEnv, format};
+use rookery_transaction::Leader;
+use tokio::sync::OnceCell;
+
+use super::model::{Knowledge, Model, News};
+
+/// Every transaction is recorded until this many in a row have shown no new context. Then only one in
+/// each interval is, so a busy tenant hardly pays for it.
+const FAMILIAR_RUNS_MIN: u32 = 256;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// It doubles each time. The first ends before a leader that has had no more work rests.
+const STORE_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(16);
+
+pub(crate) struct Predictor {
+    pub(super) model: RwLock<Model>,
+    loaded: OnceCell<()>,
+    familiar_runs: AtomicU32,
+    sample_at_micros: AtomicU64,
+    /// `None` while a task is waiting to store it.
+    store_delay: Mutex<Option<Duration>>,
+}
+
+/// What a predictor needs to reach its tenant's home.
+#[derive(Clone)]
+pub(crate) struct Surroundings {
+    pub env: SharedEnv,
+    pub coordinator: Arc<Coordinator>,
+    pub leader: Arc<Leader>,
+}
+
+impl Default for Predictor {
+    fn default() -> Predictor {
+        let (model, loaded, familiar_runs, sample_at_micros) = Default::default();
+        let store_delay = Mutex::new(Some(STORE_DELAY.start));
+        Predictor { model, loaded, familiar_runs, sample_at_micros, store_delay }
+    }
+}
+
+impl Predictor {
+    pub(super) fn is_loaded(&self) -> bool {
+        self.loaded.initialized()
+    }
+
+    pub(super) async fn load(&self, surroundings: &Surroundings) {
+        self.loaded.get_or_init(|| self.absorb_stored(surroundings)).await;
+    }
+
+    /// What cannot be read is learned again.
+    async fn absorb_stored(&self, Surroundings { coordinator, leader, .. }: &Surroundings) {
+        if let Ok(Some(bytes)) = coordinator.predictions(leader).await
+            && let Ok(stored) = format::decode::<Knowledge>(&bytes)
+        {
+            self.model.write().knowledge.absorb(stored);
+        }
+    }
+
+    pub(super) fn wants_sample(&self, now: Moment) -> bool {
+        let (now, due) = (now.0.as_micros() as u64, self.sample_at_micros.load(Relaxed));
+        if now >= due {
+            self.sample_at_micros.store(now + SAMPLE_INTERVAL.as_micros() as u64, Relaxed);
+        }
+        now >= due || self.familiar_runs.load(Relaxed) < FAMILIAR_RUNS_MIN
+    }
+
+    pub(super) fn meet_new_context(&self) {
+        self.familiar_runs.store(0, Relaxed);
+    }
+
+    pub(super) fn hear(self: &Arc<Self>, news: News, surroundings: &Surroundings) {
+        match news {
+            News::Context => self.meet_new_context(),
+            _ => _ = self.familiar_runs.fetch_add(1, Relaxed),
+        }
+        if news != News::None
+            && self.model.read().knowledge.is_worth_storing()
+            && let Some(delay) = self.store_delay.lock().take()
+        {
+            surroundings.env.spawn(self.clone().store(delay, surroundings.clone()));
+        }
+    }
+
+    /// Two leaders that do this at once may each leave out what the other has just learned.
+    async fn store(self: Arc<Self>, delay: Duration, surroundings: Surroundings) {
+        surroundings.env.sleep(delay).await;
+        self.absorb_stored(&surroundings).await;
+        *self.store_delay.lock() = Some(STORE_DELAY.end.min(delay * 2));
+        let bytes = format::encode(&self.model.read().knowledge);
+        _ = surroundings.coordinator.store_predictions(&surroundings.leader, bytes).await;
+    }
+}

@@ -1,0 +1,181 @@
+//! Applications that read a row and later write it, and never try anything twice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+use super::SqlStack;
+use crate::fleet::Fleet;
+use crate::run;
+use crate::stack::{Cut, Stack};
+use crate::world::{Process, World};
+
+const PRODUCTS: usize = 5;
+const SHOPPERS: usize = 6;
+const SCHEMA: &str = "
+    CREATE TABLE stock (id int PRIMARY KEY, sold int NOT NULL);
+    INSERT INTO stock SELECT generate_series(0, 4), 0;
+    CREATE TABLE baskets (id serial PRIMARY KEY, product int);
+    CREATE TABLE orders (number int PRIMARY KEY, items int)";
+/// What an application spends between two statements.
+const THINKING: std::ops::Range<Duration> = Duration::from_millis(2)..Duration::from_millis(30);
+
+struct Shop {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+struct Shopper<'a> {
+    fleet: &'a Fleet,
+    client: Client,
+}
+
+impl Shop {
+    async fn shopper(&self) -> Shopper<'_> {
+        let fleet = &*self.fleet;
+        let stream = self.stack.listing.dial(fleet, fleet.any_machine()).unwrap();
+        let connected = self.stack.listing.credentials(0).connect_raw(stream, NoTls).await;
+        let (client, traffic) = connected.unwrap();
+        fleet.outside.spawn(async { _ = traffic.await });
+        Shopper { fleet, client }
+    }
+
+    async fn split(&self) {
+        self.stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
+        self.fleet.insist("split", || self.stack.pursue_split(&self.fleet, 0)).await;
+    }
+
+    /// All begin at once, and so come to their first checkout at once.
+    async fn rush(&self, checkouts_each: usize) {
+        let shop = async |_| {
+            let shopper = self.shopper().await;
+            for _ in 0..checkouts_each {
+                let products = || self.fleet.dice().several(2, 0..PRODUCTS);
+                shopper.fill_basket(&products()).await;
+                shopper.check_out(&products(), async {}).await;
+            }
+        };
+        join_all((0..SHOPPERS).map(shop)).await;
+        let books = "SELECT (SELECT sum(sold) FROM stock) - (SELECT sum(items) FROM orders)";
+        assert_eq!(self.shopper().await.run(books).await, Some(0));
+    }
+
+    /// One shopper waits for its payment between reading and writing, longer than a stranger is
+    /// waited for, while another wants the same product.
+    async fn pay_slowly(&self) {
+        let (slow, eager) = (self.shopper().await, self.shopper().await);
+        let outside = &self.fleet.outside;
+        let second = async {
+            outside.sleep(Duration::from_millis(150)).await;
+            eager.check_out(&[0], async {}).await;
+        };
+        join(slow.check_out(&[0], outside.sleep(Duration::from_millis(900))), second).await;
+    }
+}
+
+impl Shopper<'_> {
+    /// Returns the first value, if there is one.
+    async fn run(&self, sql: &str) -> Option<i64> {
+        self.fleet.outside.sleep(self.fleet.dice().spread(THINKING)).await;
+        let messages =
+            self.client.simple_query(sql).await.unwrap_or_else(|it| panic!("{sql}: {it:?}"));
+        messages.iter().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0)?.parse().ok(),
+            _ => None,
+        })
+    }
+
+    async fn sold(&self, product: usize) -> i64 {
+        self.run(&format!("SELECT sold FROM stock WHERE id = {product}")).await.unwrap()
+    }
+
+    /// It reads the stock, before and after its first write, and leaves it as it is.
+    async fn fill_basket(&self, products: &[usize]) {
+        self.run("BEGIN").await;
+        self.run("SELECT product FROM baskets WHERE id = 0").await;
+        for &product in products {
+            self.sold(product).await;
+            self.run(&format!("INSERT INTO baskets (product) VALUES ({product})")).await;
+        }
+        self.run("COMMIT").await;
+    }
+
+    async fn check_out(&self, products: &[usize], payment: impl Future<Output = ()>) {
+        self.run("BEGIN").await;
+        let mut sold = Vec::new();
+        for &product in products {
+            sold.push(self.sold(product).await);
+        }
+        payment.await;
+        for (product, sold) in products.iter().zip(sold) {
+            self.run(&format!("UPDATE stock SET sold = {} WHERE id = {product}", sold + 1)).await;
+        }
+        let last = self.run("SELECT max(number) FROM orders").await.unwrap_or(0);
+        self.run(&format!("INSERT INTO orders VALUES ({}, {})", last + 1, products.len())).await;
+        self.run("COMMIT").await;
+    }
+}
+
+fn in_a_shop<F: Future<Output = ()> + Send>(
+    seeds: std::ops::Range<u64>,
+    story: impl Fn(Shop) -> F + Clone + Send + 'static,
+) {
+    for seed in seeds {
+        let (world, stack) = (World::new(seed), SqlStack::new(1, 4));
+        let outside = Process::new(&world, String::new());
+        let fleet = Fleet::new(&outside, 4, Box::new(stack.clone()));
+        let (shop, story) = (Shop { fleet: fleet.clone(), stack }, story.clone());
+        world.block_on(&outside, async move {
+            run::start(&shop.fleet).await;
+            shop.stack.found(&shop.fleet).await;
+            shop.shopper().await.run(SCHEMA).await;
+            story(shop).await;
+        });
+        run::end(&fleet);
+    }
+}
+
+#[test]
+fn no_checkout_fails_in_a_new_database() {
+    in_a_shop(0..3, |shop| async move { shop.rush(20).await });
+}
+
+#[test]
+fn no_checkout_fails_in_a_new_database_that_is_split() {
+    in_a_shop(0..3, |shop| async move {
+        shop.split().await;
+        shop.rush(20).await;
+    });
+}
+
+#[test]
+fn what_was_learned_outlasts_a_failover_and_a_split() {
+    in_a_shop(0..2, |shop| async move {
+        let (fleet, home) = (&shop.fleet, shop.stack.partitions(0)[0]);
+        shop.rush(8).await;
+        fleet.outside.sleep(Duration::from_secs(20)).await;
+        let leader = fleet.leader_of(home).unwrap().0;
+        fleet.crash(leader);
+        fleet.start(leader);
+        fleet.outside.sleep(Duration::from_secs(5)).await;
+        shop.pay_slowly().await;
+        shop.split().await;
+        shop.pay_slowly().await;
+    });
+}
+
+#[test]
+fn a_second_connection_is_not_kept_waiting_for_the_first() {
+    in_a_shop(0..2, |shop| async move {
+        shop.rush(8).await;
+        let (first, second) = (shop.shopper().await, shop.shopper().await);
+        first.run("BEGIN").await;
+        first.sold(0).await;
+        let checkout = second.check_out(&[0, 1], async {});
+        shop.fleet.outside.timeout(Duration::from_secs(7), checkout).await.expect("it hangs");
+        first.sold(1).await;
+        first.run("COMMIT").await;
+    });
+}

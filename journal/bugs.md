@@ -626,6 +626,10 @@ to notice, which is just the most by which two replicas can differ if their cloc
 **A tenant was cut again for a chance unevenness.** Found by the simulator's story of a split, once probes had changed its schedule. With 200 transactions
 in four partitions, the busiest is often a quarter above the mean, which was enough to move rows. Two standard deviations are now taken off first.
 `a_tenant_is_split_cut_again_and_merged_unasked_until_an_operator_steps_in`.
+## One 40001 cost an ORM a connection, and ten hung the shop
+Found by Vendure on a split tenant. TypeORM answers an error inside a nested transaction with `ROLLBACK TO SAVEPOINT`. That failed once the
+transaction was lost, so TypeORM still took itself to be nested, never rolled back, and kept the connection. It now succeeds, as in PostgreSQL, and
+every later statement and the commit fail. `a_session_outlives_its_leader` has it.
 
 **A read could wait for ever for its confirmation** (suspected from `cells`, seed 802182523, and then shown by its test). If it was asked for in the same batch of events
 as a tick, the tick found no round in flight and let the replica sleep. Nobody sent the round again if its messages were lost.

@@ -34,23 +34,11 @@ use crate::work::Worker;
 pub struct Earlier {
     step: ByteBuf,
     wire: ByteBuf,
-    tag: Option<String>,
-    draws: Vec<i64>,
 }
 
 impl Earlier {
     pub fn new(step: &Step<'_>, wire: &[u8]) -> Earlier {
-        Earlier {
-            step: format::encode(step).into(),
-            wire: wire.to_vec().into(),
-            tag: None,
-            draws: Vec::new(),
-        }
-    }
-
-    /// For a replay after an abort, in which it must also count the same rows and draw the same values.
-    pub fn answered(self, tag: &str, draws: Vec<i64>) -> Earlier {
-        Earlier { tag: Some(tag.to_owned()), draws, ..self }
+        Earlier { step: format::encode(step).into(), wire: wire.to_vec().into() }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -92,7 +80,6 @@ async fn agrees(
     for (earlier, number) in prelude.iter().zip(0..) {
         let step: Step<'_> = format::decode(&earlier.step).ok()?;
         let (mut session, mut wire) = (Session::new(env, step.session, keeper).ok()?, Vec::new());
-        open.kv.redraws = earlier.draws.iter().copied().collect();
         let mut worker = Worker {
             open,
             session: &mut session,
@@ -103,7 +90,7 @@ async fn agrees(
         };
         worker.catch_up(step.backlog);
         let progress = worker.work(step.work, Some(Then::Stay)).await;
-        (matches!(progress, Ok(Progress::Done { tag, .. }) if earlier.tag.as_ref().is_none_or(|it| *it == tag)) && wire == *earlier.wire).then_some(())?;
+        (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
     }
     Some(())
 }

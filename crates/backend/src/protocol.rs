@@ -247,8 +247,6 @@ pub struct Effects {
     pub lingers: bool,
     /// It has only read copies so far, so its next step may begin it again at another partition.
     pub is_adrift: bool,
-    /// The values that it drew from sequences, if the transaction is to be replayed after an abort.
-    pub draws: Option<Vec<i64>>,
     /// If its first row was at another partition: how to go straight there next time.
     pub hint: Option<Box<Hint>>,
     pub notices: Vec<Notice>,

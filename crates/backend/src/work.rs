@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use rookery_kv::Advice;
 use rookery_layout::LayoutVersion;
 use rookery_runtime::NodeId;
 use rookery_sql::{self as sql, Outcome, Prepared, kv_error};
 use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
-use crate::contention::Scheduling;
 use crate::hint::{Hint, Recipe};
 use crate::protocol::{
     self, Arguments, Backlog, Description, Encoded, Output, Progress, Query, Then, Work,
@@ -47,11 +45,7 @@ impl Worker<'_, '_, '_> {
         {
             self.open.kv.declare_read_only();
         }
-        let replays =
-            self.session.settings().explicit("race.rival").is_some_and(|it| it.contains("replay"));
-        self.open.kv.draws = replays.then(Vec::new);
         let progress = self.perform(work, then).await;
-        self.session.effects.draws = self.open.kv.draws.take();
         self.sql().0.lock_lookups(progress.as_ref().err()).await?;
         self.confirm_again(&progress).await?;
         let progress = progress?;
@@ -177,7 +171,7 @@ impl Worker<'_, '_, '_> {
         }
         self.session.effects.is_adrift = prepared.is_pure_read();
         self.open.kv.name_statement(query.text);
-        self.advise(&prepared, self.begins && lone).await;
+        self.schedule(&prepared, &arguments, self.begins && lone).await?;
         let outcome = self.sql().0.execute(&prepared, arguments).await?;
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
@@ -195,25 +189,6 @@ impl Worker<'_, '_, '_> {
             }
         };
         self.pump(stream).await
-    }
-
-    async fn advise(&mut self, prepared: &Prepared, is_alone: bool) {
-        let (statement, is_plain_read) = (Some(prepared.id()), prepared.is_pure_read());
-        let mut advice = Advice { statement, is_plain_read, ..Advice::default() };
-        let rival = self.session.settings().explicit("race.rival").unwrap_or("").to_owned();
-        advice.is_plain_read &= !rival.contains("no_overtaking");
-        if !is_alone && !self.session.settings().is_read_only() && !rival.contains("unadvised") {
-            let (owner, predictor) = (self.open.kv.owner(), &self.open.attachment.predictor);
-            let new =
-                || Box::new(Scheduling::new(predictor.clone(), self.session.surroundings(), owner));
-            self.open
-                .kv
-                .scheduling
-                .get_or_insert_with(new)
-                .begin_statement(prepared, &mut advice, &rival)
-                .await;
-        }
-        self.open.kv.advise(advice);
     }
 
     /// For a query that is better begun at another partition.

@@ -47,8 +47,6 @@ const REQUEST_BYTES: usize = 640;
 
 /// A transaction that has read more than this stays where it began.
 const PRELUDE_BYTES_MAX: usize = 8 << 10;
-const LOG_BYTES_MAX: usize = 1 << 20;
-const REPLAYS_MAX: usize = 3;
 
 /// A session's transaction at the leader.
 pub struct Remote {
@@ -63,8 +61,6 @@ pub struct Remote {
     state: State,
     /// All the steps of a transaction that is adrift, and otherwise none.
     prelude: Vec<Earlier>,
-    /// All the steps of a transaction that may be replayed after an abort, and otherwise none.
-    log: Vec<Earlier>,
     pub backlog: Backlog,
 }
 
@@ -101,7 +97,6 @@ impl Remote {
             last_step,
             state,
             prelude: Vec::new(),
-            log: Vec::new(),
             backlog,
         }
     }
@@ -198,12 +193,6 @@ impl Remote {
             self.follow_tenant()?;
             let mut reply = self.attempt(&mut step, ending, watch, client.as_deref_mut()).await;
             self.learn(&step, &mut reply);
-            if transaction.is_some() && !self.log.is_empty() {
-                reply =
-                    Box::pin(self.replay(&mut step, reply, ending, watch, client.as_deref_mut()))
-                        .await;
-            }
-            self.extend_log(transaction.is_none(), &step, &mut reply);
             let may_retry = transaction.is_none() && !reply.effects.refused;
             if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
                 self.extend_prelude(&step, &reply);
@@ -265,47 +254,6 @@ impl Remote {
             _ = cluster.call_at(node, former_anchor, ServiceId::Backend, request).await;
         });
         Ok(Some(reply))
-    }
-
-    /// Runs an aborted transaction again, and goes on with that if its client has seen nothing else.
-    async fn replay(
-        &mut self,
-        step: &mut Step<'_>,
-        mut reply: Reply,
-        ending: Ending,
-        watch: Watch<'_>,
-        mut client: Option<&mut Client>,
-    ) -> Reply {
-        for _ in 0..REPLAYS_MAX {
-            if reply.fate != Fate::RolledBack || !reply.result.as_ref().is_err_and(is_retryable) {
-                break;
-            }
-            (self.state, step.transaction, step.loose) = (State::Unbegun, None, false);
-            step.prelude = self.log.clone();
-            let again = self.attempt(step, ending, watch, client.as_deref_mut()).await;
-            step.prelude = Vec::new();
-            if again.fate == Fate::RolledBack {
-                self.state = State::Lost;
-            }
-            if !again.result.as_ref().is_err_and(is_retryable) {
-                reply = again;
-            }
-        }
-        reply
-    }
-
-    fn extend_log(&mut self, begins: bool, step: &Step<'_>, reply: &mut Reply) {
-        let has_room = self.log.iter().map(Earlier::size_bytes).sum::<usize>() < LOG_BYTES_MAX;
-        match (reply.effects.draws.take(), &reply.result, reply.fate) {
-            (
-                Some(draws),
-                Ok(rookery_backend::protocol::Progress::Done { tag, .. }),
-                Fate::Open,
-            ) if has_room && (begins || !self.log.is_empty()) => {
-                self.log.push(Earlier::new(step, &reply.wire).answered(tag, draws));
-            }
-            _ => self.log.clear(),
-        }
     }
 
     fn learn(&self, step: &Step<'_>, reply: &mut Reply) {
@@ -445,7 +393,6 @@ impl Remote {
         }
         self.state = State::Unbegun;
         self.prelude.clear();
-        self.log.clear();
         self.backlog = Backlog::default();
     }
 

@@ -306,7 +306,7 @@ impl Context<'_> {
 }
 
 /// False for a conflict, a timeout, a limit or a fault, after which no more locks may be asked for.
-pub(crate) fn may_show_catalog(error: &Error) -> bool {
+pub fn may_show_catalog(error: &Error) -> bool {
     let is_in_class = |class: &str| error.state.as_str().starts_with(class);
     error.state != SqlState::LOCK_NOT_AVAILABLE
         && !["25", "40", "53", "54", "57", "58", "XX"].into_iter().any(is_in_class)

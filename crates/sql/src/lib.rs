@@ -34,7 +34,7 @@ mod write;
 
 pub use advisory::AdvisoryLock;
 pub use cache::Cache;
-pub use context::{Context, Savepoint, TransactionState};
+pub use context::{Context, Savepoint, TransactionState, may_show_catalog};
 pub use copy::{CopyIn, CopyOut};
 pub use ddl::Sequel;
 pub use error::{kv_error, memory_error};

@@ -7,7 +7,8 @@
 //!
 //! - a read that is expected to be written takes an update lock;
 //! - a transaction that is expected to write is slow to give way;
-//! - one that will take update locks in no fixed order holds the serial lock until it has them all;
+//! - one that would take update locks in no fixed order takes them in order, if one query finds them
+//!   all (`reconnaissance`), and otherwise holds the serial lock until it has them;
 //! - one of which nothing is known yet holds the serial lock to its end.
 //!
 //! Those locks are soft (see `rookery_transaction`), so nothing here can change an answer. A lone
@@ -17,21 +18,26 @@
 mod accesses;
 mod model;
 mod predictor;
+mod reconnaissance;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_coordinator::SerialLock;
-use rookery_kv::Advice;
+use rookery_kv::{Advice, IndexId};
 use rookery_sql::Prepared;
 use rookery_transaction::{Owner, SoftWait};
+use rookery_value::{Result, Value};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 pub(crate) use accesses::Accesses;
 use model::{Context, News, Prediction};
 pub(crate) use predictor::{Predictor, Surroundings};
+pub(crate) use reconnaissance::Reconnaissance;
+
+use crate::work::Worker;
 
 /// Later kinds of statement no longer change a transaction's context.
 const OUTLINES_MAX: usize = 128;
@@ -51,8 +57,34 @@ pub(crate) struct Scheduling {
     has_update_locks: bool,
 }
 
+impl Worker<'_, '_, '_> {
+    /// Call it before each statement. One that `is_alone` is the whole of its transaction.
+    pub async fn schedule(
+        &mut self,
+        prepared: &Arc<Prepared>,
+        arguments: &[Value],
+        is_alone: bool,
+    ) -> Result<()> {
+        let (statement, is_plain_read) = (Some(prepared.id()), prepared.is_pure_read());
+        let mut advice = Advice { statement, is_plain_read, ..Advice::default() };
+        let mut to_sort = Vec::new();
+        if !is_alone && !self.session.settings().is_read_only() {
+            let (owner, predictor) = (self.open.kv.owner(), &self.open.attachment.predictor);
+            let new =
+                || Box::new(Scheduling::new(predictor.clone(), self.session.surroundings(), owner));
+            let scheduling = self.open.kv.scheduling.get_or_insert_with(new);
+            to_sort = scheduling.begin_statement(prepared, &mut advice).await;
+        }
+        self.open.kv.advise(advice);
+        if !to_sort.is_empty() {
+            Box::pin(self.reconnoitre(prepared, arguments, to_sort)).await?;
+        }
+        Ok(())
+    }
+}
+
 impl Scheduling {
-    pub fn new(predictor: Arc<Predictor>, surroundings: Surroundings, owner: Owner) -> Scheduling {
+    fn new(predictor: Arc<Predictor>, surroundings: Surroundings, owner: Owner) -> Scheduling {
         let now = surroundings.env.now();
         Scheduling {
             accesses: predictor.wants_sample(now).then(|| Accesses::new(now)),
@@ -69,48 +101,40 @@ impl Scheduling {
     }
 
     /// Waits for the serial lock if the statement needs it, and adds what is predicted to `advice`.
-    pub async fn begin_statement(&mut self, prepared: &Prepared, advice: &mut Advice, rival: &str) {
+    /// Returns the indexes in which its locks are to be taken in order.
+    async fn begin_statement(&mut self, prepared: &Prepared, advice: &mut Advice) -> Vec<IndexId> {
         self.is_cut_short = true;
         self.serial_lock.iter_mut().for_each(SerialLock::renew);
-        if let Some(outline) = prepared.outline() {
-            if !self.predictor.is_loaded() {
-                Box::pin(self.predictor.load(&self.surroundings)).await;
-            }
-            let context = self.enter(outline, !prepared.is_pure_read());
-            let mut prediction = self.predict(context, prepared);
-            if rival.contains("queue_all") {
-                if self.serial_lock.is_none() {
-                    Box::pin(self.take_serial_lock()).await;
-                }
-                advice.patience = self.patience;
-                return;
-            }
-            if rival.contains("no_serial_lock") {
-                if prediction.patience.is_none() {
-                    let slots = prediction.upgrades.iter_mut();
-                    slots.zip(prepared.indexes()).for_each(|(slot, index)| {
-                        *slot = Some(rookery_kv::Upgrade { index, inserts: false })
-                    });
-                    self.patience = self.patience.max(Duration::from_secs(1));
-                }
-            } else if self.serial_lock.is_none() && (self.is_unsure || prediction.enters_hazard) {
-                tracing::debug!(
-                    statement = prepared.id().0,
-                    ?prediction,
-                    "a transaction takes the serial lock"
-                );
-                Box::pin(self.take_serial_lock()).await;
-                // Those who were ahead in the queue have been learned from.
-                self.is_unsure = false;
-                prediction = self.predict(context, prepared);
-            }
-            if !(self.is_unsure || prediction.enters_hazard || prediction.has_hazard_ahead) {
-                self.serial_lock = None;
-            }
-            advice.upgrades = prediction.upgrades;
-            self.has_update_locks |= prediction.upgrades[0].is_some();
-        }
         advice.patience = self.patience;
+        let Some(outline) = prepared.outline() else { return Vec::new() };
+        if !self.predictor.is_loaded() {
+            Box::pin(self.predictor.load(&self.surroundings)).await;
+        }
+        let context = self.enter(outline, !prepared.is_pure_read());
+        let mut prediction = self.predict(context, prepared);
+        if self.serial_lock.is_none() && self.needs_serial_lock(&prediction, prepared) {
+            Box::pin(self.take_serial_lock()).await;
+            // Those who were ahead in the queue have been learned from.
+            self.is_unsure = false;
+            prediction = self.predict(context, prepared);
+        }
+        if !(self.needs_serial_lock(&prediction, prepared) || prediction.has_hazard_ahead) {
+            self.serial_lock = None;
+        }
+        (advice.upgrades, advice.patience) = (prediction.upgrades, self.patience);
+        self.has_update_locks |= prediction.upgrades[0].is_some();
+        if prepared.is_pure_read() && !prediction.is_spread {
+            prediction.hazards
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// A query that takes all of its transaction's hazardous locks can take them in order instead.
+    fn needs_serial_lock(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
+        let can_sort =
+            prepared.is_pure_read() && !prediction.is_spread && !prediction.has_hazard_ahead;
+        self.is_unsure || !prediction.hazards.is_empty() && !can_sort
     }
 
     pub fn end_statement(&mut self) {

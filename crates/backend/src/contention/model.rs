@@ -68,7 +68,10 @@ pub(super) struct Prediction {
     pub upgrades: [Option<Upgrade>; 8],
     /// Nothing can be said of the transaction yet.
     pub is_unsure: bool,
-    pub enters_hazard: bool,
+    /// The indexes of those upgrades that are hazards.
+    pub hazards: Vec<IndexId>,
+    /// Some transactions take their locks in one of those in more than one statement.
+    pub is_spread: bool,
     pub has_hazard_ahead: bool,
 }
 
@@ -113,6 +116,8 @@ struct Conflicts {
     pairs_sharing: u16,
     /// `None` until a transaction has upgraded more than once in it.
     sorted_runs: Option<u8>,
+    /// For how many more such transactions they are expected to do so in several statements.
+    expects_spread: u8,
 }
 
 /// What is worth storing, and what is worth watching more closely for.
@@ -206,7 +211,10 @@ impl Model {
             prediction.is_unsure |= !self.has_overflowed;
             prediction.has_hazard_ahead = true;
         }
-        prediction.enters_hazard = prediction.upgrades.into_iter().flatten().any(is_hazard);
+        for upgrade in prediction.upgrades.into_iter().flatten().filter(|&it| is_hazard(it)) {
+            prediction.hazards.push(upgrade.index);
+            prediction.is_spread |= conflicts[&upgrade].expects_spread > 0;
+        }
         prediction
     }
 
@@ -287,6 +295,15 @@ impl Model {
             let (was_hazard, keys) =
                 (conflicts.is_hazard(), BTreeSet::from_iter(own.clone().map(|it| it.keys)));
             if keys.len() > 1 {
+                let statements = BTreeSet::from_iter(own.clone().map(|it| it.statement));
+                if statements.len() > 1 && conflicts.expects_spread == 0 {
+                    news = News::Change;
+                }
+                conflicts.expects_spread = if statements.len() > 1 {
+                    u8::MAX
+                } else {
+                    conflicts.expects_spread.saturating_sub(1)
+                };
                 let runs = conflicts.sorted_runs.unwrap_or(0).saturating_add(1);
                 conflicts.sorted_runs = Some(if own.all(|it| it.ascends) { runs } else { 0 });
             }

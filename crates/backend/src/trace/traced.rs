@@ -16,7 +16,7 @@ use rookery_value::Value;
 use rookery_value::key::{self, Order};
 
 use super::Sample;
-use crate::contention::{Accesses, Scheduling};
+use crate::contention::{Accesses, Reconnaissance, Scheduling};
 
 /// Of each batch that a scan returns.
 const SCANNED_ROWS_MAX: usize = 16;
@@ -26,24 +26,26 @@ pub(crate) struct Traced {
     sample: Option<Box<Sample>>,
     /// Only a transaction of several statements has it.
     pub scheduling: Option<Box<Scheduling>>,
-    /// The values that the step has drawn, if they are kept for a replay.
-    pub draws: Option<Vec<i64>>,
-    /// Those that it is to draw again.
-    pub redraws: std::collections::VecDeque<i64>,
+    /// While this is set, it only peeks at some indexes.
+    pub reconnaissance: Option<Box<Reconnaissance>>,
 }
 
 impl Traced {
     pub fn new(inner: TenantTransaction, sample: Option<Box<Sample>>) -> Traced {
-        Traced { inner, sample, scheduling: None, draws: None, redraws: Default::default() }
+        Traced { inner, sample, scheduling: None, reconnaissance: None }
     }
 
     pub fn kv(&mut self) -> &mut dyn Transaction {
         let records = self.sample.as_ref().is_some_and(|sample| !sample.recording.is_bulk());
-        if records || self.draws.is_some() || self.accesses().is_some() {
+        if records || self.reconnaissance.is_some() || self.accesses().is_some() {
             self
         } else {
             self.inner.kv()
         }
+    }
+
+    pub fn unrecorded(&mut self) -> &mut dyn Transaction {
+        self.inner.kv()
     }
 
     fn accesses(&mut self) -> Option<&mut Accesses> {
@@ -177,6 +179,10 @@ impl Transaction for Traced {
         access: Access,
         sees: Sees,
     ) -> Result<Option<Vec<u8>>> {
+        if let Some(reconnaissance) = &mut self.reconnaissance {
+            let access = reconnaissance.peek_key(index, key, access);
+            return self.inner.kv().get(index, key, access, sees).await;
+        }
         let found = self.inner.kv().get(index, key, access, sees).await;
         self.note_key_lock(index, key, access, found == Ok(None));
         let found = found?;
@@ -188,6 +194,9 @@ impl Transaction for Traced {
     }
 
     async fn scan(&mut self, scan: &mut Scan) -> Result<Vec<Pair>> {
+        if let Some(reconnaissance) = &mut self.reconnaissance {
+            return reconnaissance.scan(self.inner.kv(), scan).await;
+        }
         self.note_scan(scan);
         let rows = self.inner.kv().scan(scan).await?;
         self.note_rows(scan, &rows);
@@ -200,7 +209,8 @@ impl Transaction for Traced {
     }
 
     fn spread(&mut self) -> Option<&mut dyn Spread> {
-        if self.inner.is_split() { Some(self) } else { None }
+        // A reconnaissance must see each read, so nothing is read ahead or left to other partitions.
+        if self.inner.is_split() && self.reconnaissance.is_none() { Some(self) } else { None }
     }
 
     async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()> {
@@ -302,11 +312,7 @@ impl Transaction for Traced {
     }
 
     async fn sequence_next(&mut self, id: SequenceId, rule: &SequenceRule) -> Result<Option<i64>> {
-        if let Some(value) = self.redraws.pop_front() {
-            return Ok(Some(value));
-        }
         let drawn = self.inner.kv().sequence_next(id, rule).await?;
-        self.draws.iter_mut().for_each(|draws| draws.extend(drawn));
         if let Some((value, sample)) = drawn.zip(self.sample.as_mut()) {
             let mut bytes = Vec::new();
             key::encode(&Value::Int(value), Order::ASCENDING, &mut bytes);

@@ -62,6 +62,27 @@ impl Shop {
         assert_eq!(self.shopper().await.run(books).await, Some(0));
     }
 
+    /// Two whose baskets list the same products in opposite orders wait for a third, which has the
+    /// product in the middle. A fourth wants none of those, and does not wait.
+    async fn cross_baskets(&self) {
+        let (outside, mut shoppers) = (&self.fleet.outside, Vec::new());
+        for _ in 0..4 {
+            shoppers.push(self.shopper().await);
+        }
+        let after = |millis| outside.sleep(Duration::from_millis(millis));
+        let crossing = [(1, "0,1,2"), (2, "2,1,0")].map(async |(shopper, basket)| {
+            after(200).await;
+            shoppers[shopper].check_out_at_once(basket, async {}).await;
+        });
+        let bystander = async {
+            after(400).await;
+            let checkout = shoppers[3].check_out_at_once("3", async {});
+            outside.timeout(Duration::from_millis(600), checkout).await.expect("it waits");
+        };
+        join(shoppers[0].check_out_at_once("1", after(1500)), join(join_all(crossing), bystander))
+            .await;
+    }
+
     /// One shopper waits for its payment between reading and writing, longer than a stranger is
     /// waited for, while another wants the same product.
     async fn pay_slowly(&self) {
@@ -98,6 +119,20 @@ impl Shopper<'_> {
         for &product in products {
             self.sold(product).await;
             self.run(&format!("INSERT INTO baskets (product) VALUES ({product})")).await;
+        }
+        self.run("COMMIT").await;
+    }
+
+    /// One query reads the stock of all its products, in the order of the list.
+    async fn check_out_at_once(&self, products: &str, payment: impl Future<Output = ()>) {
+        self.run("BEGIN").await;
+        self.run(&format!(
+            "SELECT (SELECT sold FROM stock WHERE id = n) FROM unnest('{{{products}}}'::int[]) AS n"
+        ))
+        .await;
+        payment.await;
+        for product in products.split(',') {
+            self.run(&format!("UPDATE stock SET sold = sold + 1 WHERE id = {product}")).await;
         }
         self.run("COMMIT").await;
     }
@@ -147,6 +182,23 @@ fn no_checkout_fails_in_a_new_database_that_is_split() {
     in_a_shop(0..3, |shop| async move {
         shop.split().await;
         shop.rush(20).await;
+    });
+}
+
+#[test]
+fn a_query_that_finds_all_its_rows_locks_them_in_order_and_holds_up_nobody_else() {
+    in_a_shop(0..4, |shop| async move {
+        if shop.fleet.dice().one_in(2) {
+            shop.split().await;
+        }
+        let practise = async |_| {
+            let shopper = shop.shopper().await;
+            for basket in ["4,0", "0,4"].repeat(20) {
+                shopper.check_out_at_once(basket, async {}).await;
+            }
+        };
+        join_all((0..SHOPPERS).map(practise)).await;
+        shop.cross_baskets().await;
     });
 }
 

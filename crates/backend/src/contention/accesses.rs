@@ -21,14 +21,23 @@ pub(crate) struct Accesses {
     calls: usize,
 }
 
-struct Lock {
-    statement: usize,
-    index: IndexId,
-    keys: KeyRange,
-    access: Access,
+pub(super) struct Lock {
+    /// Among the transaction's locks.
+    pub place: usize,
+    pub statement: usize,
+    pub index: IndexId,
+    pub keys: KeyRange,
+    pub access: Access,
+    pub is_plain_read: bool,
     /// Whether a later statement has changed a row under it, and whether one has added a row.
-    is_changed: bool,
-    is_added_to: bool,
+    pub is_changed: bool,
+    pub is_added_to: bool,
+}
+
+impl Lock {
+    pub fn is_upgraded(&self) -> bool {
+        self.is_changed || self.is_added_to
+    }
 }
 
 impl Accesses {
@@ -77,6 +86,8 @@ impl Accesses {
         }
         if !is_held && self.locks.len() < LOCKS_MAX {
             self.locks.push(Lock {
+                place: self.locks.len(),
+                is_plain_read: !self.statements[statement].1,
                 statement,
                 index,
                 keys: keys.clone(),
@@ -87,10 +98,9 @@ impl Accesses {
         }
     }
 
-    pub(super) fn into_observation(self, ended: Moment) -> Observation {
+    pub(super) fn into_observation(mut self, ended: Moment) -> Observation {
         let mut upgrades = Vec::new();
-        let upgraded =
-            Vec::from_iter(self.locks.iter().filter(|lock| lock.is_changed || lock.is_added_to));
+        let upgraded = Vec::from_iter(self.locks.iter().filter(|lock| lock.is_upgraded()));
         for (at, &Lock { statement, index, ref keys, is_changed, is_added_to, .. }) in
             upgraded.iter().copied().enumerate()
         {
@@ -108,6 +118,13 @@ impl Accesses {
                 }));
             }
         }
-        Observation { began: self.began, ended, statements: self.statements, upgrades }
+        self.locks.sort_by_key(|lock| lock.index);
+        Observation {
+            locks: self.locks,
+            began: self.began,
+            ended,
+            statements: self.statements,
+            upgrades,
+        }
     }
 }

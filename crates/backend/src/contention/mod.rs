@@ -9,6 +9,7 @@
 //! - a transaction that is expected to write is slow to give way;
 //! - one that would take update locks in no fixed order takes them in order, if one query finds them
 //!   all (`reconnaissance`), and otherwise holds the serial lock until it has them;
+//! - one that has often come near a deadlock in some other way holds it meanwhile (`near_miss`);
 //! - one of which nothing is known yet holds the serial lock to its end.
 //!
 //! Those locks are soft (see `rookery_transaction`), so nothing here can change an answer. A lone
@@ -17,6 +18,7 @@
 
 mod accesses;
 mod model;
+mod near_miss;
 mod predictor;
 mod reconnaissance;
 
@@ -134,7 +136,7 @@ impl Scheduling {
     fn needs_serial_lock(&self, prediction: &Prediction, prepared: &Prepared) -> bool {
         let can_sort =
             prepared.is_pure_read() && !prediction.is_spread && !prediction.has_hazard_ahead;
-        self.is_unsure || !prediction.hazards.is_empty() && !can_sort
+        self.is_unsure || prediction.collides || !prediction.hazards.is_empty() && !can_sort
     }
 
     pub fn end_statement(&mut self) {
@@ -163,9 +165,11 @@ impl Scheduling {
 
     fn predict(&mut self, context: Context, prepared: &Prepared) -> Prediction {
         let prediction = self.predictor.model.read().predict(context, prepared.indexes());
-        match prediction.patience {
-            Some(patience) => self.patience = patience,
-            None => self.predictor.meet_new_context(),
+        if prediction.is_new {
+            self.predictor.meet_new_context();
+        }
+        if prediction.is_familiar || prediction.patience > self.patience {
+            self.patience = prediction.patience;
         }
         // Writes that nothing was read for take their locks as they would in PostgreSQL.
         self.is_unsure |= prediction.is_unsure && prepared.is_pure_read();

@@ -16,14 +16,20 @@ use rookery_runtime::Moment;
 use rookery_transaction::SoftWait;
 use serde::{Deserialize, Serialize};
 
+use super::accesses::Lock;
+use super::near_miss;
+
 const CONTEXTS_MAX: usize = 4096;
 const UPGRADES_MAX: usize = 1024;
 const UPGRADES_PER_CONTEXT_MAX: usize = 16;
-/// What a context has led to once is expected until it has not this many times in a row.
-const MEMORY_RUNS: u8 = 64;
+/// What a context leads to is expected for this many more runs each time. They add up, because clients
+/// that move in step give long runs of one kind.
+const RUNS_PER_SIGHTING: u16 = 64;
+const EXPECTED_RUNS_MAX: u16 = 4096;
 /// Patience grows with the evidence, so that a person at a prompt is hardly waited for.
 const PATIENCE_PER_WRITE: Duration = Duration::from_millis(100);
 const WRITES_COUNTED_MAX: u8 = 20;
+const FAMILIAR_RUNS_MIN: u8 = WRITES_COUNTED_MAX;
 
 /// Clients that start together reach each new kind of transaction together, and it may begin just as
 /// a harmless one did. So at first all run one at a time, until each has had about eight turns.
@@ -37,6 +43,10 @@ const PAIRS_MAX: u16 = 512;
 /// This many transactions in a row, each in ascending order, are taken to have sorted their rows.
 const SORTED_RUNS_MIN: u8 = 16;
 const RECENT_MAX: usize = 32;
+const RECENT_LOCKS_MAX: usize = 2048;
+/// A context takes the serial lock while it has a near miss more often than once in this many runs.
+const RUNS_PER_NEAR_MISS: u16 = 200;
+const NEAR_MISSES_COUNTED_MAX: u16 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Context(pub u64);
@@ -49,6 +59,8 @@ pub(super) struct Observation {
     pub statements: Vec<(Context, bool)>,
     /// In the order in which they were read.
     pub upgrades: Vec<UpgradedRead>,
+    /// By index.
+    pub locks: Vec<Lock>,
 }
 
 /// A read that a later statement wrote.
@@ -63,8 +75,9 @@ pub(super) struct UpgradedRead {
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Prediction {
-    /// `None` for a context that is new.
-    pub patience: Option<Duration>,
+    pub is_new: bool,
+    pub is_familiar: bool,
+    pub patience: Duration,
     pub upgrades: [Option<Upgrade>; 8],
     /// Nothing can be said of the transaction yet.
     pub is_unsure: bool,
@@ -73,6 +86,8 @@ pub(super) struct Prediction {
     /// Some transactions take their locks in one of those in more than one statement.
     pub is_spread: bool,
     pub has_hazard_ahead: bool,
+    /// It has had near misses.
+    pub collides: bool,
 }
 
 /// What is stored.
@@ -87,7 +102,7 @@ pub(super) struct Knowledge {
 #[derive(Default)]
 pub(super) struct Model {
     pub knowledge: Knowledge,
-    /// Only those with upgrades.
+    /// Only those that wrote, the latest first.
     recent: VecDeque<Observation>,
     /// Contexts have been forgotten for want of room, so a new one is no surprise.
     has_overflowed: bool,
@@ -99,15 +114,17 @@ struct Pattern {
     runs: u8,
     writes: u8,
     /// For how many more runs its transaction is expected to write.
-    expects_write: u8,
+    expects_write: u16,
     upgrades: Expected,
     /// Those of later statements.
     upgrades_ahead: Expected,
+    /// It grows with each near miss, and falls by one with each run.
+    near_misses: u16,
 }
 
 /// Each with the number of runs for which it is still expected.
 #[derive(Default, Serialize, Deserialize)]
-struct Expected(Vec<(Upgrade, u8)>);
+struct Expected(Vec<(Upgrade, u16)>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Conflicts {
@@ -135,14 +152,27 @@ impl Expected {
 
     /// Returns whether one was added.
     fn observe(&mut self, seen: &BTreeSet<Upgrade>) -> bool {
-        let is_news = seen.iter().any(|&upgrade| !self.iter().any(|it| it == upgrade));
+        let before = self.0.len();
+        for &upgrade in seen {
+            if self.0.len() < UPGRADES_PER_CONTEXT_MAX && !self.iter().any(|it| it == upgrade) {
+                self.0.push((upgrade, 0));
+            }
+        }
+        let is_news = self.0.len() > before;
         self.0.retain_mut(|(upgrade, runs)| {
-            *runs = runs.saturating_sub(1);
-            *runs > 0 && !seen.contains(upgrade)
+            *runs = expected_runs(*runs, seen.contains(upgrade));
+            *runs > 0
         });
-        self.0.splice(..0, seen.iter().map(|&upgrade| (upgrade, MEMORY_RUNS)));
-        self.0.truncate(UPGRADES_PER_CONTEXT_MAX);
-        is_news && seen.len() <= UPGRADES_PER_CONTEXT_MAX
+        is_news
+    }
+}
+
+/// For how many more runs something is expected, after one in which it has happened or not.
+fn expected_runs(before: u16, has_happened: bool) -> u16 {
+    if has_happened {
+        EXPECTED_RUNS_MAX.min(before + RUNS_PER_SIGHTING)
+    } else {
+        before.saturating_sub(1)
     }
 }
 
@@ -192,24 +222,33 @@ impl Knowledge {
 }
 
 impl Model {
-    /// A new context is expected to upgrade in those of its `indexes` in which any other has.
+    /// A context that is not yet familiar may not have shown all that it leads to. So it is expected to
+    /// upgrade in those of its `indexes` in which any other has, and to have hazards ahead.
     pub fn predict(&self, context: Context, indexes: impl Iterator<Item = IndexId>) -> Prediction {
         let Knowledge { patterns, conflicts, .. } = &self.knowledge;
         let is_hazard = |upgrade| conflicts.get(&upgrade).is_some_and(Conflicts::is_hazard);
-        let mut prediction =
-            Prediction { is_unsure: self.is_warming_up(), ..Prediction::default() };
-        let slots = prediction.upgrades.iter_mut();
-        if let Some(pattern) = patterns.get(&context) {
-            slots.zip(pattern.upgrades.iter()).for_each(|(slot, upgrade)| *slot = Some(upgrade));
-            let writes = if pattern.expects_write > 0 { pattern.writes } else { 0 };
-            prediction.patience = Some(PATIENCE_PER_WRITE * writes.into());
-            prediction.has_hazard_ahead = pattern.upgrades_ahead.iter().any(is_hazard);
-        } else {
-            let both = |index| [false, true].map(|inserts| Upgrade { index, inserts });
-            let upgraded = indexes.flat_map(both).filter(|upgrade| conflicts.contains_key(upgrade));
-            slots.zip(upgraded).for_each(|(slot, upgrade)| *slot = Some(upgrade));
-            prediction.is_unsure |= !self.has_overflowed;
-            prediction.has_hazard_ahead = true;
+        let (pattern, blank) = (patterns.get(&context), Pattern::default());
+        let (is_new, pattern) = (pattern.is_none(), pattern.unwrap_or(&blank));
+        let is_familiar = pattern.runs >= FAMILIAR_RUNS_MIN;
+        let writes = if pattern.expects_write > 0 { pattern.writes } else { 0 };
+        let mut prediction = Prediction {
+            is_new,
+            is_familiar,
+            patience: PATIENCE_PER_WRITE * writes.into(),
+            is_unsure: self.is_warming_up() || is_new && !self.has_overflowed,
+            has_hazard_ahead: !is_familiar || pattern.upgrades_ahead.iter().any(is_hazard),
+            collides: pattern.near_misses > RUNS_PER_NEAR_MISS,
+            ..Prediction::default()
+        };
+        let both = |index| [false, true].map(|inserts| Upgrade { index, inserts });
+        let suspected = indexes.take_while(|_| !is_familiar).flat_map(both);
+        let suspected = suspected.filter(|it| {
+            conflicts.contains_key(it) && !pattern.upgrades.iter().any(|own| own == *it)
+        });
+        for (slot, upgrade) in
+            prediction.upgrades.iter_mut().zip(pattern.upgrades.iter().chain(suspected))
+        {
+            *slot = Some(upgrade);
         }
         for upgrade in prediction.upgrades.into_iter().flatten().filter(|&it| is_hazard(it)) {
             prediction.hazards.push(upgrade.index);
@@ -234,14 +273,42 @@ impl Model {
     }
 
     pub fn learn(&mut self, observation: Observation) -> News {
-        let news = self.learn_patterns(&observation).max(self.learn_conflicts(&observation));
+        let mut news = self.learn_patterns(&observation).max(self.learn_conflicts(&observation));
         // While new kinds of transaction keep coming, the next may be the one that collides.
         if news == News::Context && self.is_warming_up() && !self.has_overflowed {
             self.knowledge.warmed_up = self.knowledge.warmed_up.min(WARM_UP_WAITS / 2);
         }
-        if !observation.upgrades.is_empty() {
+        if observation.writes() {
+            news = news.max(self.learn_near_misses(&observation));
             self.recent.truncate(RECENT_MAX - 1);
-            self.recent.push_front(Observation { statements: Vec::new(), ..observation });
+            self.recent.push_front(observation);
+            while self.recent.iter().map(|it| it.locks.len()).sum::<usize>() > RECENT_LOCKS_MAX {
+                self.recent.pop_back();
+            }
+        }
+        news
+    }
+
+    /// In a context that has seldom run, one is enough, since nothing yet shows that it was rare.
+    fn learn_near_misses(&mut self, ours: &Observation) -> News {
+        let mut contexts = BTreeSet::new();
+        for theirs in self.recent.iter().filter(|theirs| theirs.ended > ours.began) {
+            if let Some([our_span, their_span]) = near_miss::find(&ours.locks, &theirs.locks) {
+                let statements =
+                    ours.statements[our_span].iter().chain(&theirs.statements[their_span]);
+                contexts.extend(statements.map(|it| it.0));
+            }
+        }
+        let mut news = News::None;
+        for context in contexts {
+            let Some(pattern) = self.knowledge.patterns.get_mut(&context) else { continue };
+            let (before, weight) =
+                (pattern.near_misses, if pattern.runs < u8::MAX { 2 } else { 1 });
+            pattern.near_misses = (before + weight * RUNS_PER_NEAR_MISS)
+                .min(NEAR_MISSES_COUNTED_MAX * RUNS_PER_NEAR_MISS);
+            if before <= RUNS_PER_NEAR_MISS && pattern.near_misses > RUNS_PER_NEAR_MISS {
+                news = News::Change;
+            }
         }
         news
     }
@@ -270,9 +337,9 @@ impl Model {
             });
             let is_more_patient = writes && pattern.writes < WRITES_COUNTED_MAX;
             pattern.runs = pattern.runs.saturating_add(1);
+            pattern.near_misses = pattern.near_misses.saturating_sub(1);
             pattern.writes += u8::from(is_more_patient);
-            pattern.expects_write =
-                if writes { MEMORY_RUNS } else { pattern.expects_write.saturating_sub(1) };
+            pattern.expects_write = expected_runs(pattern.expects_write, writes);
             if pattern.upgrades.observe(&own) | pattern.upgrades_ahead.observe(&ahead)
                 || is_more_patient
             {
@@ -318,5 +385,53 @@ impl Model {
             }
         }
         news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const READ: Context = Context(1);
+    const STOCK: Upgrade = Upgrade { index: IndexId::FIRST_USER, inserts: false };
+
+    /// A transaction that overlaps all others, and later writes these rows that it reads.
+    fn run(model: &mut Model, rows: &[u64]) {
+        let ascends = rows.is_sorted();
+        let read = |&keys| UpgradedRead { statement: 0, upgrade: STOCK, keys, ascends };
+        model.learn(Observation {
+            began: Moment::default(),
+            ended: Moment::default() + Duration::from_secs(1),
+            statements: vec![(READ, false), (Context(2), !rows.is_empty())],
+            upgrades: rows.iter().map(read).collect(),
+            locks: Vec::new(),
+        });
+    }
+
+    fn predict(model: &Model) -> Prediction {
+        model.predict(READ, std::iter::empty())
+    }
+
+    #[test]
+    fn an_upgrade_is_soon_forgotten_if_it_was_rare_but_outlasts_a_wave_of_pages_that_only_read() {
+        for (checkouts, is_expected) in [(1, false), (8, true)] {
+            let mut model = Model::default();
+            (0..checkouts).for_each(|_| run(&mut model, &[1]));
+            (0..200).for_each(|_| run(&mut model, &[]));
+            let Prediction { upgrades, patience, .. } = predict(&model);
+            assert_eq!([upgrades[0].is_some(), !patience.is_zero()], [is_expected; 2]);
+        }
+    }
+
+    #[test]
+    fn an_index_is_no_hazard_if_its_rows_are_sorted_or_seldom_shared() {
+        let is_hazard = |rows: fn(u64) -> [u64; 2]| {
+            let mut model = Model::default();
+            (1..100).for_each(|number| run(&mut model, &rows(number)));
+            !predict(&model).hazards.is_empty()
+        };
+        assert!(is_hazard(|number| [number, 0]));
+        assert!(!is_hazard(|number| [0, number]));
+        assert!(!is_hazard(|number| [1000 + number, number]));
     }
 }

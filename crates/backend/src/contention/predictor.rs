@@ -18,7 +18,7 @@ use super::model::{Knowledge, Model, News};
 
 /// Every transaction is recorded until this many in a row have shown no new context. Then only one in
 /// each interval is, so a busy tenant hardly pays for it.
-const FAMILIAR_RUNS_MIN: u32 = 256;
+const QUIET_RUNS_MIN: u32 = 256;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// It doubles each time. The first ends before a leader that has had no more work rests.
 const STORE_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(16);
@@ -26,7 +26,7 @@ const STORE_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs
 pub(crate) struct Predictor {
     pub(super) model: RwLock<Model>,
     loaded: OnceCell<()>,
-    familiar_runs: AtomicU32,
+    quiet_runs: AtomicU32,
     sample_at_micros: AtomicU64,
     /// `None` while a task is waiting to store it.
     store_delay: Mutex<Option<Duration>>,
@@ -42,9 +42,9 @@ pub(crate) struct Surroundings {
 
 impl Default for Predictor {
     fn default() -> Predictor {
-        let (model, loaded, familiar_runs, sample_at_micros) = Default::default();
+        let (model, loaded, quiet_runs, sample_at_micros) = Default::default();
         let store_delay = Mutex::new(Some(STORE_DELAY.start));
-        Predictor { model, loaded, familiar_runs, sample_at_micros, store_delay }
+        Predictor { model, loaded, quiet_runs, sample_at_micros, store_delay }
     }
 }
 
@@ -71,17 +71,17 @@ impl Predictor {
         if now >= due {
             self.sample_at_micros.store(now + SAMPLE_INTERVAL.as_micros() as u64, Relaxed);
         }
-        now >= due || self.familiar_runs.load(Relaxed) < FAMILIAR_RUNS_MIN
+        now >= due || self.quiet_runs.load(Relaxed) < QUIET_RUNS_MIN
     }
 
     pub(super) fn meet_new_context(&self) {
-        self.familiar_runs.store(0, Relaxed);
+        self.quiet_runs.store(0, Relaxed);
     }
 
     pub(super) fn hear(self: &Arc<Self>, news: News, surroundings: &Surroundings) {
         match news {
             News::Context => self.meet_new_context(),
-            _ => _ = self.familiar_runs.fetch_add(1, Relaxed),
+            _ => _ = self.quiet_runs.fetch_add(1, Relaxed),
         }
         if news != News::None
             && self.model.read().knowledge.is_worth_storing()

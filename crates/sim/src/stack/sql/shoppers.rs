@@ -202,6 +202,25 @@ fn a_query_that_finds_all_its_rows_locks_them_in_order_and_holds_up_nobody_else(
     });
 }
 
+/// Each reads one table and writes the other, so no read is ever upgraded.
+#[test]
+fn transactions_that_write_what_the_other_reads_are_kept_apart() {
+    in_a_shop(0..3, |shop| async move {
+        let (count, restock) =
+            ("SELECT sum(sold) FROM stock", "UPDATE stock SET sold = 1 WHERE id = 0");
+        let (list, add) =
+            ("SELECT count(*) FROM baskets", "INSERT INTO baskets (product) VALUES (0)");
+        let work = async |number: usize| {
+            let shopper = shop.shopper().await;
+            let [read, write] = [[count, add], [list, restock]][number % 2];
+            for statement in ["BEGIN", read, write, "COMMIT"].repeat(40) {
+                shopper.run(statement).await;
+            }
+        };
+        join_all((0..SHOPPERS).map(work)).await;
+    });
+}
+
 #[test]
 fn what_was_learned_outlasts_a_failover_and_a_split() {
     in_a_shop(0..2, |shop| async move {

@@ -33,6 +33,7 @@ const FAMILIAR_RUNS_MIN: u8 = WRITES_COUNTED_MAX;
 
 /// Clients that start together reach each new kind of transaction together, and it may begin just as
 /// a harmless one did. So at first all run one at a time, until each has had about eight turns.
+/// Only those that have often been seen to write are excused, since their kind is known.
 const WARM_UP_WAITS: u16 = 256;
 const WARM_UP_CLIENTS_MAX: u16 = 32;
 
@@ -42,6 +43,8 @@ const PAIRS_PER_SHARED_MIN: u16 = 50;
 const PAIRS_MAX: u16 = 512;
 /// This many transactions in a row, each in ascending order, are taken to have sorted their rows.
 const SORTED_RUNS_MIN: u8 = 16;
+/// Small baskets are checked out first, so an upgrade of one row at a time is not believed at once.
+const SINGLE_RUNS_MIN: u8 = 64;
 const RECENT_MAX: usize = 32;
 const RECENT_LOCKS_MAX: usize = 2048;
 /// A context takes the serial lock while it has a near miss more often than once in this many runs.
@@ -128,6 +131,7 @@ struct Expected(Vec<(Upgrade, u16)>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Conflicts {
+    runs: u8,
     /// Of transactions that ran at the same time, and both upgraded in the index.
     pairs: u16,
     pairs_sharing: u16,
@@ -178,8 +182,12 @@ fn expected_runs(before: u16, has_happened: bool) -> u16 {
 
 impl Conflicts {
     fn is_hazard(&self) -> bool {
-        self.sorted_runs.is_some_and(|runs| runs < SORTED_RUNS_MIN)
+        self.sorted_runs.map_or(self.runs < SINGLE_RUNS_MIN, |runs| runs < SORTED_RUNS_MIN)
             && (self.pairs_sharing + 1) * PAIRS_PER_SHARED_MIN > self.pairs
+    }
+
+    fn is_spread(&self) -> bool {
+        self.sorted_runs.is_none() || self.expects_spread > 0
     }
 
     fn count_pair(&mut self, shares: bool) {
@@ -235,7 +243,8 @@ impl Model {
             is_new,
             is_familiar,
             patience: PATIENCE_PER_WRITE * writes.into(),
-            is_unsure: self.is_warming_up() || is_new && !self.has_overflowed,
+            is_unsure: self.is_warming_up() && pattern.writes < WRITES_COUNTED_MAX
+                || is_new && !self.has_overflowed,
             has_hazard_ahead: !is_familiar || pattern.upgrades_ahead.iter().any(is_hazard),
             collides: pattern.near_misses > RUNS_PER_NEAR_MISS,
             ..Prediction::default()
@@ -252,7 +261,7 @@ impl Model {
         }
         for upgrade in prediction.upgrades.into_iter().flatten().filter(|&it| is_hazard(it)) {
             prediction.hazards.push(upgrade.index);
-            prediction.is_spread |= conflicts[&upgrade].expects_spread > 0;
+            prediction.is_spread |= conflicts[&upgrade].is_spread();
         }
         prediction
     }
@@ -361,6 +370,7 @@ impl Model {
                 (all.entry(upgrade).or_default(), observation.reads_for(upgrade));
             let (was_hazard, keys) =
                 (conflicts.is_hazard(), BTreeSet::from_iter(own.clone().map(|it| it.keys)));
+            conflicts.runs = conflicts.runs.saturating_add(1);
             if keys.len() > 1 {
                 let statements = BTreeSet::from_iter(own.clone().map(|it| it.statement));
                 if statements.len() > 1 && conflicts.expects_spread == 0 {

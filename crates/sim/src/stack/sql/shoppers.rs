@@ -222,6 +222,20 @@ fn transactions_that_write_what_the_other_reads_are_kept_apart() {
 }
 
 #[test]
+fn no_checkout_fails_though_all_the_first_were_of_one_product() {
+    in_a_shop(0..3, |shop| async move {
+        let shop_for = async |number: usize| {
+            let shopper = shop.shopper().await;
+            for _ in 0..10 {
+                shopper.check_out(&[number % 2], async {}).await;
+            }
+            shopper.check_out(&[number % 2, 1 - number % 2], async {}).await;
+        };
+        join_all((0..SHOPPERS).map(shop_for)).await;
+    });
+}
+
+#[test]
 fn what_was_learned_outlasts_a_failover_and_a_split() {
     in_a_shop(0..2, |shop| async move {
         let (fleet, home) = (&shop.fleet, shop.stack.partitions(0)[0]);

@@ -6,7 +6,6 @@
 
 use std::fmt;
 use std::process::Stdio;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -33,8 +32,6 @@ pub struct Options {
     checkouts: usize,
     #[arg(long, value_delimiter = ',', default_value = "postgres,whole,split")]
     kinds: Vec<Kind>,
-    #[arg(long, default_value_t = 1000)]
-    rtt_micros: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
@@ -74,13 +71,12 @@ pub struct Report {
 }
 
 pub async fn run(options: Options) -> Result<Report> {
-    let Options { stage, rtt_micros, .. } = &options;
-    let flags = ["--rtt", &format!("{rtt_micros}us")];
+    let stage = &options.stage;
     let run_all = async |status: Status| {
         let cluster = stage.cluster();
         // It would merge the split tenants again.
         cluster.operate(&status, "fleet autopilot off").await?;
-        let (_servers, postgres) = start_postgres(stage, Duration::from_micros(*rtt_micros))?;
+        let (_servers, postgres) = start_postgres(stage)?;
         let (sides, mut report) = (Sides { cluster, status, postgres }, Report::default());
         for shop in &options.shops {
             for &shoppers in &options.shoppers {
@@ -91,16 +87,16 @@ pub async fn run(options: Options) -> Result<Report> {
         }
         Ok(report)
     };
-    stage.with_cluster(&flags, run_all).await
+    stage.with_cluster(&[], run_all).await
 }
 
 /// Returns the address for clients too.
-fn start_postgres(stage: &Stage, round_trip: Duration) -> Result<(Servers, String)> {
+fn start_postgres(stage: &Stage) -> Result<(Servers, String)> {
     let (dir, cores, port) =
         (stage.dir.join("peer"), stage.server_cores.clone(), stage.peer_port());
     let mut servers = Servers::new(dir, Some(cores), stage.flush_micros, POSTGRES_SETTINGS)?;
     servers.start_primary(port)?;
-    let address = postgres::delayed(format!("127.0.0.1:{port}"), round_trip)?;
+    let address = postgres::delayed(format!("127.0.0.1:{port}"), stage.round_trip.time())?;
     for (name, port) in STANDBYS.into_iter().zip(port + 1..) {
         servers.start_standby(name, &address, port)?;
     }

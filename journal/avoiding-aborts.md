@@ -19,7 +19,7 @@ without an index and then adds to. Half of the victims never write the stock: th
 Vendure's stock is simply wrong afterwards, by about 70 items after 150 checkouts, and 2 checkouts in 2,000 deadlock.
 
 ## The rivals
-All were built behind one setting (RIVALS, removed in the commit after it). Failures, and checkouts a second, on a new database with 8 shoppers:
+All were built behind one setting (in the commit that added this file, and removed in the next). Failures, and checkouts a second, on a new database with 8 shoppers:
 
 | | Oscar, of 200 | | Vendure, of 150 | |
 | --- | --- | --- | --- | --- |
@@ -62,9 +62,6 @@ everything** never fails, at a third of the rate. What was kept queues only what
   holding a row, which is the likely reason why 2 of Vendure's first 32 failed.
 - *That a search of a table and an update of one row exclude each other's update locks.* Every new customer then waited for every payment.
 - *That a new database's queue is cheap.* It cost TPC-C about seven seconds, so kinds that have been seen to write twenty times are excused.
-
-## What it measures
-MEASURED
 
 ## Left
 - A failover or a move still aborts the transactions that are open.

@@ -7,19 +7,50 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
 use rookery_runtime::Moment;
 use rookery_transaction::{Leader, Owner, SoftWait};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Coordinator;
-use crate::participant::Request;
+use crate::participant::{Request, reply};
 
 const HOME_SEARCH_MAX: Duration = Duration::from_millis(100);
 /// Well within the time for which a holder may be idle.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Ask {
+    TakeSerialLock(Owner, Duration),
+    RenewSerialLock(Owner),
+    FreeSerialLock(Owner),
+    Predictions,
+    StorePredictions(ByteBuf),
+}
+
+impl Ask {
+    pub async fn answer(self, leader: &Arc<Leader>) -> Bytes {
+        match self {
+            Ask::TakeSerialLock(owner, patience) => {
+                reply(leader.take_serial_lock(owner, patience).await)
+            }
+            Ask::RenewSerialLock(owner) => {
+                leader.renew_serial_lock(owner);
+                reply(Ok(()))
+            }
+            Ask::FreeSerialLock(owner) => {
+                leader.free_serial_lock(owner);
+                reply(Ok(()))
+            }
+            Ask::Predictions => reply(leader.predictions().await),
+            Ask::StorePredictions(bytes) => reply(leader.store_predictions(bytes).await),
+        }
+    }
+}
 
 /// Dropping it frees the lock.
 pub struct SerialLock {
@@ -49,34 +80,33 @@ impl Coordinator {
         let home =
             Home::Elsewhere { coordinator: self.clone(), partition, renewed_at: self.env.now() };
         let lock = SerialLock { owner, home };
-        (lock, self.ask_briefly(partition, &Request::TakeSerialLock(owner, patience)).await)
+        (lock, self.ask_briefly(partition, Ask::TakeSerialLock(owner, patience)).await)
     }
 
     pub async fn predictions(&self, leader: &Leader) -> kv::Result<Option<ByteBuf>> {
         match leader.layout().home() {
             home if home == leader.partition() => leader.predictions().await,
-            home => self.ask_briefly(home, &Request::Predictions).await,
+            home => self.ask_briefly(home, Ask::Predictions).await,
         }
     }
 
     pub async fn store_predictions(&self, leader: &Arc<Leader>, bytes: Vec<u8>) -> kv::Result<()> {
         match leader.layout().home() {
             home if home == leader.partition() => leader.store_predictions(bytes.into()).await,
-            home => self.ask(home, &Request::StorePredictions(bytes.into())).await,
+            home => self.ask(home, &Request::Contention(Ask::StorePredictions(bytes.into()))).await,
         }
     }
 
-    async fn ask_briefly<T: DeserializeOwned>(
-        &self,
-        home: PartitionId,
-        request: &Request,
-    ) -> kv::Result<T> {
-        self.locate(home, &[], request, HOME_SEARCH_MAX).await.map_err(|_| kv::Error::LeaderLost)?.1
+    async fn ask_briefly<T: DeserializeOwned>(&self, home: PartitionId, ask: Ask) -> kv::Result<T> {
+        self.locate(home, &[], &Request::Contention(ask), HOME_SEARCH_MAX)
+            .await
+            .map_err(|_| kv::Error::LeaderLost)?
+            .1
     }
 
-    fn ask_in_background(self: &Arc<Self>, home: PartitionId, request: Request) {
+    fn ask_in_background(self: &Arc<Self>, home: PartitionId, ask: Ask) {
         let coordinator = self.clone();
-        self.env.spawn(async move { drop(coordinator.ask_briefly::<()>(home, &request).await) });
+        self.env.spawn(async move { drop(coordinator.ask_briefly::<()>(home, ask).await) });
     }
 }
 
@@ -88,7 +118,7 @@ impl SerialLock {
             Home::Elsewhere { coordinator, partition, renewed_at } => {
                 if coordinator.env.now() - *renewed_at >= RENEWAL_INTERVAL {
                     *renewed_at = coordinator.env.now();
-                    coordinator.ask_in_background(*partition, Request::RenewSerialLock(self.owner));
+                    coordinator.ask_in_background(*partition, Ask::RenewSerialLock(self.owner));
                 }
             }
         }
@@ -100,7 +130,7 @@ impl Drop for SerialLock {
         match &self.home {
             Home::Here(leader) => leader.free_serial_lock(self.owner),
             Home::Elsewhere { coordinator, partition, .. } => {
-                coordinator.ask_in_background(*partition, Request::FreeSerialLock(self.owner));
+                coordinator.ask_in_background(*partition, Ask::FreeSerialLock(self.owner));
             }
         }
     }

@@ -19,7 +19,7 @@ use serde_bytes::ByteBuf;
 use crate::fresh::Survey;
 use crate::op::{Answer, Op};
 use crate::site::Site;
-use crate::{Coordinator, glance};
+use crate::{Coordinator, contention, glance};
 
 /// Each is answered with a `kv::Result`.
 #[derive(Serialize, Deserialize)]
@@ -50,11 +50,7 @@ pub(crate) enum Request {
     StatusOf(TransactionId),
     Relayout(Scheme, u64, Insistence),
     RaiseCounters(Counters),
-    TakeSerialLock(Owner, Duration),
-    RenewSerialLock(Owner),
-    FreeSerialLock(Owner),
-    Predictions,
-    StorePredictions(ByteBuf),
+    Contention(contention::Ask),
     Abandon(u64),
     /// To a source of a move, and the next three from there to its targets.
     Copy(CopyStream, Arc<Transition>),
@@ -107,14 +103,15 @@ pub(crate) enum Notice {
     Forget(PartitionId, Owner),
 }
 
+pub(crate) fn reply(result: kv::Result<impl Serialize>) -> Bytes {
+    format::encode(&result).into()
+}
+
 pub(crate) struct Services(pub Arc<Coordinator>);
 
 #[async_trait]
 impl LeaderService for Services {
     async fn answer(&self, leader: Arc<Leader>, caller: Caller, request: Bytes) -> Bytes {
-        fn reply(result: kv::Result<impl Serialize>) -> Bytes {
-            format::encode(&result).into()
-        }
         let Ok(request) = format::decode(&request) else {
             self.0.cluster.network().sever(caller.node);
             return Bytes::new();
@@ -161,19 +158,7 @@ impl LeaderService for Services {
                 reply(coordinator.pursue(&site, target, order, insistence).await)
             }
             Request::RaiseCounters(known) => reply(leader.raise_counters(known).await),
-            Request::TakeSerialLock(owner, patience) => {
-                reply(leader.take_serial_lock(owner, patience).await)
-            }
-            Request::RenewSerialLock(owner) => {
-                leader.renew_serial_lock(owner);
-                reply(Ok(()))
-            }
-            Request::FreeSerialLock(owner) => {
-                leader.free_serial_lock(owner);
-                reply(Ok(()))
-            }
-            Request::Predictions => reply(leader.predictions().await),
-            Request::StorePredictions(bytes) => reply(leader.store_predictions(bytes).await),
+            Request::Contention(ask) => ask.answer(&leader).await,
             Request::Abandon(order) => reply(coordinator.abandon(&site, order).await),
             // A leader that is handing over needs a lull.
             Request::AcceptCopy(_) | Request::ShadowsHave(..) if leader.is_draining() => {

@@ -18,6 +18,8 @@ mod outages;
 #[cfg(test)]
 mod packing;
 #[cfg(test)]
+mod pins;
+#[cfg(test)]
 mod salvage;
 pub mod scale;
 mod schema;
@@ -47,7 +49,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use rookery_cluster::Cluster;
 use rookery_control::api::{CreateDatabase, MovePartition, NodeName, PartitionDetail};
-use rookery_control::{Control, Error, Scope, Settings};
+use rookery_control::{Control, Error, NameSettings, Scope, Settings};
 use rookery_guard::{Keyring, Origin, Secret};
 use rookery_history::Row;
 use rookery_kv::IndexId;
@@ -109,6 +111,8 @@ pub struct SqlStack {
     cell_nodes: usize,
     zones: usize,
     moves_in_small_batches: bool,
+    /// The last byte of the address that a name leads to is the machine.
+    has_names: bool,
     /// Only in a fleet that is too large for every node to have its own copy of everything.
     thrift: Option<Arc<scale::Thrift>>,
     listing: Arc<Listing>,
@@ -120,8 +124,8 @@ fn name(tenant: usize) -> String {
 
 impl SqlStack {
     pub fn new(tenants: usize, cell_nodes: usize) -> SqlStack {
-        let (zones, moves_in_small_batches, thrift, listing) = Default::default();
-        SqlStack { tenants, cell_nodes, zones, moves_in_small_batches, thrift, listing }
+        let (zones, moves_in_small_batches, has_names, thrift, listing) = Default::default();
+        SqlStack { tenants, cell_nodes, zones, moves_in_small_batches, has_names, thrift, listing }
     }
 
     pub fn moving_in_small_batches(self) -> SqlStack {
@@ -130,6 +134,11 @@ impl SqlStack {
 
     pub fn in_zones(self, zones: usize) -> SqlStack {
         SqlStack { zones, ..self }
+    }
+
+    #[cfg(test)]
+    pub fn with_names(self) -> SqlStack {
+        SqlStack { has_names: true, ..self }
     }
 
     fn tenant_of(&self, partition: PartitionId) -> Option<usize> {
@@ -177,7 +186,10 @@ impl Stack for SqlStack {
         let settings = Settings {
             keyring: Keyring::new(vec![Secret::from_key([7; 32])]),
             public_address: "rookery:5432".into(),
-            names: None,
+            names: self.has_names.then(|| NameSettings {
+                zone: "db.test".into(),
+                sql: ([10, 0, 0, machine as u8], 5432).into(),
+            }),
             urls_require_tls: false,
             vault: Arc::new(SimulatedVault(env.clone(), self.listing.files.clone())),
             absent_seeds: Box::new(Vec::new),

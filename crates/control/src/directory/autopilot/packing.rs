@@ -221,7 +221,11 @@ impl Office {
         let need = Need {
             nodes: nodes.filter(|(node, outlook)| outlook.replicas > 0 && !node.is_spare).count(),
             fullness: plan.nodes.iter().map(|it| it.fullness.greatest().1).sum(),
-            unmovable: fleet.partitions.iter().filter(|it| !it.is_movable()).count(),
+            unmovable: fleet
+                .partitions
+                .iter()
+                .filter(|it| !it.is_movable() || it.pinned_at.is_some())
+                .count(),
             nodes_min: fleet.nodes_min,
         };
         packing.calm.observe(now, need);

@@ -35,7 +35,7 @@ does the same for a made-up label whose three decoys it mostly does not reach.
 
 Sessions go by the same test (`control/src/isolation.rs`), once it has held for a second beyond the loss of the links. They used to wait ten seconds for each statement, and thirty for a
 commit. A statement is still tried once, since the mirror may be wrong about the replicas, and then fails with 40001, or a commit under way with 40003. In the
-simulator that came within 4 s of the cut and within 1 s from then on, for a node and for a zone, and a cut of 1.6 s failed nothing. Only sessions that came by the
+simulator that came within 4 s of the cut and within 1 s from then on, for a node and for a zone, and a cut of 1.7 s failed nothing. Only sessions that came by the
 name are also ended. A node cannot tell being cut off from having outlived its peers, and in that case another connection would be no better, while its session's state would be lost.
 
 ## What was seen

@@ -84,7 +84,10 @@ fn a_node_or_a_zone_that_is_cut_off_keeps_nobody_waiting() {
 /// It is long enough for every link to be given up.
 #[test]
 fn a_short_cut_fails_nothing() {
-    for (outcome, _) in cut_off(&[0], Duration::from_millis(1600), Duration::ZERO) {
-        outcome.unwrap();
+    let millis = Duration::from_millis;
+    for delay in [0, 1650] {
+        for (outcome, _) in cut_off(&[0], millis(1700), millis(delay)) {
+            outcome.unwrap();
+        }
     }
 }

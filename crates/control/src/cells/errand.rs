@@ -37,7 +37,7 @@ pub enum Errand {
     Settle(Berth),
     /// `Option<Sighting>`. Without the id that is expected, the mirror first tries to catch up.
     Find { name: String, id: Option<TenantId> },
-    /// `Vec<NodeInfo>`: those of these that are on the roster.
+    /// `Whereabouts`
     Locate(Vec<NodeId>),
     /// `bool`: whether a machine of this name is on the roster.
     Recognize(String),
@@ -88,7 +88,7 @@ impl Service for Runner {
             Ok(Errand::Convene(nodes)) => reply(agent.convene(&nodes).await),
             Ok(Errand::Settle(berth)) => reply(agent.settle(berth).await),
             Ok(Errand::Find { name, id }) => reply(agent.find(&name, id).await),
-            Ok(Errand::Locate(ids)) => reply(Ok(agent.locate(&ids))),
+            Ok(Errand::Locate(ids)) => reply(Ok(agent.locate(&ids).await)),
             Ok(Errand::Recognize(name)) => reply(Ok(agent.recognizes(&name))),
             Ok(Errand::Introduce(nodes)) => reply(Ok(control.introduce(&nodes).await)),
             Ok(Errand::List(scope)) => reply(control.list_here(&scope).await),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rookery_cluster::Cluster;
-use rookery_runtime::{CellId, NodeId, NodeInfo};
+use rookery_runtime::{CellId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use super::Errand;
@@ -116,11 +116,6 @@ impl Agent {
 
     pub fn recognizes(&self, name: &str) -> bool {
         self.mirror.read().members.values().any(|member| member.info.name == name)
-    }
-
-    pub(super) fn locate(&self, ids: &[NodeId]) -> Vec<NodeInfo> {
-        let mirror = self.mirror.read();
-        ids.iter().filter_map(|id| Some(mirror.members.get(id)?.info.clone())).collect()
     }
 
     /// Does nothing if the node has a cell.

@@ -62,7 +62,7 @@ impl Agent {
         let mut holders: Vec<NodeId> = record.holders().collect();
         holders.sort();
         holders.dedup();
-        let mut nodes = self.locate(&holders);
+        let mut nodes = self.on_roster(&holders);
         nodes.extend(record.visitors().iter().filter(|node| holders.contains(&node.id)).cloned());
         Some(Sighting { cell: self.cell()?, record: (*record).clone(), nodes })
     }

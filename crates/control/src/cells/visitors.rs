@@ -3,13 +3,16 @@
 //! Those are the old nodes of a tenant that is arriving, if this node is to hold some of it or to
 //! steer it, and any node that one of its replicas lists. The second rule needs no record, so it
 //! also serves a node that comes back on an old disk, and must hear from members that the tenant
-//! left behind long ago (R6).
+//! left behind long ago (R6). If such a member's disk has been replaced, only its own cell knows, and
+//! says so when it is asked where that member is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rookery_cluster::Bar;
 use rookery_runtime::{NodeId, NodeInfo};
+use serde::{Deserialize, Serialize};
 
 use super::Errand;
 use crate::agent::Agent;
@@ -20,6 +23,13 @@ const ROUND_PAUSE: Duration = Duration::from_millis(250);
 const ROUNDS_PER_LOOK: u32 = 20;
 
 type Nodes = BTreeMap<NodeId, NodeInfo>;
+
+/// What a cell knows of the nodes that it is asked about.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Whereabouts {
+    on_roster: Vec<NodeInfo>,
+    replaced: Vec<NodeId>,
+}
 
 impl Agent {
     pub(super) async fn keep_visitors(self: Arc<Self>) {
@@ -72,7 +82,27 @@ impl Agent {
 
     async fn locate_abroad(&self, nodes: BTreeSet<NodeId>) -> impl Iterator<Item = NodeInfo> {
         let errand = Errand::Locate(nodes.into_iter().collect());
-        let answers = self.ask_cells::<Vec<NodeInfo>>(self.other_cells(), &errand, PATIENCE).await;
-        answers.into_iter().flat_map(|(_, found)| found.unwrap_or_default())
+        let answers = self.ask_cells::<Whereabouts>(self.other_cells(), &errand, PATIENCE).await;
+        let mut found = Vec::new();
+        for Whereabouts { on_roster, replaced } in answers.into_iter().flat_map(|(_, it)| it) {
+            replaced.into_iter().for_each(|node| self.cluster.note_replaced(node));
+            found.extend(on_roster);
+        }
+        found.into_iter()
+    }
+
+    pub(super) async fn locate(&self, ids: &[NodeId]) -> Whereabouts {
+        let mut whereabouts = Whereabouts { on_roster: self.on_roster(ids), replaced: Vec::new() };
+        for &id in ids {
+            if self.cluster.durable_bar(id).await == Some(Bar::Replaced) {
+                whereabouts.replaced.push(id);
+            }
+        }
+        whereabouts
+    }
+
+    pub(super) fn on_roster(&self, ids: &[NodeId]) -> Vec<NodeInfo> {
+        let mirror = self.mirror.read();
+        ids.iter().filter_map(|id| Some(mirror.members.get(id)?.info.clone())).collect()
     }
 }

@@ -220,6 +220,9 @@ pub struct Directory {
     root: Mutex<root::Root>,
     /// Held while fleet-wide records are copied.
     copying: tokio::sync::Mutex<()>,
+    /// Held for the whole of an order to drain, so that orders take effect as they arrived. Otherwise
+    /// a copy that its sender has given up could undo a later one.
+    drain_order: tokio::sync::Mutex<()>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
     reserved: Mutex<BTreeMap<NodeId, usize>>,
 }
@@ -253,6 +256,7 @@ impl Directory {
             watching: Watching::default(),
             root: Mutex::default(),
             copying: Default::default(),
+            drain_order: Default::default(),
             reserved,
         })))
     }

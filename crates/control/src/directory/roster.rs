@@ -34,6 +34,7 @@ impl Office {
     }
 
     pub(super) async fn drain(&self, name: &str, draining: bool) -> Result<()> {
+        let _turn = self.directory.drain_order.lock().await;
         let room = self.room_for_all().await;
         let mut rows = Rows::locking(&self.leader).await?;
         let members = rows.members(EXCLUSIVE).await?;

@@ -342,6 +342,44 @@ mod tests {
         fleet.insist("reach those voters", reached).await;
     }
 
+    /// Returns once the order of a steward that had been replaced has been obeyed.
+    async fn order_late(fleet: &Fleet, partition: PartitionId, from: NodeId, voters: &[NodeId]) {
+        // The links of a passage last for a moment after it, and are made to last here.
+        let is_obeyed = async || {
+            let networks =
+                fleet.machines().map(|it| fleet.node(it).unwrap().cluster.network().clone());
+            let all = Vec::from_iter(networks.clone().flat_map(|network| network.linked()));
+            networks.for_each(|network| network.keep(&all));
+            fleet.order_late(Fleet::machine_named_in(from), partition, voters.to_vec()).await;
+            voters_of(fleet, partition).await.filter(|it| it.iter().all(|it| voters.contains(it)))
+        };
+        fleet.insist("obey the order", is_obeyed).await;
+        fleet.machines().for_each(|it| fleet.node(it).unwrap().cluster.network().keep(&[]));
+    }
+
+    /// A late order leaves one voter in the old cell. Its disk is replaced while the other two are down.
+    async fn lose_a_voter_in_another_cell(fleet: Arc<Fleet>, stack: SqlStack) {
+        run::start(&fleet).await;
+        fleet.stack.found(&fleet).await;
+        let (home, former, [_, other]) = find_tenant(&fleet).await;
+        send_to(&fleet, &stack, other).await;
+        let (_, recorded, _) = find_tenant(&fleet).await;
+        let zone = |node| fleet.stack.zone(Fleet::machine_named_in(node));
+        let stranger = former.into_iter().find(|&it| zone(it) == zone(recorded[2])).unwrap();
+        order_late(&fleet, home, recorded[0], &[recorded[0], recorded[1], stranger]).await;
+        // Until the links of the passage have ended, but not until it is moved back.
+        fleet.outside.sleep(Duration::from_secs(6)).await;
+
+        let machines = recorded[..2].iter().copied().map(Fleet::machine_named_in);
+        machines.clone().for_each(|machine| fleet.crash(machine));
+        fleet.wipe(Fleet::machine_named_in(stranger));
+        fleet.start(Fleet::machine_named_in(stranger));
+        fleet.outside.sleep(Duration::from_secs(20)).await;
+        machines.for_each(|machine| fleet.start(machine));
+        await_voters(&fleet, home, &recorded).await;
+        await_all_up(&fleet, &stack).await;
+    }
+
     /// A steward that has been replaced sends the partition back to where it once was.
     async fn obey_a_late_order(fleet: Arc<Fleet>, stack: SqlStack, changes_cells: bool) {
         run::start(&fleet).await;
@@ -353,17 +391,7 @@ mod tests {
             false => empty(&fleet, &stack, &machines[..1], &[home]).await,
         }
         let (_, recorded, _) = find_tenant(&fleet).await;
-        // The links of a passage last for a moment after it, and are made to last here.
-        let is_back = async || {
-            let networks =
-                fleet.machines().map(|it| fleet.node(it).unwrap().cluster.network().clone());
-            let all = Vec::from_iter(networks.clone().flat_map(|network| network.linked()));
-            networks.for_each(|network| network.keep(&all));
-            fleet.order_late(Fleet::machine_named_in(recorded[0]), home, former.clone()).await;
-            voters_of(&fleet, home).await.filter(|it| it.iter().all(|it| former.contains(it)))
-        };
-        fleet.insist("obey the order", is_back).await;
-        fleet.machines().for_each(|it| fleet.node(it).unwrap().cluster.network().keep(&[]));
+        order_late(&fleet, home, recorded[0], &former).await;
         await_voters(&fleet, home, &recorded).await;
         await_all_up(&fleet, &stack).await;
     }
@@ -675,6 +703,11 @@ mod tests {
     #[test]
     fn a_partition_that_a_late_order_has_moved_to_another_cell_is_moved_back() {
         play_in(0, 3, |fleet, stack| obey_a_late_order(fleet, stack, true));
+    }
+
+    #[test]
+    fn a_replica_stops_waiting_for_a_disk_that_another_cell_has_replaced() {
+        (0..3).for_each(|seed| play_in(seed, 3, lose_a_voter_in_another_cell));
     }
 
     #[test]

@@ -125,6 +125,28 @@ impl Trial {
         }
     }
 
+    /// Both orders wait for a silent node, and are let go at the same moment.
+    async fn drain_just_after_an_order_not_to(self) {
+        let fleet = &*self.fleet;
+        let (leader, _) = fleet.leader_of(directory_of(CellId::FIRST)).unwrap();
+        let [silent, drained] = [1, 2].map(|offset| (leader + offset) % MACHINES);
+        let control = &self.stack.listing.nodes.lock()[&leader].control.clone();
+        let order = async |delay_millis, draining| {
+            fleet.outside.sleep(Duration::from_millis(delay_millis)).await;
+            let control = control.clone();
+            let set = |_| async move { control.set_draining(&drained.to_string(), draining).await };
+            fleet.on(leader, set).await.unwrap().unwrap();
+        };
+        fleet.node(silent).unwrap().process.set_paused(true);
+        futures::join!(order(0, false), order(100, false), order(200, false), order(300, true));
+        fleet.node(silent).unwrap().process.set_paused(false);
+        let is_empty = || async { fleet.hosted(drained).await?.is_empty().then_some(()) };
+        fleet.insist("empty the machine", is_empty).await;
+        let control = control.clone();
+        let status = fleet.on(leader, |_| async move { control.fleet_status().await }).await;
+        assert_eq!(status.unwrap().nodes.iter().filter(|node| node.draining).count(), 1);
+    }
+
     /// The directory keeps no record of its own moves, so nothing says that it counts on the second.
     async fn drain_a_whole_zone(self) {
         let fleet = &*self.fleet;
@@ -203,6 +225,11 @@ fn a_zone_counts_until_it_is_forgotten_and_all_are_up_only_once_its_successor_ha
 #[test]
 fn a_move_that_can_no_longer_be_made_safely_is_given_up() {
     play(MACHINES, Trial::lose_the_node_that_a_drain_counts_on);
+}
+
+#[test]
+fn orders_to_drain_take_effect_as_they_arrived() {
+    (0..4).for_each(|seed| play_with_seed(seed, MACHINES, Trial::drain_just_after_an_order_not_to));
 }
 
 #[test]

@@ -635,17 +635,23 @@ every later statement and the commit fail. `a_session_outlives_its_leader` has i
 as a tick, the tick found no round in flight and let the replica sleep. Nobody sent the round again if its messages were lost.
 `a_round_that_is_asked_for_along_with_a_tick_is_sent_again_if_it_is_lost`.
 
+## Three stalls from the check after reconciling
+The causes are in [promise-checks.md](promise-checks.md#the-check-after-reconciling). The fixes change those seeds' schedules, so each has a story instead.
+
+- **A partition waited for ever for a replaced disk of another cell** (`churn` 807501031). A late order had made that node a voter. Its own cell barred it and struck it off, and the other voters, who had
+  restarted, were told only that nobody knew it. A cell that is asked where a node is now also says that it was replaced. `a_replica_stops_waiting_for_a_disk_that_another_cell_has_replaced`.
+- **An order that was sent twice undid a later one** (`churn` 806200414). The abandoned copy of the end of a drain was overtaken at the directory by the next drain. They now take turns as they
+  arrive. `orders_to_drain_take_effect_as_they_arrived`.
+- **A round of confirmation was lost for good** (`cells` 802182523). A tick in the same batch of events saw none in flight yet, and was the replica's last.
+  `a_round_that_is_asked_for_along_with_a_tick_is_sent_again_if_it_is_lost`.
+
 ## Still open
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
 - **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
   nor make good a lost change of cells, after which two cells may move one partition to and fro. And a returning disk whose lost commits changed the members has a list that looks like the later one.
 - **Two cells stay apart if both lose all their contacts at once, and no node of the later cell has a contact's address.** Replaced disks are no longer enough for that; it takes new machines.
-- **A partition waits for ever for a replaced disk of another cell** (`churn` 807501031; this and the next two are from [one check](promise-checks.md#the-check-after-reconciling)). A late order made a node of the tenant's
-  former cell a voter. That node's disk was replaced, barred in its own cell, and struck off that roster, since no record there counted on it. The other two voters had restarted. They look for it by its id
-  (`Errand::Locate`), find nobody, and so link to no node that has the bar. The directory orders the partition back, but it has no leader. By reading, `fleet forget` is refused too, since no roster has the disk.
-- **An order that was sent twice can undo a later one** (`churn` 806200414). The end of a drain was sent again after a lost connection, and one copy was acknowledged. The other waited for the lock on the members, and
-  took effect after the next `fleet drain` of that node had been acknowledged. `Request::Drain` has nothing by which the directory could tell that it is stale. Other orders that set a value were not examined.
-- **A round of confirmation can be lost for good** (`cells` 802182523, where `db show` never answers). If a tick comes in the same batch of events as the wish for a round, `tick_leadership` sees none in flight yet, and the
-  replica is ticked no more. Should the round's messages then be lost, nothing sends them again until another event touches that partition. The race is older than confirmation by one follower.
+- **Orders other than a drain may be overtaken by an abandoned copy** (by reading). Resizes, suspensions and the like carry nothing that orders them. And a copy of a drain that is
+  delayed on its way, not at the directory, still can be.
+- **All nodes were once `up` while a partition was in mid-swap** (`a_zone_counts_until_it_is_forgotten...`, seed 11, on a build that was never committed). It may only be that the test reads the leader's applied state.
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known.

@@ -19,7 +19,7 @@ without an index and then adds to. Half of the victims never write the stock: th
 Vendure's stock is simply wrong afterwards, by about 70 items after 150 checkouts, and 2 checkouts in 2,000 deadlock.
 
 ## The rivals
-All were built behind one setting (in the commit that added this file, and removed in the next). Failures, and checkouts a second, on a new database with 8 shoppers:
+All were built behind one setting (c364103, removed in the commit after it). Failures, and checkouts a second, on a new database with 8 shoppers:
 
 | | Oscar, of 200 | | Vendure, of 150 | |
 | --- | --- | --- | --- | --- |
@@ -63,7 +63,29 @@ everything** never fails, at a third of the rate. What was kept queues only what
 - *That a search of a table and an update of one row exclude each other's update locks.* Every new customer then waited for every payment.
 - *That a new database's queue is cheap.* It cost TPC-C about seven seconds, so kinds that have been seen to write twenty times are excused.
 
+## What it measures
+`rookery-bench shops`, at 1 ms and with 2 ms flushes. Each row's two sides ran one after the other, and not all rows on the last build.
+
+| | shoppers | checkouts | failed | a second | PostgreSQL's | build |
+| --- | --- | --- | --- | --- | --- | --- |
+| Oscar | 8 | 2,000 | 0 | 4.2 | 6.3 | before the first three wrong guesses were mended |
+| Oscar | 32 | 2,000 | 0 | 4.3 | 7.9 | the last |
+| Vendure | 8 | 2,000 | 1 (PostgreSQL 2) | 2.9 | 3.6 | as the first row |
+| Vendure | 32 | | **hung** | | 4.2 | the last |
+| Oscar, split by hash | 8 | 200 | 0 | 1.3 | 6.3 | before the first and third were mended |
+| Vendure, split by hash | 8 | 200 | 0 | 1.0 | 3.6 | the last |
+
+Stock and totals were right in the second and the last two rows; the audits of the first and third were not kept. The rate is at or below the 80% that was wanted.
+TPC-C with 4 warehouses and 32 clients, run side by side with the build before, made 160 tps against 168, with no retry in either. That
+included the end of the new database's queue, and was before known writers were excused from it. The fleet was not measured.
+
+**Vendure with 32 shoppers hung in both long runs,** after about 35 and 445 checkouts, and did not in one run of 1,000 on PostgreSQL. Its pool has ten
+connections. The first time all ten were idle in a transaction, and nobody waited for a lock. The second time six were, and four waited behind one of those.
+From its source, the likely reason is a cache that expires every 30 s: transactions await its refresh, which may need an eleventh connection. Our waits
+lengthen the pool's queue, and so make that likelier. Two checkouts of the second run also failed as stale reads, near the first expiry. A refresh inside a transaction is a
+new context, so it may have waited for the serial lock of a transaction that was waiting for the refresh. Neither guess has been tested.
+
 ## Left
 - A failover or a move still aborts the transactions that are open.
 - A transaction that has written keeps its read locks, so a second connection that writes what the first has read still waits for it.
-- A hash split sends nearly every row of a join over the network. That, and not waiting, is what binds the split shops.
+- A hash split sends nearly every row of a join over the network. That is presumably what binds the split shops; it was not measured.

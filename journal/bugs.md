@@ -646,6 +646,7 @@ The causes are in [promise-checks.md](promise-checks.md#the-check-after-reconcil
   `a_round_that_is_asked_for_along_with_a_tick_is_sent_again_if_it_is_lost`.
 
 ## Still open
+- **Vendure hangs with more shoppers than its pool has connections** (32 and 10), which it did not on PostgreSQL. See [avoiding-aborts.md](avoiding-aborts.md).
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
 - **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,

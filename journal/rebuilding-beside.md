@@ -55,7 +55,7 @@ The old mover's build was fully optimised, and the new one's was not.
 | throughput meanwhile, of that before | 59% | 74% |
 | the longest time in which no transaction ended | 44 ms | 69 ms |
 
-Both are credited with the bytes of the whole tenant, though a quarter of them end up where they were.
+The same closed loop on 977 MB moved 7.9 MB/s, at 63% of the throughput. Both are credited with the bytes of the whole tenant, though a quarter of them end up where they were.
 
 **The aims of 50 MB/s and 80% were missed under load on this machine,** and have yet to be measured on separate ones. Idle, the copy is bound by the processor: about 0.13 s
 for each MB over all three replicas, most of it RocksDB's memtables, flushes and compactions. So 50 MB/s takes two cores at each node that holds a replica of everything.

@@ -67,6 +67,9 @@ than the machine's own noise (7.5 to 12 MB/s in all): tolerating 5 ms over calm 
 - *A new leader took a full-speed copy for calm.* Its node had been idle, so nothing held the copy back, and its first p99 was one with the copy and the failover in it. Seen as a backlog of 8 s
   after a kill in mid-copy. Such a node now starts from the least rate, and calm follows the p99 down.
 - *Emptying shadows before deciding to hand over.* A handover that was given up had then emptied those of indexes that the next round need not copy again. Found by reading.
+- ***It lost acknowledged rows.*** A commit applies its discards last, and with nothing to copy, one transaction both emptied the shadow of a drained table and handed over.
+  Rows that were inserted under its fence went with the discard. A review found it, and so did one `split` seed in about 3,700. Discards are now committed first (MOVE-7).
+- *A partition that was salvaged* could have lost part of a shadow without the move noticing. It now starts again. Found by the same review; no test covers it.
 - *The first crash test could not see a missing last catch-up,* since its three writes were over by then. It now writes until the move ends.
 
 ## What it costs

@@ -30,7 +30,7 @@ const BATCH_BYTES: usize = 1 << 20;
 /// What the tenant's partitions say of one round.
 pub(crate) struct Round {
     pub backlog: Backlog,
-    replaced: BTreeSet<IndexId>,
+    pub replaced: BTreeSet<IndexId>,
     /// All that the tenant has now.
     pub indexes: BTreeSet<IndexId>,
 }
@@ -61,7 +61,8 @@ pub(crate) enum Ask {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
-    Entered(Option<Shadowing>),
+    /// With how often the partition has been salvaged.
+    Entered(Option<Shadowing>, u64),
     Changes(Box<Changes>),
     /// And whether they are all.
     Keys(Vec<IndexKey>, bool),
@@ -87,12 +88,20 @@ impl Backlog {
 }
 
 impl Party {
-    /// Says how far the move has come at these partitions, if they agree.
-    pub async fn enter_move(&mut self, all: &[PartitionId]) -> kv::Result<Option<Shadowing>> {
-        let replies = self.ask_all(all, Ask::Enter).await?;
-        let Some(&Reply::Entered(first)) = replies.first() else { return Ok(None) };
-        let agrees = |reply: &Reply| matches!(*reply, Reply::Entered(it) if it == first);
-        Ok(first.filter(|_| replies.iter().all(agrees)))
+    /// Says how far the move has come at these partitions, if they agree, and how often they have
+    /// been salvaged in all.
+    pub async fn enter_move(
+        &mut self,
+        all: &[PartitionId],
+    ) -> kv::Result<(Option<Shadowing>, u64)> {
+        let (mut stages, mut salvages) = (Vec::new(), 0);
+        for reply in self.ask_all(all, Ask::Enter).await? {
+            let Reply::Entered(shadowing, own) = reply else { unreachable!("it was asked for") };
+            stages.push(shadowing);
+            salvages += own;
+        }
+        stages.dedup();
+        Ok((if let [agreed] = stages[..] { agreed } else { None }, salvages))
     }
 
     pub async fn survey_round(&mut self, transition: &Transition, round: u32) -> kv::Result<Round> {
@@ -336,7 +345,9 @@ impl From<Ask> for Op {
 impl Ask {
     pub async fn answer(self, at: &mut LocalTransaction) -> kv::Result<Reply> {
         Ok(match self {
-            Ask::Enter => Reply::Entered(at.enter_move().await?),
+            Ask::Enter => {
+                Reply::Entered(at.enter_move().await?, at.leader().state().applied.salvages())
+            }
             Ask::Step(step) => {
                 at.set_shadow_step(&step);
                 Reply::Done

@@ -20,6 +20,8 @@
 //! MOVE-5. An order that was abandoned, or has been overtaken by a later one, never begins again.
 //! MOVE-6. The fence is up for the transactions that were running, one round's changes and one commit.
 //!         If either of the first two takes too long it is lowered, and there are more rounds.
+//! MOVE-7. A commit applies its discards after its writes. So a transaction that empties a shadow
+//!         writes nothing there that is to stay.
 //!
 //! Left out: an index is rebuilt whole, even if few of its rows change partitions. And there must be
 //! room for it twice.
@@ -87,6 +89,8 @@ struct Record {
     shadowing: Option<Shadowing>,
     /// What is left of the closed round, once that has been looked at.
     backlog: Option<Backlog>,
+    /// How often those partitions had been salvaged when it began.
+    salvages: u64,
 }
 
 /// One leader's work on one order. All that it remembers only saves time.
@@ -287,8 +291,9 @@ impl Mover {
         }
         let transition = Transition::new(party.layout.scheme.clone(), self.target.clone());
         let all = transition.partitions();
-        // Partitions disagree only if one has lost commits for good. The move then starts again.
-        let entered = party.enter_move(&all).await?;
+        // A partition that was salvaged may have lost rows of its shadows. The move then starts again.
+        let (entered, salvages) = party.enter_move(&all).await?;
+        let entered = entered.filter(|_| salvages == record.salvages);
         let resumed =
             entered.filter(|&it| (record.order, record.shadowing) == (self.order, Some(it)));
         let then = match resumed {
@@ -299,7 +304,8 @@ impl Mover {
                 let shadowing = Shadowing::new(party.terms.owner.id);
                 party.take_step(&all, ShadowStep::Begin(shadowing)).await?;
                 (record.order, record.partitions) = (self.order, all.to_vec());
-                (record.shadowing, record.backlog) = (Some(shadowing), None);
+                (record.shadowing, record.backlog, record.salvages) =
+                    (Some(shadowing), None, salvages);
                 Then::GoOn
             }
         };
@@ -319,7 +325,12 @@ impl Mover {
             unread => {
                 let round = party.survey_round(&transition, round).await?;
                 party.discard_shadows(&all, &round).await?;
-                unread.insert(round.backlog)
+                let backlog = unread.insert(round.backlog);
+                // MOVE-7.
+                if !round.replaced.is_empty() {
+                    return Ok(Then::GoOn);
+                }
+                backlog
             }
         };
         if backlog.has_keys() {

@@ -111,3 +111,25 @@ fn skip_locked_skips_no_row_for_being_moved() {
         worker.run_script("DROP TABLE jobs").await.unwrap();
     });
 }
+
+/// MOVE-7. The one table that moves has been drained, so there is nothing to copy before the fence.
+#[test]
+fn a_merge_keeps_the_first_rows_of_a_table_that_was_empty_when_it_began() {
+    const JOBS: &str = "DROP TABLE IF EXISTS others; CREATE TABLE jobs (id int PRIMARY KEY);
+        INSERT INTO jobs SELECT generate_series(1, 9); DELETE FROM jobs";
+    once((Workload::Sql, 0), async |fleet| {
+        split(&fleet, Cut { rows: Place::Whole, ..Cut::by_row(vec![0, 1, 2]) }).await;
+        let (mut worker, home) = (connect(&fleet, 3, JOBS).await, fleet.stack.partitions(0)[0]);
+        worker.run_script("BEGIN; INSERT INTO jobs SELECT generate_series(1, 9)").await.unwrap();
+        let commit_under_the_fence = async {
+            while fleet.leader_of(home).is_none_or(|it| it.1.state().shadowing.is_none()) {
+                fleet.outside.sleep(Duration::from_millis(1)).await;
+            }
+            fleet.outside.sleep(Duration::from_millis(50)).await;
+            worker.run_script("COMMIT").await.unwrap();
+        };
+        futures::future::join(split(&fleet, Cut::by_row(vec![0])), commit_under_the_fence).await;
+        assert_eq!(worker.query("SELECT FROM jobs", false).await.unwrap().len(), 9);
+        worker.run_script("DROP TABLE jobs").await.unwrap();
+    });
+}

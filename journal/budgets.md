@@ -64,6 +64,22 @@ The neighbour's p99 in `make siege`, in ms, one run each. It had 10 to 20 when q
 - **Capacity is what is charged,** not what is touched. A 100 MB value in a doubling buffer counted for 200, so large buffers are sized at once.
 - **100 sessions of one regular expression** hurt nobody, but took 11 s to cancel. Long searches now run on the automaton that goes a byte at a time.
 
-**On an idle machine the cost is not settled, and the signs are bad.** TPC-C with 16 warehouses and a 2 ms flush ran at 1,355, 1,461 and 1,258 tps on f36b1f3, against 1,449, 1,550 and 881 on
-e1f23b6 (`rookery-bench race --sides rookery --workloads tpcc --seconds 60`, in turn; the host was disturbed in the third pair). That is 6% less in both quiet pairs. Those runs were cut off before they
-reported CPU, and f36b1f3 also locks names, records sessions and confirms sequences, so how much of it is the budgets' is not known.
+## The cost on an idle machine: about 4%, where 3% was wanted
+Comparing with e1f23b6 mixes in all that was built meanwhile. So the same commit was also built *without*: plain jemalloc, and no budgets, checkpoints,
+throttles, watchdog, backstop, statement statistics or activity. Six clusters ran side by side on four cores each, and changed cores every 10 s
+(`rookery-bench tpcc run --rate 600 --clients 24 --pids ...`, 8 warehouses, a 2 ms flush). Server CPU for a commit, in µs:
+
+| | e1f23b6 | without | with | with, over without |
+| --- | --- | --- | --- | --- |
+| 819d9f9 and the [siege's cures](siege.md), 12 rounds | 3,725 | 3,962 | 4,201 | 6.0% |
+| the same, but for the round in which most clusters were far dearer | 3,664 | 3,876 | 4,012 | 3.5% |
+| the same builds, 6 rounds | 3,868 | 4,025 | 4,103 | 1.9% |
+| the same builds, 32 clients flat out, 6 uneven rounds | 3,196 | 3,516 | 3,839 | 9.2% |
+| 7475656 before its last rebase, 12 rounds | | 3,785 | 3,991 | 5.4% |
+| the same, but for that round | | 3,657 | 3,805 | 4.0% |
+
+That round is always the fourth, so it is probably the store's first flush. Two attempts made no difference that could be measured: listing a step for
+cancellation only once it waits, which all rows have, and not inlining the allocator, which the last two have. A profile has no peak. Statement
+statistics are 0.4%, three cache misses each. The scheduler's locks and clocks are about 0.4%, timing sessions' polls 0.5%, the allocator 0.4% and the backstop
+0.2%. The rest may be the header, which puts every block of 16, 32 or 64 bytes in the next size class. Taking the owner from the address, with an arena for
+each tenant, has not been tried.

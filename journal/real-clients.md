@@ -26,3 +26,16 @@ no entries. The same goes for storage parameters and operator classes. The rule:
 
 **What the suites do not show.** A suite passes if its own assertions hold, and few of them look at
 concurrency. A failure counts as refused only if its SQLSTATE is 0A000; any other fails `make suites`.
+
+## Rails and Flyway
+Redmine 5.0.4 (Rails 6.1) migrated, dumped and loaded its schema, and loaded its fixtures at the first try. Three things came out only once it and Flyway did some work.
+
+- **Flyway hung,** on a lock of the whole catalog: see [locking-names.md](locking-names.md#asking-pg_class-for-one-name).
+- **No user could be made.** Before Rails validates uniqueness without regard to case, it asks `pg_proc` and `pg_cast` whether `lower` takes the column's type. The cast to `oidvector`
+  was refused, and `pg_cast` was empty. Mending only the first would have been worse than the error, since Rails would then have compared a `varchar` with its case, in silence.
+- **Half of the visits failed** with eight writers: 97 of 200, against 1 on PostgreSQL. Predicting upgrades left 16 and 17 of 100, nearly all of one kind. Each of two transactions adds
+  a message, and then stores the count of messages with `UPDATE ... SET n = (SELECT count(*) ...)`. Neither read anything first, so there is no upgrade to predict. A query in that place
+  would have overtaken the other's insert, and now a subquery of a write does too. The write's own checks of keys still do not.
+
+That left 2 of 100 on a whole tenant and 1 on a split one, against none on PostgreSQL. All were among the first five visits of a new database, and were readers that had given way and then wrote.
+Each is one run, with 8 writers at a round trip of 1 ms. The machine had a load of 80, so the rates (0.78, 0.78 and 0.69 visits a second) say nothing.

@@ -26,6 +26,7 @@ pub(crate) enum Mark {
     Release(Savepoint),
     LockTimeout(Option<Duration>),
     Advise(Advice),
+    PlainRead(bool),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +159,7 @@ impl Mark {
             Mark::RollbackTo(savepoint) => transaction.rollback_to(savepoint),
             Mark::Release(savepoint) => transaction.release(savepoint),
             Mark::LockTimeout(limit) => transaction.set_lock_timeout(limit),
+            Mark::PlainRead(is_plain) => transaction.set_plain_read(is_plain),
             Mark::Advise(advice) => transaction.advise(advice),
         }
     }

@@ -123,6 +123,9 @@ impl Party {
             Mark::Release(savepoint) => self.savepoints = savepoint.0 - 1,
             Mark::LockTimeout(limit) if limit == self.lock_timeout => return,
             Mark::LockTimeout(limit) => self.lock_timeout = limit,
+            Mark::PlainRead(is_plain_read) => {
+                return self.mark(Mark::Advise(kv::Advice { is_plain_read, ..self.advice }));
+            }
             Mark::Advise(advice) => {
                 self.advice = advice;
                 return drop(self.here().map(|here| here.advise(advice)));

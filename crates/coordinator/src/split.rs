@@ -424,6 +424,12 @@ impl Transaction for SplitTransaction {
         }
     }
 
+    /// Unlike other marks it comes within a statement, whose scans and reads ahead must go on.
+    fn set_plain_read(&mut self, is_plain: bool) {
+        self.unsent.pop_if(|last| matches!(last, Unsent::Mark(Mark::PlainRead(_))));
+        self.unsent.push(Unsent::Mark(Mark::PlainRead(is_plain)));
+    }
+
     fn declare_random(&mut self, key: &[u8]) {
         self.router.vouchers.add(key.to_vec(), Origin::Chance);
     }

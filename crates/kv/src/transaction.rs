@@ -49,6 +49,9 @@ pub trait Transaction: Send {
         None
     }
 
+    /// Changes [`crate::Advice::is_plain_read`] for a part of the statement.
+    fn set_plain_read(&mut self, _is_plain: bool) {}
+
     /// Says that a key was made of random bits a moment ago, and that nobody has been told of it.
     /// So whichever index it is about to go into, it is not there yet.
     fn declare_random(&mut self, _key: &[u8]) {}

@@ -113,6 +113,8 @@ impl Context<'_> {
     /// Checks the deferred constraints. The transaction may commit only if this succeeds.
     pub async fn before_commit(&mut self) -> Result<()> {
         if !self.state.duties.is_empty() {
+            // The last statement may have been a query, and these checks are not.
+            self.kv.set_plain_read(false);
             Box::pin(self.set_constraints(None, false)).await?;
         }
         if (self.state.has_written || self.state.private.is_some())

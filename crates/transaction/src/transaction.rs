@@ -727,6 +727,10 @@ impl Drop for Relocking<'_> {
 
 #[async_trait]
 impl Transaction for LocalTransaction {
+    fn set_plain_read(&mut self, is_plain: bool) {
+        self.advice.is_plain_read = is_plain;
+    }
+
     fn begin_statement(&mut self) {
         self.buffer.begin_statement();
     }

@@ -203,6 +203,10 @@ impl Transaction for Traced {
         Ok(rows)
     }
 
+    fn set_plain_read(&mut self, is_plain: bool) {
+        self.inner.kv().set_plain_read(is_plain);
+    }
+
     fn declare_random(&mut self, key: &[u8]) {
         self.sample.iter_mut().for_each(|sample| sample.recording.make_up(key));
         self.inner.kv().declare_random(key);

@@ -64,3 +64,21 @@ fn a_customer_is_shown_the_cause_of_each_abort_and_the_statements_on_both_sides(
     assert_eq!(reader.query("COMMIT"), "ERROR 40001 | ready I");
     assert_eq!(find("failover"), json!([1, "COMMIT", null]));
 }
+
+/// Each has added a row that the other's count would wait for. One counts without it, and goes first.
+#[test]
+fn two_that_each_add_a_row_and_then_store_the_count_both_commit() {
+    let cluster = Cluster::start();
+    for url in [cluster.create("whole"), cluster.create_split("split")] {
+        sql(&url, "CREATE TABLE board (id int PRIMARY KEY, posts bigint); INSERT INTO board VALUES (1, 0);
+                   CREATE TABLE post (id int PRIMARY KEY, board int REFERENCES board)");
+        let count =
+            "UPDATE board SET posts = (SELECT count(*) FROM post WHERE board = 1) WHERE id = 1";
+        let [one, two] = [1, 2].map(|id| format!("INSERT INTO post VALUES ({id}, 1)"));
+        collide(&url, [[&one, count], [&two, count]]);
+        assert_eq!(
+            sql(&url, "SELECT posts || ' of ' || (SELECT count(*) FROM post) FROM board"),
+            "2 of 2"
+        );
+    }
+}

@@ -248,6 +248,8 @@ impl<'a> Binder<'a> {
 
     pub fn finish(mut self) -> Result<Bound> {
         self.rely_on_catalog_if(self.planner.reads_catalog);
+        self.shape.has_plain_subqueries =
+            !(self.shape.targets.is_empty() || self.writes || self.effects);
         self.parameters.clone().into_iter().flatten().for_each(|ty| self.rely_on_type(ty));
         let typed = |(position, ty): (usize, &Option<Type>)| {
             ty.ok_or_else(|| {

@@ -36,6 +36,8 @@ pub struct Shape {
     pub writes: Vec<(CacheId, Arc<Write>)>,
     /// The table of each part that writes.
     pub targets: Vec<Oid>,
+    /// It writes, and its subqueries neither lock rows nor have effects.
+    pub has_plain_subqueries: bool,
 }
 
 pub struct Frame {
@@ -50,6 +52,8 @@ pub struct Frame {
     rounds: i64,
     /// For EXPLAIN ANALYZE: the rows that each step has given.
     pub(super) counts: Option<FxHashMap<usize, u64>>,
+    /// Whether a subquery that begins now is a plain read, and the statement around it is not.
+    pub(super) next_subquery_is_plain: bool,
     pub(crate) changed: ChangedRows,
 }
 
@@ -96,6 +100,7 @@ impl Frame {
             row_steps: shape.nodes.max(ROW_STEPS_MIN),
             rounds: 0,
             counts: None,
+            next_subquery_is_plain: shape.has_plain_subqueries,
             changed: ChangedRows::new(&shape.targets),
         }
     }

@@ -15,18 +15,37 @@ impl Subquery {
             return Ok(value.clone());
         }
         let mut charge = Charge::default();
-        let value = match &self.yields {
-            Yield::Exists => {
-                self.plan.open_for(Appetite::AtMost(1)).next(context, frame).await?.into()
-            }
-            Yield::Scalar(expr) => self.scalar(expr, context, frame).await?,
-            Yield::Array(expr) => self.array(expr, &mut charge, context, frame).await?,
-            Yield::Set(expr) => self.set(expr, &mut charge, context, frame).await?,
-        };
+        // A count of rows that others are adding to would otherwise deadlock with their own counts.
+        let is_plain = std::mem::take(&mut frame.next_subquery_is_plain);
+        if is_plain {
+            context.kv.set_plain_read(true);
+        }
+        let value = self.compute(&mut charge, context, frame).await;
+        if is_plain {
+            context.kv.set_plain_read(false);
+            frame.next_subquery_is_plain = true;
+        }
+        let value = value?;
         if !self.volatile {
             frame.keep(self.cache, &self.free, (value.clone(), charge));
         }
         Ok(value)
+    }
+
+    async fn compute(
+        &self,
+        charge: &mut Charge,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Value> {
+        match &self.yields {
+            Yield::Exists => {
+                Ok(self.plan.open_for(Appetite::AtMost(1)).next(context, frame).await?.into())
+            }
+            Yield::Scalar(expr) => self.scalar(expr, context, frame).await,
+            Yield::Array(expr) => self.array(expr, charge, context, frame).await,
+            Yield::Set(expr) => self.set(expr, charge, context, frame).await,
+        }
     }
 
     async fn scalar(

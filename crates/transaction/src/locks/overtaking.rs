@@ -9,8 +9,8 @@
 //!             it takes its marker for writing, and so outlasts those readers' locks.
 //! OVERTAKE-3. A commit or a prepare of one that was overtaken, and has not certified, is refused.
 //! OVERTAKE-4. Once it has certified, or is committing, it cannot be overtaken.
-//! OVERTAKE-5. Only a plain query overtakes, only in a tenant's rows, and only a tenant's writer.
-//!             Other locks may stand for more than the rows under them.
+//! OVERTAKE-5. Only a plain query or subquery overtakes, only in a tenant's rows, and only a tenant's
+//!             writer. Other locks may stand for more than the rows under them.
 
 use rookery_kv::{Access, IndexId};
 

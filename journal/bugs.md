@@ -645,6 +645,10 @@ The causes are in [promise-checks.md](promise-checks.md#the-check-after-reconcil
 - **A round of confirmation was lost for good** (`cells` 802182523). A tick in the same batch of events saw none in flight yet, and was the replica's last.
   `a_round_that_is_asked_for_along_with_a_tick_is_sent_again_if_it_is_lost`.
 
+**A whole tenant whose workload had changed could not be cut for ten minutes.** Found by the simulator's story of a split, under another schedule. A drift is seen in what
+crosses the present layout, and in a whole tenant nothing does. So its trace of two workloads was taken as one, for which no cut paid. The cutter now tries
+again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_an_operator_steps_in`.
+
 ## Still open
 - **Vendure hangs with more shoppers than its pool has connections** (32 and 10), which it did not on PostgreSQL. See [avoiding-aborts.md](avoiding-aborts.md).
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).

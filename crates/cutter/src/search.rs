@@ -17,6 +17,8 @@ const TRANSACTIONS_MIN: usize = 100;
 /// One part in this many of the trace, the last, is held back, up to as much as it takes to judge.
 const HELD_BACK: usize = 4;
 const HELD_BACK_MAX: usize = 20_000;
+/// If no cut of a whole tenant pays, it is tried again on the last of so many parts of the trace.
+const LATEST_PART: usize = 3;
 /// Only the busiest tables are tried as roots, or tried as copies.
 const TABLES_TRIED: usize = 24;
 const FAMILY_COLUMNS_MAX: usize = 4;
@@ -96,6 +98,28 @@ pub(crate) fn run<'a>(
     while let Some(later) = clearest_drift(&crosses[drift..]) {
         (former_drift, drift) = (drift, drift + later);
     }
+    let cut = cut_since(request, evidence, partitions, [former_drift, drift])?;
+    // Nothing crosses in a whole tenant, so a change of its workload shows only as a cut that fails.
+    let latest = count / LATEST_PART;
+    if cut.explanation.pays
+        || request.present.partitions.len() > 1
+        || latest < HELD_BACK * TRANSACTIONS_MIN
+    {
+        return Ok(cut);
+    }
+    let again = cut_since(request, evidence, partitions, [count - latest; 2])?;
+    Ok(if again.explanation.pays { again } else { cut })
+}
+
+/// Goes by the trace from `drift` on. The workload had last changed before that at `former_drift`.
+fn cut_since<'a>(
+    request: &'a Request,
+    evidence: &'a Evidence<'a>,
+    partitions: usize,
+    [former_drift, drift]: [usize; 2],
+) -> Result<Cut, Vec<RowKey>> {
+    let (count, present) =
+        (evidence.transactions.len(), Judge::new(evidence, request.present.clone()));
     let held_back = count - ((count - drift) / HELD_BACK).min(HELD_BACK_MAX);
     let judged = Evidence::thinned(&evidence.transactions[held_back..], TOUCHES_JUDGED).collect();
     let search = Search { request, partitions, evidence, present, drift, held_back, judged };

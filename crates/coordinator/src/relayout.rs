@@ -40,7 +40,7 @@ use rookery_transaction::{Insistence, Leader, ShadowStep, Shadowing};
 use serde::{Deserialize, Serialize};
 
 use crate::catch_up::{Ask, Backlog};
-use crate::op::{Answer, Op};
+use crate::op::{Answer, Mark, Op};
 use crate::participant::Request;
 use crate::party::Party;
 use crate::site::Site;
@@ -50,6 +50,9 @@ use crate::{Coordinator, PartitionReport, SEARCH_MAX};
 const FENCE_PATIENCE: Duration = Duration::from_millis(100);
 /// The last catch-up begins no further batch after this long.
 const LAST_CATCH_UP_MAX: Duration = Duration::from_millis(40);
+/// A deposed leader's transaction may deadlock with its successor's, at partitions that are not yet in
+/// the layout, where nobody looks for deadlocks.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 const FENCE_RETRY: Duration = Duration::from_millis(500);
 /// Transactions that have outlasted this many fences are aborted by the next.
 const FENCES_BEFORE_FORCE: u32 = 8;
@@ -229,6 +232,7 @@ impl Coordinator {
         let mut party =
             Party::new(site.clone(), self.clone(), None, site.leader.anchor(None).await?)?;
         party.terms.version = None;
+        party.mark(Mark::LockTimeout(Some(LOCK_PATIENCE)));
         party.intend_to_write().await?;
         Ok(party)
     }

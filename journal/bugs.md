@@ -649,7 +649,15 @@ The causes are in [promise-checks.md](promise-checks.md#the-check-after-reconcil
 crosses the present layout, and in a whole tenant nothing does. So its trace of two workloads was taken as one, for which no cut paid. The cutter now tries
 again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_an_operator_steps_in`.
 
+## Two faults of the new move of rows
+- **A merge could lose acknowledged rows** (builds from 2d7ea62 until ed8767f; found by reading, and by `split` seed 750486). A shadow was emptied in the same commit that first wrote to it. See MOVE-7.
+- **A split never ended after its home failed over** (2 of 2,824 `split` seeds). The deposed leader's move and its successor's deadlocked at partitions that were not yet in the layout, where nobody looks for
+  deadlocks. A move now waits 3 s for a lock. It has no test of its own.
+
 ## Still open
+- **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
+- **A writer that is overtaken at an anchor where it only locked gets a needless 40P01** (by reading). `Party::certify` passes over that anchor, whose prepare still asks for it.
+- **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
 - **Vendure hangs with more shoppers than its pool has connections** (32 and 10), which it did not on PostgreSQL. See [avoiding-aborts.md](avoiding-aborts.md).
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.

@@ -649,10 +649,12 @@ The causes are in [promise-checks.md](promise-checks.md#the-check-after-reconcil
 crosses the present layout, and in a whole tenant nothing does. So its trace of two workloads was taken as one, for which no cut paid. The cutter now tries
 again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_an_operator_steps_in`.
 
-## Two faults of the new move of rows
+## Three faults of the new move of rows
 - **A merge could lose acknowledged rows** (builds from 2d7ea62 until ed8767f; found by reading, and by `split` seed 750486). A shadow was emptied in the same commit that first wrote to it. See MOVE-7.
 - **A split never ended after its home failed over** (2 of 2,824 `split` seeds). The deposed leader's move and its successor's deadlocked at partitions that were not yet in the layout, where nobody looks for
   deadlocks. A move now waits 3 s for a lock. It has no test of its own.
+- **A move did not end in a minute under steady writes** (`sql` seed 19, in `whole_nodes_survive_faults`). After each handover that failed it forgot that writers had to be slowed, and spent seconds
+  finding that out again. It now remembers.
 
 ## Still open
 - **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).

@@ -368,7 +368,8 @@ impl Mover {
         } else {
             party.broadcast(&all, Op::LowerFence).await?;
             self.failed_handovers += 1;
-            (self.bytes_before, self.stalled_rounds, then) = (usize::MAX, 0, Then::Pause);
+            // Writers that had to be slowed for this handover would outrun the way to the next too.
+            (self.bytes_before, then) = (usize::MAX, Then::Pause);
         }
         tracing::info!(home = %party.anchor(), round, bytes, "a move ends a round");
         party.take_step(&all, ShadowStep::NextRound).await?;

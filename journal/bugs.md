@@ -233,7 +233,7 @@ The keys were compared for equality, and PostgreSQL compares their bytes. `tests
 `rookery-bench compare`, on the moving tenant. Both now wait out Rookery's own short transactions, as they
 already did a commit that is under way, and get 40001 if that is itself waiting for them.
 `locking_without_waiting_is_not_refused_for_a_move`,
-`nowait_is_told_to_retry_when_only_a_move_is_in_its_way`.
+Its test went with the old mover (2d7ea62).
 
 **A leader on a very slow disk kept its tenants waiting for minutes.** Found by chaos's `slow-disk`: at 2.5 s a
 flush, during a split, statements had no answer in 90 s. A node gave up leading only if one write took 4 s. Now
@@ -657,6 +657,8 @@ again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_a
   finding that out again. It now remembers.
 
 ## Still open
+- **Moving one family rewrites every index that it is in,** where the old mover read less than twice the family's own rows. The test of that was removed with it (2d7ea62), and nothing replaces it.
+- **Two tests are no longer shown to be able to fail:** `an_index_that_is_dropped_during_a_split_is_not_copied` and `skip_locked_skips_no_row_for_being_moved`. Their entries in `tests/mended-bugs` patched the old mover.
 - **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
 - **A writer that is overtaken at an anchor where it only locked gets a needless 40P01** (by reading). `Party::certify` passes over that anchor, whose prepare still asks for it.
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.

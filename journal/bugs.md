@@ -668,7 +668,5 @@ again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_a
 - **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
   nor make good a lost change of cells, after which two cells may move one partition to and fro. And a returning disk whose lost commits changed the members has a list that looks like the later one.
 - **Two cells stay apart if both lose all their contacts at once, and no node of the later cell has a contact's address.** Replaced disks are no longer enough for that; it takes new machines.
-- **Orders other than a drain may be overtaken by an abandoned copy** (by reading). Resizes, suspensions and the like carry nothing that orders them. And a copy of a drain that is
-  delayed on its way, not at the directory, still can be.
 - **All nodes were once `up` while a partition was in mid-swap** (`a_zone_counts_until_it_is_forgotten...`, seed 11, on a build that was never committed). It may only be that the test reads the leader's applied state.
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known.

@@ -215,8 +215,19 @@ fn send<T: DeserializeOwned>(
     request: &Request<Vec<u8>>,
     limit: Duration,
 ) -> Result<T, Error> {
-    let request = agent.configure_request(request.clone()).timeout_global(Some(limit)).build();
-    let mut reply = agent.run(request).map_err(Error::Lost)?;
+    let run = || {
+        let request = agent.configure_request(request.clone()).timeout_global(Some(limit)).build();
+        agent.run(request).map_err(Error::Lost)
+    };
+    let mut reply = run()?;
+    // A node that has stood still does nothing for a call until it knows that the caller still waits.
+    for _ in 1..SENDS_MAX {
+        let seconds = reply.headers().get(header::RETRY_AFTER);
+        let Some(seconds) = seconds.and_then(|it| it.to_str().ok()?.parse().ok()) else { break };
+        reply.body_mut().read_to_vec().map_err(Error::Lost)?;
+        sleep(Duration::from_secs(seconds).min(limit));
+        reply = run()?;
+    }
     let status = reply.status();
     let body = reply.body_mut().with_config().limit(REPLY_BYTES_MAX).read_to_vec();
     let body = body.map_err(Error::Lost)?;

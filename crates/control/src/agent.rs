@@ -27,6 +27,7 @@ use crate::founding::Founder;
 use crate::isolation::Isolation;
 use crate::machine::{Briefing, LastReading, Machine};
 use crate::mirror::Mirror;
+use crate::orders::Calls;
 use crate::placement::{Health, REPLICAS};
 use crate::probes::Probes;
 use crate::record::Version;
@@ -105,6 +106,7 @@ pub struct Agent {
     pub founder: Founder,
     pub joining: Joining,
     pub machine: Arc<dyn Machine>,
+    pub calls: Arc<Calls>,
     pub clock: CellClock,
     pub connections: Arc<Connections>,
     pub isolation: Isolation,
@@ -172,6 +174,7 @@ impl Agent {
         let last_reading =
             Mutex::new(LastReading { at: cluster.env().now(), cpu_time: machine.cpu_time() });
         Ok(Arc::new(Agent {
+            calls: Calls::new(cluster.env().now()),
             cluster,
             mirror,
             shelf,

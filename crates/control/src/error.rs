@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// All but `Unavailable` mean that nothing changed.
+/// All but `Unavailable` and `Abandoned` mean that nothing changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The request is wrong in itself.
@@ -30,6 +30,9 @@ pub enum Error {
     /// The tenant is another cell's by now.
     #[error("{0}")]
     Moved(String),
+    /// Like `Unavailable`, but only the caller may repeat it, since it may have stopped waiting.
+    #[error("{0}")]
+    Abandoned(String),
 }
 
 impl Error {

@@ -27,6 +27,7 @@ pub async fn watch(agent: Arc<Agent>) {
     let mut reviews_in_minority = None;
     loop {
         agent.cluster.env().sleep(REVIEW_INTERVAL).await;
+        agent.calls.look(agent.cluster.env().now());
         reviews_in_minority = match agent.is_in_minority() {
             true => reviews_in_minority.map(|reviews: u32| reviews.saturating_add(1)),
             false => (!agent.mirror.read().members.is_empty()).then_some(0),
@@ -35,7 +36,10 @@ pub async fn watch(agent: Arc<Agent>) {
         if agent.isolation.is_lasting.swap(is_lasting, Ordering::Relaxed) != is_lasting {
             match is_lasting {
                 true => tracing::warn!("this node reaches no majority of its cell"),
-                false => tracing::info!("this node reaches a majority of its cell again"),
+                false => {
+                    agent.calls.doubt_open_calls();
+                    tracing::info!("this node reaches a majority of its cell again");
+                }
             }
         }
     }

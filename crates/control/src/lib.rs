@@ -30,6 +30,7 @@ mod machine;
 mod mirror;
 mod names;
 mod nested_lock;
+mod orders;
 mod placement;
 mod probes;
 mod rebuilding;

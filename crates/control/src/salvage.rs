@@ -94,7 +94,8 @@ impl Agent {
                 let (name, survivor) = (record.name.to_string(), self.cluster.network().me());
                 let request =
                     directory::Request::Salvaged { name, partition: partition.id, survivor };
-                directory::ask::<()>(&self.cluster, &request, PATIENCE).await?;
+                directory::ask::<()>(&self.cluster, &self.issue(&request).request, PATIENCE)
+                    .await?;
             }
         }
         Ok(())

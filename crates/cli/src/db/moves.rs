@@ -89,9 +89,10 @@ pub fn move_partition(
         }
         // Another of its partitions may be moving too, and finish first.
         let arrived = now.partitions.iter().any(|it| it.id == *partition && it.leader == *to);
-        (now.database.moves_done > started.moves_done
-            && (arrived || now.database.moves_running == 0))
-            .then_some(now)
+        let (has_moved, is_at_rest) =
+            (now.database.moves_done > started.moves_done, now.database.moves_running == 0);
+        // If the order was sent twice, `started` may count this very move as done.
+        (has_moved && (arrived || is_at_rest) || arrived && is_at_rest).then_some(now)
     })?;
     let is_there = |node: &NodeName| node == to;
     ensure!(

@@ -11,7 +11,7 @@ use crate::harness::{Cluster, connect, eventually, refusal, sql, success, text};
 use crate::protocol::CANCEL_REQUEST;
 use crate::wire::Wire;
 
-fn nodes_in(cluster: &Cluster, cell: u64) -> Vec<usize> {
+pub fn nodes_in(cluster: &Cluster, cell: u64) -> Vec<usize> {
     let fleet = cluster.json("fleet status");
     let nodes = fleet["nodes"].as_array().unwrap().iter().filter(|node| node["cell"] == cell);
     nodes.map(|node| node["id"].as_u64().unwrap() as usize).collect()
@@ -29,7 +29,7 @@ fn all_replicas(shown: &Value) -> BTreeSet<usize> {
 }
 
 /// A command that is sent to one node's own address.
-fn through(cluster: &Cluster, node: usize, words: &str) -> std::process::Command {
+pub fn through(cluster: &Cluster, node: usize, words: &str) -> std::process::Command {
     let mut command = cluster.command(words);
     command.env("ROOKERY_API", text(&cluster.node(node)["api"]));
     command

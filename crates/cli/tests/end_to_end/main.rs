@@ -23,6 +23,7 @@ mod monitoring;
 mod moves;
 mod names;
 mod operating;
+mod orders;
 mod overflow;
 mod packing;
 mod pools;

@@ -11,7 +11,7 @@ use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
     RestoreDatabase,
 };
-use crate::directory::{self, Request};
+use crate::directory::Request;
 use crate::record::{Amendment, BackupPolicy, Charter, Chore};
 use crate::{Control, Error, Result, Scope};
 
@@ -48,7 +48,7 @@ impl Control {
         self.backup_policy().await?.ok_or_else(Error::no_vault)?;
         let id = self.current_in(scope, name).await?.id;
         let request = Request::BackUp { name: name.to_owned(), id, is_fresh: order.force };
-        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+        Ok(summary(&self.order(&request).await?))
     }
 
     /// What the directory has of a database at this moment. It wakes nothing.

@@ -18,7 +18,7 @@ use crate::api::{
 };
 use crate::cells::Errand;
 use crate::credentials::Password;
-use crate::directory::{self, NewTenant, Request};
+use crate::directory::{NewTenant, Request};
 use crate::record::{Chore, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
@@ -201,7 +201,7 @@ impl Control {
         let id = self.current_in(scope, name).await?.id;
         let check = self.quota_check(scope).await?;
         let request = Request::Resize { name: name.to_owned(), id, resize, check };
-        let record = directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?;
+        let record = self.order(&request).await?;
         self.tell_all(agent::Request::CatchUp).await;
         Ok(summary(&record))
     }
@@ -210,7 +210,7 @@ impl Control {
     pub async fn drop_database(&self, scope: &Scope, name: &str) -> Result<Database> {
         let record = self.current_in(scope, name).await?;
         let request = Request::Drop { name: name.to_owned(), id: record.id };
-        directory::ask::<()>(&self.cluster, &request, CHANGE_PATIENCE).await?;
+        self.order::<()>(&request).await?;
         self.tell_all(agent::Request::Sweep).await;
         if self.mirror.read().suspended.contains(&record.id) {
             // Its id is never used again, so a record that stays behind only takes room.

@@ -43,14 +43,14 @@ impl Control {
         let provenance =
             Box::new(Provenance { author: Author::Operator, explanation, baseline: None });
         let request = Request::Split { name: name.to_owned(), id: record.id, scheme, provenance };
-        let database = summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?);
+        let database = summary(&self.order(&request).await?);
         Ok(StartedSplit { database, note })
     }
 
     /// Returns once the cancellation is recorded. It has no effect if the split ends first.
     pub async fn cancel_split(&self, name: &str) -> Result<Database> {
         let request = Request::CancelSplit { name: name.into(), id: self.current(name).await?.id };
-        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+        Ok(summary(&self.order(&request).await?))
     }
 
     pub async fn split_state(&self, name: &str) -> Result<SplitState> {

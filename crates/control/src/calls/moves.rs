@@ -3,10 +3,9 @@
 use rookery_layout::PartitionId;
 use rookery_runtime::CellId;
 
-use super::CHANGE_PATIENCE;
 use super::databases::summary;
 use crate::api::{ChangeCell, Database, MovePartition};
-use crate::directory::{self, Destination, Request};
+use crate::directory::{Destination, Request};
 use crate::record::TenantRecord;
 use crate::{Control, Error, Result};
 
@@ -30,7 +29,7 @@ impl Control {
         let (leader, _) = seen.ok_or_else(|| self.leaderless(&record, partition))?;
         let request =
             Request::Move { name: name.to_owned(), partition, leader, to: order.to.to_string() };
-        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+        Ok(summary(&self.order(&request).await?))
     }
 
     /// Returns once this cell has given the database up. From then on the move survives any crash.
@@ -47,6 +46,6 @@ impl Control {
 
     async fn send_away(&self, record: &TenantRecord, to: Destination) -> Result<Database> {
         let request = Request::Leave { name: record.name.to_string(), id: record.id, to };
-        Ok(summary(&directory::ask(&self.cluster, &request, CHANGE_PATIENCE).await?))
+        Ok(summary(&self.order(&request).await?))
     }
 }

@@ -147,6 +147,7 @@ impl Control {
                 "node {node} is running; `rookery fleet drain` empties a node that still answers"
             )));
         }
+        self.confirm_call().await?;
         let answers = self
             .agent
             .ask_cells::<Vec<String>>(

@@ -4,11 +4,10 @@
 
 use rookery_layout::Quota;
 
-use super::CHANGE_PATIENCE;
 use super::databases::{check_name, summary};
 use crate::api::{CreatedDatabase, Database};
 use crate::credentials::Password;
-use crate::directory::{self, NewTenant, Request};
+use crate::directory::{NewTenant, Request};
 use crate::{Control, Result, Scope, agent};
 
 impl Control {
@@ -36,7 +35,7 @@ impl Control {
         let text = password.text.clone();
         let verifier = env.offload(move || password.verifier()).await;
         let request = Request::AddPassword { name: name.to_owned(), id: record.id, verifier };
-        directory::ask::<()>(&self.cluster, &request, CHANGE_PATIENCE).await?;
+        self.order::<()>(&request).await?;
         self.tell_all(agent::Request::CatchUp).await;
         Ok(self.with_url(&record, &text))
     }
@@ -46,7 +45,7 @@ impl Control {
         let record = self.current_in(scope, name).await?;
         let verifiers = record.former_verifiers.clone();
         let request = Request::RetirePasswords { name: name.to_owned(), id: record.id, verifiers };
-        directory::ask::<()>(&self.cluster, &request, CHANGE_PATIENCE).await?;
+        self.order::<()>(&request).await?;
         self.tell_all(agent::Request::CatchUp).await;
         Ok(summary(&record))
     }

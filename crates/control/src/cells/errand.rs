@@ -18,6 +18,7 @@ use crate::api::AuditQuery;
 use crate::directory::{self, reply};
 use crate::http::Parcel;
 use crate::names::Label;
+use crate::orders::Call;
 use crate::strays::Lists;
 use crate::{Control, Error, Result, Scope};
 
@@ -65,8 +66,12 @@ pub enum Errand {
     Candidacy(Option<PartitionId>),
     /// `()`. The partition has no leader, and its name now leads to this very node.
     ExpectClients(PartitionId),
-    /// `Parcel`: the response to this call of the API.
-    Call(Parcel),
+    /// `bool`: whether the call of this number is open at this very node (ORDER-2).
+    Confirm(u64),
+    /// `Vec<u64>`: the numbers of all that are.
+    OpenCalls,
+    /// `Parcel`: the response to this call of the API. One that changes anything has its [`Call`].
+    Call(Parcel, Option<Call>),
 }
 
 pub struct Runner(Arc<Control>);
@@ -104,7 +109,13 @@ impl Service for Runner {
             }
             Ok(Errand::Candidacy(id)) => reply(control.names().and_then(|it| it.candidacy(id))),
             Ok(Errand::ExpectClients(id)) => reply(control.names().map(|it| it.expect_clients(id))),
-            Ok(Errand::Call(parcel)) => reply(Box::pin(parcel.deliver(control.clone())).await),
+            Ok(Errand::Confirm(number)) => {
+                reply(Ok(agent.calls.confirm(number, agent.cluster.env().now())))
+            }
+            Ok(Errand::OpenCalls) => reply(Ok(agent.calls.numbers())),
+            Ok(Errand::Call(parcel, call)) => {
+                reply(Box::pin(parcel.deliver(control.clone(), call)).await)
+            }
         }
     }
 }
@@ -174,13 +185,15 @@ impl Agent {
         join_all(cells.into_iter().map(&ask)).await
     }
 
-    /// [`directory::ask`], of any cell's directory.
+    /// [`directory::ask`], of any cell's directory. It is the one way to give an order.
     pub async fn ask_directory<T: DeserializeOwned>(
         &self,
         cell: CellId,
         request: &directory::Request,
         patience: Duration,
     ) -> Result<T> {
+        let issued = request.is_order().then(|| self.issue(request));
+        let request = issued.as_ref().map_or(request, |it| &it.request);
         if self.cell().unwrap_or(CellId::FIRST) == cell {
             return directory::ask(&self.cluster, request, patience).await;
         }

@@ -1,10 +1,12 @@
 //! The service at the directory's leader, and the way to call it.
 //!
 //! Every request is idempotent, so a caller that loses the leader simply asks the next one. Each
-//! change is one transaction, so a crash at any step leaves all of it or nothing.
+//! change is one transaction, so a crash at any step leaves all of it or nothing. One that is made
+//! for a caller of the API is an order, and cannot come late (`orders.rs`).
 
 mod access;
 mod archivist;
+mod authority;
 mod autopilot;
 mod cancellation;
 mod charter;
@@ -35,6 +37,7 @@ use rookery_backup::Backups;
 use rookery_cluster::{Cluster, LeaderService, Members};
 use rookery_coordinator::Coordinator;
 use rookery_layout::{PartitionId, Scheme, TenantId};
+use rookery_runtime::format::FormatError;
 use rookery_runtime::{Caller, CellId, NodeId, NodeInfo, ServiceId, format};
 use rookery_transaction::Leader;
 use serde::de::DeserializeOwned;
@@ -51,12 +54,14 @@ use crate::api::{ResizeDatabase, SetQuota};
 use crate::calls::QuotaCheck;
 use crate::cells::{birthplace, directory_of};
 use crate::credentials::Verifier;
+use crate::orders::Order;
 use crate::placement::Fleet;
 use crate::record::{
     Amendment, Author, Change, Member, Provenance, TenantRecord, TokenRecord, Version,
 };
 use crate::{Error, Result};
 use archivist::Calendar;
+use authority::Authority;
 use autopilot::{Census, Monitor, Packing};
 use feed::Feed;
 use rows::Rows;
@@ -145,6 +150,57 @@ pub enum Request {
     SetRetirePolicy { tenant: TenantId, policy: crate::api::RetirePolicy },
     /// `BTreeMap<NodeId, NodeLoad>`
     Loads,
+    /// Whatever this encoded request is answered with.
+    Order { order: Box<Order>, request: Vec<u8> },
+}
+
+impl Request {
+    /// Whether it is sent only inside [`Request::Order`]. Any other request must change nothing, or
+    /// carry what makes a late copy harmless.
+    pub fn is_order(&self) -> bool {
+        match self {
+            Request::Create(_)
+            | Request::Resize { .. }
+            | Request::Drop { .. }
+            | Request::Move { .. }
+            | Request::Drain { .. }
+            | Request::Split { .. }
+            | Request::CancelSplit { .. }
+            | Request::Autopilot { on: Some(_) }
+            | Request::AddPassword { .. }
+            | Request::RetirePasswords { .. }
+            | Request::IssueToken(_)
+            | Request::RevokeToken(_)
+            | Request::Leave { .. }
+            | Request::Amend(_)
+            | Request::BackUp { .. }
+            | Request::SetQuota(_)
+            | Request::Suspend { .. }
+            | Request::SetRetirePolicy { .. }
+            | Request::Salvaged { .. } => true,
+            Request::Changes { .. }
+            | Request::AwaitNews { .. }
+            | Request::Orphans(_)
+            | Request::Dropped(_)
+            | Request::MoveBack { .. }
+            | Request::Members
+            | Request::Register(_)
+            | Request::SplitState(_)
+            | Request::Provenance(_)
+            | Request::Autopilot { on: None }
+            | Request::Profile { .. }
+            | Request::Plan
+            | Request::Watch(_)
+            | Request::Welcome { .. }
+            | Request::Adopt(_)
+            | Request::Enquire(_)
+            | Request::Liaise
+            | Request::Copy { .. }
+            | Request::Root(_)
+            | Request::Loads
+            | Request::Order { .. } => false,
+        }
+    }
 }
 
 /// Asks the leader of this cell's directory, whoever that is or becomes within `patience`.
@@ -174,6 +230,7 @@ async fn persist<T: DeserializeOwned>(
     cell: impl Fn() -> Option<CellId>,
     hints: &[NodeId],
 ) -> Result<T> {
+    assert!(!request.is_order(), "an order is issued before it is sent");
     let request = Bytes::from(format::encode(request));
     let mut last_error = Error::no_directory();
     let attempts = async {
@@ -220,8 +277,7 @@ pub struct Directory {
     root: Mutex<root::Root>,
     /// Held while fleet-wide records are copied.
     copying: tokio::sync::Mutex<()>,
-    /// Held for the whole of an order to drain, so that orders take effect as they arrived. Otherwise
-    /// a copy that its sender has given up could undo a later one.
+    /// Held for the whole of an order to drain, so that orders take effect as they arrived.
     drain_order: tokio::sync::Mutex<()>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
     reserved: Mutex<BTreeMap<NodeId, usize>>,
@@ -231,7 +287,7 @@ pub struct Directory {
 #[derive(Clone)]
 struct Office {
     directory: Arc<Directory>,
-    leader: Arc<Leader>,
+    leader: Authority,
 }
 
 struct Service(Arc<Directory>);
@@ -265,12 +321,23 @@ impl Directory {
 #[async_trait]
 impl LeaderService for Service {
     async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
-        let office = Office { directory: self.0.clone(), leader };
+        let office = Office { directory: self.0.clone(), leader: Authority::own(leader) };
         // Every node waits here for news, so a new leader is soon asked something.
         office.ensure_steward();
         match format::decode(&request) {
-            Err(error) => reply::<()>(Err(Error::Unavailable(error.to_string()))),
+            Ok(Request::Order { order, request }) => {
+                Service::dispatch(office.under(*order), format::decode(&request)).await
+            }
+            request => Service::dispatch(office, request).await,
+        }
+    }
+}
 
+impl Service {
+    async fn dispatch(office: Office, request: Result<Request, FormatError>) -> Bytes {
+        match request {
+            Err(error) => reply::<()>(Err(error.into())),
+            Ok(Request::Order { .. }) => unreachable!("an order is issued once"),
             Ok(Request::Changes { after }) => reply(office.changes(after).await),
             Ok(Request::AwaitNews { after }) => reply(office.await_news(after).await),
             Ok(Request::Create(tenant)) => reply(office.create(tenant).await),

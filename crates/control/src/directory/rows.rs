@@ -18,6 +18,7 @@ use rookery_transaction::{Leader, LocalTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::authority::{Authority, PendingOrder};
 use super::feed::Feed;
 use super::ids::IdRange;
 use super::watching::Ledger;
@@ -71,22 +72,22 @@ const FROM_ONE: SequenceRule =
 pub const SHARED: Access = Access::read(ColumnSet::ALL);
 pub const EXCLUSIVE: Access = Access::EXCLUSIVE;
 
-pub struct Rows(LocalTransaction, IdRange);
+pub struct Rows(LocalTransaction, IdRange, Option<Arc<PendingOrder>>);
 
 impl Rows {
     /// Reads one committed state, and waits for no writer.
     pub fn snapshot(leader: &Arc<Leader>) -> Result<Rows> {
         let mut transaction = leader.begin(None)?;
         transaction.declare_read_only();
-        Ok(Rows(transaction, IdRange::of(leader)))
+        Ok(Rows(transaction, IdRange::of(leader), None))
     }
 
     /// Reads under locks that it keeps, and so waits for writers.
-    pub async fn locking(leader: &Arc<Leader>) -> Result<Rows> {
+    pub async fn locking(leader: &Authority) -> Result<Rows> {
         let mut transaction = leader.begin(None)?;
         transaction.begin_statement();
         transaction.intend_to_write().await?;
-        Ok(Rows(transaction, IdRange::of(leader)))
+        Ok(Rows(transaction, IdRange::of(leader), leader.order.clone()))
     }
 
     /// Ends a transaction that changes nothing, and vouches for what it concluded (R1).
@@ -102,6 +103,10 @@ impl Rows {
     /// Commits, with `change` as the newest entry of the feed.
     pub async fn publish(mut self, feed: &Feed, change: Change) -> Result<()> {
         let key = change.subject().key();
+        self.get::<Version>(SUBJECTS, &key, EXCLUSIVE).await?;
+        if !self.admit(&key).await? {
+            return self.conclude(Ok(())).await;
+        }
         if let Some(former) = self.take::<Version>(SUBJECTS, &key).await? {
             self.take::<Version>(FEED, &former.key()).await?;
         }
@@ -133,8 +138,18 @@ impl Rows {
     }
 
     /// Commits changes that no mirror needs to hear of.
-    pub async fn commit(self) -> Result<()> {
+    pub async fn commit(mut self) -> Result<()> {
+        if !self.admit(&[]).await? {
+            return self.conclude(Ok(())).await;
+        }
         Ok(self.0.commit(None).await?)
+    }
+
+    async fn admit(&mut self, subject: &[u8]) -> Result<bool> {
+        match self.2.take() {
+            Some(order) => order.admit(self, subject).await,
+            None => Ok(true),
+        }
     }
 
     pub async fn single<T: DeserializeOwned>(&mut self, single: Single) -> Result<Option<T>> {

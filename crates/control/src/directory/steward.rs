@@ -143,8 +143,9 @@ impl Office {
             let mut silent: Vec<_> = self.agent().mirror.read().members.keys().copied().collect();
             silent.retain(|node| !linked.contains(node));
             let is_trim_due = self.steward().watch.lock().look(env.now(), silent);
-            if is_trim_due && let Err(error) = self.trim_feed().await {
-                tracing::debug!(%error, "could not trim the feed");
+            if is_trim_due && let Err(error) = self.trim_feed().await.and(self.trim_orders().await)
+            {
+                tracing::debug!(%error, "could not trim the feed and the orders");
             }
             env.sleep(ROUND_PAUSE).await;
         }

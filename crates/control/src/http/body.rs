@@ -45,7 +45,7 @@ impl IntoResponse for Error {
             Error::NotFound(_) => StatusCode::NOT_FOUND,
             Error::Refused(_) | Error::Full(_) => StatusCode::CONFLICT,
             Error::Moved(_) => StatusCode::MISDIRECTED_REQUEST,
-            Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Error::Unavailable(_) | Error::Abandoned(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, Json(Failure { error: self.to_string() })).into_response()
     }

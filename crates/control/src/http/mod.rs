@@ -31,6 +31,7 @@ pub fn router(control: Arc<Control>) -> Router {
         .fallback(async || Error::NotFound("there is no such call".into()))
         .layer(from_fn_with_state(control.clone(), relay::relay))
         .layer(from_fn_with_state(control.clone(), access::guard))
+        .layer(from_fn_with_state(control.clone(), relay::keep_open))
         .merge(routes::open())
         .route("/openapi.json", get(async || Json(description())))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use rookery_runtime::{CallError, CellId, ServiceId, format};
@@ -19,6 +19,7 @@ use tower::ServiceExt;
 use super::{LAYOUT_BYTES_MAX, Shared};
 use crate::calls::CHANGE_PATIENCE;
 use crate::cells::Errand;
+use crate::orders::{BACKLOG_TIME, Call};
 use crate::{Control, Error, Result};
 
 const RESPONSE_BYTES_MAX: usize = 128 << 20;
@@ -36,7 +37,22 @@ pub struct Parcel {
 
 /// Marks a request that has come from another node, and goes no further.
 #[derive(Clone)]
-struct Relayed;
+struct Relayed(Option<Call>);
+
+/// ORDER-1. A call is open from when its head is read until it is answered, or its caller hangs up.
+pub async fn keep_open(State(control): Shared, request: Request, next: Next) -> Response {
+    if let Some(Relayed(Some(call))) = request.extensions().get().cloned() {
+        return call.scope(next.run(request)).await;
+    } else if request.method().is_safe() {
+        return next.run(request).await;
+    }
+    let open = control.agent.take_call();
+    let mut response = open.call.clone().scope(next.run(request)).await;
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE && open.is_void() {
+        response.headers_mut().insert(header::RETRY_AFTER, BACKLOG_TIME.as_secs().into());
+    }
+    response
+}
 
 pub async fn relay(State(control): Shared, request: Request, next: Next) -> Result<Response> {
     let (name, cell) = (database_in(request.uri()), cell_in(request.uri()));
@@ -105,7 +121,8 @@ impl Parcel {
         if !control.agent.cells().contains(&cell) {
             return Err(Error::no_cell(cell));
         }
-        let (network, errand) = (control.cluster.network(), format::encode(&Errand::Call(self)));
+        let errand = format::encode(&Errand::Call(self, Call::current()));
+        let network = control.cluster.network();
         for contact in control.agent.ways_into(cell) {
             network.introduce(&contact);
             let answer: Parcel =
@@ -122,10 +139,11 @@ impl Parcel {
         Err(Error::silent_cell(cell))
     }
 
-    pub async fn deliver(self, control: Arc<Control>) -> Result<Parcel> {
+    pub async fn deliver(self, control: Arc<Control>, call: Option<Call>) -> Result<Parcel> {
         let (headers, head) =
             (self.header_map()?, Request::builder().method(&*self.verb).uri(self.uri));
-        let mut request = head.extension(Relayed).body(Body::from(self.body)).map_err(garbled)?;
+        let mut request =
+            head.extension(Relayed(call)).body(Body::from(self.body)).map_err(garbled)?;
         *request.headers_mut() = headers;
         let Ok(response) = super::router(control).oneshot(request).await;
         let (head, body) = response.into_parts();

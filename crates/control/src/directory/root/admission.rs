@@ -173,8 +173,9 @@ impl Office {
             Place::of(node, id).record(&mut rows).await?;
         }
         if !self.is_autopilot_on().await? {
-            let off = Request::Autopilot { on: Some(false) };
-            directory::ask_of::<()>(self.cluster(), id, &voters, &off, STEP_PATIENCE).await?;
+            let off = agent.issue(&Request::Autopilot { on: Some(false) });
+            directory::ask_of::<()>(self.cluster(), id, &voters, &off.request, STEP_PATIENCE)
+                .await?;
         }
         let root = self.berth(&mut rows, CellId::FIRST).await?.cell.contacts;
         rows.publish(&self.directory.feed, Change::Cell(cell.clone())).await?;

@@ -14,6 +14,8 @@ mod isolation;
 mod logins;
 mod machine;
 #[cfg(test)]
+mod orders;
+#[cfg(test)]
 mod outages;
 #[cfg(test)]
 mod packing;

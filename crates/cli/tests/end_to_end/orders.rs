@@ -1,0 +1,61 @@
+//! Calls that wait at a paused node, while their callers go on.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+
+use crate::cells::{nodes_in, through};
+use crate::harness::{Cluster, eventually, sql, success, text};
+
+/// The caller stays connected, as a proxy does whose own client has left.
+#[test]
+fn a_drop_that_waited_in_a_paused_nodes_socket_spares_the_next_database_of_that_name() {
+    let mut cluster = Cluster::start_with("--nodes 4");
+    cluster.create("shop");
+    let (paused, other) = (cluster.node(3), cluster.node(0));
+    cluster.api = text(&other["api"]);
+    cluster.signal(3, Signal::STOP);
+    let mut socket = TcpStream::connect(text(&paused["api"]).replace("http://", "")).unwrap();
+    let head = format!("Host: db\r\nConnection: close\r\nAuthorization: Bearer {}", cluster.token);
+    write!(socket, "DELETE /v1/databases/shop HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    eventually("the pause to be noticed", || {
+        (cluster.json("fleet status")["nodes"][3]["answers"] == false).then_some(())
+    });
+    cluster.run("db drop shop");
+    let url = cluster.create("shop");
+    cluster.signal(3, Signal::CONT);
+
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("retry-after"), "{answer}");
+    assert_eq!(sql(&url, "SELECT 1"), "1");
+    success(&mut through(&cluster, 3, "db drop shop"));
+}
+
+#[test]
+fn a_drop_that_was_relayed_to_a_paused_node_spares_the_next_database_of_that_name() {
+    let mut cluster = Cluster::start_with("--nodes 6 --cell-nodes 3");
+    cluster.run("fleet autopilot off");
+    cluster.api = text(&cluster.node(nodes_in(&cluster, 0)[0])["api"]);
+    let succeeds = |words: &str| cluster.command(words).output().unwrap().status.success();
+    // So that the other cell is the emptier, and is given each new database.
+    for name in ["a", "b", "c"] {
+        cluster.create(name);
+        cluster.run(&format!("db move {name} --cell 0 --wait"));
+    }
+    cluster.create("shop");
+    for paused in nodes_in(&cluster, 1) {
+        cluster.run("db move shop --cell 1 --wait");
+        cluster.signal(paused, Signal::STOP);
+        eventually("the drop", || {
+            let was_dropped = succeeds("db drop shop");
+            (was_dropped || !cluster.run("db list").contains("shop")).then_some(())
+        });
+        let url = cluster.create("shop");
+        cluster.signal(paused, Signal::CONT);
+        cluster.await_up(paused);
+        assert_eq!(sql(&url, "SELECT 1"), "1");
+        assert!(cluster.run("db list").contains("shop"));
+    }
+}

@@ -1,0 +1,166 @@
+//! Orders of which a copy is held up, while their callers go on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_control::api::{ChangeCell, IssueToken, ResizeDatabase};
+use rookery_control::{Control, Scope};
+use rookery_layout::PartitionId;
+use rookery_runtime::CellId;
+
+use super::{SqlStack, name};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::world::{Process, Wires, World};
+
+const CELL_NODES: usize = 3;
+/// Long enough for a node that wakes to do all that it had been asked.
+const REST: Duration = Duration::from_secs(5);
+
+struct Scene {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+/// The one tenant is in the first cell.
+fn play<F: Future<Output = ()> + Send + 'static>(
+    cells: usize,
+    act: impl FnOnce(Scene) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(0), SqlStack::new(1, CELL_NODES));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, cells * CELL_NODES, Box::new(stack.clone()));
+    let scene = Scene { fleet: fleet.clone(), stack };
+    world.block_on(&outside, async move {
+        let Scene { fleet, stack } = &scene;
+        run::start(fleet).await;
+        fleet.stack.found(fleet).await;
+        let send = |it: Arc<Control>, name: String| async move {
+            it.change_cell(&name, ChangeCell { cell: CellId::FIRST.0 }).await
+        };
+        fleet.insist("leave", async || stack.about(fleet, name(0), send).await?.ok()).await;
+        fleet.insist("arrive", || stack.is_at_home(fleet, 0)).await;
+        act(scene).await;
+    });
+    run::end(&fleet);
+}
+
+impl Scene {
+    async fn at<
+        T: Send + 'static,
+        F: Future<Output = rookery_control::Result<T>> + Send + 'static,
+    >(
+        &self,
+        machine: usize,
+        call: impl Fn(Arc<Control>) -> F,
+    ) -> T {
+        let control = self.stack.listing.nodes.lock()[&machine].control.clone();
+        let attempt = async || self.fleet.on(machine, |_| call(control.clone())).await?.ok();
+        self.fleet.insist("make a call", attempt).await
+    }
+
+    async fn resize(&self, machine: usize, tps: u32) {
+        let resize = move |it: Arc<Control>| async move {
+            let resize = ResizeDatabase { size_bytes: None, tps: Some(tps) };
+            it.resize_database(&Scope::Operator, &name(0), resize).await
+        };
+        self.at(machine, resize).await;
+    }
+
+    async fn tps(&self, machine: usize) -> u32 {
+        self.at(machine, async |it| it.state_of(&Scope::Operator, &name(0)).await).await.tps
+    }
+
+    fn isolate(&self, machine: usize, change: fn(&Wires, usize, usize)) {
+        for other in self.fleet.machines().filter(|&other| other != machine) {
+            change(&self.fleet.wires, machine, other);
+            change(&self.fleet.wires, other, machine);
+        }
+    }
+}
+
+#[test]
+fn an_order_that_waited_at_a_paused_node_does_not_bring_a_revoked_token_back() {
+    play(2, async |scene: Scene| {
+        let (fleet, asked) = (&*scene.fleet, scene.fleet.machines_in(CellId(1))[0]);
+        let list = async |it: Arc<Control>| it.list_tokens(&Scope::Operator).await;
+        let issue = async |it: Arc<Control>| {
+            let order =
+                IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+            it.issue_token(&Scope::Operator, order).await
+        };
+        for paused in fleet.machines_in(CellId::FIRST) {
+            // This links the two, so that the order is sent before the pause is noticed.
+            scene.at(asked, async |it| it.autopilot(None).await).await;
+            fleet.node(paused).unwrap().process.set_paused(true);
+            scene.at(asked, issue).await;
+            for token in scene.at(asked, list).await {
+                let revoke = |it: Arc<Control>| {
+                    let id = token.id.clone();
+                    async move { it.revoke_token(&Scope::Operator, &id).await }
+                };
+                scene.at(asked, revoke).await;
+            }
+            fleet.node(paused).unwrap().process.set_paused(false);
+            fleet.outside.sleep(REST).await;
+            assert!(scene.at(asked, list).await.is_empty());
+        }
+    });
+}
+
+/// No copy of it has arrived before, and its caller has been told to try again.
+#[test]
+fn an_order_that_was_given_up_is_never_carried_out() {
+    play(2, async |scene: Scene| {
+        let (fleet, asked) = (&*scene.fleet, scene.fleet.machines_in(CellId(1))[0]);
+        let pause = |is_paused| {
+            for machine in fleet.machines_in(CellId::FIRST) {
+                fleet.node(machine).unwrap().process.set_paused(is_paused);
+            }
+        };
+        let control = scene.stack.listing.nodes.lock()[&asked].control.clone();
+        let issue = |_| async move {
+            let order =
+                IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+            control.issue_token(&Scope::Operator, order).await
+        };
+        scene.at(asked, async |it| it.autopilot(None).await).await;
+        pause(true);
+        assert!(fleet.on(asked, issue).await.unwrap().is_err());
+        pause(false);
+        fleet.outside.sleep(REST).await;
+        assert!(
+            scene.at(asked, async |it| it.list_tokens(&Scope::Operator).await).await.is_empty()
+        );
+    });
+}
+
+/// The node that gave it is cut off at one moment after another, and repeats it when it is back.
+#[test]
+fn an_order_whose_answer_was_lost_is_not_carried_out_again_after_a_later_one() {
+    play(1, async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        let mut overtaken = 0;
+        for step in 0..20 {
+            scene.resize(0, 1).await;
+            let (leader, _) = fleet.leader_of(PartitionId::ROOT).unwrap();
+            let asked = (leader + 1) % CELL_NODES;
+            let control = scene.stack.listing.nodes.lock()[&asked].control.clone();
+            let first = fleet.node(asked).unwrap().process.run(async move {
+                let resize = ResizeDatabase { size_bytes: None, tps: Some(2) };
+                control.resize_database(&Scope::Operator, &name(0), resize).await
+            });
+            fleet.outside.sleep(Duration::from_micros(500 * step)).await;
+            scene.isolate(asked, Wires::cut);
+            fleet.outside.sleep(REST).await;
+            let was_seen = scene.tps(leader).await == 2;
+            scene.resize(leader, 3).await;
+            scene.isolate(asked, Wires::mend);
+            first.await.unwrap().unwrap();
+            assert!(!was_seen || scene.tps(leader).await == 3, "it was carried out twice");
+            overtaken += usize::from(was_seen);
+            fleet.outside.sleep(REST).await;
+        }
+        assert!(overtaken > 0);
+    });
+}

@@ -12,11 +12,13 @@
 //! K4. Every call can be repeated, and the vault is the only record of which backups exist.
 //! K5. A `tombstone` is durable before another's backup is removed, and stays until a wider one is. What
 //!     is left of a backup under a tombstone is no backup, whatever its writer adds to it later.
+//! K6. No chunk is removed from a backup on which a restore has a `hold`.
 //!
 //! This crate knows nothing of the directory, nor of when a backup is due. Left out: a backup holds
 //! all rows, however few have changed, and one that is interrupted starts over.
 
 mod chunk;
+mod hold;
 mod manifest;
 mod restore;
 mod series;
@@ -33,6 +35,7 @@ use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub use hold::Hold;
 pub use manifest::Manifest;
 pub use restore::Source;
 pub use series::{Entry, Series};

@@ -15,7 +15,7 @@ use rookery_runtime::format::{self, Format, FormatError};
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Chunk;
-use crate::{Address, Error, Result, Vault};
+use crate::{Address, Error, Listing, Result, Vault};
 
 pub(crate) const NAME: &str = "manifest";
 const MAGIC: &[u8] = b"rookery backup\n";
@@ -67,10 +67,19 @@ impl Manifest {
         vault: &dyn Vault,
         folder: &Address,
     ) -> Result<Option<(Manifest, Checksum)>> {
-        let files = vault.list(folder).await?.files;
-        let bytes = match files.get(NAME) {
+        Manifest::read(vault, folder, &vault.list(folder).await?, NAME).await
+    }
+
+    /// The same, of the file `name`, in a folder that has been listed.
+    pub(crate) async fn read(
+        vault: &dyn Vault,
+        folder: &Address,
+        Listing { files, .. }: &Listing,
+        name: &str,
+    ) -> Result<Option<(Manifest, Checksum)>> {
+        let bytes = match files.get(name) {
             None => None,
-            Some(..=BYTES_MAX) => vault.get(&folder.join(NAME)).await?,
+            Some(..=BYTES_MAX) => vault.get(&folder.join(name)).await?,
             Some(_) => return Err(damaged(folder, "its manifest is too large")),
         };
         let Some(bytes) = bytes else { return Ok(None) };

@@ -12,8 +12,10 @@ use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{Chunk, Page};
-use crate::manifest::{Checksum, Manifest, damaged};
-use crate::service::Task;
+use crate::hold::holds;
+use crate::manifest::{self, Checksum, Manifest, damaged};
+use crate::series::MARKER;
+use crate::service::{Question, Task};
 use crate::{Address, Backups, Error, Placed, Result};
 
 /// Other tenants' commits wait behind this much in the log, give or take a page.
@@ -23,32 +25,45 @@ const COMMIT_BYTES: usize = 256 << 10;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     pub address: Address,
-    checksum: Checksum,
+    pub(crate) checksum: Checksum,
+}
+
+/// The next try will see whether the file has gone, or its whole place was away.
+fn vanished(folder: &Address, name: &str) -> Error {
+    Error::Vault(format!("{} was there a moment ago", folder.join(name)))
 }
 
 impl Backups {
-    /// The backup at an address, or if that is a database's folder, the latest there whose name is
-    /// `wanted`. If that one is damaged, no older one is quietly taken for it.
-    pub async fn find(
-        &self,
-        address: &Address,
-        wanted: impl Fn(&str) -> bool,
-    ) -> Result<(Source, Manifest)> {
-        let mut names = self.names(address).await?;
-        names.retain(|name| wanted(name));
-        let within = Vec::from_iter(names.iter().map(|name| address.join(name)));
-        for address in [address.clone()].into_iter().chain(within) {
-            if let Some((manifest, checksum)) = Manifest::open(&*self.vault, &address).await? {
-                return Ok((Source { address, checksum }, manifest));
-            }
+    /// Refuses a backup that only some nodes see, for which a restore would wait for ever. One that
+    /// lies under a marked root was seen by all when that was claimed.
+    pub async fn check_shared(&self, source: &Source) -> Result<()> {
+        if self.is_under_marker(&source.address).await? {
+            return Ok(());
         }
-        Err(Error::Refused(format!(
-            "there is no finished backup at {address}; `rookery db backups` lists them"
-        )))
+        let question = Question::Has(source.address.clone());
+        let nodes = self.cluster.network().linked();
+        let answers = join_all(nodes.iter().map(|it| self.ask::<Result<bool>>(it.id, &question)));
+        match nodes.iter().zip(answers.await).find(|(_, answer)| *answer == Some(Ok(false))) {
+            Some((node, _)) => Err(Error::Refused(format!(
+                "node {} does not see the backup {}; every node must",
+                node.name, source.address
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Returns once `partitions`, which are new and as many as the manifest's parts, hold the backup.
+    /// From then on it needs the backup no more, even if it is called again.
     pub async fn restore(&self, source: &Source, partitions: &[Placed]) -> Result<()> {
+        let is_done = self.assign::<bool>(&partitions[0], &Task::IsRestored).await?;
+        if !is_done {
+            self.fill(source, partitions).await?;
+            self.assign::<()>(&partitions[0], &Task::NoteRestored).await?;
+        }
+        Ok(())
+    }
+
+    async fn fill(&self, source: &Source, partitions: &[Placed]) -> Result<()> {
         let Manifest { mut layout, parts, .. } = self.reopen(source).await?;
         assert_eq!(parts.len(), partitions.len());
         let tasks = Vec::from_iter((0..parts.len()).map(|part| Task::Load(source.clone(), part)));
@@ -70,11 +85,38 @@ impl Backups {
         Ok(())
     }
 
+    /// Only a listing that shows something is believed about what it lacks.
     async fn reopen(&self, Source { address, checksum }: &Source) -> Result<Manifest> {
-        let opened = Manifest::open(&*self.vault, address).await?.filter(|it| it.1 == *checksum);
-        let gone =
-            || Error::Refused(format!("the backup {address} is gone, or not every node sees it"));
-        opened.map(|(manifest, _)| manifest).ok_or_else(gone)
+        let mut listing = self.vault.list(address).await?;
+        if listing.is_empty() {
+            self.check_place(address).await?;
+            listing = self.vault.list(address).await?;
+        }
+        let is_listed = |name: &&str| listing.files.contains_key(*name);
+        let names = [manifest::NAME].into_iter().filter(is_listed);
+        for name in names.chain(holds(&listing).map(String::as_str)) {
+            let opened = Manifest::read(&*self.vault, address, &listing, name).await?;
+            let (manifest, sum) = opened.ok_or_else(|| vanished(address, name))?;
+            if sum == *checksum {
+                return Ok(manifest);
+            }
+        }
+        Err(Error::Refused(format!("the backup {address} is gone")))
+    }
+
+    /// Fails if nothing at all is where a backup was, as when a file system is not mounted.
+    async fn check_place(&self, backup: &Address) -> Result<()> {
+        let around = backup.parent().unwrap_or(backup.clone());
+        if self.vault.list(&around).await?.is_empty() && !self.is_under_marker(backup).await? {
+            return Err(Error::Vault(format!("{around} is empty; it may have lost its mount")));
+        }
+        Ok(())
+    }
+
+    async fn is_under_marker(&self, backup: &Address) -> Result<bool> {
+        let Some(root) = backup.parent().and_then(|it| it.parent()) else { return Ok(false) };
+        // Credentials may reach the backup and nothing above it.
+        Ok(self.vault.get(&root.join(MARKER)).await.is_ok_and(|it| it.is_some()))
     }
 
     /// At the leader of the partition that takes `part`.
@@ -105,7 +147,7 @@ impl Backups {
     async fn fetch(&self, folder: &Address, number: usize, chunk: Chunk) -> Result<Vec<Page>> {
         let name = Chunk::name(number);
         let file = self.vault.get(&folder.join(&name)).await?;
-        let file = file.ok_or_else(|| damaged(folder, format!("{name} is missing")))?;
+        let file = file.ok_or_else(|| vanished(folder, &name))?;
         let pages = self.cluster.env().offload(move || chunk.unpack(&file)).await;
         pages.ok_or_else(|| damaged(folder, format!("{name} has the wrong checksum")))
     }

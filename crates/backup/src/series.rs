@@ -7,22 +7,33 @@
 //! ```
 //!
 //! Names are used again, and clusters may share a root, so one folder can hold several series. Within
-//! a series the ids give the order, and the time is only for people (R1).
+//! a series the ids give the order. Between series the times do, and so a backup is named after a later
+//! time than all of other series that are in its folder already, whatever the clock says (R1).
+//!
+//! A folder whose name is not of this form, or has not its manifest's id, was *renamed* by somebody. It is
+//! in no series, and so is neither removed nor taken for the latest.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use jiff::civil::DateTime;
+use jiff::tz::Offset;
+use jiff::{SignedDuration, Timestamp};
 use rookery_layout::TenantId;
 use rookery_runtime::UnixMicros;
 use serde::{Deserialize, Serialize};
 
-use crate::manifest::{self, Manifest};
+use crate::manifest::Manifest;
 use crate::service::Question;
 use crate::tombstone::Tombstone;
-use crate::{Address, Backups, Error, Result};
+use crate::{Address, Backups, Error, Result, Source};
 
-const MARKER: &str = "rookery-backups.txt";
+pub(crate) const MARKER: &str = "rookery-backups.txt";
+/// In the folder of a customer's backup, with that customer's name.
+pub(crate) const OWNER: &str = "customer";
+const TIME_FORMAT: &str = "%Y%m%dT%H%M%SZ";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
@@ -42,7 +53,7 @@ pub struct Entry {
 
 /// What a backup's name says.
 pub(crate) struct Name<'a> {
-    time: &'a str,
+    time: DateTime,
     pub lineage: &'a str,
     pub id: u64,
 }
@@ -51,7 +62,29 @@ impl Name<'_> {
     fn parse(name: &str) -> Option<Name<'_>> {
         let (time, rest) = name.split_once('-')?;
         let (lineage, id) = rest.rsplit_once('-')?;
+        let (cluster, tenant) = lineage.split_once("-t")?;
+        u32::from_str_radix(cluster, 16).ok().zip(tenant.parse::<u64>().ok())?;
+        let time = DateTime::strptime(TIME_FORMAT, time).ok()?;
         Some(Name { time, lineage, id: u64::from_str_radix(id, 16).ok()? })
+    }
+}
+
+impl Entry {
+    fn is_renamed(&self) -> bool {
+        is_renamed(&self.name, self.manifest.as_ref().ok())
+    }
+}
+
+fn is_renamed(name: &str, manifest: Option<&Manifest>) -> bool {
+    Name::parse(name).is_none_or(|name| manifest.is_some_and(|it| it.last_id != name.id))
+}
+
+/// A renamed backup's manifest says which tenant it is of, though not of which cluster.
+fn may_be_later(renamed: &Manifest, other: &Manifest, is_any_tenant_meant: bool) -> bool {
+    if renamed.layout.home() == other.layout.home() {
+        renamed.last_id > other.last_id
+    } else {
+        is_any_tenant_meant && renamed.taken_at >= other.taken_at
     }
 }
 
@@ -68,21 +101,26 @@ impl Series {
         Name::parse(name).is_some_and(|name| name.lineage == self.lineage())
     }
 
-    pub(crate) fn name(&self, at: UnixMicros, id: u64) -> String {
-        let time = jiff::Timestamp::from_microsecond(at.0).unwrap_or_default();
-        format!("{}-{}-{id:x}", time.strftime("%Y%m%dT%H%M%SZ"), self.lineage())
+    /// Of a new backup, in a folder that has `others`.
+    pub(crate) fn name(&self, at: UnixMicros, id: u64, others: &[String]) -> String {
+        let now = Offset::UTC.to_datetime(Timestamp::from_microsecond(at.0).unwrap_or_default());
+        let strangers = others.iter().filter(|it| !self.has(it)).filter_map(|it| Name::parse(it));
+        let after = |it: Name| it.time.saturating_add(SignedDuration::from_secs(1));
+        let time = strangers.map(after).fold(now, DateTime::max);
+        format!("{}-{}-{id:x}", time.strftime(TIME_FORMAT), self.lineage())
     }
 }
 
-/// Drops what is not a backup's name. The series that was last added to comes first.
+/// The series that was last added to comes first, and what is not a backup's name comes last.
 fn latest_first(mut names: Vec<String>) -> Vec<String> {
-    let all = names.clone();
-    let parsed = || all.iter().filter_map(|name| Name::parse(name));
-    names.retain(|name| Name::parse(name).is_some());
+    let mut last_times = BTreeMap::<String, DateTime>::new();
+    for Name { time, lineage, .. } in names.iter().filter_map(|name| Name::parse(name)) {
+        let last = last_times.entry(lineage.to_owned()).or_insert(time);
+        *last = time.max(*last);
+    }
     names.sort_by_cached_key(|name| {
-        let Name { lineage, id, .. } = Name::parse(name).expect("the others were dropped");
-        let last_time = parsed().filter(|it| it.lineage == lineage).map(|it| it.time).max();
-        Reverse((last_time, lineage.to_owned(), id))
+        let place = |it: Name| (last_times[it.lineage], it.lineage.to_owned(), it.id);
+        Reverse(Name::parse(name).map(place))
     });
     names
 }
@@ -168,13 +206,65 @@ impl Backups {
                 entries.extend(self.entry(folder, name).await?);
             }
         }
+        entries.sort_by_key(Entry::is_renamed);
         Ok(entries)
+    }
+
+    /// The backup at an address, or if that is a database's folder, the latest there, of `series` if one
+    /// is meant. If that one is damaged, or may have been renamed, no older one is quietly taken for it.
+    pub async fn find(&self, at: &Address, series: Option<&Series>) -> Result<(Source, Manifest)> {
+        if let Some((manifest, checksum)) = Manifest::open(&*self.vault, at).await? {
+            return Ok((Source { address: at.clone(), checksum }, manifest));
+        }
+        let (mut latest, mut renamed) = (None, Vec::new());
+        for name in self.names(at).await? {
+            let is_meant = series.is_none_or(|it| it.has(&name));
+            let is_candidate = Name::parse(&name).map(|_| is_meant && latest.is_none());
+            let address = at.join(&name);
+            let opened = match is_candidate {
+                Some(false) => continue,
+                Some(true) => Manifest::open(&*self.vault, &address).await?,
+                None => match Manifest::open(&*self.vault, &address).await {
+                    Err(Error::Refused(_)) => continue,
+                    opened => opened?,
+                },
+            };
+            let Some((manifest, checksum)) = opened else { continue };
+            if is_renamed(&name, Some(&manifest)) {
+                renamed.push((Source { address, checksum }, manifest));
+            } else {
+                latest = Some((Source { address, checksum }, manifest));
+            }
+        }
+        if latest.is_none() && series.is_none() {
+            renamed.sort_by_key(|(_, manifest)| manifest.last_id);
+            latest = renamed.pop();
+        }
+        let (source, manifest) = latest.ok_or_else(|| {
+            Error::Refused(format!(
+                "there is no finished backup at {at}; `rookery db backups` lists them"
+            ))
+        })?;
+        match renamed.iter().find(|it| may_be_later(&it.1, &manifest, series.is_none())) {
+            Some((Source { address, .. }, _)) => Err(Error::Refused(format!(
+                "the backup {address} was renamed, and may be later than {}; name the one to restore",
+                source.address
+            ))),
+            None => Ok((source, manifest)),
+        }
+    }
+
+    /// The customer whose database it was, if it had one and the backup says so.
+    pub async fn owner(&self, source: &Source) -> Result<Option<String>> {
+        let name = self.vault.get(&source.address.join(OWNER)).await?;
+        Ok(name.map(|name| String::from_utf8_lossy(&name).into_owned()))
     }
 
     /// `None` too if the latest is damaged, so that another is taken.
     pub(crate) async fn latest(&self, series: &Series) -> Result<Option<Manifest>> {
         for name in self.names_of(series).await? {
-            if let Some(entry) = self.entry(&series.folder(), name).await? {
+            let entry = self.entry(&series.folder(), name).await?;
+            if let Some(entry) = entry.filter(|it| !it.is_renamed()) {
                 return Ok(entry.manifest.ok());
             }
         }
@@ -194,7 +284,7 @@ impl Backups {
                 let tombstone = if kept == keep {
                     Tombstone::of_all_through(&parsed)
                 } else if let Some(entry) = self.entry(&folder, name.clone()).await? {
-                    kept += u32::from(entry.manifest.is_ok());
+                    kept += u32::from(entry.manifest.is_ok() && !entry.is_renamed());
                     continue;
                 } else if kept == 0 {
                     continue;
@@ -215,21 +305,34 @@ impl Backups {
         }
         Ok(())
     }
-
-    /// The manifest goes first, so that what a crash leaves is no backup rather than a damaged one.
-    pub(crate) async fn discard(&self, backup: &Address) -> Result<()> {
-        self.vault.remove(&backup.join(manifest::NAME)).await?;
-        self.vault.remove_folder(backup).await
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn series(tenant: u64) -> Series {
+        let (root, database) = (Address::parse("/vault").unwrap(), "shop".into());
+        Series { root, database, cluster: 7, tenant: TenantId(tenant) }
+    }
+
     #[test]
-    fn within_a_series_no_clock_decides_which_is_the_latest() {
-        let names = ["2026-c-t1-ff", "2031-c-t2-9", "notes", "2027-c-t2-a"].map(String::from);
-        assert_eq!(latest_first(names.into()), ["2027-c-t2-a", "2031-c-t2-9", "2026-c-t1-ff"]);
+    fn no_clock_decides_which_backup_is_the_latest() {
+        let mut names = Vec::new();
+        for (tenant, id, day) in [(5, 0xff, 900), (2, 9, 3), (2, 10, 1), (1, 4, 1), (5, 0x100, 0)] {
+            let name = series(tenant).name(UnixMicros(day * 86_400_000_000), id, &names);
+            names.push(name.clone());
+            assert_eq!(latest_first(names.clone())[0], name);
+        }
+    }
+
+    #[test]
+    fn a_name_that_somebody_chose_is_in_no_series() {
+        let own = series(2).name(UnixMicros(0), 9, &[]);
+        assert_eq!(own, "19700101T000000Z-00000007-t2-9");
+        for chosen in ["before-migration-2027", "kept-00000007-t2-a", &format!("{own}-2027")] {
+            assert_eq!(latest_first(vec![chosen.into(), own.clone()])[0], own);
+            assert!(!series(2).has(chosen));
+        }
     }
 }

@@ -31,6 +31,9 @@ pub(crate) enum Task {
     /// The rows of one of the manifest's parts.
     Load(Source, usize),
     Unite(Layout),
+    /// These two are for the home.
+    NoteRestored,
+    IsRestored,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +42,8 @@ pub(crate) enum Question {
     Revision(PartitionId),
     /// `Result<String>`
     Marker(Address),
+    /// `Result<bool>`: whether anything is in that folder.
+    Has(Address),
 }
 
 /// A task outlives a caller that fails, so the caller's successor has to wait for it.
@@ -97,6 +102,10 @@ impl Backups {
             Task::Unite(layout) => {
                 format::encode(&self.coordinator.unite(leader, layout).await.map_err(Error::from))
             }
+            Task::NoteRestored => {
+                format::encode(&leader.note_restored().await.map_err(Error::from))
+            }
+            Task::IsRestored => format::encode(&leader.is_restored().await.map_err(Error::from)),
         };
         self.turns.busy.lock().remove(&leader.partition());
         reply
@@ -124,6 +133,9 @@ impl Service for Services {
                 format::encode(&self.0.cluster.revision_at_rest(partition).await).into()
             }
             Ok(Question::Marker(root)) => format::encode(&self.0.read_marker(&root).await).into(),
+            Ok(Question::Has(folder)) => {
+                format::encode(&self.0.vault.list(&folder).await.map(|it| !it.is_empty())).into()
+            }
             Err(_) => Bytes::new(),
         }
     }

@@ -19,12 +19,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::chunk::{CHUNK_BYTES, Chunk, Page};
 use crate::manifest::{self, Manifest};
+use crate::series::OWNER;
 use crate::service::{Question, Task};
 use crate::{Address, Backups, Error, Placed, Result, Series};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
     pub series: Series,
+    pub customer: Option<String>,
     pub quota: Quota,
     pub need: Need,
     /// How many backups stay. At least one.
@@ -108,7 +110,11 @@ impl Backups {
         if latest.is_some_and(|latest| latest.parts == parts) {
             return Ok(Outcome::Unchanged);
         }
-        let folder = order.series.folder().join(&order.series.name(taken_at, export.id));
+        let others = self.names(&order.series.folder()).await?;
+        let folder = order.series.folder().join(&order.series.name(taken_at, export.id, &others));
+        if let Some(customer) = &order.customer {
+            self.vault.put(&folder.join(OWNER), customer.clone().into()).await?;
+        }
         let chunks = match self.copy(&export, &inventories, &folder).await {
             Ok(chunks) => chunks,
             Err(error) => {

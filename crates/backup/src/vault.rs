@@ -36,6 +36,12 @@ pub struct Listing {
     pub files: BTreeMap<String, u64>,
 }
 
+impl Listing {
+    pub fn is_empty(&self) -> bool {
+        self.folders.is_empty() && self.files.is_empty()
+    }
+}
+
 /// `/a/directory` or `s3://bucket/prefix`, with no slash at its end. It holds no credentials.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Address(String);
@@ -55,6 +61,11 @@ impl Address {
 
     pub fn join(&self, name: &str) -> Address {
         Address(format!("{self}/{name}"))
+    }
+
+    /// The folder that it is in.
+    pub fn parent(&self) -> Option<Address> {
+        Address::parse(self.0.rsplit_once('/')?.0).ok()
     }
 
     /// The bucket, unless it is a directory, and the path within.

@@ -228,7 +228,7 @@ impl Cluster {
         self.witnessed.read().get(&partition).copied()
     }
 
-    /// How often the tenant's content has changed in this node's replica, if that has applied all
+    /// The revision of the tenant's content in this node's replica, if that has applied all
     /// that it holds. It wakes nothing (R8).
     pub async fn revision_at_rest(&self, partition: PartitionId) -> Option<u64> {
         let driver::Disk { log, store } = self.disk.clone();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_backup::{Address, Source};
+use rookery_backup::{Address, Hold, Source};
 use rookery_cluster::Members;
 use rookery_cutter::Explanation;
 use rookery_guard::{TokenHash, TokenId};
@@ -66,11 +66,17 @@ pub enum Chore {
         is_fresh: bool,
     },
     FailedBackup(String),
-    Restore {
+    /// Ordered by a build that took no holds.
+    UnheldRestore {
         source: Source,
         partitions: usize,
     },
     FailedRestore(String),
+    Restore {
+        source: Source,
+        partitions: usize,
+        hold: Hold,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,17 +171,19 @@ impl TenantRecord {
 
     /// Whether it lacks some of its rows, and so must not be served.
     pub fn is_restoring(&self) -> bool {
-        matches!(self.chore.as_deref(), Some(Chore::Restore { .. } | Chore::FailedRestore(_)))
+        self.chore
+            .as_deref()
+            .is_some_and(|it| !matches!(it, Chore::Backup { .. } | Chore::FailedBackup(_)))
     }
 
     pub fn has_chore_to_do(&self) -> bool {
-        matches!(self.chore.as_deref(), Some(Chore::Backup { .. } | Chore::Restore { .. }))
+        self.chore.is_some() && self.failure().is_none()
     }
 
     pub fn failure(&self) -> Option<&str> {
         match self.chore.as_deref()? {
             Chore::FailedBackup(reason) | Chore::FailedRestore(reason) => Some(reason),
-            Chore::Backup { .. } | Chore::Restore { .. } => None,
+            Chore::Backup { .. } | Chore::UnheldRestore { .. } | Chore::Restore { .. } => None,
         }
     }
 

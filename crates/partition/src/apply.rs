@@ -9,12 +9,14 @@
 //!     bulk load, a new index or a rewritten table is written once and published at no cost.
 //! A4. Applying an ordinary commit reads no row, so a follower's cache holds nothing for it.
 
+use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 
 use rookery_storage::{self as storage, Entry, Order, Reach, Store, StoreBatch, StoreWrite};
+use rustc_hash::FxBuildHasher;
 
 use crate::state::{Prefix, decode};
 use crate::{Change, Command, Commit, Position, RunId, State};
@@ -41,7 +43,11 @@ impl Applier<'_> {
             if entry.get_entry_type() != raft::eraftpb::EntryType::EntryNormal {
                 self.state.members.follow(entry);
             } else if !entry.data.is_empty() {
-                self.command(decode(&entry.data, "an entry", self.partition)?)?;
+                let command = decode(&entry.data, "an entry", self.partition)?;
+                if matches!(&command, Command::Commit(commit) if commit.changes_content()) {
+                    self.state.revision = revision_after(entry);
+                }
+                self.command(command)?;
                 commands += 1;
             }
             self.state.applied = Position { term: entry.term, index: entry.index };
@@ -88,7 +94,6 @@ impl Applier<'_> {
             self.note_replacement(index);
         }
         self.state.schema.0 += u64::from(commit.changes_schema);
-        self.state.revision += u64::from(commit.changes_content());
         self.state.tally += commit.tally;
         self.state.staged.extend(commit.pins.iter().map(|&run| (run, true)));
         self.unstage(&commit.drops);
@@ -169,6 +174,12 @@ impl Applier<'_> {
     }
 }
 
+/// A count would come round again once commits have been given up with a disk. So may an entry's place,
+/// where all replicas were put back to snapshots, but hardly with the same contents.
+fn revision_after(entry: &Entry) -> u64 {
+    FxBuildHasher.hash_one((entry.term, entry.index, &entry.data[..]))
+}
+
 pub(crate) fn push(batch: &mut StoreBatch, prefix: &Prefix, key: &[u8], change: Change<'_>) {
     batch.push_under(
         prefix.bytes(),
@@ -178,4 +189,34 @@ pub(crate) fn push(batch: &mut StoreBatch, prefix: &Prefix, key: &[u8], change: 
             Change::Delete => StoreWrite::Delete { key },
         },
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_runtime::format;
+    use rookery_storage::MemoryStore;
+
+    use super::*;
+    use crate::Write;
+
+    /// The revision after one commit at each of these terms and with each of these keys.
+    fn revision(commits: &[(u64, &[u8])]) -> u64 {
+        let (store, mut batch) = (MemoryStore::new(rookery_kv::cells::merge), Default::default());
+        let (partition, state) = (PartitionId(1), State::default());
+        let mut applier = Applier { partition, state, store: &store, batch: &mut batch };
+        for (index, &(term, key)) in (1..).zip(commits) {
+            let writes = vec![Write { index: IndexId::FIRST_USER, key, change: Change::Delete }];
+            let data = format::encode(&Command::Commit(Commit { writes, ..Commit::default() }));
+            applier.apply(&[Entry { term, index, data: data.into(), ..Entry::default() }]).unwrap();
+        }
+        applier.state.revision
+    }
+
+    #[test]
+    fn a_commit_in_the_place_of_one_that_was_given_up_has_another_revision() {
+        let given_up = revision(&[(1, b"first"), (1, b"before")]);
+        assert_eq!(given_up, revision(&[(1, b"first"), (1, b"before")]));
+        assert_ne!(given_up, revision(&[(1, b"first"), (9, b"before")]));
+        assert_ne!(given_up, revision(&[(1, b"first"), (1, b"after")]));
+    }
 }

@@ -27,7 +27,7 @@ pub struct State {
     pub applied: Position,
     pub members: Members,
     pub schema: SchemaVersion,
-    /// Grows with every entry that changes what a backup would hold, or prepares to.
+    /// Is another after every entry that changes what a backup would hold, or prepares to.
     pub revision: u64,
     pub tally: Tally,
     pub sizes: BTreeMap<IndexId, IndexSize>,

@@ -22,6 +22,7 @@ use crate::{Leader, LocalTransaction};
 const RESTORED: IndexId = IndexId(8);
 const PAGES: &[u8] = b"pages";
 const TERMS: &[u8] = b"terms";
+const DONE: &[u8] = b"done";
 
 impl LocalTransaction {
     /// The state of the view that it reads, once it keeps one.
@@ -66,6 +67,20 @@ impl Leader {
         transaction.commit(None).await?;
         self.terms_skipped.store(terms, Ordering::SeqCst);
         Ok(())
+    }
+
+    /// Records at the home that every partition has all its rows and the layout.
+    pub async fn note_restored(self: &Arc<Self>) -> kv::Result<()> {
+        let mut transaction = self.begin(None)?;
+        transaction.lock_record::<()>(RESTORED, DONE).await?;
+        transaction.put_record(RESTORED, DONE, &());
+        transaction.commit(None).await
+    }
+
+    pub async fn is_restored(self: &Arc<Self>) -> kv::Result<bool> {
+        let mut transaction = self.begin(None)?;
+        let is_done = transaction.lock_record::<()>(RESTORED, DONE).await?.is_some();
+        transaction.commit(None).await.map(|()| is_done)
     }
 
     pub(crate) async fn recall_skipped_ids(&self, reader: &Reader<'_>) -> kv::Result<()> {

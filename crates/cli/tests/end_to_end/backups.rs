@@ -181,6 +181,18 @@ fn a_customer_reaches_only_the_backups_of_databases_that_it_has() {
 }
 
 #[test]
+fn a_name_alone_does_not_give_one_customers_backup_to_another() {
+    let cluster = Cluster::start();
+    let _place = Place::of(&cluster);
+    sql(&cluster.run("db create shop --size 1GB --tps 9 --customer ann"), "CREATE TABLE t ()");
+    let backup = cluster.run("db backup shop");
+    cluster.run("db drop shop");
+    cluster.refuses("db restore shop --from shop --customer bob", "of customer \"ann\"");
+    cluster.run("db restore shop --from shop --customer ann");
+    cluster.run(&format!("db restore gift --from {backup} --customer bob"));
+}
+
+#[test]
 fn each_cell_backs_its_own_up_and_any_node_restores_them() {
     let cluster = Cluster::start_with("--nodes 6 --cell-nodes 3 --node-memory 1GB");
     let (_place, url) = (Place::of(&cluster), cluster.create("shop"));

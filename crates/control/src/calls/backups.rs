@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use rookery_backup::{Address, Entry, Series};
+use rookery_backup::{Address, Entry, Hold, Manifest, Series, Source};
+use rookery_runtime::format;
 
 use super::CHANGE_PATIENCE;
 use super::databases::{check_name, summary};
@@ -16,6 +17,7 @@ use crate::record::{Amendment, BackupPolicy, Charter, Chore};
 use crate::{Control, Error, Result, Scope};
 
 const KEEP_MAX: u32 = 1000;
+const FINDS_MAX: usize = 3;
 
 impl Control {
     /// Makes whatever change is asked for, once the nodes of this cell have shown that they see the place.
@@ -82,23 +84,77 @@ impl Control {
         let customer = scope.owner(customer)?;
         check_name("database", &name)?;
         let series = self.series_meant(scope, &from, &name).await?;
-        let is_wanted = |backup: &str| series.as_ref().is_none_or(|series| series.has(backup));
-        let (source, manifest) = self.backups.find(&self.locate(&from).await?, is_wanted).await?;
+        let (place, env) = (self.locate(&from).await?, self.cluster.env());
+        let key = request_key.map_or_else(|| env.random_u64().to_be_bytes().into(), <[u8]>::to_vec);
+        let hold = Hold::of_order(&format::encode(&(&name, &customer, key)));
+        let (source, manifest) = self.hold_backup(&place, series.as_ref(), hold).await?;
+        let order = CreateDatabase {
+            name,
+            customer,
+            size_bytes: size_bytes.unwrap_or(manifest.quota.size_bytes),
+            tps: tps.unwrap_or(manifest.quota.tps),
+        };
+        let is_by_name_alone = series.is_none() && source.address != place;
+        let checked = self.check_restore(&order, &source, &manifest, is_by_name_alone).await;
+        let checked = checked.and(check_size(size_bytes, &manifest));
+        if let Err(refusal) = checked {
+            self.backups.release(&source, hold).await;
+            return Err(refusal);
+        }
+        let partitions = manifest.parts.len();
+        let chore = Box::new(Chore::Restore { source: source.clone(), partitions, hold });
+        let created = self.create(scope, order, request_key, Some(chore), manifest.quota.tps).await;
+        let may_be_running = match &created {
+            Ok(CreatedDatabase { database, .. }) => {
+                database.restoring && database.failure.is_none()
+            }
+            Err(error) => matches!(error, Error::Unavailable(_)),
+        };
+        if !may_be_running {
+            self.backups.release(&source, hold).await;
+        }
+        created
+    }
+
+    /// The latest may be removed just as it is found, and is then no longer the latest.
+    async fn hold_backup(
+        &self,
+        place: &Address,
+        series: Option<&Series>,
+        hold: Hold,
+    ) -> Result<(Source, Manifest)> {
+        for _ in 0..FINDS_MAX {
+            let (source, manifest) = self.backups.find(place, series).await?;
+            if self.backups.hold(&source, hold).await? {
+                return Ok((source, manifest));
+            }
+        }
+        Err(Error::Unavailable(format!("the backups at {place} are being removed; try again")))
+    }
+
+    async fn check_restore(
+        &self,
+        order: &CreateDatabase,
+        source: &Source,
+        manifest: &Manifest,
+        is_by_name_alone: bool,
+    ) -> Result<()> {
         if manifest.format > self.format_in_force().await? {
             let format = manifest.format;
             return Err(Error::Refused(format!(
                 "the backup is in {format}; see `rookery fleet upgrade`"
             )));
         }
-        if size_bytes.is_some_and(|size_bytes| size_bytes < manifest.used_bytes) {
-            let used = ByteSize(manifest.used_bytes).display().si();
-            return Err(Error::Invalid(format!("the backup holds {used}; give a larger size")));
+        if let Some(customer) = order.customer.as_ref().filter(|_| is_by_name_alone)
+            && let Some(owner) = self.backups.owner(source).await?.filter(|it| it != customer)
+        {
+            return Err(Error::Refused(format!(
+                "the latest backup there is of a database of customer {owner:?}; if it is meant for \
+                 {customer:?}, give its whole address, {}",
+                source.address
+            )));
         }
-        let size_bytes = size_bytes.unwrap_or(manifest.quota.size_bytes);
-        let order =
-            CreateDatabase { name, customer, size_bytes, tps: tps.unwrap_or(manifest.quota.tps) };
-        let chore = Chore::Restore { source, partitions: manifest.parts.len() };
-        self.create(scope, order, request_key, Some(Box::new(chore)), manifest.quota.tps).await
+        Ok(self.backups.check_shared(source).await?)
     }
 
     /// A name means the database that has it now, unless that is the one being made. A customer can
@@ -133,6 +189,14 @@ impl Control {
         let root = self.backup_policy().await?.ok_or_else(Error::no_vault)?.root;
         Address::parse(&format!("{root}/{place}")).map_err(Error::Invalid)
     }
+}
+
+fn check_size(size_bytes: Option<u64>, manifest: &Manifest) -> Result<()> {
+    if size_bytes.is_some_and(|size_bytes| size_bytes < manifest.used_bytes) {
+        let used = ByteSize(manifest.used_bytes).display().si();
+        return Err(Error::Invalid(format!("the backup holds {used}; give a larger size")));
+    }
+    Ok(())
 }
 
 fn describe(Entry { name, address, manifest }: Entry) -> Backup {

@@ -212,6 +212,9 @@ impl Control {
         let request = Request::Drop { name: name.to_owned(), id: record.id };
         self.order::<()>(&request).await?;
         self.tell_all(agent::Request::Sweep).await;
+        if let Some(Chore::Restore { source, hold, .. }) = record.chore.as_deref() {
+            self.backups.release(source, *hold).await;
+        }
         if self.mirror.read().suspended.contains(&record.id) {
             // Its id is never used again, so a record that stays behind only takes room.
             let resume = Request::Suspend { tenant: record.id, is_suspended: false };

@@ -6,6 +6,7 @@
 //!
 //! V1. A restored tenant is created with its chore, and nobody is let in while it has that.
 //! V2. The chore ends only once every partition has committed all its rows and the layout.
+//! V3. The backup is held before the chore is recorded, and released before it ends.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -81,9 +82,10 @@ impl Office {
                     outcome => self.conclude_chore(&seen, outcome.err().map(failed_backup)).await,
                 }
             }
-            Some(Chore::Restore { source, partitions }) => {
-                self.restore(&seen, source, *partitions).await
-            }
+            Some(
+                Chore::Restore { source, partitions, .. }
+                | Chore::UnheldRestore { source, partitions },
+            ) => self.restore(&seen, source, *partitions).await,
             _ => Ok(()),
         }
     }
@@ -91,8 +93,9 @@ impl Office {
     async fn back_up(&self, record: &TenantRecord, need: Need) -> backup::Result<Outcome> {
         let policy = self.agent().mirror.read().charter.backups.clone();
         let policy = policy.ok_or_else(|| backup::Error::Refused(Error::no_vault().to_string()))?;
-        let order =
-            Order { series: policy.series(record), quota: record.quota, need, keep: policy.keep };
+        let (series, customer) =
+            (policy.series(record), record.customer.as_deref().map(Into::into));
+        let order = Order { series, customer, quota: record.quota, need, keep: policy.keep };
         self.directory.backups.back_up(&order, &placed(record)).await
     }
 
@@ -116,12 +119,16 @@ impl Office {
 
     async fn restore(&self, seen: &TenantRecord, source: &Source, partitions: usize) -> Result<()> {
         let Some(record) = self.provide(seen, partitions).await? else { return Ok(()) };
-        match self.directory.backups.restore(source, &placed(&record)).await {
-            Ok(()) => {}
-            Err(backup::Error::Refused(reason)) => {
-                return self.conclude_chore(seen, Some(Chore::FailedRestore(reason))).await;
-            }
+        let failure = match self.directory.backups.restore(source, &placed(&record)).await {
+            Ok(()) => None,
+            Err(backup::Error::Refused(reason)) => Some(Chore::FailedRestore(reason)),
             Err(error) => return Err(error.into()),
+        };
+        if let Some(Chore::Restore { hold, .. }) = seen.chore.as_deref() {
+            self.directory.backups.release(source, *hold).await; // V3
+        }
+        if failure.is_some() {
+            return self.conclude_chore(seen, failure).await;
         }
         let Some((rows, mut record)) = self.still(seen).await? else { return Ok(()) };
         record.chore = None; // V2

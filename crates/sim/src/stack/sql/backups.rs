@@ -12,7 +12,8 @@ use futures::future::{join, join_all, join3};
 use rookery_control::Control;
 use rookery_control::Scope::Operator;
 use rookery_control::api::{
-    Backup, BackupSchedule, Cut, Database, OrderBackup, RestoreDatabase, SplitDatabase,
+    Backup, BackupSchedule, CreatedDatabase, Cut, Database, OrderBackup, RestoreDatabase,
+    SplitDatabase,
 };
 use rookery_transaction::Leader;
 
@@ -28,6 +29,8 @@ const TELLERS: usize = 3;
 const DOWNTIME: Duration = Duration::from_secs(2);
 const PROBE_PAUSE: Duration = Duration::from_millis(10);
 const KEEP: usize = 2;
+const RACE_STEPS: u32 = 24;
+const RACE_STEP: Duration = Duration::from_millis(250);
 const SLOW_MS: &[u64] = &[20, 40, 80, 160];
 const SLOW: Speed = Speed { reads_ms: SLOW_MS, writes_ms: SLOW_MS };
 
@@ -184,19 +187,25 @@ impl Bank {
 
     /// Returns the first machine to let clients in.
     async fn restore(&self, tenant: usize, from: &str) -> usize {
-        let from = &from.to_owned();
-        let order = move || RestoreDatabase {
-            name: name(tenant),
-            from: from.clone(),
-            size_bytes: None,
-            tps: None,
-            customer: None,
-        };
         let restore = |it: Arc<Control>| {
-            let order = order();
+            let order = restore_order(tenant, from);
             async move { it.restore_database(&Operator, order, Some(b"key")).await }
         };
-        let credentials = self.call("order a restore", restore).await.url.parse().unwrap();
+        self.await_restore(tenant, self.call("order a restore", restore).await).await
+    }
+
+    /// One attempt, while all nodes are well.
+    async fn try_restore(
+        &self,
+        order: RestoreDatabase,
+    ) -> rookery_control::Result<CreatedDatabase> {
+        let restore =
+            |it: Arc<Control>| async move { it.restore_database(&Operator, order, None).await };
+        self.stack.control(&self.fleet, restore).await.unwrap()
+    }
+
+    async fn await_restore(&self, tenant: usize, created: CreatedDatabase) -> usize {
+        let credentials = created.url.parse().unwrap();
         self.stack.listing.tenants.lock().push(Tenant {
             credentials,
             partitions: Vec::new(),
@@ -283,6 +292,11 @@ impl Bank {
             machines.iter().for_each(|&machine| bank.fleet.start(machine));
         });
     }
+}
+
+fn restore_order(tenant: usize, from: &str) -> RestoreDatabase {
+    let (name, from) = (name(tenant), from.to_owned());
+    RestoreDatabase { name, from, size_bytes: None, tps: None, customer: None }
 }
 
 /// Shows each step that a node takes, while the bank is at risk and all nodes run, to `chance`.
@@ -481,6 +495,101 @@ fn a_backup_restores_at_its_own_rate_on_a_fleet_that_is_too_busy_for_a_new_datab
         let refusal = bank.stack.control(&bank.fleet, faster).await.unwrap().unwrap_err();
         assert!(refusal.to_string().contains("the fleet has no room"), "{refusal}");
         bank.copy(1, transfers).await;
+    };
+    play(0, story, |_, _| {});
+}
+
+/// The restore is ordered at every stage of the backup that pushes its own out, and gets no rows until
+/// that has ended.
+#[test]
+fn a_restore_that_was_granted_keeps_its_backup_from_being_removed() {
+    let story = async |bank: Arc<Bank>, delay: Duration, is_remover_paused: bool| {
+        bank.open(1).await;
+        let files = &bank.stack.listing.files;
+        for _ in 0..KEEP {
+            bank.order_backup(true).await;
+            assert_eq!(bank.await_backup().await, None);
+        }
+        let oldest = bank.listed().await.pop().unwrap().address;
+        bank.set_speed(SLOW);
+        files.withholds_rows.store(true, Relaxed);
+        files.withholds_removals.store(is_remover_paused, Relaxed);
+        let restore = async {
+            bank.fleet.outside.sleep(delay).await;
+            bank.try_restore(restore_order(1, &oldest)).await
+        };
+        let created = join(restore, bank.order_backup(true)).await.0;
+        files.withholds_removals.store(false, Relaxed);
+        assert_eq!(bank.await_backup().await, None);
+        assert!(!is_remover_paused || !bank.files().contains(&format!("{oldest}/manifest")));
+        files.withholds_rows.store(false, Relaxed);
+        let was_granted = created.is_ok();
+        if let Ok(created) = created {
+            bank.audit(1, bank.await_restore(1, created).await, 0).await;
+        }
+        bank.set_speed(Speed::default());
+        bank.close().await;
+        was_granted
+    };
+    let delays = (0..RACE_STEPS).map(|step| step * RACE_STEP);
+    let ends = Vec::from_iter(delays.map(|it| play(0, |bank| story(bank, it, false), |_, _| {})));
+    assert!(ends[0] && !ends[ends.len() - 1], "the race was missed: {ends:?}");
+    assert!(play(0, |bank| story(bank, 2 * RACE_STEPS * RACE_STEP, true), |_, _| {}));
+}
+
+#[test]
+fn a_restore_waits_for_a_place_that_is_away_and_fails_for_a_backup_that_is_gone() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(2).await;
+        let (transfers, files) = (bank.back_up().await, &bank.stack.listing.files);
+        let interrupt = async |tenant: usize, is_left: fn(&str) -> bool| {
+            files.withholds_rows.store(true, Relaxed);
+            let created = bank.try_restore(restore_order(tenant, &name(0))).await.unwrap();
+            bank.fleet.outside.sleep(DOWNTIME).await;
+            let all = files.by_address.lock().clone();
+            files.by_address.lock().retain(|name, _| is_left(name));
+            files.withholds_rows.store(false, Relaxed);
+            bank.fleet.outside.sleep(10 * DOWNTIME).await;
+            *files.by_address.lock() = all;
+            created
+        };
+        let created = interrupt(1, |_| false).await;
+        bank.audit(1, bank.await_restore(1, created).await, transfers).await;
+        interrupt(2, |name| name.ends_with(".txt")).await;
+        assert!(bank.show(2).await.failure.unwrap().contains("is gone"));
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
+fn a_backup_that_was_renamed_neither_passes_for_the_latest_nor_lets_an_older_one_pass() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        let rename = |from: &str, to: &str| {
+            let files = &mut *bank.stack.listing.files.by_address.lock();
+            let renamed = |(name, bytes): (String, _)| (name.replace(from, to), bytes);
+            *files = std::mem::take(files).into_iter().map(renamed).collect();
+        };
+        bank.back_up().await;
+        let transfer =
+            "UPDATE account SET balance = CASE id WHEN 1 THEN -1 ELSE 1 END WHERE id IN (1, 9);
+            INSERT INTO entry (teller) VALUES (1)";
+        bank.session(0).run_script(transfer).await.unwrap();
+        bank.back_up().await;
+        let [latest, old] = <[_; 2]>::try_from(bank.listed().await).unwrap().map(|it| it.address);
+        let folder = format!("/vault/{}", name(0));
+        for (tenant, to) in
+            (1..).zip([format!("{folder}/before-migration-2027"), format!("{old}1")])
+        {
+            rename(&old, &to);
+            bank.audit(tenant, bank.restore(tenant, &folder).await, 1).await;
+            rename(&to, &old);
+        }
+        rename(&latest, &format!("{folder}/kept"));
+        for from in [folder, name(0)] {
+            let refusal = bank.try_restore(restore_order(3, &from)).await.unwrap_err();
+            assert!(refusal.to_string().contains("was renamed"), "{refusal}");
+        }
     };
     play(0, story, |_, _| {});
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -36,6 +36,10 @@ pub struct Files {
     /// The odds that a request fails, before or after it has had its effect. Zero means never.
     pub failure_odds: AtomicU32,
     pub speed: Mutex<Speed>,
+    /// While this is set, whoever asks for rows waits.
+    pub withholds_rows: AtomicBool,
+    /// The same, for whoever would remove a file.
+    pub withholds_removals: AtomicBool,
 }
 
 /// One node's way there.
@@ -78,6 +82,9 @@ impl Vault for SimulatedVault {
     }
 
     async fn get(&self, file: &Address) -> Result<Option<Bytes>> {
+        while self.1.withholds_rows.load(Relaxed) && file.to_string().ends_with(".rows") {
+            self.0.sleep(STALL_POLL).await;
+        }
         self.read(|files| files.get(&file.to_string()).cloned()).await
     }
 
@@ -98,6 +105,9 @@ impl Vault for SimulatedVault {
     }
 
     async fn remove(&self, file: &Address) -> Result<()> {
+        while self.1.withholds_removals.load(Relaxed) {
+            self.0.sleep(STALL_POLL).await;
+        }
         self.write(|files| drop(files.remove(&file.to_string()))).await
     }
 

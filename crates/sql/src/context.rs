@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 use crate::bind::Binder;
 use crate::cache::Generation;
 use crate::catalog::{
-    Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, Relation, UNRECORDED, is_temporary,
+    Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, Relation, is_temporary,
 };
 use crate::error::KvResult;
 use crate::system::Names;
@@ -142,7 +142,7 @@ impl Context<'_> {
 
     /// A binder for the formulas of a table that is locked. They name other entries by their oids.
     pub(crate) fn formula_binder(&self) -> Binder<'_> {
-        Binder::new(Names { lookups: &UNRECORDED, ..self.names() }, &[])
+        Binder::new(Names::of_stored_text(self.catalog(), self.search_path()), &[])
     }
 
     pub(crate) fn functions(&mut self) -> &mut dyn rookery_function::Context {

@@ -16,7 +16,7 @@ use rookery_layout::{
 use rookery_value::key::{self, Order};
 use rookery_value::{Error, Result, Settings, SqlState, Type, text};
 
-use crate::catalog::{Catalog, Entry, ForeignKey, Index, Oid, Table, UNRECORDED, row};
+use crate::catalog::{Catalog, Entry, ForeignKey, Index, Oid, Table, row};
 use crate::error::KvResult;
 use crate::system::Names;
 
@@ -79,11 +79,8 @@ fn scheme(
 
 impl<'a> Resolver<'a> {
     fn table(&self, name: &str) -> Result<&'a Arc<Table>> {
-        let names = Names {
-            catalog: self.catalog,
-            search_path: &["public".to_owned()],
-            lookups: &UNRECORDED,
-        };
+        let search_path = ["public".to_owned()];
+        let names = Names::of_stored_text(self.catalog, &search_path);
         match self.catalog.entry(names.oid_named(name, Type::Regclass)?) {
             Some(Entry::Table(table)) => Ok(table),
             _ => refuse(format!("{name} is not a table")),

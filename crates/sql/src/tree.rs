@@ -1,7 +1,11 @@
 //! Reading the parse tree, in which everything is optional and every child is any node.
 
+use std::io;
+
+use rookery_budget::checkpoint;
 use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 /// The nodes of one kind in a list.
 macro_rules! each {
@@ -76,6 +80,39 @@ pub fn distinct_options(nodes: &[Node]) -> Result<Vec<&ast::DefElem>> {
         return Err(Error::new(SqlState::SYNTAX_ERROR, "conflicting or redundant options"));
     }
     Ok(options)
+}
+
+/// A tree as JSON without its positions, so the same for any two that were written alike.
+pub fn outline(tree: &impl Serialize) -> Result<String> {
+    struct Unplaced {
+        at_position: bool,
+    }
+    impl serde_json::ser::Formatter for Unplaced {
+        fn write_string_fragment<W>(&mut self, out: &mut W, text: &str) -> io::Result<()>
+        where
+            W: ?Sized + io::Write,
+        {
+            checkpoint();
+            self.at_position =
+                ["location", "list_start", "list_end"].iter().any(|field| text.ends_with(field));
+            out.write_all(text.as_bytes())
+        }
+
+        fn write_i32<W: ?Sized + io::Write>(&mut self, out: &mut W, value: i32) -> io::Result<()> {
+            write!(out, "{}", if self.at_position { 0 } else { value })
+        }
+    }
+    let unplaced = Unplaced { at_position: false };
+    let mut json = serde_json::Serializer::with_formatter(Vec::new(), unplaced);
+    tree.serialize(&mut json).map_err(|error| Error::internal(error.to_string()))?;
+    given(String::from_utf8(json.into_inner()).ok())
+}
+
+/// Each mention of a relation by a name without a schema.
+pub fn bare_names(tree: &impl Serialize) -> Result<Vec<String>> {
+    let name =
+        |rest| given(String::deserialize(&mut serde_json::Deserializer::from_str(rest)).ok());
+    outline(tree)?.split(r#""schemaname":"","relname":"#).skip(1).map(name).collect()
 }
 
 pub fn column_ref(name: &str) -> Node {

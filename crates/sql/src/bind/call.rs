@@ -12,12 +12,13 @@ use super::coerce::fit;
 use super::scope::Scope;
 use super::select::{comparable, sort_key};
 use super::{Binder, Clause, Located, fault};
-use crate::expr::{self, Effect, Expr, Op, SlotSet};
+use crate::expr::{self, Collation, Effect, Expr, Op, SlotSet};
 use crate::plan::{AggregateCall, Expansion, Relation, SetCall, Stage};
 use crate::tree::{self, each};
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, node: &FuncCall) -> Result<Expr> {
+        self.names().refuse_other_database(&tree::names(&node.funcname))?;
         if let Some(cast) = self.cast_to_enum(node)? {
             return Ok(cast);
         }
@@ -97,9 +98,29 @@ impl Binder<'_> {
         let ty = function.result;
         self.volatiles += usize::from(function.volatility() == Volatility::Volatile);
         match function.kind() {
-            Kind::Set => self.set_call(function, arguments),
-            _ => Ok(Expr::apply(function.into(), arguments, ty)),
+            Kind::Set => {
+                let collation = Collation::of(&arguments);
+                Ok(self.set_call(function, arguments)?.collated(collation))
+            }
+            _ => Ok(Expr::apply(self.under_collation(function, &arguments)?.into(), arguments, ty)),
         }
+    }
+
+    /// Under the collation "C", only the letters of ASCII have another case.
+    pub(super) fn under_collation(&self, call: Call, arguments: &[Expr]) -> Result<Call> {
+        // The entries that indexes have stored were computed without regard to it.
+        if !Collation::of(arguments).is_c() || self.scope().clause == Clause::Index {
+            return Ok(call);
+        }
+        let name = match call.name() {
+            "lower" => "_pg_ascii_lower",
+            "upper" => "_pg_ascii_upper",
+            "initcap" => "_pg_ascii_initcap",
+            "~~*" => "_pg_ascii_ilike",
+            "!~~*" => "_pg_ascii_not_ilike",
+            _ => return Ok(call),
+        };
+        resolve_named(name, &call.arguments, &[])
     }
 
     /// The function that `node` names, for `arguments` in place of its own.
@@ -167,7 +188,9 @@ impl Binder<'_> {
             let message = format!("set-returning functions are not allowed in {}", clause.name());
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
-        let is_same = |set: &&SetCall| set.function == function && set.arguments == arguments;
+        let may_repeat = clause.may_repeat(&arguments);
+        let is_same =
+            |set: &&SetCall| may_repeat && set.function == function && set.arguments == arguments;
         if let Some(same) = self.scope().sets.iter().find(is_same) {
             return Ok(Expr::slot(same.slots[0], ty));
         }
@@ -180,6 +203,7 @@ impl Binder<'_> {
 
     fn aggregate(&mut self, node: &FuncCall) -> Result<Expr> {
         let call = self.aggregate_call(node)?;
+        let collation = Collation::of(&call.arguments);
         let level = self.level_of(&call.exprs().flat_map(Expr::slots).collect());
         let (scope, ty) = (&self.scopes[level], call.aggregate.result);
         let (state, message) = match scope.clause {
@@ -198,12 +222,12 @@ impl Binder<'_> {
                 let is_steady = !call.exprs().any(Expr::is_volatile);
                 let same = scope.aggregates.iter().find(|(_, other)| is_steady && *other == call);
                 if let Some((slot, _)) = same {
-                    return Ok(Expr::slot(*slot, ty));
+                    return Ok(Expr::slot(*slot, ty).collated(collation));
                 }
                 super::output::refuse_if_too_wide(scope.aggregates.len())?;
                 let slot = self.new_slot();
                 self.scopes[level].aggregates.push((slot, call));
-                return Ok(Expr::slot(slot, ty));
+                return Ok(Expr::slot(slot, ty).collated(collation));
             }
             clause => (
                 SqlState::GROUPING_ERROR,
@@ -300,7 +324,7 @@ fn aggregated(node: &FuncCall) -> Result<Vec<Node>> {
 
 fn function_name(node: &FuncCall) -> Result<&str> {
     match tree::names(&node.funcname)[..] {
-        [name] | ["pg_catalog", name] => Ok(name),
+        [name] | ["pg_catalog", name] | [_, "pg_catalog", name] => Ok(name),
         ["information_schema", name] if name.starts_with("_pg_") => Ok(name),
         ref names => fault(
             SqlState::UNDEFINED_FUNCTION,

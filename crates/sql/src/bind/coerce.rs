@@ -10,14 +10,19 @@ use rookery_value::{
 
 use super::{Binder, Located, fault};
 use crate::catalog::{Column, Oid};
-use crate::expr::{Expr, Kind, Op};
+use crate::expr::{Expr, Kind, Op, may_hold_floats};
 use crate::system::{self, is_named};
 use crate::tree;
 
 impl Binder<'_> {
     pub fn type_name(&mut self, name: &TypeName) -> Result<(Type, Typmod)> {
         let names = tree::names(&name.names);
-        let own = if let [own] | ["pg_catalog", own] = names[..] { own } else { "" };
+        self.names().refuse_other_database(&names).at(name.location)?;
+        let own = if let [own] | ["pg_catalog", own] | [_, "pg_catalog", own] = names[..] {
+            own
+        } else {
+            ""
+        };
         let ty = match Type::from_name(own).or_else(|| self.own_type(&names, name.location)) {
             _ if name.setof || name.pct_type => return Err(Error::unsupported("SETOF or %TYPE")),
             Some(ty) if name.array_bounds.is_empty() || ty.is_array() => ty,
@@ -190,7 +195,7 @@ impl Binder<'_> {
     /// Applies a cast that is known to be allowed.
     fn convert(&mut self, expr: Expr, to: Type) -> Result<Expr> {
         let expr = self.learnt(expr);
-        let (from, location) = (expr.ty, expr.location);
+        let (from, location, collation) = (expr.ty, expr.location, expr.collation);
         let converted = match &expr.kind {
             _ if from == to => return Ok(expr),
             Kind::Parameter(position) if from == Type::Unknown => {
@@ -215,6 +220,7 @@ impl Binder<'_> {
             }
             Kind::Constant(value)
                 if cast::is_immutable(from, to)
+                    && !(may_hold_floats(from) && is_textual(to))
                     && let Ok(value) =
                         cast::cast(value.clone(), from, to, &Settings::default()) =>
             {
@@ -222,7 +228,7 @@ impl Binder<'_> {
             }
             _ => Expr::apply(Op::Cast { from, to }, vec![expr], to),
         };
-        Ok(converted.at(location))
+        Ok(converted.at(location).collated(collation))
     }
 
     /// Reads a quoted literal now, unless its value depends on the time or on a setting.

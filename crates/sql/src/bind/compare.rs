@@ -83,7 +83,7 @@ impl Binder<'_> {
             return self.operator(symbol, texts, location);
         }
 
-        Ok(Expr::apply(call.into(), operands, ty))
+        Ok(Expr::apply(self.under_collation(call, &operands)?.into(), operands, ty))
     }
 
     /// The seconds from 1970 to a date or a local time, a scale on which all of them fit.
@@ -184,6 +184,31 @@ impl Binder<'_> {
         let tested = self.bind(left)?;
         let list = list.iter().map(|item| self.bind(item)).collect::<Result<Vec<_>>>()?;
         self.refuse_ctid_literal(&tested, list.iter())?;
+        // As in PostgreSQL, an item that reads a column has no part in choosing a common type.
+        let is_shared = |item: &Expr| {
+            item.slots().is_empty() || self.level_of(&item.slots()) + 1 < self.scopes.len()
+        };
+        let is_alike = |item: &Expr| [tested.ty, Type::Unknown].contains(&item.ty);
+        if list.iter().all(is_shared) || list.iter().all(is_alike) {
+            return self.in_common_type(tested, list);
+        }
+        let (mut shared, mut lone): (Vec<_>, Vec<_>) = list.into_iter().partition(is_shared);
+        if shared.len() == 1 {
+            lone.append(&mut shared);
+        }
+        self.computed_once(tested, |binder, tested| {
+            let mut arms = Vec::new();
+            if !shared.is_empty() {
+                arms.push(binder.in_common_type(tested.clone(), shared)?);
+            }
+            for item in lone {
+                arms.push(binder.operator("=", vec![tested.clone(), item], -1)?);
+            }
+            Ok(Expr::junction(Op::Or, arms))
+        })
+    }
+
+    fn in_common_type(&mut self, tested: Expr, list: Vec<Expr>) -> Result<Expr> {
         let types = std::iter::once(&tested).chain(&list).map(|expr| expr.ty);
         let common = cast::common_type("IN", types).ok();
         let equal = common.and_then(|common| resolve_operator("=", &[tested.ty, common]).ok());
@@ -250,8 +275,9 @@ impl Binder<'_> {
                 );
             }
         };
-        let (test, [left, item]) =
-            self.test(symbol, left, Expr::null(element)).map_err(|mut error| {
+        let (test, [left, item]) = self
+            .test(symbol, left, Expr::null(element).collated(array.collation))
+            .map_err(|mut error| {
                 if error.state == SqlState::DATATYPE_MISMATCH {
                     error.state = SqlState::WRONG_OBJECT_TYPE;
                 }

@@ -11,7 +11,7 @@ use super::output::refuse_if_too_wide;
 use super::scope::is_star;
 use super::select::comparable;
 use super::{Binder, Clause, Located, PARAMETERS_MAX, WORK_MAX, fault, too_complex};
-use crate::expr::{Comparison, Expr, Kind, Op};
+use crate::expr::{Collation, Comparison, Expr, Kind, Op};
 use crate::plan::Output;
 use crate::tree::{self, each};
 
@@ -391,12 +391,12 @@ impl Binder<'_> {
     /// Text is always compared by its bytes.
     fn collate(&mut self, collate: &ast::CollateClause) -> Result<Expr> {
         match tree::names(&collate.collname).pop().unwrap_or_default() {
-            "default" | "C" | "POSIX" | "ucs_basic" | "C.UTF-8" | "C.utf8" => {
+            name @ ("default" | "C" | "POSIX" | "ucs_basic" | "C.UTF-8" | "C.utf8") => {
                 let expr = self.child(&collate.arg)?;
                 if expr.ty != Type::Unknown {
                     require_collatable(expr.ty)?;
                 }
-                Ok(expr)
+                Ok(expr.collated(Collation::named(name)))
             }
             name => Err(Error::unsupported(format!("the collation \"{name}\""))),
         }

@@ -282,7 +282,7 @@ fn shared_column<'a>(columns: &'a [Output], name: &str, side: &str) -> Result<&'
 
 fn aliased(mut item: Item, alias: Option<&Alias>) -> Result<Item> {
     if let Some(alias) = alias {
-        item.name.clone_from(&alias.aliasname);
+        (item.name, item.schema) = (alias.aliasname.clone(), None);
         rename(&mut item.columns, &alias.colnames, "table", &alias.aliasname)?;
     }
     Ok(item)

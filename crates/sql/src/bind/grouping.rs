@@ -64,6 +64,14 @@ impl Binder<'_> {
 
         let mut ungrouped = input.defines();
         let pinned = self.pin(keys, projection);
+        // A key may also be a part of what is computed from the groups.
+        let pairs =
+            Vec::from_iter(pinned.iter().map(|(slot, key)| (key.clone(), key.in_slot(*slot))));
+        if !pairs.is_empty() {
+            let later =
+                projection.exprs_mut().chain(&mut having).chain(self.scope_mut().exprs_mut());
+            later.for_each(|expr| *expr = expr.replacing(&pairs));
+        }
         let scope = self.scope();
         let place_of = |slot: Slot| keys.iter().position(|key| key.as_slot() == Some(slot));
         let is_in_every_set =
@@ -101,6 +109,12 @@ impl Binder<'_> {
 }
 
 impl Scope {
+    /// Those of its windows and its set-returning functions.
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let windows = self.windows.iter_mut().flat_map(Window::exprs_mut);
+        windows.chain(self.sets.iter_mut().flat_map(|set| &mut set.arguments))
+    }
+
     pub fn reads_aggregate(&self, expr: &Expr) -> bool {
         expr.reads_any(&self.aggregates.iter().map(|(slot, _)| *slot).collect())
     }

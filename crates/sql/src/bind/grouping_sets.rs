@@ -12,7 +12,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 
 use super::select::Projection;
 use super::{Binder, Clause, fault, too_complex};
-use crate::expr::{Expr, Op, Slot, SlotSet};
+use crate::expr::{Expr, Op, Slot, SlotSet, Volatility};
 use crate::plan::{Grouping, JoinKind, Output, Relation, Stage, Step, Values};
 use crate::tree::each;
 
@@ -57,7 +57,16 @@ impl Binder<'_> {
     ) -> Result<GroupBy> {
         let mut clause = GroupBy { keys: Vec::new(), sets: vec![Set::new()] };
         if each!(GroupingSet in nodes).next().is_some() {
-            self.tell_outputs_apart(nodes, outputs)?;
+            // Two outputs that compute the same are separate keys if the clause names both, since a set
+            // may have one without the other. A constant is a key only where it is named.
+            let named = self.outputs_grouped_by(nodes, outputs)?;
+            for &place in &named {
+                let first = outputs.iter().position(|output| output.expr == outputs[place].expr);
+                if is_constant(&outputs[place].expr) {
+                    self.tell_outputs_apart(&first.into_iter().chain([place]).collect(), outputs)?;
+                }
+            }
+            self.tell_outputs_apart(&named, outputs)?;
         }
         for node in nodes {
             let more = self.sets_of(node, &mut clause.keys, outputs)?;
@@ -68,9 +77,12 @@ impl Binder<'_> {
         Ok(clause)
     }
 
-    /// Two outputs that compute the same are separate keys if the clause names both, since a set may have
-    /// one without the other. Keys are told by their expressions, so the later one's is wrapped.
-    fn tell_outputs_apart(&mut self, nodes: &[Node], outputs: &mut [Output]) -> Result<()> {
+    /// The places of the outputs that a GROUP BY clause names.
+    pub(super) fn outputs_grouped_by(
+        &mut self,
+        nodes: &[Node],
+        outputs: &[Output],
+    ) -> Result<BTreeSet<usize>> {
         let (mut unseen, mut named) = (Vec::from_iter(nodes), BTreeSet::new());
         while let Some(node) = unseen.pop() {
             match &node.node {
@@ -88,14 +100,7 @@ impl Binder<'_> {
                 _ => {}
             }
         }
-        for &later in &named {
-            if named.range(..later).any(|&earlier| outputs[earlier].expr == outputs[later].expr) {
-                let expr = self.known(outputs[later].expr.clone())?;
-                let always = Expr::constant((later as i64).into(), Type::Int8);
-                outputs[later].expr = expr.unless_null(always);
-            }
-        }
-        Ok(())
+        Ok(named)
     }
 
     fn sets_of(
@@ -213,6 +218,17 @@ impl Binder<'_> {
             ));
             pairs.push((key.clone(), key.in_slot(slot)));
         }
+        let keys = pairs.iter().map(|pair| pair.1.clone()).chain([number]).collect();
+        // A constant means itself wherever else it is written.
+        for (constant, shown) in pairs.extract_if(.., |pair| is_constant(&pair.0)) {
+            let Projection { outputs, order, distinct_on } = &mut *projection;
+            let outputs = outputs.iter_mut().map(|output| &mut output.expr);
+            let others = order.iter_mut().map(|key| &mut key.expr).chain(distinct_on);
+            let is_key = |expr: &&mut Expr| **expr == constant;
+            for expr in outputs.filter(is_key).take(1).chain(others.filter(is_key)) {
+                expr.kind = shown.kind.clone();
+            }
+        }
         pairs.extend(
             groupings
                 .iter()
@@ -220,11 +236,9 @@ impl Binder<'_> {
                 .map(|(call, value)| (Expr::slot(call.0, Type::Int4), value)),
         );
         let scope = self.scope_mut();
-        let windows = scope.windows.iter_mut().flat_map(|window| window.exprs_mut());
-        let sets = scope.sets.iter_mut().flat_map(|set| &mut set.arguments);
         let of_keys =
             &clause.keys.iter().flat_map(Expr::slots).collect::<SlotSet>() & &rows.defines();
-        for expr in projection.exprs_mut().chain(having).chain(windows).chain(sets) {
+        for expr in projection.exprs_mut().chain(having).chain(scope.exprs_mut()) {
             *expr = expr.replacing(&pairs);
             if expr.reads_any(&of_keys) {
                 return Err(Error::unsupported("a subquery that reads a key of a grouping set"));
@@ -237,8 +251,6 @@ impl Binder<'_> {
                 [is_real.clone()].into_iter().chain(call.filter.take()).collect(),
             ));
         }
-        let keys =
-            pairs.into_iter().take(clause.keys.len()).map(|pair| pair.1).chain([number]).collect();
         Ok(rows.compute(computed).then(Stage::Group(Grouping { keys, calls })))
     }
 
@@ -270,6 +282,10 @@ impl Binder<'_> {
         let flags = columns.by_ref().take(clause.keys.len()).collect();
         Ok(SetList { relation: list.relation, number, is_empty, flags, values: columns.collect() })
     }
+}
+
+fn is_constant(key: &Expr) -> bool {
+    key.volatility() == Volatility::Immutable && key.slots().is_empty()
 }
 
 fn truth(truth: bool) -> Expr {

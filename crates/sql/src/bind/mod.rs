@@ -42,7 +42,7 @@ pub use scope::{Clause, is_star};
 pub use target::Target;
 
 use crate::Cache;
-use crate::catalog::{Catalog, Lookups, Oid, UNRECORDED};
+use crate::catalog::{Catalog, Lookups, Oid};
 use crate::execute::Shape;
 use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{
@@ -66,6 +66,7 @@ pub struct Binder<'a> {
     catalog: &'a Catalog,
     search_path: &'a [String],
     lookups: &'a Lookups,
+    database: Option<&'a str>,
     /// Within a view: the catalog and the search path that its text speaks of.
     view: Option<Arc<(Catalog, Vec<String>)>>,
     planner: Planner<'a>,
@@ -130,11 +131,12 @@ pub struct Sources(Option<Relation>);
 impl<'a> Binder<'a> {
     /// `parameters` has the types that the client declared, and may stop short.
     pub fn new(names: Names<'a, 'a>, parameters: &[Option<Type>]) -> Binder<'a> {
-        let Names { catalog, search_path, lookups } = names;
+        let Names { catalog, search_path, lookups, database } = names;
         Binder {
             catalog,
             search_path,
             lookups,
+            database,
             view: None,
             planner: Planner::new(None),
             scopes: vec![Scope::default()],
@@ -240,9 +242,11 @@ impl<'a> Binder<'a> {
         let outer = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
         let named = std::mem::take(&mut self.columns);
         let literals = std::mem::take(&mut self.relative_literals);
+        let database = self.database.take();
         self.show_table(row, None);
         let expr = self.expr(tree::given(target.val.as_deref())?, clause);
         (self.scopes, self.columns, self.relative_literals) = (outer, named, literals);
+        self.database = database;
         Ok(expr.map_err(unplaced)?.at(-1))
     }
 
@@ -275,7 +279,7 @@ impl<'a> Binder<'a> {
     /// The catalog and the search path that names are looked up in just now.
     fn names(&self) -> Names<'_, '_> {
         match self.view.as_deref() {
-            Some((catalog, search_path)) => Names { catalog, search_path, lookups: &UNRECORDED },
+            Some((catalog, search_path)) => Names::of_stored_text(catalog, search_path),
             None => self.all_names(),
         }
     }
@@ -283,7 +287,8 @@ impl<'a> Binder<'a> {
     /// The same in the whole catalog, of which a view sees only the relations that it selects from.
     fn all_names(&self) -> Names<'_, '_> {
         let search_path = self.view.as_deref().map_or(self.search_path, |view| &view.1);
-        Names { catalog: self.catalog, search_path, lookups: self.lookups }
+        let database = self.database.filter(|_| self.view.is_none());
+        Names { catalog: self.catalog, search_path, lookups: self.lookups, database }
     }
 
     /// They count as looked up too, for if binding fails and there is no [`Bound`] to list them.

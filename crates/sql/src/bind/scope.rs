@@ -1,5 +1,6 @@
 //! What names mean at each level of a query.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_kv::ColumnId;
@@ -9,8 +10,8 @@ use rookery_value::{Error, FieldNames, Result, SqlState, Type, Value};
 use super::with::Cte;
 use super::{Binder, Located, fault};
 use crate::catalog::Oid;
-use crate::expr::{Expr, Kind, Slot};
-use crate::plan::{AggregateCall, Output, SetCall, TableRow, Window};
+use crate::expr::{Expr, Kind, Slot, SlotSet};
+use crate::plan::{AggregateCall, CacheId, Output, SetCall, TableRow, Window};
 use crate::tree;
 
 /// Where an expression stands, which decides what may be in it.
@@ -49,6 +50,13 @@ pub(super) struct Scope {
     /// The items before this one are outside a join that has an alias, so their names may recur in it.
     pub first_rival: usize,
     pub ctes: Vec<Cte>,
+    /// If any of `ctes` is volatile and correlated: a slot that changes with each run of this level,
+    /// and the outer slots that they read.
+    pub round: Option<(Slot, SlotSet)>,
+    /// Whether it has GROUP BY or DISTINCT, whose keys must be recognized where they are repeated.
+    pub matches_keys: bool,
+    /// If so, the first subquery with each outline.
+    pub subqueries: BTreeMap<String, CacheId>,
     pub clause: Clause,
     pub aggregates: Vec<(Slot, AggregateCall)>,
     /// The calls of GROUPING.
@@ -63,6 +71,8 @@ pub(super) struct Scope {
 pub(super) struct Item {
     /// What its columns can be qualified by. It is empty if they cannot.
     pub name: String,
+    /// The schema that its name can be qualified by, if it is a relation without an alias.
+    pub schema: Option<Oid>,
     pub columns: Vec<Output>,
     /// Columns that `*` leaves out.
     pub hidden: Vec<Output>,
@@ -131,10 +141,28 @@ impl Clause {
         }
     }
 
+    /// Whether it is computed from the groups, or has their keys.
+    pub(super) fn sees_keys(self) -> bool {
+        use Clause::*;
+        matches!(self, Select | GroupBy | Having | Window | OrderBy)
+    }
+
+    /// Whether a call here with these arguments may stand for an earlier one like it. A key repeats
+    /// an output, but each volatile output is computed by itself.
+    pub(super) fn may_repeat<'e>(self, arguments: impl IntoIterator<Item = &'e Expr>) -> bool {
+        self != Clause::Select || !arguments.into_iter().any(Expr::is_volatile)
+    }
+
     /// Whether it is computed from one row alone, as all that belongs to a table's definition is.
     pub(super) fn is_stored(self) -> bool {
         use Clause::*;
         matches!(self, Check | Default | Index | Generated | Transform | CopyWhere)
+    }
+}
+
+impl Item {
+    fn home(&self) -> Option<Oid> {
+        self.schema.or(self.table.as_ref().map(|row| row.table.schema))
     }
 }
 
@@ -188,9 +216,8 @@ impl Binder<'_> {
 
     pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
         let Scope { items, first_rival, .. } = self.scope_mut();
-        let schema = |item: &Item| item.table.as_ref().map(|row| row.table.schema);
         let clashes = |other: &Item| {
-            let in_other_schemas = schema(&item).zip(schema(other)).is_some_and(|(a, b)| a != b);
+            let in_other_schemas = item.home().zip(other.home()).is_some_and(|(a, b)| a != b);
             other.name == item.name && !in_other_schemas
         };
         if !item.name.is_empty() && items[*first_rival..].iter().any(clashes) {
@@ -329,6 +356,7 @@ impl Binder<'_> {
     }
 
     fn item(&self, qualifier: &[&str]) -> Result<&Item> {
+        self.names().refuse_other_database(qualifier)?;
         let (schema, name) = match *qualifier {
             [name] => (None, name),
             [schema, name] | [_, schema, name] => (Some(self.names().schema_named(schema)), name),
@@ -337,10 +365,16 @@ impl Binder<'_> {
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));
             }
         };
-        let is_meant = |item: &&Item| {
-            let own_schema = item.table.as_ref().map(|row| row.table.schema);
-            item.name == name
-                && schema.is_none_or(|schema| own_schema.is_none() || schema == own_schema)
+        // A schema is passed over only if nothing in sight has it, since the definition of a view may
+        // have a subquery in the place of a table.
+        let is_exact =
+            |item: &Item| item.name == name && item.schema.is_some() && Some(item.schema) == schema;
+        let has_exact =
+            schema.is_some() && self.scopes.iter().flat_map(Scope::visible).any(is_exact);
+        let is_meant = |item: &&Item| match schema {
+            Some(_) if has_exact => is_exact(item),
+            Some(schema) => item.name == name && (item.home().is_none() || item.home() == schema),
+            None => item.name == name,
         };
         for scope in self.scopes.iter().rev() {
             let mut meant = scope.visible().iter().filter(is_meant);

@@ -1,5 +1,7 @@
 //! SELECT: its clauses, and the order in which they take effect.
 
+use std::collections::BTreeSet;
+
 use rookery_syntax::ast::{
     self, LimitOption, Node, NodeEnum, SelectStmt, SetOperation, SortByDir, SortByNulls, a_const,
 };
@@ -45,9 +47,11 @@ impl Binder<'_> {
     pub(super) fn select_at(&mut self, select: &SelectStmt, is_top: bool) -> Result<Select> {
         self.nested(SELECT_DEPTH, SELECT_WORK, |binder| {
             binder.in_new_scope(|binder| {
-                binder.with_queries(select.with_clause.as_ref(), is_top)?;
+                binder.with_queries(select.with_clause.as_ref(), select, is_top)?;
+                binder.scope_mut().matches_keys =
+                    !(select.group_clause.is_empty() && select.distinct_clause.is_empty());
                 let (relation, outputs) = binder.body(select)?;
-                binder.clauses(select, relation, outputs)
+                Ok(binder.clauses(select, relation, outputs)?.after(binder.take_round()))
             })
         })
     }
@@ -95,6 +99,7 @@ impl Binder<'_> {
             refuse_if_too_wide(keys.len())?;
         }
         let mut projection = Projection { outputs, ..Projection::default() };
+        self.tell_volatile_outputs_apart(select, &mut projection.outputs)?;
         let group_by =
             self.group_by(&select.group_clause, select.group_distinct, &mut projection.outputs)?;
         for sort in each!(SortBy in select.sort_clause) {
@@ -135,6 +140,43 @@ impl Binder<'_> {
             relation = relation.then(Stage::Limit(Box::new(Limit { offset, count, ties })));
         }
         Ok(Select { relation, outputs: projection.outputs, lockable })
+    }
+
+    /// Keys that compute the same are computed once. But as in PostgreSQL, volatile outputs that are
+    /// each a key in their own right are each computed, and under DISTINCT all of them are.
+    fn tell_volatile_outputs_apart(
+        &mut self,
+        select: &SelectStmt,
+        outputs: &mut [Output],
+    ) -> Result<()> {
+        let mut keys =
+            BTreeSet::from_iter((0..outputs.len()).filter(|&at| outputs[at].expr.is_volatile()));
+        if keys.len() > 1 && select.distinct_clause.is_empty() {
+            let mut named = self.outputs_grouped_by(&select.group_clause, outputs)?;
+            for sort in each!(SortBy in select.sort_clause) {
+                let node = tree::given(sort.node.as_deref())?;
+                named.extend(self.output_meant(node, Clause::OrderBy, "ORDER BY", outputs)?);
+            }
+            keys = &keys & &named;
+        }
+        self.tell_outputs_apart(&keys, outputs)
+    }
+
+    /// Keys are told by their expressions, so of those among `keys` that are alike, the later are wrapped.
+    pub(super) fn tell_outputs_apart(
+        &mut self,
+        keys: &BTreeSet<usize>,
+        outputs: &mut [Output],
+    ) -> Result<()> {
+        for &later in keys {
+            if keys.range(..later).any(|&earlier| outputs[earlier].expr == outputs[later].expr) {
+                let expr = self.known(outputs[later].expr.clone())?;
+                let (typmod, always) =
+                    (expr.typmod, Expr::constant((later as i64).into(), Type::Int8));
+                outputs[later].expr = expr.unless_null(always).with_typmod(typmod);
+            }
+        }
+        Ok(())
     }
 
     fn optional_condition(&mut self, node: Option<&Node>, clause: Clause) -> Result<Option<Expr>> {

@@ -20,6 +20,8 @@ struct Inner {
     relation: Relation,
     outputs: Vec<Expr>,
     volatile: bool,
+    /// Its [`tree::outline`], if it may have to be recognized as a key.
+    outline: Option<String>,
 }
 
 impl Binder<'_> {
@@ -87,20 +89,28 @@ impl Binder<'_> {
             })?;
         self.resolve_outputs(&mut outputs, hints)?;
         let outputs = outputs.into_iter().map(|output| output.expr).collect();
-        Ok(Inner { relation, outputs, volatile: self.volatiles > volatiles })
+        let may_be_key = self.scope().matches_keys && clause.sees_keys();
+        let outline = may_be_key.then(|| tree::outline(link)).transpose()?;
+        Ok(Inner { relation, outputs, volatile: self.volatiles > volatiles, outline })
     }
 
     fn subquery(&mut self, inner: Inner, yields: Yield, ty: Type) -> Expr {
         let output = match &yields {
             Yield::Exists => None,
-            Yield::Scalar(output) | Yield::Array(output) | Yield::Set(output) => Some(output),
+            Yield::Scalar(item) | Yield::Array(item) | Yield::Set { item, .. } => Some(item),
         };
         let (plan, free) = self.plan_for(inner.relation, output, output.is_none());
         // As in PostgreSQL, one that is not correlated runs once, whatever it calls.
         let volatile = inner.volatile && !free.is_empty();
         let (free, cache) = (free.into_iter().collect(), self.planner.new_cache());
-        let subquery = Subquery { plan, yields, free, volatile, cache };
-        Expr::apply(Op::Subquery(Arc::new(subquery)), Vec::new(), ty)
+        // Such a one passes for steady, so its twin would be computed in its place.
+        let original = match inner.outline.filter(|_| volatile == inner.volatile) {
+            Some(outline) => *self.scope_mut().subqueries.entry(outline).or_insert(cache),
+            None => cache,
+        };
+        let collation = output.map(|output| output.collation).unwrap_or_default();
+        let subquery = Subquery { plan, yields, free, volatile, cache, original };
+        Expr::apply(Op::Subquery(Arc::new(subquery)), Vec::new(), ty).collated(collation)
     }
 
     /// A plan that fills what `outputs` read, and the slots of outer queries that either reads.
@@ -144,7 +154,7 @@ impl Binder<'_> {
         let [left, right] =
             [lefts, rights].map(|mut side| if row { Expr::row(side) } else { side.remove(0) });
         if tests.iter().all(|test| *test == searching) {
-            let set = self.subquery(inner, Yield::Set(right), Type::Unknown);
+            let set = self.subquery(inner, Yield::Set { item: right, row }, Type::Unknown);
             return Ok(
                 Expr::apply(Op::InSorted { row }, vec![left, set], Type::Bool).negated_if(all)
             );

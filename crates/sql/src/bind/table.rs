@@ -13,7 +13,7 @@ use super::{Binder, Clause, Located, fault, unplaced};
 use crate::catalog::{self, Catalog, Entry, Index, PartSource, Sequence, Table, View};
 use crate::context::Context;
 use crate::error::KvResult;
-use crate::expr::Expr;
+use crate::expr::{Collation, Expr};
 use crate::plan::{
     Computed, IndexShape, Output, Query, Relation, Rows, Step, TableRow, TableSource,
 };
@@ -26,6 +26,7 @@ const COMPUTED_ROWS: f64 = 100.0;
 impl Binder<'_> {
     /// Looks up the table that a statement writes.
     pub fn table(&mut self, name: &RangeVar) -> Result<Arc<Table>> {
+        self.refuse_other_database(name)?;
         if self.system_table(name).is_some() {
             let message = format!("permission denied for table {}", name.relname);
             return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
@@ -60,7 +61,8 @@ impl Binder<'_> {
 
     pub(super) fn show_table(&mut self, row: &TableRow, alias: Option<&str>) {
         let name = alias.unwrap_or(&row.table.name).to_owned();
-        self.scope_mut().items.push(Item { name, ..table_item(row) });
+        let schema = Some(row.table.schema).filter(|_| name == row.table.name);
+        self.scope_mut().items.push(Item { name, schema, ..table_item(row) });
     }
 
     /// The rows of a name in FROM, and their item, which has yet to be given its name.
@@ -70,9 +72,21 @@ impl Binder<'_> {
         {
             return self.derived(Select { lockable: Lockable::default(), ..select });
         }
-        if let Some(table) = self.system_table(name) {
-            return self.system_rows(table);
-        }
+        self.refuse_other_database(name)?;
+        let (relation, item) = match self.system_table(name) {
+            Some(table) => self.system_rows(table)?,
+            None => self.own_rows(name)?,
+        };
+        let schema = self.names().resolve(&name.schemaname, &name.relname).ok().map(Class::schema);
+        Ok((relation, Item { schema, ..item }))
+    }
+
+    pub(super) fn refuse_other_database(&self, name: &RangeVar) -> Result<()> {
+        let path = [&*name.catalogname, &name.schemaname, &name.relname];
+        self.names().refuse_other_database(&path).at(name.location)
+    }
+
+    fn own_rows(&mut self, name: &RangeVar) -> Result<(Relation, Item)> {
         match self.entry(name)? {
             Entry::Table(table) => {
                 if table.materialized.as_ref().is_some_and(|own| !own.is_populated) {
@@ -126,7 +140,7 @@ impl Binder<'_> {
     }
 
     fn entry(&mut self, name: &RangeVar) -> Result<Entry> {
-        let Names { catalog, search_path, lookups } = self.names();
+        let Names { catalog, search_path, lookups, .. } = self.names();
         let relation = match catalog.resolve(search_path, &name.schemaname, &name.relname, lookups)
         {
             Err(missing) => {
@@ -234,7 +248,9 @@ fn ctid(row: &TableRow) -> Output {
 
 fn column_expr(row: &TableRow, position: usize) -> Expr {
     let column = &row.table.columns[position];
-    Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod)
+    let is_c = column.collation.as_deref().is_some_and(|name| Collation::named(name).is_c());
+    let collation = if is_c { Collation::ImplicitC } else { Collation::Default };
+    Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod).collated(collation)
 }
 
 fn declared(item: Item) -> Item {

@@ -8,7 +8,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 use super::scope::{Item, only};
 use super::select::Select;
 use super::{Binder, Clause, Located, WORK_MAX, fault, unplaced};
-use crate::catalog::{self, Column, Table, View};
+use crate::catalog::{self, Column, Oid, Table, View};
 use crate::expr::{Expr, Op};
 use crate::plan::{Output, Relation, Stage, TableRow};
 use crate::system::Class;
@@ -24,6 +24,7 @@ pub struct Target {
 /// A view that only picks rows and columns of one table.
 struct Through {
     view: String,
+    schema: Oid,
     row: TableRow,
     columns: Vec<Output>,
     conditions: Vec<Expr>,
@@ -81,6 +82,7 @@ impl Through {
 
 impl Binder<'_> {
     pub fn target(&mut self, name: &RangeVar) -> Result<Target> {
+        self.refuse_other_database(name)?;
         let (table, through) = match self.names().resolve(&name.schemaname, &name.relname) {
             Ok(Class::Own(catalog::Relation::View(view))) => {
                 let through = self.through(&view.clone())?;
@@ -94,11 +96,12 @@ impl Binder<'_> {
 
     /// Puts it in the present scope.
     pub fn add_target(&mut self, Target { table, name, through }: &Target) -> TableRow {
-        let Some(Through { row, columns, .. }) = through else {
+        let Some(Through { view, schema, row, columns, .. }) = through else {
             return self.add_table(table, Some(name));
         };
         self.scope_mut().items.push(Item {
             name: name.clone(),
+            schema: Some(*schema).filter(|_| name == view),
             columns: columns.clone(),
             ..Item::default()
         });
@@ -149,7 +152,13 @@ impl Binder<'_> {
                         table: self.catalog.table(source.row.table.oid).clone(),
                         ..source.row
                     };
-                    return Ok(Through { view: view.name.clone(), row, columns, conditions });
+                    return Ok(Through {
+                        view: view.name.clone(),
+                        schema: view.schema,
+                        row,
+                        columns,
+                        conditions,
+                    });
                 }
                 _ => {
                     let message = format!("cannot write to view \"{}\"", view.name);

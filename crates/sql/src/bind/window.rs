@@ -10,7 +10,7 @@ use rookery_value::{Category, Error, Result, SqlState, Type, cast};
 use super::call::refuse_aggregate_syntax;
 use super::select::{comparable, sort_key};
 use super::{Binder, Clause, fault};
-use crate::expr::Expr;
+use crate::expr::{Collation, Expr};
 use crate::plan::{
     Exclusion, FrameEdge, FrameUnit, Relation, SortKey, Stage, Window, WindowCall, WindowFunction,
 };
@@ -98,7 +98,7 @@ impl Binder<'_> {
             return Err(Error::new(SqlState::WINDOWING_ERROR, message));
         }
         let (mut call, ty) = self.window_function(name, node)?;
-        let scope = self.scope();
+        let (scope, collation) = (self.scope(), Collation::of(&call.arguments));
         if call.arguments.iter().any(|argument| scope.reads_window(argument)) {
             return fault(SqlState::WINDOWING_ERROR, -1, "window function calls cannot be nested");
         }
@@ -116,15 +116,17 @@ impl Binder<'_> {
             let slot = call.slot;
             window.calls.push(call);
             windows.push(window);
-            return Ok(Expr::slot(slot, ty));
+            return Ok(Expr::slot(slot, ty).collated(collation));
         };
-        let is_same =
-            |other: &&WindowCall| WindowCall { slot: other.slot, ..call.clone() } == **other;
+        let may_repeat = clause.may_repeat(call.arguments.iter().chain(&call.filter));
+        let is_same = |other: &&WindowCall| {
+            may_repeat && WindowCall { slot: other.slot, ..call.clone() } == **other
+        };
         match same.calls.iter().find(is_same) {
             Some(other) => call.slot = other.slot,
             None => same.calls.push(call.clone()),
         }
-        Ok(Expr::slot(call.slot, ty))
+        Ok(Expr::slot(call.slot, ty).collated(collation))
     }
 
     fn window_function(&mut self, name: &str, node: &FuncCall) -> Result<(WindowCall, Type)> {
@@ -148,7 +150,7 @@ impl Binder<'_> {
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
         refuse_aggregate_syntax(name, node)?;
-        let arguments = self.bind_all(&node.args)?;
+        let arguments = node.args.iter().map(|node| self.bind(node)).collect::<Result<Vec<_>>>()?;
         let types: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         let choice = choose(name, overloads(name), &types)?;
         let (function, arguments) =

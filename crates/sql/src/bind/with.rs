@@ -1,24 +1,26 @@
 //! WITH queries.
 //!
-//! One that is free of side effects is put in place of its first mention, so that conditions
-//! reach its indexes. Later mentions, and every mention of any other, share one run of it.
+//! One that is free of side effects and is mentioned once is put in place of that mention, so that
+//! conditions reach its indexes. The mentions of any other share one run of it, since two runs may
+//! break ties differently. Only NOT MATERIALIZED lets the first of several have a run of its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rookery_syntax::ast::{
     CommonTableExpr, CteMaterialize, NodeEnum, SelectStmt, SetOperation, WithClause,
 };
 use rookery_value::cast::CastContext;
-use rookery_value::{Error, Result, SqlState};
+use rookery_value::{Error, Result, SqlState, Type};
+use serde::Serialize;
 
 use super::from::rename;
 use super::select::{Select, comparable};
 use super::set::has_own_clauses;
 use super::{Binder, fault};
 use crate::ddl::formula;
-use crate::expr::{Slot, SlotSet};
-use crate::plan::{CacheId, Output, Recursion, Replay, Shared, Step};
+use crate::expr::{Expr, Op, Slot, SlotSet};
+use crate::plan::{CacheId, JoinKind, Output, Recursion, Relation, Replay, Shared, Step};
 use crate::tree::{self, each};
 use crate::write::Write;
 
@@ -48,7 +50,6 @@ enum State {
     Shared {
         shared: Arc<Shared>,
         cache: CacheId,
-        volatile: bool,
         is_unread: bool,
     },
     /// Within its recursive arm, it stands for the rows of the last round.
@@ -61,9 +62,9 @@ enum State {
 }
 
 impl Binder<'_> {
-    /// The WITH of an INSERT, an UPDATE or a DELETE.
-    pub fn with(&mut self, with: Option<&WithClause>) -> Result<()> {
-        self.with_queries(with, self.scopes.len() == 1)
+    /// The WITH of a `statement` that writes.
+    pub fn with(&mut self, with: Option<&WithClause>, statement: &impl Serialize) -> Result<()> {
+        self.with_queries(with, statement, self.scopes.len() == 1)
     }
 
     /// Hands over the writing WITH queries that nothing has read, if this is the whole statement.
@@ -73,13 +74,30 @@ impl Binder<'_> {
         self.shape.writes.extract_if(.., is_unread).map(|(_, write)| write).collect()
     }
 
-    pub(super) fn with_queries(&mut self, with: Option<&WithClause>, is_top: bool) -> Result<()> {
+    pub(super) fn with_queries(
+        &mut self,
+        with: Option<&WithClause>,
+        statement: &impl Serialize,
+        is_top: bool,
+    ) -> Result<()> {
         let Some(with) = with else { return Ok(()) };
         if with.ctes.len() > QUERIES_PER_WITH_MAX {
             return Err(super::too_complex("the WITH clause has too many queries"));
         }
+        // A name that an inner WITH hides is counted too, which can only make a query shared.
+        let mut mentions = BTreeMap::<String, usize>::new();
+        for name in tree::bare_names(statement)? {
+            *mentions.entry(name).or_default() += 1;
+        }
         for cte in in_order_of_use(with)? {
             let name = cte.ctename.clone();
+            if !with.recursive {
+                // Its text can mention only the queries before it.
+                for name in tree::bare_names(cte)? {
+                    mentions.entry(name).and_modify(|count| *count -= 1);
+                }
+            }
+            let is_repeated = mentions.get(&name).is_some_and(|&count| count > 1);
             if self.scope().ctes.iter().any(|other| other.name == name) {
                 let message = format!("WITH query name \"{name}\" specified more than once");
                 return fault(SqlState::DUPLICATE_ALIAS, cte.location, message);
@@ -92,7 +110,7 @@ impl Binder<'_> {
             let open = Cte { name: own_name, columns: Vec::new(), state: State::Open, depth: 0 };
             self.scope_mut().ctes.push(open);
             let outer_deepest = std::mem::replace(&mut self.deepest, self.depth);
-            let (mut columns, state) = self.define(cte, with.recursive, is_top)?;
+            let (mut columns, state) = self.define(cte, with.recursive, is_repeated, is_top)?;
             let depth = std::mem::replace(&mut self.deepest, outer_deepest) - self.depth;
             rename(&mut columns, &cte.aliascolnames, "WITH query", &name)?;
             self.scope_mut().ctes.pop();
@@ -105,6 +123,7 @@ impl Binder<'_> {
         &mut self,
         cte: &CommonTableExpr,
         recursive: bool,
+        is_repeated: bool,
         is_top: bool,
     ) -> Result<(Vec<Output>, State)> {
         let text = match tree::given(tree::inner(&cte.ctequery))? {
@@ -134,20 +153,38 @@ impl Binder<'_> {
         // Its mentions must all share the one mention that a recursion may have of itself.
         let reads_recursion =
             self.recursions().any(|(_, round, _)| select.relation.free().contains(&round));
-        if volatile
-            || is_recursive
-            || reads_recursion
-            || cte.ctematerialized() == CteMaterialize::Always
-        {
+        let is_materialized = match cte.ctematerialized() {
+            CteMaterialize::Always => true,
+            CteMaterialize::Never => false,
+            _ => is_repeated,
+        };
+        if volatile || is_recursive || reads_recursion || is_materialized {
             return Ok((columns, self.share(select, volatile)));
         }
         Ok((columns, State::Inlined { select: Some(Box::new(select)), text: text.clone() }))
     }
 
     fn share(&mut self, select: Select, volatile: bool) -> State {
-        let (query, free) = self.plan_select(select);
+        let (query, mut free) = self.plan_select(select);
+        // It must run again for each outer row, even one with the same values as the last.
+        if volatile && !free.is_empty() {
+            let (round, mut outer) = match self.scope_mut().round.take() {
+                Some(known) => known,
+                None => (self.new_slot(), SlotSet::new()),
+            };
+            outer.extend(free.iter().filter(|&&slot| slot != round));
+            free.insert(round);
+            self.scope_mut().round = Some((round, outer));
+        }
         let shared = Arc::new(Shared { query, free: free.into_iter().collect() });
-        State::Shared { shared, cache: self.planner.new_cache(), volatile, is_unread: true }
+        State::Shared { shared, cache: self.planner.new_cache(), is_unread: true }
+    }
+
+    /// What must run before the query that the present scope's WITH belongs to, if anything.
+    pub(super) fn take_round(&mut self) -> Option<Relation> {
+        let (round, outer) = self.scope_mut().round.take()?;
+        let outer = outer.into_iter().map(|slot| Expr::slot(slot, Type::Unknown)).collect();
+        Some(Relation::unit().compute(vec![(round, Expr::apply(Op::NewRound, outer, Type::Int8))]))
     }
 
     /// Binds a union whose second arm may mention it. Gives nothing if it turns out not to.
@@ -159,15 +196,16 @@ impl Binder<'_> {
     ) -> Result<Option<Select>> {
         let (level, work, round) =
             (self.scopes.len() - 1, self.planner.new_cache(), self.new_slot());
-        let mut arms = self.in_new_scope(|binder| {
-            binder.with_queries(text.with_clause.as_ref(), false)?;
+        let (mut arms, before) = self.in_new_scope(|binder| {
+            binder.with_queries(text.with_clause.as_ref(), text, false)?;
             let mut initial = binder.select(tree::given(text.larg.as_deref())?)?;
             binder.resolve_outputs(&mut initial.outputs, &[])?;
             let own = tree::given(binder.scopes[level].ctes.last_mut())?;
             own.columns.clone_from(&initial.outputs);
             rename(&mut own.columns, &cte.aliascolnames, "WITH query", &cte.ctename)?;
             own.state = State::Work { cache: work, round, is_unread: true };
-            Ok(vec![initial, binder.select(tree::given(text.rarg.as_deref())?)?])
+            let step = binder.select(tree::given(text.rarg.as_deref())?)?;
+            Ok((vec![initial, step], binder.take_round()))
         })?;
         let own = tree::given(self.scopes[level].ctes.last_mut())?;
         if let State::Work { is_unread: true, .. } = std::mem::replace(&mut own.state, State::Open)
@@ -202,7 +240,8 @@ impl Binder<'_> {
         let step = |slots| {
             Step::Recursion(Arc::new(Recursion { initial, step, distinct, work, round, slots }))
         };
-        Ok(Some(self.source(outputs, UNKNOWN_ROWS, free, self.volatiles > volatiles, step)))
+        let select = self.source(outputs, UNKNOWN_ROWS, free, self.volatiles > volatiles, step);
+        Ok(Some(select.after(before)))
     }
 
     /// The recursions whose later arms are being bound: each one's name, round, and whether it is yet to be mentioned.
@@ -248,28 +287,29 @@ impl Binder<'_> {
             is_first: false,
             slots: Vec::new(),
         };
-        let (rows, free, volatile) = match &mut cte.state {
+        let (rows, free) = match &mut cte.state {
             State::Inlined { select, .. } => {
                 return Ok(select.take().map(|select| Select { outputs: columns, ..*select }));
             }
-            State::Shared { shared, cache, volatile, is_unread } => {
+            State::Shared { shared, cache, is_unread } => {
                 (replay.cache, replay.shared) = (*cache, Some(shared.clone()));
                 replay.is_first = std::mem::take(is_unread);
-                (shared.query.plan.rows, shared.free.iter().copied().collect(), *volatile)
+                (shared.query.plan.rows, shared.free.iter().copied().collect())
             }
             State::Work { cache, round, is_unread: is_unread @ true } => {
                 (replay.cache, *is_unread) = (*cache, false);
-                (ROUND_ROWS, SlotSet::from([*round]), false)
+                (ROUND_ROWS, SlotSet::from([*round]))
             }
             State::Written(cache) if !columns.is_empty() => {
                 replay.cache = *cache;
                 self.writes_read.push(*cache);
-                (UNKNOWN_ROWS, SlotSet::new(), false)
+                (UNKNOWN_ROWS, SlotSet::new())
             }
             state => return Err(state.refusal(name)),
         };
         let step = |slots| Step::Replay(Arc::new(Replay { slots, ..replay }));
-        Ok(Some(self.source(columns, rows, free, volatile, step)))
+        // Kept rows are the same each time, whatever made them.
+        Ok(Some(self.source(columns, rows, free, false, step)))
     }
 
     /// A second mention needs slots of its own, so the text is bound again where it was written.
@@ -316,6 +356,14 @@ fn in_order_of_use(with: &WithClause) -> Result<Vec<&CommonTableExpr>> {
         ordered.push(cte);
     }
     Ok(ordered)
+}
+
+impl Select {
+    /// Itself, with the one row of `before` filled in at the start of each run.
+    pub(super) fn after(self, before: Option<Relation>) -> Select {
+        let Some(before) = before else { return self };
+        Select { relation: before.join(JoinKind::Inner, self.relation, Vec::new()), ..self }
+    }
 }
 
 impl State {

@@ -10,8 +10,7 @@ use super::editor::Editor;
 use super::formula::mentions;
 use crate::bind::Binder;
 use crate::catalog::{
-    Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table,
-    UNRECORDED, View,
+    Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
 };
 use crate::system::Names;
 
@@ -174,7 +173,7 @@ fn views_grouping_by(catalog: &Catalog, table: Oid, index: Oid) -> Vec<Object> {
     let mut without = catalog.clone();
     without.put(Entry::Table(Arc::new(keyless)));
     let breaks = |view: &&Arc<View>| {
-        let names = Names { catalog: &without, search_path: &[], lookups: &UNRECORDED };
+        let names = Names::of_stored_text(&without, &[]);
         let bound = Binder::new(names, &[]).view_query(view);
         bound.is_err_and(|error| error.state == SqlState::GROUPING_ERROR)
     };

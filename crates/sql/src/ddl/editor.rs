@@ -298,14 +298,7 @@ pub fn find<'a>(
 }
 
 pub fn refuse_other_database(context: &Context<'_>, name: &ast::RangeVar) -> Result<()> {
-    if name.catalogname.is_empty() || name.catalogname == context.session.database() {
-        return Ok(());
-    }
-    let ast::RangeVar { catalogname, schemaname, relname, .. } = name;
-    let message = format!(
-        "cross-database references are not implemented: \"{catalogname}.{schemaname}.{relname}\""
-    );
-    Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message))
+    context.names().refuse_other_database(&[&name.catalogname, &name.schemaname, &name.relname])
 }
 
 /// Shows those who read the whole catalog that it has changed. Call it last before the commit.

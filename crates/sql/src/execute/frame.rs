@@ -169,7 +169,7 @@ impl Frame {
         context.take_turns(self.row_steps).await;
     }
 
-    pub(super) fn new_round(&mut self) -> Value {
+    pub(crate) fn new_round(&mut self) -> Value {
         self.rounds += 1;
         Value::Int(self.rounds)
     }
@@ -189,6 +189,10 @@ impl Frame {
     /// Keeps something for as long as the `free` slots hold what they hold now.
     pub(super) fn keep(&mut self, cache: CacheId, free: &[Slot], content: impl Any + Send + Sync) {
         self.caches.insert(cache, Cached { basis: self.save(free), content: Box::new(content) });
+    }
+
+    pub(super) fn forget(&mut self, cache: CacheId) {
+        self.caches.remove(&cache);
     }
 
     pub(super) fn recall<T: Any>(&mut self, cache: CacheId, free: &[Slot]) -> Option<&mut T> {

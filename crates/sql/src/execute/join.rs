@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::frame::Charge;
 use super::{Appetite, Cursor, Frame, Operator, all_hold, values};
 use crate::context::Context;
-use crate::plan::{FullJoin, Hashed, Join};
+use crate::plan::{CacheId, FullJoin, Hashed, Join};
 
 pub(super) struct Joining {
     plan: Arc<Join>,
@@ -17,19 +17,23 @@ pub(super) struct Joining {
     right: Option<Cursor>,
     appetite: Appetite,
     matched: bool,
+    /// What an earlier run has left, until this one begins.
+    stale: Option<CacheId>,
 }
 
 impl Joining {
     pub fn new(plan: &Arc<Join>, appetite: Appetite) -> Joining {
         let appetite = appetite.loosened();
         let left = plan.left.open_for(appetite);
-        Joining { plan: plan.clone(), left, right: None, appetite, matched: false }
+        let stale = plan.drawn;
+        Joining { plan: plan.clone(), left, right: None, appetite, matched: false, stale }
     }
 }
 
 #[async_trait]
 impl Operator for Joining {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
+        self.stale.take().into_iter().for_each(|cache| frame.forget(cache));
         loop {
             if let Some(right) = &mut self.right {
                 if right.next(context, frame).await? {
@@ -150,6 +154,7 @@ impl Operator for FullJoining {
         let (table, given) = match &mut self.given {
             Some(given) => given,
             None => {
+                plan.drawn.into_iter().for_each(|cache| frame.forget(cache));
                 let table = plan.right.table(context, frame).await?;
                 let given = vec![false; table.rows.len()];
                 self.given.insert((table, given))

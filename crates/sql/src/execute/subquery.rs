@@ -7,7 +7,7 @@ use rookery_value::{Error, Result, SqlState, Value};
 use super::frame::Charge;
 use super::{Appetite, Frame};
 use crate::context::Context;
-use crate::expr::{Expr, Op, Subquery, Yield, holds_null};
+use crate::expr::{Expr, Subquery, Yield, holds_null};
 
 impl Subquery {
     pub async fn run(&self, context: &mut Context<'_>, frame: &mut Frame) -> Result<Value> {
@@ -44,7 +44,7 @@ impl Subquery {
             }
             Yield::Scalar(expr) => self.scalar(expr, context, frame).await,
             Yield::Array(expr) => self.array(expr, charge, context, frame).await,
-            Yield::Set(expr) => self.set(expr, charge, context, frame).await,
+            Yield::Set { item, row } => self.set(item, *row, charge, context, frame).await,
         }
     }
 
@@ -86,11 +86,11 @@ impl Subquery {
     async fn set(
         &self,
         expr: &Expr,
+        is_row: bool,
         charge: &mut Charge,
         context: &mut Context<'_>,
         frame: &mut Frame,
     ) -> Result<Value> {
-        let is_row = matches!(expr.as_apply(), Some((Op::Row { .. }, _)));
         let (mut cursor, mut items) = (self.plan.open(), BTreeSet::new());
         while cursor.next(context, frame).await? {
             let item = expr.value(context, frame).await?;

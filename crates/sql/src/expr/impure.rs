@@ -37,6 +37,7 @@ impl Op {
         Box::pin(async move {
             match (self, operands) {
                 (Op::Subquery(subquery), _) => subquery.run(context, frame).await,
+                (Op::NewRound, _) => Ok(frame.new_round()),
                 (Op::Let(slot), [value, body]) => {
                     frame[*slot] = value.value(context, frame).await?;
                     body.value(context, frame).await

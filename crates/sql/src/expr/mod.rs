@@ -24,7 +24,7 @@ use rookery_value::{FieldNames, Type, Typmod, Value};
 pub use effect::{Act, Effect, LookUp};
 pub use eval::{bounded, holds_null};
 pub use op::{Op, Subquery, Yield};
-pub use portable::{NoSession, Portable, by_name};
+pub use portable::{NoSession, Portable, by_name, may_hold_floats};
 
 use crate::catalog::Oid;
 
@@ -38,8 +38,38 @@ pub struct Expr {
     pub kind: Kind,
     pub ty: Type,
     pub typmod: Typmod,
+    pub collation: Collation,
     /// Where it starts in the statement's text, in bytes, or negative.
     pub location: i32,
+}
+
+/// All collations order text by its bytes, but they differ in which letters have another case. Of
+/// those of its operands, a result has the one that is last here.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Collation {
+    #[default]
+    Default,
+    /// That of a column.
+    ImplicitC,
+    ExplicitUnicode,
+    ExplicitC,
+}
+
+impl Collation {
+    pub fn named(name: &str) -> Collation {
+        match name {
+            "C" | "POSIX" | "ucs_basic" => Collation::ExplicitC,
+            _ => Collation::ExplicitUnicode,
+        }
+    }
+
+    pub fn of(operands: &[Expr]) -> Collation {
+        operands.iter().map(|operand| operand.collation).max().unwrap_or_default()
+    }
+
+    pub fn is_c(self) -> bool {
+        matches!(self, Collation::ImplicitC | Collation::ExplicitC)
+    }
 }
 
 #[derive(Clone)]
@@ -62,7 +92,7 @@ pub struct Application {
 impl Expr {
     pub fn new(kind: Kind, ty: Type) -> Expr {
         checkpoint();
-        Expr { kind, ty, typmod: Typmod::NONE, location: -1 }
+        Expr { kind, ty, typmod: Typmod::NONE, collation: Collation::Default, location: -1 }
     }
 
     pub fn constant(value: Value, ty: Type) -> Expr {
@@ -81,7 +111,9 @@ impl Expr {
         let volatility = operands.iter().map(Expr::volatility).fold(op.volatility(), Ord::max);
         let pure = op.is_pure() && operands.iter().all(Expr::is_pure);
         let size = operands.iter().map(Expr::size).fold(1, u32::saturating_add);
+        let collation = Collation::of(&operands);
         Expr::new(Kind::Apply(Arc::new(Application { op, operands, volatility, pure, size })), ty)
+            .collated(collation)
     }
 
     pub fn nextval(sequence: Oid) -> Expr {
@@ -121,7 +153,8 @@ impl Expr {
     pub fn null_like(branches: &[Expr]) -> Expr {
         let Expr { ty, typmod, location, .. } = branches[0];
         let agree = branches.iter().all(|branch| branch.typmod == typmod);
-        Expr::null(ty).with_typmod(if agree { typmod } else { Typmod::NONE }).at(location)
+        let null = Expr::null(ty).collated(Collation::of(branches));
+        null.with_typmod(if agree { typmod } else { Typmod::NONE }).at(location)
     }
 
     /// An op that picks one of `branches`.
@@ -150,6 +183,16 @@ impl Expr {
 
     pub fn with_typmod(self, typmod: Typmod) -> Expr {
         Expr { typmod, ..self }
+    }
+
+    /// Only text has a collation.
+    pub fn collated(self, collation: Collation) -> Expr {
+        let is_text = |ty: Type| ty == Type::Unknown || ty.element().unwrap_or(ty).is_string();
+        if collation == self.collation || !is_text(self.ty) {
+            self
+        } else {
+            Expr { collation, ..self }
+        }
     }
 
     pub fn as_slot(&self) -> Option<Slot> {

@@ -60,7 +60,8 @@ pub enum Op {
         test: Box<Op>,
         all: bool,
     },
-    /// Whether a value or a row is in an array that is sorted and has no duplicates.
+    /// Whether a value is in an array that is sorted and has no duplicates. With `row`, each field
+    /// is compared by itself, so that a NULL among them leaves a doubt. A whole row is one value.
     InSorted {
         row: bool,
     },
@@ -84,6 +85,9 @@ pub enum Op {
     Let(Slot),
     #[serde(skip)]
     Subquery(Arc<Subquery>),
+    /// A number that is new each time. Its operands only say what it is to be computed after.
+    #[serde(skip)]
+    NewRound,
 }
 
 pub struct Subquery {
@@ -94,6 +98,8 @@ pub struct Subquery {
     /// Whether to run it again even when none of them has changed.
     pub volatile: bool,
     pub cache: CacheId,
+    /// The `cache` of the first subquery that was written alike, which may be this one.
+    pub original: CacheId,
 }
 
 /// What a subquery makes of its rows.
@@ -101,13 +107,16 @@ pub enum Yield {
     Exists,
     Scalar(Expr),
     Array(Expr),
-    /// An array that is sorted and has no duplicates.
-    Set(Expr),
+    /// An array for [`Op::InSorted`] with the same `row`.
+    Set {
+        item: Expr,
+        row: bool,
+    },
 }
 
 impl PartialEq for Subquery {
     fn eq(&self, other: &Subquery) -> bool {
-        self.cache == other.cache
+        self.original == other.original
     }
 }
 
@@ -130,7 +139,7 @@ impl Op {
     pub(super) fn is_pure(&self) -> bool {
         match self {
             Op::Effect(effect) => effect.is_pure(),
-            Op::Let(_) | Op::Subquery(_) => false,
+            Op::Let(_) | Op::Subquery(_) | Op::NewRound => false,
             _ => true,
         }
     }
@@ -144,6 +153,7 @@ impl Op {
                 test.volatility()
             }
             Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
+            Op::NewRound => Volatility::Volatile,
             Op::CastNames { .. } | Op::Subquery(_) => Volatility::Stable,
             _ => Volatility::Immutable,
         }

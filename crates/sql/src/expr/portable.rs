@@ -47,7 +47,10 @@ impl Expr {
             let position = columns.iter().position(|&slot| Some(slot) == self.as_slot())?;
             return Some(Portable::Column(position as u32));
         };
-        if self.size() > NODES_MAX || !op.is_portable() {
+        // As in PostgreSQL, the text of a float counts as immutable, though a setting can round it.
+        let may_round = context.session.settings().extra_float_digits <= 0
+            && operands.iter().any(|operand| may_hold_floats(operand.ty));
+        if self.size() > NODES_MAX || !op.is_portable() || may_round {
             return None;
         }
         let operands = operands.iter().map(|operand| operand.portable(columns, context, frame));
@@ -58,6 +61,10 @@ impl Expr {
     pub fn eval_alone(&self, session: &mut NoSession, row: &[Value]) -> Result<Value> {
         self.eval_in(session, row)
     }
+}
+
+pub fn may_hold_floats(ty: Type) -> bool {
+    matches!(ty.element().unwrap_or(ty), Type::Float4 | Type::Float8 | Type::Record)
 }
 
 impl From<Portable> for Expr {

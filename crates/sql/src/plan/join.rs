@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::estimate::without;
 use super::path::Wish;
 use super::planner::{CORRELATED_RUNS, Demand, Planned, Repeat};
-use super::{FullJoin, Hashed, Join, JoinKind, Plan, Planner, Relation, Step};
+use super::{CacheId, FullJoin, Hashed, Join, JoinKind, Plan, Planner, Relation, Step};
 use crate::expr::{Comparison, Expr, Op, Slot, SlotSet};
 
 /// Up to this many relations, each is tried as the first of the join.
@@ -81,7 +81,7 @@ impl Planner<'_> {
 
         let mut members: Vec<_> = members.into_iter().map(Some).collect();
         let Demand { mut conditions, needed, wish, mut repeat, .. } = demand;
-        let (mut unfilled, mut joined) = (all, None);
+        let (mut unfilled, mut joined) = (all.clone(), None::<Planned>);
         for member in order.into_iter().filter_map(|position| members[position].take()) {
             unfilled = &unfilled - &member.defines;
             let ready = conditions.extract_if(.., |test| !test.reads_any(&unfilled)).collect();
@@ -95,12 +95,17 @@ impl Planner<'_> {
                 repeat: repeat.clone(),
                 direct: false,
             };
-            let Planned { plan: right, ordered } = self.meet(member.relation, demand);
+            let (Planned { plan: right, ordered }, drawn) = match &joined {
+                Some(left) if left.plan.rows > 1.0 => {
+                    self.inner_side(member.relation, &all, demand)
+                }
+                _ => (self.meet(member.relation, demand), None),
+            };
             repeat = repeat.within(&member.defines, rows_read(&right, ordered, wish));
             joined = Some(match joined {
                 None => Planned { plan: right, ordered: ordered && wish.is_some() },
                 Some(Planned { plan: left, ordered }) => {
-                    Planned { plan: nest(left, right, None), ordered }
+                    Planned { plan: nest(left, right, None, drawn), ordered }
                 }
             });
         }
@@ -185,10 +190,33 @@ impl Planner<'_> {
     }
 
     pub(super) fn is_worth_hashing(&self, relation: &Relation, demand: &Demand) -> bool {
-        demand.repeat.runs > 1.0 && self.repeated(relation, &demand.conditions, &demand.repeat).2
+        demand.repeat.runs > 1.0
+            && !relation.is_volatile()
+            && self.repeated(relation, &demand.conditions, &demand.repeat).2
     }
 
-    pub(super) fn hash(&mut self, relation: Relation, mut demand: Demand) -> Planned {
+    /// Plans what a join runs for each of several rows, which fill some of `joined`. Unless it is
+    /// lateral, a volatile relation must show them all the same rows: this says where it keeps them.
+    fn inner_side(
+        &mut self,
+        relation: Relation,
+        joined: &SlotSet,
+        mut demand: Demand,
+    ) -> (Planned, Option<CacheId>) {
+        match relation {
+            Relation::Filter(input, mut conditions) => {
+                conditions.append(&mut demand.conditions);
+                self.inner_side(*input, joined, Demand { conditions, ..demand })
+            }
+            _ if relation.is_volatile() && relation.free().is_disjoint(joined) => {
+                let (planned, cache) = self.hash(relation, demand);
+                (planned, Some(cache))
+            }
+            _ => (self.meet(relation, demand), None),
+        }
+    }
+
+    pub(super) fn hash(&mut self, relation: Relation, mut demand: Demand) -> (Planned, CacheId) {
         let is_fixed =
             |test: &mut Expr| !test.is_volatile() && !test.reads_any(&demand.repeat.varying);
         let fixed = demand.conditions.extract_if(.., is_fixed).collect();
@@ -197,7 +225,9 @@ impl Planner<'_> {
             true => hashed.input.rows,
             false => hashed.input.rows.min(MATCHES),
         };
-        Planned { plan: Plan { step: Step::Hashed(hashed), rows }.filter(rest), ordered: false }
+        let cache = hashed.cache;
+        let plan = Plan { step: Step::Hashed(hashed), rows }.filter(rest);
+        (Planned { plan, ordered: false }, cache)
     }
 
     /// Hashes the rows that meet `fixed`. Returns also the conditions that are not its keys.
@@ -256,9 +286,12 @@ impl Planner<'_> {
         };
         let Planned { plan: left, ordered } = self.meet(left, demand);
         let repeat = above.repeat.within(&left_slots, rows_read(&left, ordered, wish));
-        let right =
-            self.meet(right, Demand { conditions: on, needed, repeat, ..Demand::default() });
-        let plan = nest(left, right.plan, Some(padding)).filter(late);
+        let demand = Demand { conditions: on, needed, repeat, ..Demand::default() };
+        let (right, drawn) = match left.rows > 1.0 {
+            true => self.inner_side(right, &left_slots, demand),
+            false => (self.meet(right, demand), None),
+        };
+        let plan = nest(left, right.plan, Some(padding), drawn).filter(late);
         Planned { plan, ordered: ordered && wish.is_some() }
     }
 
@@ -278,9 +311,11 @@ impl Planner<'_> {
         let left = self.meet(left, Demand { needed: left_needed, ..Demand::default() }).plan;
         let repeat = Repeat { varying, runs: left.rows };
         let demand = Demand { conditions: on, needed, repeat, ..Demand::default() };
+        let is_volatile = right.is_volatile();
         let (right, condition) = self.hashed(right, Vec::new(), demand);
+        let drawn = is_volatile.then_some(right.cache);
         let rows = left.rows + right.input.rows;
-        let step = Step::FullJoin(Arc::new(FullJoin { left, right, condition, left_slots }));
+        let step = Step::FullJoin(Arc::new(FullJoin { left, right, condition, left_slots, drawn }));
         Planned { plan: Plan { step, rows }.filter(above.conditions), ordered: false }
     }
 }
@@ -304,9 +339,9 @@ fn rows_read(plan: &Plan, ordered: bool, wish: Option<Wish>) -> f64 {
     if stops_early { plan.rows.min(LIMITED_ROWS) } else { plan.rows }
 }
 
-fn nest(left: Plan, right: Plan, padding: Option<Vec<Slot>>) -> Plan {
+fn nest(left: Plan, right: Plan, padding: Option<Vec<Slot>>, drawn: Option<CacheId>) -> Plan {
     let rows = left.rows * right.rows;
-    Plan { step: Step::Join(Arc::new(Join { left, right, padding })), rows }
+    Plan { step: Step::Join(Arc::new(Join { left, right, padding, drawn })), rows }
 }
 
 fn flatten(relation: Relation, members: &mut Vec<Relation>, conditions: &mut Vec<Expr>) {

@@ -44,7 +44,7 @@ pub(super) struct Demand<'a> {
     pub needed: SlotSet,
     pub wish: Wish<'a>,
     pub repeat: Repeat,
-    /// Every row goes straight on to a lock stage, unless it has to be sorted first.
+    /// Every row goes straight on to a lock stage, if it comes in the order of `wish`.
     pub direct: bool,
 }
 
@@ -86,7 +86,7 @@ impl<'a> Planner<'a> {
                 conditions.append(&mut demand.conditions);
                 self.meet(*input, Demand { conditions, ..demand })
             }
-            _ if self.is_worth_hashing(&relation, &demand) => self.hash(relation, demand),
+            _ if self.is_worth_hashing(&relation, &demand) => self.hash(relation, demand).0,
             Relation::Table(source) => self.scan(&source, demand),
             Relation::Source(source) => {
                 let ordered = source.plan.rows <= 1.0;
@@ -126,7 +126,9 @@ impl<'a> Planner<'a> {
             carried = needed.intersection(&defined).copied().collect();
         }
         let passes_all = matches!(stage, Stage::Compute(_) | Stage::Sort(_)) && late.is_empty();
-        let direct = above.direct && passes_all;
+        // A scan cannot tell whether a sort will hold its rows back, unless it hears of the order.
+        let hides_sort = !keeps_order && !above.wish.order.is_empty();
+        let direct = above.direct && passes_all && !hides_sort;
         let below = Demand { conditions: early, needed, wish, repeat: above.repeat, direct };
         let Planned { plan: input, ordered } = match &stage {
             Stage::Lock(claims) => self.lock(input, claims, below),

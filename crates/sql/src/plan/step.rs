@@ -188,6 +188,8 @@ pub struct Join {
     pub right: Plan,
     /// For a left join: the slots to set to NULL when `right` gives no row.
     pub padding: Option<Vec<Slot>>,
+    /// Where `right` keeps volatile rows. They serve one run of the join, and no more.
+    pub drawn: Option<CacheId>,
 }
 
 pub struct FullJoin {
@@ -195,6 +197,8 @@ pub struct FullJoin {
     pub right: Arc<Hashed>,
     pub condition: Vec<Expr>,
     pub left_slots: Vec<Slot>,
+    /// As in [`Join`].
+    pub drawn: Option<CacheId>,
 }
 
 /// Runs `input` once and keeps its rows. Each run then gives those whose `keys` equal `probes`.

@@ -39,6 +39,9 @@ pub struct Names<'a, 'p> {
     pub catalog: &'a Catalog,
     pub search_path: &'p [String],
     pub lookups: &'p Lookups,
+    /// What a name of three parts must begin with. Text that the catalog keeps was checked when it was
+    /// written, and its database may have had another name then.
+    pub database: Option<&'p str>,
 }
 
 impl<'a> Class<'a> {
@@ -49,7 +52,7 @@ impl<'a> Class<'a> {
         }
     }
 
-    pub(super) fn schema(self) -> Oid {
+    pub fn schema(self) -> Oid {
         match self {
             Class::Own(relation) => relation.schema(),
             Class::System(table) => table.schema(),
@@ -210,11 +213,28 @@ impl Context<'_> {
             catalog: self.catalog(),
             search_path: self.search_path(),
             lookups: &self.state.lookups,
+            database: Some(self.session.database()),
         }
     }
 }
 
 impl<'a, 'p> Names<'a, 'p> {
+    /// For text that the catalog keeps, whose lookups nobody needs to lock.
+    pub fn of_stored_text(catalog: &'a Catalog, search_path: &'p [String]) -> Names<'a, 'p> {
+        Names { catalog, search_path, lookups: &UNRECORDED, database: None }
+    }
+
+    pub fn refuse_other_database(self, path: &[&str]) -> Result<()> {
+        match (path, self.database) {
+            (&[named, _, _], Some(own)) if !named.is_empty() && named != own => {
+                let path = path.join(".");
+                let message = format!("cross-database references are not implemented: \"{path}\"");
+                Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Looks a name up in `schema`, or along the search path if `schema` is empty.
     pub fn resolve(self, schema: &str, name: &str) -> Result<Class<'a>> {
         let found = match schema {
@@ -317,7 +337,9 @@ impl<'a, 'p> Names<'a, 'p> {
 
     /// The relation that `text` names, written as it would be in SQL.
     pub(super) fn written(self, text: &str) -> Result<Class<'a>> {
-        match &split_name(text)?[..] {
+        let path = split_name(text)?;
+        self.refuse_other_database(&Vec::from_iter(path.iter().map(String::as_str)))?;
+        match &path[..] {
             [name] => self.resolve("", name),
             [schema, name] | [_, schema, name] => {
                 self.require_schema(schema).and_then(|_| self.resolve(schema, name))

@@ -52,7 +52,7 @@ pub(super) struct Listed<'a> {
 
 impl Insert {
     pub fn bind(binder: &mut Binder<'_>, insert: &ast::InsertStmt) -> Result<Insert> {
-        binder.with(insert.with_clause.as_ref())?;
+        binder.with(insert.with_clause.as_ref(), insert)?;
         let name = tree::given(insert.relation.as_ref())?;
         let written = binder.target(name)?;
         let writer = TableWriter::new(binder.catalog(), &written.table)?;

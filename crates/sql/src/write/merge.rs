@@ -58,7 +58,7 @@ impl Merge {
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));
             }
         }
-        binder.with(merge.with_clause.as_ref())?;
+        binder.with(merge.with_clause.as_ref(), merge)?;
         let written = binder.target(tree::given(merge.relation.as_ref())?)?;
         if written.is_view()
             || merge.returning_clause.is_some()

@@ -26,7 +26,6 @@ pub struct Modify {
 
 /// What the two statements have in common.
 struct Clauses<'a> {
-    with: Option<&'a ast::WithClause>,
     table: Option<&'a ast::RangeVar>,
     set: Option<&'a [Node]>,
     from: &'a [Node],
@@ -36,8 +35,8 @@ struct Clauses<'a> {
 
 impl Modify {
     pub fn update(binder: &mut Binder<'_>, update: &ast::UpdateStmt) -> Result<Modify> {
+        binder.with(update.with_clause.as_ref(), update)?;
         let clauses = Clauses {
-            with: update.with_clause.as_ref(),
             table: update.relation.as_ref(),
             set: Some(&update.target_list),
             from: &update.from_clause,
@@ -48,8 +47,8 @@ impl Modify {
     }
 
     pub fn delete(binder: &mut Binder<'_>, delete: &ast::DeleteStmt) -> Result<Modify> {
+        binder.with(delete.with_clause.as_ref(), delete)?;
         let clauses = Clauses {
-            with: delete.with_clause.as_ref(),
             table: delete.relation.as_ref(),
             set: None,
             from: &delete.using_clause,
@@ -63,7 +62,6 @@ impl Modify {
         if let Some(Node { node: Some(NodeEnum::CurrentOfExpr(_)) }) = clauses.filter {
             return Err(Error::unsupported("WHERE CURRENT OF"));
         }
-        binder.with(clauses.with)?;
         let name = tree::given(clauses.table)?;
         let written = binder.target(name)?;
         let writer = TableWriter::new(binder.catalog(), &written.table)?;

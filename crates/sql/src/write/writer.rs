@@ -19,7 +19,7 @@ use super::link::Link;
 use super::{WRITE_STEPS, columns_at, violation};
 use crate::Context;
 use crate::bind::{Binder, Clause};
-use crate::catalog::{Catalog, Table, UNRECORDED, row};
+use crate::catalog::{Catalog, Table, row};
 use crate::error::KvResult;
 use crate::expr::Expr;
 use crate::system::Names;
@@ -74,7 +74,7 @@ impl TableWriter {
     pub fn new(catalog: &Catalog, table: &Arc<Table>) -> Result<TableWriter> {
         let search_path = [catalog.schema(table.schema).name.clone()];
         // Stored formulas name other entries by their oids.
-        let names = Names { catalog, search_path: &search_path, lookups: &UNRECORDED };
+        let names = Names::of_stored_text(catalog, &search_path);
         let binder = &mut Binder::new(names, &[]);
         let row = &binder.add_table(table, None);
         let mut checks = Vec::new();

@@ -24,6 +24,9 @@ pub fn register(r: &mut Registry) {
     r.function("lower(text) -> text", pure!(|s: &str| s.chars().map(to_lower).collect::<Text>()));
     r.function("upper(text) -> text", pure!(|s: &str| s.chars().map(to_upper).collect::<Text>()));
     r.function("initcap(text) -> text", pure!(|s: &str| initcap(s)));
+    r.function("_pg_ascii_lower(text) -> text", pure!(|s: &str| s.to_ascii_lowercase()));
+    r.function("_pg_ascii_upper(text) -> text", pure!(|s: &str| s.to_ascii_uppercase()));
+    r.function("_pg_ascii_initcap(text) -> text", pure!(|s: &str| ascii_initcap(s)));
     r.function("reverse(text) -> text", pure!(|s: &str| s.chars().rev().collect::<Text>()));
     r.function("ascii(text) -> int4", pure!(|s: &str| s.chars().next().map_or(0, u32::from)));
     r.function("chr(int4) -> text", pure!(|code: i32| chr(code)?.to_string()));
@@ -147,6 +150,15 @@ fn among(set: &str) -> impl Fn(char) -> bool {
     // Searching a long set for every character would take quadratic time.
     let large: Option<FxHashSet<char>> = (set.len() > 64).then(|| set.chars().collect());
     move |c| large.as_ref().map_or_else(|| set.contains(c), |large| large.contains(&c))
+}
+
+fn ascii_initcap(text: &str) -> Text {
+    let mut in_word = false;
+    let convert = |c: char| match std::mem::replace(&mut in_word, c.is_ascii_alphanumeric()) {
+        true => c.to_ascii_lowercase(),
+        false => c.to_ascii_uppercase(),
+    };
+    text.chars().map(convert).collect()
 }
 
 fn initcap(text: &str) -> Text {

@@ -9,7 +9,7 @@ use crate::limit::check_bytes;
 use crate::registry::{Registry, ScalarBody};
 
 pub fn register(r: &mut Registry) {
-    let operators: [(&str, ScalarBody); 4] = [
+    let operators: [(&str, ScalarBody); 6] = [
         ("~~", with!(_, cx, |s: &str, pattern: &str| like(s, pattern, cx.effort())?)),
         ("!~~", with!(_, cx, |s: &str, pattern: &str| !like(s, pattern, cx.effort())?)),
         (
@@ -19,6 +19,14 @@ pub fn register(r: &mut Registry) {
         (
             "!~~*",
             with!(_, cx, |s: &str, pattern: &str| !like(&fold(s), &fold(pattern), cx.effort())?),
+        ),
+        (
+            "_pg_ascii_ilike",
+            with!(_, cx, |s: &str, pattern: &str| ascii_ilike(s, pattern, cx.effort())?),
+        ),
+        (
+            "_pg_ascii_not_ilike",
+            with!(_, cx, |s: &str, pattern: &str| !ascii_ilike(s, pattern, cx.effort())?),
         ),
     ];
     for (symbol, body) in operators {
@@ -45,6 +53,10 @@ pub fn register(r: &mut Registry) {
 
 fn fold(text: &str) -> String {
     text.chars().map(to_lower).collect()
+}
+
+fn ascii_ilike(text: &str, pattern: &str, effort: &mut Effort) -> Result<bool> {
+    like(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase(), effort)
 }
 
 fn like(text: &str, pattern: &str, effort: &mut Effort) -> Result<bool> {

@@ -1,0 +1,12 @@
+# Items of IN that read columns were given a common type
+
+**How it showed.** With `code char(3)` and `other text`, `code IN (other, 'de')` ignored trailing blanks that `code = other` does
+not.
+
+**Cause.** PostgreSQL finds a common type only for the items that read no column of the present query. Here it was found for all.
+
+**Fix.** The others are compared one by one, unless all have one type anyway.
+
+**Test.** `tests/sql/arguments.slt`.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A WITH query that was mentioned twice ran twice
+
+**How it showed.** Two mentions of a query with `row_number()` ranked ties differently, so a statement that removes duplicates
+deleted the row to keep.
+
+**Cause.** The first mention was inlined, before the binder knew of a second. A condition that was pushed into it picked another
+index.
+
+**Fix.** The mentions are counted in the parse tree first. A query with more than one is shared by all, as in PostgreSQL, unless
+it says `NOT MATERIALIZED`.
+
+**Test.** `tests/sql/with_mentions.slt`.
+
+**Cost.** Conditions no longer reach the indexes beneath such a query, so it may read and lock more. Planning a statement with
+WITH walks its tree once more. Not measured.

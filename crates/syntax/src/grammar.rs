@@ -7,13 +7,18 @@
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, CString, c_char, c_int};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use prost::Message;
 use prost::bytes::Buf;
 use rookery_budget::{checkpoint, reserve};
 use rookery_value::{Error, Result, SqlState};
 
+use crate::lexer::Lexer;
 use crate::{ast, guard};
+
+/// The one word that this parser reserves, and that is a plain name in PostgreSQL 15.
+pub(crate) const LATER_KEYWORD: &str = "system_user";
 
 /// The parser allocates with `malloc`, and cannot be stopped, so it is charged ahead.
 const PARSER_BYTES_PER_BYTE: usize = 6;
@@ -76,25 +81,65 @@ impl Drop for Outcome {
 }
 
 /// The trees of the statements in a text that has passed [`guard::check_text`].
-pub(crate) fn parse(text: &str, tokens: usize) -> Result<Vec<ast::NodeEnum>> {
+pub(crate) fn parse(text: &str, measure: &guard::Measure) -> Result<Vec<ast::NodeEnum>> {
     let working_memory =
-        reserve(text.len() * PARSER_BYTES_PER_BYTE + tokens * PARSER_BYTES_PER_TOKEN);
+        reserve(measure.bytes * PARSER_BYTES_PER_BYTE + measure.tokens * PARSER_BYTES_PER_TOKEN);
     let working_memory = working_memory.unwrap_or_else(|stop| stop.unwind());
+    let stand_in = measure.has_later_keyword.then(|| StandIn::for_text(text));
+    let text = stand_in.as_ref().map_or_else(|| text.to_owned(), |it| it.put_in(text));
     let text = CString::new(text).map_err(|_| {
         let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
         Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
     })?;
     let outcome = Outcome::of(&text);
-    let encoded = outcome.tree()?;
+    let encoded = outcome.tree().map_err(|mut error| {
+        stand_in.inspect(|it| error.message = error.message.replace(it.name(), LATER_KEYWORD));
+        error
+    })?;
     drop((working_memory, text));
     let _encoded = reserve(encoded.len()).unwrap_or_else(|stop| stop.unwind());
     guard::check_tree(encoded)?;
+    let restored = stand_in.map(|it| it.take_out(encoded));
+    let encoded = restored.as_deref().unwrap_or(encoded);
     // The decoder refuses nothing but a string that escapes have made into bad UTF-8.
     let decoded = ast::ParseResult::decode(Interruptible(encoded)).map_err(|_| {
         let message = "invalid byte sequence for encoding \"UTF8\"";
         Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
     })?;
     Ok(decoded.stmts.into_iter().filter_map(|raw| raw.stmt?.node).collect())
+}
+
+/// A name that the parser is given in place of [`LATER_KEYWORD`]. It is just as long, where quotes
+/// would shift every position in the tree. It is a hash of the text, so the text does not have it.
+#[derive(Clone, Copy)]
+struct StandIn([u8; LATER_KEYWORD.len()]);
+
+impl StandIn {
+    fn for_text(text: &str) -> StandIn {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(text);
+        let name = format!("_{hash:016x}");
+        StandIn(std::array::from_fn(|at| name.as_bytes()[at]))
+    }
+
+    fn name(&self) -> &str {
+        str::from_utf8(&self.0).expect("it is made of digits and letters")
+    }
+
+    fn put_in(&self, text: &str) -> String {
+        let mut changed = text.to_owned();
+        for token in Lexer::new(text).filter(|token| token.is_word(LATER_KEYWORD)) {
+            changed.replace_range(token.start..token.end(), self.name());
+        }
+        changed
+    }
+
+    fn take_out(&self, encoded: &[u8]) -> Vec<u8> {
+        let mut restored = encoded.to_vec();
+        for (at, _) in encoded.windows(self.0.len()).enumerate().filter(|it| it.1 == self.0) {
+            restored[at..][..self.0.len()].copy_from_slice(LATER_KEYWORD.as_bytes());
+        }
+        restored
+    }
 }
 
 /// Gives the decoder, which is not ours and makes a tree of a hundred times its input, checkpoints.

@@ -7,10 +7,13 @@
 
 use rookery_value::{Error, Result, SqlState};
 
-use crate::lexer::{Kind, Lexer};
+use crate::grammar::LATER_KEYWORD;
+use crate::lexer::{Kind, Lexer, Token};
 
 /// Tokens other than commas and closing brackets. Each may become a node of some hundred bytes.
 const TOKENS_MAX: usize = 500_000;
+/// What the tree may repeat of the text: see [`Assignments`].
+const COPIED_BYTES_MAX: usize = 64 << 20;
 /// Brackets within brackets.
 const NESTING_MAX: usize = 1_000;
 /// Tokens on one path into the brackets with no comma between them: what a chain of operators needs.
@@ -23,10 +26,14 @@ const PARAMETERS_MAX: usize = u16::MAX as usize;
 /// Messages within messages. An operator takes two, and a subquery four to eight.
 const TREE_DEPTH_MAX: usize = 1_280;
 
+/// What the tree will have several times is counted as often.
+#[derive(Default)]
 pub(crate) struct Measure {
     pub tokens: usize,
+    pub bytes: usize,
     /// The highest `$n`.
     pub parameter_count: usize,
+    pub has_later_keyword: bool,
 }
 
 /// The runs inside one pair of brackets.
@@ -40,12 +47,16 @@ struct Level {
 }
 
 pub(crate) fn check_text(text: &str) -> Result<Measure> {
-    let mut measure = Measure { tokens: 0, parameter_count: 0 };
+    let mut measure = Measure { bytes: text.len(), ..Measure::default() };
     let mut combinations = 0;
     let mut level = Level::default();
     let mut outer = Vec::new();
     let mut rereading = Rereading::default();
+    let mut assignments = Assignments::default();
     for token in Lexer::new(text) {
+        let copies = assignments.pass(token);
+        measure.bytes = measure.bytes.saturating_add(copies.saturating_mul(token.text.len()));
+        within(measure.bytes - text.len(), COPIED_BYTES_MAX, "bytes repeated by SET (...) =")?;
         rereading.pass(text, token.start, true)?;
         match token.text.starts_with("/*") {
             false if token.text.len() > 1 => {
@@ -60,13 +71,14 @@ pub(crate) fn check_text(text: &str) -> Result<Measure> {
                 level.inner = level.inner.max(closed.longest);
             }
             _ => {
-                measure.tokens += 1;
+                measure.tokens += 1 + copies;
                 level.run += 1;
             }
         }
         level.longest = level.longest.max(level.run + level.inner);
         within(level.longest, RUN_MAX, "tokens in one expression")?;
         within(measure.tokens, TOKENS_MAX, "tokens")?;
+        measure.has_later_keyword |= token.is_word(LATER_KEYWORD);
         if token.kind == Kind::Open {
             outer.push(std::mem::take(&mut level));
             within(outer.len(), NESTING_MAX, "levels of parentheses")?;
@@ -78,6 +90,64 @@ pub(crate) fn check_text(text: &str) -> Result<Measure> {
         }
     }
     rereading.pass(text, text.len(), true).map(|()| measure)
+}
+
+/// The grammar makes `SET (a, b, ...) = source` into an assignment for each column, and each has the
+/// whole source. That is the one place where a tree is not in proportion to its text, and nested
+/// sources multiply. This follows the text to count the copies. In doubt it counts too many.
+#[derive(Default)]
+struct Assignments<'a> {
+    clause: Clause,
+    outer: Vec<Clause>,
+    previous: Option<Token<'a>>,
+    /// The items of the brackets that closed last, if they may be a list of columns to assign.
+    columns: usize,
+}
+
+/// The text inside one pair of brackets.
+#[derive(Default)]
+struct Clause {
+    /// How many more times the tree has all of it.
+    copies: usize,
+    /// The same of the source that is being read in it, if any.
+    source_copies: Option<usize>,
+    has_set: bool,
+    may_list_columns: bool,
+    commas: usize,
+}
+
+impl<'a> Assignments<'a> {
+    /// How many more times than once the tree may have this token.
+    fn pass(&mut self, token: Token<'a>) -> usize {
+        let previous = self.previous.replace(token);
+        let follows = |kind| previous.is_some_and(|it| it.kind == kind);
+        let clause = &mut self.clause;
+        let is_next_clause = follows(Kind::Close)
+            && ["from", "where", "returning"].iter().any(|word| token.is_word(word));
+        if is_next_clause || matches!(token.kind, Kind::Comma | Kind::Semicolon) {
+            clause.source_copies = None;
+        }
+        let copies = clause.source_copies.unwrap_or(clause.copies);
+        match token.kind {
+            Kind::Comma => clause.commas += 1,
+            Kind::Open => {
+                let may_list_columns = previous.is_some_and(|it| it.is_word("set"))
+                    || clause.has_set && follows(Kind::Comma);
+                let inner = Clause { copies, may_list_columns, ..Clause::default() };
+                self.outer.push(std::mem::replace(clause, inner));
+            }
+            Kind::Close => {
+                let closed = std::mem::replace(clause, self.outer.pop().unwrap_or_default());
+                self.columns = if closed.may_list_columns { closed.commas + 1 } else { 0 };
+            }
+            Kind::Other if token.text == "=" && follows(Kind::Close) && self.columns > 0 => {
+                let more = (clause.copies + 1).saturating_mul(self.columns) - 1;
+                clause.source_copies = Some(copies.max(more).min(TOKENS_MAX));
+            }
+            _ => clause.has_set |= token.is_word("set"),
+        }
+        copies
+    }
 }
 
 /// At the start of each operator and comment, nested ones too, PostgreSQL's lexer reads on over all

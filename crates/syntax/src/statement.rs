@@ -21,7 +21,7 @@ pub struct Statement {
     pub tree: Option<ast::NodeEnum>,
     /// The highest `$n` in the text.
     pub parameter_count: usize,
-    tokens: usize,
+    footprint_bytes: usize,
 }
 
 /// Parses a text that holds one statement, or none. Errors are not cached.
@@ -36,21 +36,23 @@ pub fn parse(text: &str) -> Result<Arc<Statement>> {
 
 impl Statement {
     pub(crate) fn parse_afresh(text: &str) -> Result<Statement> {
-        let guard::Measure { tokens, parameter_count } = guard::check_text(text)?;
-        let mut trees = grammar::parse(text, tokens)?;
+        let measure = guard::check_text(text)?;
+        let mut trees = grammar::parse(text, &measure)?;
         if trees.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
         let tree = trees.pop();
         let class = tree.as_ref().map_or(Class::Empty, |tree| classify(tree, text));
-        Ok(Statement { text: text.into(), class, tree, parameter_count, tokens })
+        // A name is two nodes, in vectors with room for four; a keyword is none.
+        let footprint_bytes = measure.bytes + measure.tokens * 4 * size_of::<ast::Node>();
+        let parameter_count = measure.parameter_count;
+        Ok(Statement { text: text.into(), class, tree, parameter_count, footprint_bytes })
     }
 }
 
 impl Footprint for Statement {
     fn footprint_bytes(&self) -> usize {
-        // A name is two nodes, in vectors with room for four; a keyword is none.
-        self.text.len() + self.tokens * 4 * size_of::<ast::Node>()
+        self.footprint_bytes
     }
 }

@@ -79,6 +79,33 @@ fn a_text_too_wide_is_refused() {
     assert_eq!(state_of(text, STACK_BYTES), Some(SqlState::STATEMENT_TOO_COMPLEX));
 }
 
+/// Each tree would be of some millions of nodes: enough to tell, and too few to end the test.
+#[test]
+fn a_source_that_is_assigned_to_many_columns_counts_once_for_each() {
+    let columns = |count| vec!["a"; count].join(",");
+    let (ten, many, long) = (columns(10), columns(900), "x".repeat(100_000));
+    let mut texts = vec![
+        format!("update t set ({many}) = (select {many})"),
+        format!("update t set b = 1, ({many})/**/=row({many}) where true"),
+        format!("update t set ({many}) = (a) is distinct from ({many})"),
+        format!("update t set ({many}) = case when (a) then (b) when ({many}) then 1 end"),
+        format!("update t set ({many}) = ('{long}')"),
+        format!("insert into t values (1) on conflict (a) do update set ({many}) = ({many})"),
+        format!("merge into t using s on true when matched then update set ({many}) = ({many})"),
+    ];
+    let nest = |inner, _| format!("with w as (update t set ({ten}) = ({inner})) select 1");
+    texts.push((0..5).fold("select 1, 2, 3, 4, 5".to_owned(), nest));
+    for text in texts {
+        let state = state_of(text.clone(), STACK_BYTES);
+        assert_eq!(state, Some(SqlState::STATEMENT_TOO_COMPLEX), "{}", &text[..60]);
+    }
+    let (wide, list) = (columns(100), columns(20_000));
+    for rest in [format!("where a in ({list})"), format!(", b = array[{list}]")] {
+        let text = format!("update t set ({wide}) = ({wide}) {rest}");
+        assert_eq!(state_of(text, STACK_BYTES), None);
+    }
+}
+
 #[test]
 fn a_prepared_text_is_one_statement_at_most() {
     assert_eq!(parse(" ; -- nothing").unwrap().class, Class::Empty);

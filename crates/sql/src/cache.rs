@@ -16,6 +16,7 @@ use crate::statistics::Statistics;
 use crate::write::TableWriter;
 
 const SAMPLED_TABLES_MAX: usize = 1024;
+const WRITERS_MAX: usize = 1024;
 const PLANS_MAX: usize = 1024;
 /// A plan's size goes with the length of its text.
 const PLAN_TEXT_BYTES_MAX: usize = 512 << 10;
@@ -109,7 +110,13 @@ impl Generation {
             return Ok(writer.clone());
         }
         let writer = Arc::new(TableWriter::new(&self.catalog, self.catalog.table(table))?);
-        self.writers.write().insert(table, writer.clone());
+        // A short CHECK can bind to hundreds of kilobytes, so these give way as plans do.
+        let mut writers = self.writers.write();
+        if rookery_budget::is_memory_tight() || writers.len() == WRITERS_MAX {
+            writers.clear();
+        } else {
+            writers.insert(table, writer.clone());
+        }
         Ok(writer)
     }
 }

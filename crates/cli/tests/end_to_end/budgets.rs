@@ -51,6 +51,40 @@ fn a_row_that_there_is_no_room_to_send_is_not_sent_in_part() {
     client.batch_execute("SELECT 1").unwrap();
 }
 
+/// The most memory that a node's process has had.
+fn peak_mib(cluster: &Cluster, index: usize) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node(index)["pid"]));
+    let kib =
+        status.unwrap().split_once("VmHWM:").unwrap().1.split_whitespace().next().map(str::parse);
+    kib.unwrap().unwrap_or(usize::MAX) >> 10
+}
+
+#[test]
+fn a_tree_that_fits_is_not_copied_where_its_copy_would_not() {
+    let cluster = Cluster::start_with("--nodes 1 --node-memory 512MiB");
+    let mut wire = Wire::open(&cluster.create("hog"));
+    let query = format!("SELECT 1 WINDOW w AS (PARTITION BY {})", list(200_000, |_| "1".into()));
+    let heard = wire.query(&format!("WITH RECURSIVE a AS ({query}), b AS (SELECT 1) SELECT 1"));
+    assert_eq!(heard, "ERROR 53200 | ready I");
+    assert!(peak_mib(&cluster, 0) < 563, "{} MiB", peak_mib(&cluster, 0));
+}
+
+#[test]
+fn the_checks_that_a_leader_has_bound_give_way_when_memory_is_tight() {
+    let cluster = Cluster::start_with("--nodes 1 --node-memory 160MiB");
+    let url = cluster.create("hog");
+    let row = format!("({})", list(100, |_| "a".into()));
+    sql(&url, &format!("CREATE TABLE t (a int PRIMARY KEY CHECK ({row} <= {row}))"));
+    let create =
+        |n| format!("CREATE TABLE t{n} (LIKE t INCLUDING ALL, FOREIGN KEY (a) REFERENCES t);");
+    sql(&url, &String::from_iter((0..900).map(create)));
+    let mut wire = Wire::open(&url);
+    for n in 0..900 {
+        assert_eq!(wire.query(&format!("INSERT INTO t{n} VALUES (1)")), "ERROR 23503 | ready I");
+    }
+    assert!(peak_mib(&cluster, 0) < 240, "{} MiB", peak_mib(&cluster, 0));
+}
+
 #[test]
 fn memory_of_every_kind_is_refused_and_the_session_goes_on() {
     let cluster = Cluster::start_with("--node-memory 160MiB");

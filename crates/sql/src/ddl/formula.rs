@@ -1,9 +1,11 @@
 //! Keeping expressions and queries as SQL text, and keeping that text true.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rookery_budget::{Reservation, checkpoint, reserve};
 use rookery_function::{Volatility, quote_identifier};
 use rookery_syntax::Statement;
 use rookery_syntax::ast::{self, Node, NodeEnum};
@@ -17,6 +19,10 @@ use crate::expr::Expr;
 use crate::tree::{self, each};
 
 const PREFIX: &str = "SELECT ";
+/// What a copy of a parse tree takes. As JSON, each node is a B-tree with room for eleven fields.
+const JSON_BYTES_PER_NODE: usize = 640;
+const DEPARSER_BYTES_PER_NODE: usize = 100;
+const COPIED_BYTES_PER_BYTE: usize = 3;
 
 impl Editor<'_, '_> {
     /// Checks an expression over a table's row, and gives it as text and as `bind` makes it.
@@ -150,6 +156,7 @@ pub fn require_immutable(expr: &Expr, message: &str) -> Result<()> {
 }
 
 pub fn deparse(select: ast::SelectStmt) -> Result<String> {
+    let _working_memory = room_for_a_copy(&select, DEPARSER_BYTES_PER_NODE)?;
     let text = NodeEnum::SelectStmt(Box::new(select)).deparse(Default::default());
     text.map_err(|error| Error::unsupported(format!("keeping this expression ({error})")))
 }
@@ -254,7 +261,34 @@ fn dotted_name_at(text: &str, start: usize) -> Range<usize> {
 
 /// The tree's own walker skips many kinds of node, and its serialization none.
 fn as_json(tree: &impl serde::Serialize) -> Result<Json> {
+    drop(room_for_a_copy(tree, JSON_BYTES_PER_NODE)?);
     serde_json::to_value(tree).map_err(|error| Error::internal(error.to_string()))
+}
+
+/// Charges ahead for a copy of a tree that a library will make, which has no checkpoints.
+fn room_for_a_copy(tree: &impl serde::Serialize, bytes_per_node: usize) -> Result<Reservation> {
+    #[derive(Default)]
+    struct Counter {
+        nodes: usize,
+        bytes: usize,
+    }
+    impl io::Write for Counter {
+        fn write(&mut self, piece: &[u8]) -> io::Result<usize> {
+            checkpoint();
+            self.nodes += usize::from(piece == b"{");
+            self.bytes += piece.len();
+            Ok(piece.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut counter = Counter::default();
+    serde_json::to_writer(&mut counter, tree)
+        .map_err(|error| Error::internal(error.to_string()))?;
+    let bytes = counter.nodes * bytes_per_node + counter.bytes * COPIED_BYTES_PER_BYTE;
+    Ok(reserve(bytes).unwrap_or_else(|stop| stop.unwind()))
 }
 
 fn nodes_of_kind<'a>(tree: &'a Json, kind: &str) -> Vec<&'a Json> {

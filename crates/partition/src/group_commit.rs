@@ -19,6 +19,9 @@ const LINGERING_FLUSHES: std::ops::Range<Duration> =
 
 /// With more than this still to write, leaders wait for their own disk again (R10).
 const BACKLOG_BYTES_MAX: usize = 8 << 20;
+/// With more than this, followers take no large append, and with twice as much none at all.
+pub(crate) const INTAKE_BYTES_MAX: usize = 32 << 20;
+const SMALL_APPEND_BYTES_MAX: usize = 16 << 10;
 const QUICK_WRITE_MAX: Duration = Duration::from_millis(60);
 /// A log *crawls* once this many writes in a row have each taken this long.
 const CRAWLING_WRITES_MIN: u32 = 3;
@@ -77,6 +80,12 @@ impl GroupCommit {
 
     pub fn is_backlogged(&self) -> bool {
         self.waiting_bytes + self.writing_bytes > BACKLOG_BYTES_MAX
+    }
+
+    /// Small appends go on for longer, so that one tenant's bulk load does not shut out the others.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        let limit = INTAKE_BYTES_MAX * if bytes <= SMALL_APPEND_BYTES_MAX { 2 } else { 1 };
+        bytes == 0 || self.waiting_bytes + self.writing_bytes <= limit
     }
 
     /// A prepare waits for its siblings, and a decision for its client's next commit. One that finds

@@ -12,6 +12,7 @@ use crate::job::{Application, Work};
 use crate::message::{Envelope, Message};
 use crate::outbox::{self, Outbox};
 use crate::peers::{Incarnation, Peers};
+use crate::tail::NodeCacheBytes;
 use crate::{Effect, Job, Members};
 
 pub(crate) struct Outside {
@@ -24,6 +25,7 @@ pub(crate) struct Outside {
     /// Whether this node is able and willing to lead.
     pub fit: bool,
     pub log: GroupCommit,
+    pub cache_bytes: NodeCacheBytes,
     pub applications: Vec<Application>,
     /// Replicas waiting for their turn to fetch a chunk of a snapshot.
     pub fetch_queue: VecDeque<PartitionId>,
@@ -49,6 +51,7 @@ impl Outside {
             bars,
             fit: true,
             log: GroupCommit::default(),
+            cache_bytes: NodeCacheBytes::default(),
             applications: Vec::new(),
             fetch_queue: VecDeque::new(),
             removals: Vec::new(),

@@ -6,6 +6,8 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use raft::eraftpb::{Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -14,13 +16,50 @@ use rookery_runtime::format;
 use crate::record::Record;
 use crate::{Members, Position, View};
 
+/// Beyond these, for one replica and for all of a node's, digested entries are read back from the
+/// log by whoever still needs them.
+const CACHE_BYTES_MAX: usize = 32 << 20;
+pub(crate) const NODE_CACHE_BYTES_MAX: usize = 48 << 20;
+
+/// The bytes of the entries that all of a node's replicas have in memory.
+pub(crate) type NodeCacheBytes = Arc<AtomicUsize>;
+
+/// Bytes that count toward a node's until this is dropped.
+struct Counted {
+    bytes: usize,
+    node: NodeCacheBytes,
+}
+
+impl Counted {
+    fn add(&mut self, entry: &Entry) {
+        self.bytes += entry.data.len();
+        self.node.fetch_add(entry.data.len(), Relaxed);
+    }
+
+    fn remove(&mut self, entry: &Entry) {
+        self.bytes -= entry.data.len();
+        self.node.fetch_sub(entry.data.len(), Relaxed);
+    }
+
+    fn is_node_full(&self) -> bool {
+        self.node.load(Relaxed) > NODE_CACHE_BYTES_MAX
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.node.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
 pub(crate) struct Tail {
     pub record: Record,
     /// The end of the log. It always includes every entry that is not yet digested.
     cache: VecDeque<Entry>,
-    cache_bytes: usize,
+    /// Of `cache` and `fetched`.
+    held: Counted,
     /// Older entries, read from the disk for a follower that is behind.
-    pub fetched: Vec<Entry>,
+    fetched: Vec<Entry>,
     /// The snapshot on offer to followers that are behind the log itself.
     pub offer: Option<View>,
     needs: RefCell<Vec<Need>>,
@@ -32,11 +71,13 @@ pub(crate) enum Need {
 }
 
 impl Tail {
-    pub fn new(record: Record, undigested: Vec<Entry>) -> Tail {
+    pub fn new(record: Record, undigested: Vec<Entry>, node: &NodeCacheBytes) -> Tail {
         assert_eq!(undigested.len() as u64, record.last_index - record.digested);
+        let mut held = Counted { bytes: 0, node: node.clone() };
+        undigested.iter().for_each(|entry| held.add(entry));
         Tail {
             record,
-            cache_bytes: undigested.iter().map(|entry| entry.data.len()).sum(),
+            held,
             cache: undigested.into(),
             fetched: Vec::new(),
             offer: None,
@@ -47,27 +88,39 @@ impl Tail {
     pub fn append(&mut self, entries: &[Entry]) {
         for entry in entries {
             while let Some(replaced) = self.cache.pop_back_if(|last| last.index >= entry.index) {
-                self.cache_bytes -= replaced.data.len();
+                self.held.remove(&replaced);
             }
             self.record.append(Position { term: entry.term, index: entry.index });
-            self.cache_bytes += entry.data.len();
+            self.held.add(entry);
             self.cache.push_back(entry.clone());
         }
+        // A store that has fallen behind applies too seldom to keep the bounds.
+        self.shed(0);
     }
 
-    /// Forgets digested entries: all up to `index`, and more while over `bytes_max`.
-    pub fn shed(&mut self, index: u64, bytes_max: usize) {
+    /// Forgets digested entries: all up to `index`, and more while over a bound.
+    pub fn shed(&mut self, index: u64) {
+        if self.held.is_node_full() {
+            self.replace_fetched(Vec::new());
+        }
         while let Some(first) = self.cache.pop_front_if(|first| {
             first.index <= self.record.digested
-                && (first.index <= index || self.cache_bytes > bytes_max)
+                && (first.index <= index
+                    || self.held.bytes > CACHE_BYTES_MAX
+                    || self.held.is_node_full())
         }) {
-            self.cache_bytes -= first.data.len();
+            self.held.remove(&first);
         }
     }
 
     pub fn shrink(&mut self) {
         self.cache.shrink_to_fit();
-        self.fetched = Vec::new();
+        self.replace_fetched(Vec::new());
+    }
+
+    pub fn replace_fetched(&mut self, entries: Vec<Entry>) {
+        entries.iter().for_each(|entry| self.held.add(entry));
+        std::mem::replace(&mut self.fetched, entries).iter().for_each(|it| self.held.remove(it));
     }
 
     /// The first entries of `indexes`, if they are in memory.

@@ -124,7 +124,12 @@ impl Host {
     /// Makes a replica that has nothing on the disk to load.
     fn instantiate(&mut self, partition: PartitionId, record: Record) {
         let state = State::initial(&record);
-        let replica = Replica::new(partition, Tail::new(record, Vec::new()), state, &self.out);
+        let replica = Replica::new(
+            partition,
+            Tail::new(record, Vec::new(), &self.out.cache_bytes),
+            state,
+            &self.out,
+        );
         self.slots.insert(partition, Slot::Loaded(Box::new(replica)));
     }
 
@@ -285,7 +290,7 @@ impl Host {
     pub(super) fn loaded(&mut self, partition: PartitionId, state: State, undigested: Vec<Entry>) {
         self.untruncated.insert(partition);
         self.resume(partition, |record, host| {
-            let tail = Tail::new(*record, undigested);
+            let tail = Tail::new(*record, undigested, &host.out.cache_bytes);
             Slot::Loaded(Box::new(Replica::new(partition, tail, state, &host.out)))
         });
     }

@@ -1,13 +1,16 @@
 //! Three hosts, for tests that hold back the writes to the leader's log or choose its batches of events.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_runtime::{Moment, NodeId, format};
 use rookery_storage::{MemoryLog, MemoryStore, Store};
 
+use crate::group_commit::INTAKE_BYTES_MAX;
 use crate::job::Work;
+use crate::tail::NODE_CACHE_BYTES_MAX;
 use crate::{Change, Command, Commit, DiskOrigin, Effect, Event, Host, Job, Survey, TICK, Write};
 
 const PARTITION: PartitionId = PartitionId(7);
@@ -18,7 +21,9 @@ struct Trio {
     nodes: [(Host, MemoryLog, MemoryStore); 3],
     now: Moment,
     term: u64,
-    /// `Some` while the leader's log writes nothing.
+    /// The node whose log is held.
+    slow: usize,
+    /// `Some` while that log writes nothing.
     held: Option<Vec<Job>>,
     /// Nothing reaches these.
     deaf: Vec<NodeId>,
@@ -33,8 +38,16 @@ impl Trio {
             let host = Host::new(me, DiskOrigin::New, Survey::default(), me.0 << 1, now);
             (host, MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge))
         });
-        let mut trio =
-            Trio { nodes, now, term: 0, held: None, deaf: Vec::new(), committed: 0, confirmed: 0 };
+        let mut trio = Trio {
+            nodes,
+            now,
+            term: 0,
+            slow: LEADER,
+            held: None,
+            deaf: Vec::new(),
+            committed: 0,
+            confirmed: 0,
+        };
         (0..3).for_each(|node| trio.tell(node, Event::Tick { linked: NODES.into() }));
         trio.tell(LEADER, Event::Create { partition: PARTITION, voters: NODES.into() });
         Trio { held: Some(Vec::new()), ..trio }
@@ -46,7 +59,7 @@ impl Trio {
             let (host, log, store) = &mut self.nodes[node];
             host.step(self.now, event);
             for effect in host.flush() {
-                match (effect, self.held.as_mut().filter(|_| node == LEADER)) {
+                match (effect, self.held.as_mut().filter(|_| node == self.slow)) {
                     (Effect::Run(job @ Job(Work::WriteLog(_))), Some(held)) => held.push(job),
                     (Effect::Run(job), _) => {
                         events.push_back((node, Event::Done(job.run(log, store).unwrap())));
@@ -65,16 +78,20 @@ impl Trio {
     }
 
     fn propose(&mut self, row: &[u8]) {
+        self.propose_to(PARTITION, row);
+    }
+
+    fn propose_to(&mut self, partition: PartitionId, row: &[u8]) {
         let write = Write { index: IndexId::FIRST_USER, key: b"key", change: Change::Put(row) };
         let commit = Command::Commit(Commit { writes: vec![write], ..Commit::default() });
         let (term, command) = (self.term, format::encode(&commit).into());
-        self.tell(LEADER, Event::Propose { partition: PARTITION, term, command });
+        self.tell(LEADER, Event::Propose { partition, term, command });
     }
 
     fn release_log(&mut self) {
         for job in self.held.take().unwrap() {
-            let (_, log, store) = &self.nodes[LEADER];
-            self.tell(LEADER, Event::Done(job.run(log, store).unwrap()));
+            let (_, log, store) = &self.nodes[self.slow];
+            self.tell(self.slow, Event::Done(job.run(log, store).unwrap()));
         }
     }
 }
@@ -108,6 +125,34 @@ fn a_leader_gets_only_so_far_ahead_of_its_log() {
     assert!((50..100).contains(&trio.committed), "{}", trio.committed);
     trio.release_log();
     assert_eq!(trio.committed, 100);
+}
+
+#[test]
+fn a_follower_whose_log_stalls_takes_bounded_memory_of_every_node_and_then_catches_up() {
+    const ROW_BYTES: usize = 200 << 10;
+    let mut trio = Trio { slow: 2, held: None, ..Trio::with_held_log() };
+    let partitions = (10..16).map(PartitionId);
+    for partition in partitions.clone() {
+        trio.tell(LEADER, Event::Create { partition, voters: NODES.into() });
+    }
+    trio.held = Some(Vec::new());
+    let row = rookery_kv::cells::single(&[0; ROW_BYTES]);
+    for partition in partitions.clone() {
+        (0..80).for_each(|_| trio.propose_to(partition, &row));
+    }
+    assert_eq!(trio.committed, 6 * 80);
+    let held = |node: usize| trio.nodes[node].0.out.cache_bytes.load(Relaxed);
+    assert!(held(LEADER) <= NODE_CACHE_BYTES_MAX + 2 * ROW_BYTES, "{}", held(LEADER));
+    assert!(held(trio.slow) <= INTAKE_BYTES_MAX + 2 * ROW_BYTES, "{}", held(trio.slow));
+
+    trio.release_log();
+    for _ in 0..100 {
+        trio.now = trio.now + TICK;
+        (0..3).for_each(|node| trio.tell(node, Event::Tick { linked: NODES.into() }));
+    }
+    for partition in partitions {
+        assert_eq!(trio.nodes[2].0.applied(partition), trio.nodes[LEADER].0.applied(partition));
+    }
 }
 
 #[test]

@@ -40,8 +40,6 @@ use crate::{Command, Effect, Members, Position, State, View};
 
 const APPEND_BYTES_MAX: u64 = 256 << 10;
 const APPENDS_IN_FLIGHT_MAX: usize = 128;
-/// Entries beyond this are read back from the log by whoever still needs them.
-const CACHE_BYTES_MAX: usize = 32 << 20;
 /// The log is kept for a lagging follower while it is smaller than the snapshot that would
 /// replace it, within these bounds.
 const RETAINED_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(4 << 30);
@@ -49,6 +47,10 @@ const RETAINED_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(4 << 30);
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// Followers learn of a commit with the next entry. They are told apart only if none comes for this long.
 pub(crate) const DOZE: Duration = Duration::from_secs(2);
+
+fn bytes_of(entries: &[Entry]) -> usize {
+    entries.iter().map(|entry| entry.data.len()).sum()
+}
 
 pub(crate) struct Replica {
     partition: PartitionId,
@@ -206,6 +208,8 @@ impl Replica {
             MessageType::MsgHeartbeat if message.commit > self.last().index => {
                 self.send(from, ReplicaMessage::Overrated, out);
             }
+            // As if it were lost: the leader repeats it until it is answered.
+            MessageType::MsgAppend if !out.log.has_room_for(bytes_of(&message.entries)) => {}
             MessageType::MsgRequestVoteResponse if !self.unwritten.is_empty() => {
                 self.early_votes.push(message);
             }
@@ -281,7 +285,7 @@ impl Replica {
         if !ready.snapshot().is_empty() {
             let record = tail.record.restarted_at(self.state.applied, self.state.members.clone());
             assert_eq!(record.last_index, ready.snapshot().get_metadata().index);
-            *tail = Tail::new(record, Vec::new());
+            *tail = Tail::new(record, Vec::new(), &out.cache_bytes);
             out.log.push(partition, [LogWrite::Erase { group }]);
             (self.log_bytes, self.flushing) = (0, 0);
         }
@@ -293,7 +297,7 @@ impl Replica {
         let due = out.now + out.log.patience(part.unwrap_or_default());
         if !ready.entries().is_empty() {
             let entries = ready.take_entries();
-            let bytes: usize = entries.iter().map(|entry| entry.data.len()).sum();
+            let bytes = bytes_of(&entries);
             self.log_bytes += bytes as u64;
             self.dozes_until = out.now + DOZE;
             out.log.count_bytes(bytes);
@@ -328,7 +332,7 @@ impl Replica {
 
     fn send_raft(&self, message: eraftpb::Message, out: &mut Outside) {
         let to = NodeId(message.to);
-        let bytes = message.entries.iter().map(|entry| entry.data.len()).sum();
+        let bytes = bytes_of(&message.entries);
         let message = ReplicaMessage::Raft(RaftMessage::new(message));
         out.send_sized(to, Message::Replica(self.partition, message), bytes);
     }
@@ -391,7 +395,7 @@ impl Replica {
         self.state = view.state.clone();
         let unneeded = self.followers().filter(|&(node, _)| out.is_alive(node));
         let unneeded = unneeded.map(|(_, it)| it.matched).fold(self.state.applied.index, u64::min);
-        self.raft.mut_store().shed(unneeded, CACHE_BYTES_MAX);
+        self.raft.mut_store().shed(unneeded);
         self.offer(&view, out);
         if self.is_serving() {
             out.effects.push(Effect::Applied { view, commands });
@@ -402,8 +406,9 @@ impl Replica {
     pub fn entries_read(&mut self, entries: Vec<Entry>) {
         self.reading_entries = false;
         if self.is_leader() && self.tombstone.is_none() {
-            self.raft.mut_store().fetched = entries;
+            self.raft.mut_store().replace_fetched(entries);
             self.raft.raft.bcast_append();
+            self.raft.mut_store().shed(0);
         }
     }
 
@@ -447,7 +452,7 @@ impl Replica {
             self.log_bytes -= self.log_bytes / (end - start) * (index - start);
             let tail = self.raft.mut_store();
             tail.record.truncate_through(index);
-            tail.shed(index, CACHE_BYTES_MAX);
+            tail.shed(index);
             let truncate =
                 LogWrite::Truncate { group: GroupId(self.partition.0), index: index + 1 };
             out.log.push(self.partition, [tail.record.write(self.partition), truncate]);
@@ -463,7 +468,7 @@ impl Replica {
         let busy = self.tick_election(out) | self.tick_leadership(out) | self.tick_transfer(out);
         if !busy && !self.store_busy {
             let applied = self.state.applied.index;
-            self.raft.mut_store().shed(applied, CACHE_BYTES_MAX);
+            self.raft.mut_store().shed(applied);
             self.raft.mut_store().shrink();
             self.raft.raft.maybe_free_inflight_buffers();
             self.unwritten.shrink_to_fit();

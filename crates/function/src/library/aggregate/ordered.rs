@@ -6,6 +6,7 @@ use super::gather::gather;
 use super::{pack, unpack};
 use crate::Call;
 use crate::argument::take;
+use crate::library::time::interval_between;
 use crate::registry::Registry;
 
 pub fn is_ordered_set(name: &str) -> bool {
@@ -17,6 +18,8 @@ pub fn register(r: &mut Registry) {
     for line in [
         "percentile_cont(float8, float8) -> float8",
         "percentile_cont(float8, float8[]) -> float8[]",
+        "percentile_cont(interval, float8) -> interval",
+        "percentile_cont(interval, float8[]) -> interval[]",
         "percentile_disc(anyelement, float8) -> anyelement",
         "percentile_disc(anyelement, float8[]) -> anyarray",
     ] {
@@ -65,7 +68,10 @@ fn percentile(values: &[&Value], fraction: f64, interpolates: bool) -> Result<Va
         return Ok(values.get(((fraction * count).ceil() - 1.0) as usize).copied().cloned().into());
     }
     let place = fraction * (count - 1.0);
-    let at = |place: f64| take::<f64>(Some(values[place as usize]));
-    let (low, high) = (at(place.floor())?, at(place.ceil())?);
+    let (low, high) = (values[place.floor() as usize], values[place.ceil() as usize]);
+    if let (&Value::Interval(low), &Value::Interval(high)) = (low, high) {
+        return interval_between(low, high, place.fract()).map(Value::from);
+    }
+    let (low, high) = (take::<f64>(Some(low))?, take::<f64>(Some(high))?);
     Ok(if low == high { low } else { low + place.fract() * (high - low) }.into())
 }

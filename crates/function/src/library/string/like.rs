@@ -129,18 +129,24 @@ fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
 pub fn similar_to_regex(pattern: &str, escape: &str) -> Result<String> {
     let escape = escape_character(escape)?;
     let mut separators = ["){1,1}?(", "){1,1}(?:"].into_iter();
-    let (mut regex, mut in_brackets) = ("^(?:".to_owned(), false);
+    let mut regex = "^(?:".to_owned();
+    // A named class has brackets of its own, and a `]` that comes first in a list is one of its items.
+    let (mut brackets, mut list_start) = (0_usize, 0);
     let mut chars = pattern.chars();
     while let Some(c) = chars.next() {
         match c {
             _ if Some(c) == escape => match chars.next() {
-                Some('"') if !in_brackets => regex += separators.next().ok_or_else(separator)?,
+                Some('"') if brackets == 0 => regex += separators.next().ok_or_else(separator)?,
                 Some(c) => regex.extend(['\\', c]),
                 None => {}
             },
             '\\' => regex += r"\\",
-            _ if in_brackets || c == '[' => {
-                in_brackets = c != ']';
+            _ if brackets > 0 || c == '[' => {
+                if brackets == 0 {
+                    list_start = regex.len();
+                }
+                let closes = c == ']' && !matches!(&regex[list_start..], "[" | "[^");
+                brackets = brackets + usize::from(c == '[') - usize::from(closes);
                 regex.push(c);
             }
             '%' => regex += ".*",

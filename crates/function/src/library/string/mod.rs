@@ -7,6 +7,7 @@ mod hash;
 mod like;
 mod pattern;
 mod regexp;
+mod submatch;
 
 use std::ops::Range;
 

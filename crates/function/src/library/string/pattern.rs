@@ -1,22 +1,26 @@
 //! PostgreSQL's regular expressions, translated for an engine that takes linear time.
 //!
 //! That engine prefers the first alternative that matches, where PostgreSQL prefers the longest
-//! match, so a second pass from the same start finds the longest. Back references and lookaround
-//! cannot run in linear time, and are refused.
+//! match, so a second pass from the same start finds the longest. A shortest match, and what each
+//! group takes, are left to [`Submatcher`]. Back references and lookaround cannot run in linear
+//! time, and are refused.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 
 use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::meta::Regex;
 use regex_automata::util::captures::Captures;
+use regex_automata::util::primitives::NonMaxUsize;
 use regex_automata::util::syntax;
-use regex_automata::{Anchored, Input, MatchKind};
+use regex_automata::{Anchored, Input, MatchKind, PatternID};
 use regex_syntax::hir::{Hir, HirKind};
 use rookery_budget::pausable;
 use rookery_value::{Error, Result, SqlState};
 
+use super::submatch::Submatcher;
 use crate::Effort;
 use crate::library::invalid_parameter;
 
@@ -84,8 +88,10 @@ pub struct Pattern {
     flags: Flags,
     first: Regex,
     first_scout: Scout,
-    /// Absent if the pattern asks for the shortest match.
-    longest: Option<(Regex, Scout)>,
+    longest: Regex,
+    longest_scout: Scout,
+    /// Absent if the pattern has neither a group nor a lazy quantifier.
+    submatcher: Option<Submatcher>,
     /// At worst, which is when every place in the pattern is in play at once.
     steps_per_byte: usize,
 }
@@ -207,15 +213,26 @@ impl Pattern {
             return Ok(None);
         }
         let Some(start) = self.first.search(&input).map(|it| it.start()) else { return Ok(None) };
-        let (regex, scout) = match &self.longest {
-            Some((regex, scout)) => (regex, scout),
-            None => (&self.first, &self.first_scout),
+        let end = match self.submatcher.as_ref().filter(|it| it.prefers_shortest()) {
+            Some(submatcher) => submatcher.shortest_end(text, start, effort)?,
+            None => {
+                let input = input.range(start..).anchored(Anchored::Yes);
+                self.pay_for(&self.longest_scout, &input, effort)?;
+                self.longest.search(&input).map(|it| it.end())
+            }
         };
-        let (input, mut captures) =
-            (input.range(start..).anchored(Anchored::Yes), regex.create_captures());
-        self.pay_for(scout, &input, effort)?;
-        regex.search_captures(&input, &mut captures);
-        Ok(Some(captures).filter(Captures::is_match))
+        let Some(end) = end else { return Ok(None) };
+        let mut captures = self.first.create_captures();
+        captures.set_pattern(Some(PatternID::ZERO));
+        let mut capture = |group: usize, span: Range<usize>| {
+            let bounds = [span.start, span.end].map(NonMaxUsize::new);
+            captures.slots_mut()[2 * group..][..2].copy_from_slice(&bounds);
+        };
+        capture(0, start..end);
+        if let Some(submatcher) = &self.submatcher {
+            submatcher.divide(text, start..end, effort, &mut capture)?;
+        }
+        Ok(Some(captures))
     }
 
     /// A search may read far beyond its match, so that finding all takes quadratic time.
@@ -232,7 +249,8 @@ impl Pattern {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.first.memory_usage() + self.longest.as_ref().map_or(0, |it| it.0.memory_usage())
+        let submatcher = self.submatcher.as_ref().map_or(0, Submatcher::memory_bytes);
+        self.first.memory_usage() + self.longest.memory_usage() + submatcher
     }
 
     fn compile(source: &str, given: Flags) -> Result<Pattern> {
@@ -266,14 +284,18 @@ impl Pattern {
         if first.memory_usage() * first.captures_len() > AUTOMATON_BYTES_TIMES_GROUPS_MAX {
             return Err(too_complex());
         }
-        let longest = (!translator.prefers_shortest()).then(|| build(MatchKind::All));
+        let (longest, longest_scout) = build(MatchKind::All)?;
+        let submatcher = (translator.has_lazy_quantifier || first.captures_len() > 1)
+            .then(|| Submatcher::new(&translator.output, &syntax).ok_or_else(too_complex));
         Ok(Pattern {
             source: source.to_owned(),
             flags: given,
             first,
             first_scout,
             steps_per_byte: places(&tree).max(1),
-            longest: longest.transpose()?,
+            longest,
+            longest_scout,
+            submatcher: submatcher.transpose()?,
         })
     }
 }
@@ -307,19 +329,7 @@ struct Translator<'a> {
     rest: &'a str,
     flags: Flags,
     output: String,
-    quantifiers: Vec<Quantifier>,
-    /// For each group that is open, how many quantifiers came before it.
-    open_groups: Vec<usize>,
-    /// The same of the group that closed last, and where in the output it ends.
-    closed_group: Option<(usize, usize)>,
-}
-
-struct Quantifier {
-    /// Where in the output it ends, before the `?` that it gets at last if it is lazy.
-    end: usize,
-    lazy: bool,
-    /// An exact count has none.
-    has_preference: bool,
+    has_lazy_quantifier: bool,
 }
 
 impl Translator<'_> {
@@ -332,37 +342,18 @@ impl Translator<'_> {
                 '\\' => self.escape()?,
                 '[' => self.brackets()?,
                 '(' if self.eat("?#") => _ = self.until(")"),
-                '(' if self.eat("?:") => self.open_group("(?:"),
+                '(' if self.eat("?:") => self.output += "(?:",
                 '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|form| self.eat(form)) => {
                     return Err(Error::unsupported("lookaround in a regular expression"));
                 }
                 '(' if self.eat("?") => return Err(malformed("quantifier operand invalid")),
                 '{' if self.rest.starts_with(|c: char| c.is_ascii_digit()) => self.bound()?,
-                '*' | '+' | '?' => self.quantifier(&c.to_string(), true)?,
-                '(' => self.open_group("("),
-                ')' => {
-                    self.output.push(c);
-                    self.closed_group =
-                        self.open_groups.pop().map(|first| (first, self.output.len()));
-                }
-                '|' | '.' | '^' | '$' => self.output.push(c),
+                '*' | '+' | '?' => self.quantifier(&c.to_string())?,
+                '(' | ')' | '|' | '.' | '^' | '$' => self.output.push(c),
                 _ => self.literal(c),
             }
         }
-        for quantifier in self.quantifiers.iter().rev().filter(|quantifier| quantifier.lazy) {
-            self.output.insert(quantifier.end, '?');
-        }
         Ok(())
-    }
-
-    fn open_group(&mut self, opening: &str) {
-        self.open_groups.push(self.quantifiers.len());
-        self.output += opening;
-    }
-
-    /// The first quantifier decides whether the whole match is to be the shortest or the longest.
-    fn prefers_shortest(&self) -> bool {
-        self.quantifiers.iter().find(|it| it.has_preference).is_some_and(|first| first.lazy)
     }
 
     fn bound(&mut self) -> Result<()> {
@@ -370,23 +361,17 @@ impl Translator<'_> {
         if bound.split(',').any(|count| !count.is_empty() && count.parse::<u8>().is_err()) {
             return Err(malformed("invalid repetition count(s)"));
         }
-        self.quantifier(&format!("{{{bound}}}"), bound.contains(','))
+        self.quantifier(&format!("{{{bound}}}"))
     }
 
-    fn quantifier(&mut self, quantifier: &str, has_preference: bool) -> Result<()> {
+    fn quantifier(&mut self, quantifier: &str) -> Result<()> {
         let lazy = self.eat("?");
         if self.rest.starts_with(['*', '+', '?']) {
             return Err(malformed("quantifier operand invalid"));
         }
-        // `{1,1}` forces its preference on a whole group, which SUBSTRING ... SIMILAR relies on.
-        if quantifier == "{1,1}"
-            && let Some((first, end)) = self.closed_group
-            && end == self.output.len()
-        {
-            self.quantifiers[first..].iter_mut().for_each(|within| within.lazy = lazy);
-        }
         self.output += quantifier;
-        self.quantifiers.push(Quantifier { end: self.output.len(), lazy, has_preference });
+        self.output.extend(lazy.then_some('?'));
+        self.has_lazy_quantifier |= lazy;
         Ok(())
     }
 

@@ -135,6 +135,10 @@ pub fn add_intervals(a: Interval, b: Interval) -> Result<Interval> {
     )
 }
 
+pub fn interval_between(low: Interval, high: Interval, fraction: f64) -> Result<Interval> {
+    add_intervals(low, scale(add_intervals(high, negate(low)?)?, |count| count * fraction)?)
+}
+
 pub fn divide(i: Interval, divisor: f64) -> Result<Interval> {
     if divisor == 0.0 { Err(Error::division_by_zero()) } else { scale(i, |count| count / divisor) }
 }

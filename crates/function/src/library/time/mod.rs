@@ -15,7 +15,7 @@ use rookery_value::{Date, Error, SqlState, TimeZone, Type};
 use crate::Context;
 use crate::registry::{Function, Registry, ScalarBody};
 
-pub use arithmetic::{add_intervals, divide, shift};
+pub use arithmetic::{add_intervals, divide, interval_between, shift};
 
 pub fn register(r: &mut Registry) {
     for name in ["now", "transaction_timestamp"] {

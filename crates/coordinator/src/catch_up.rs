@@ -7,12 +7,13 @@
 //! CATCH-UP-1. After each batch, all that is under a parent in the shadows is in that parent's
 //!             partition, as [`rookery_layout::Placement::UnderParent`] promises. An entry goes where
 //!             its parent is, and a parent that arrives at a partition gathers its entries.
+//! CATCH-UP-2. A row on its way between two sources may be read at both. A key that stays at both is
+//!             two rows, of which a shadow could hold only one, so the move fails until one is deleted.
 //!
 //! Keys come in order of rank, so that rows find their parents there. One that does not is only
 //! placed less well.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 
 use rookery_kv::{self as kv, IndexId};
 use rookery_layout::{Destination, Owners, PartitionId, Transition};
@@ -26,6 +27,8 @@ use crate::party::Party;
 /// The last batch is done while the tenant waits.
 const BATCH_KEYS_MAX: usize = 4096;
 const BATCH_BYTES: usize = 1 << 20;
+/// A row that keeps changing partitions is hardly caught between two this often in a row.
+const LOOKS_FOR_DUPLICATES: usize = 4;
 
 /// What the tenant's partitions say of one round.
 pub(crate) struct Round {
@@ -51,9 +54,16 @@ pub(crate) enum Ask {
     Enter,
     Step(ShadowStep),
     Changes(u32),
-    ChangedKeys { round: u32, indexes: Vec<IndexId>, start: Vec<u8>, keys_max: usize },
+    ChangedKeys {
+        round: u32,
+        indexes: Vec<IndexId>,
+        start: Vec<u8>,
+        keys_max: usize,
+    },
     Rows(Vec<IndexKey>),
     Has(Vec<IndexKey>),
+    /// The same, once the commits that are prepared there have been decided.
+    StillHas(Vec<IndexKey>),
     Assign(Vec<IndexKey>, Vec<Option<ByteBuf>>),
     TakePrefixed(Vec<IndexKey>),
 }
@@ -144,8 +154,10 @@ impl Party {
         transition: &Transition,
         round: u32,
         backlog: &mut Backlog,
+        keys_max: usize,
     ) -> kv::Result<usize> {
-        let (keys, is_all) = self.changed_keys(transition, round, backlog).await?;
+        let keys_max = keys_max.min(BATCH_KEYS_MAX);
+        let (keys, is_all) = self.changed_keys(transition, round, backlog, keys_max).await?;
         let count = keys.len();
         let changes = self.read_changes(transition, keys).await?;
         match changes.last().filter(|_| !is_all || changes.len() < count) {
@@ -165,10 +177,9 @@ impl Party {
         transition: &Transition,
         round: u32,
         backlog: &Backlog,
+        keys_max: usize,
     ) -> kv::Result<(Vec<IndexKey>, bool)> {
-        let rows_max = self.terms.coordinator.batch_rows_max.load(Ordering::Relaxed);
-        let (indexes, start, keys_max) =
-            (backlog.written.clone(), backlog.start.clone(), BATCH_KEYS_MAX.min(rows_max));
+        let (indexes, start) = (backlog.written.clone(), backlog.start.clone());
         let ask = Ask::ChangedKeys { round, indexes, start, keys_max };
         let ranked = |(index, key): IndexKey| (transition.rank(index), index, key);
         let (mut keys, mut ends) = (BTreeSet::new(), BTreeSet::new());
@@ -197,15 +208,19 @@ impl Party {
         let ask = |places: &[usize]| Ask::Rows(places.iter().map(|&at| keys[at].clone()).collect());
         let replies = self.ask_each(asked.iter().map(|it| (*it.0, ask(it.1))).collect()).await?;
         let mut changes = Vec::from_iter(keys.into_iter().map(|key| (key, None)));
+        let mut repeated = Vec::new();
         for (places, reply) in asked.into_values().zip(replies) {
             let Reply::Rows(rows) = reply else { unreachable!("they were asked for") };
             changes.truncate(places.get(rows.len()).copied().unwrap_or(usize::MAX));
             for (at, row) in places.into_iter().zip(rows).filter(|it| it.1.is_some()) {
-                if let Some(change) = changes.get_mut(at) {
-                    change.1 = row;
+                if let Some((key, found)) = changes.get_mut(at)
+                    && std::mem::replace(found, row).is_some()
+                {
+                    repeated.push(key.clone());
                 }
             }
         }
+        self.refuse_duplicates(transition, repeated).await?;
         let mut bytes = 0;
         changes.retain(|change| {
             let room = bytes < BATCH_BYTES;
@@ -213,6 +228,30 @@ impl Party {
             room
         });
         Ok(changes)
+    }
+
+    /// CATCH-UP-2.
+    async fn refuse_duplicates(
+        &mut self,
+        transition: &Transition,
+        mut keys: Vec<IndexKey>,
+    ) -> kv::Result<()> {
+        for _ in 0..LOOKS_FOR_DUPLICATES {
+            if keys.is_empty() {
+                break;
+            }
+            let mut holders = vec![0; keys.len()];
+            for reply in self.ask_all(&transition.partitions(), Ask::StillHas(keys.clone())).await?
+            {
+                let Reply::Has(has) = reply else { unreachable!("it was asked for") };
+                holders.iter_mut().zip(has).for_each(|(count, has)| *count += usize::from(has));
+            }
+            keys = keys.into_iter().zip(holders).filter(|it| it.1 > 1).map(|it| it.0).collect();
+        }
+        let Some((index, _)) = keys.first() else { return Ok(()) };
+        let (home, keys) = (self.anchor(), keys.len());
+        tracing::error!(%home, ?index, keys, "a move cannot go on while two rows have one key");
+        Err(kv::Error::Interrupted)
     }
 
     async fn apply_changes(
@@ -362,6 +401,10 @@ impl Ask {
                 Reply::Rows(rows.into_iter().map(|row| row.map(ByteBuf::from)).collect())
             }
             Ask::Has(keys) => Reply::Has(at.has_rows(&keys).await?),
+            Ask::StillHas(keys) => {
+                at.leader().await_rows().await?;
+                Reply::Has(at.has_rows(&keys).await?)
+            }
             Ask::Assign(keys, rows) => at.assign(&keys, rows).await.map(|()| Reply::Done)?,
             Ask::TakePrefixed(prefixes) => Reply::Taken(at.take_prefixed(&prefixes).await?),
         })

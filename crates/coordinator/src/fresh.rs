@@ -12,6 +12,10 @@
 //!     last key that each partition has or has locked, which ends their ceilings for other streaks.
 //! F4. A survey goes round twice. A key may have been on its way from its anchor to a partition
 //!     that the first round had passed, but then the second finds it there.
+//! F5. A partition answers a survey under the asker's layout. Until it has applied a handover, the
+//!     rows that it is about to own are in a shadow, and under no lock.
+//! F6. The partition that is to have the row still looks for its key, so that no mistake in all this
+//!     can replace a row.
 //!
 //! Sequences are still drawn from at the home, so ids come in order and without gaps.
 //!
@@ -23,10 +27,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rookery_kv::{self as kv, Access, IndexId, KeyRange};
+use rookery_kv::{self as kv, Access, IndexId, KeyRange, Sees, Transaction};
 use rookery_layout::{Layout, LayoutVersion};
 use rookery_runtime::Moment;
-use rookery_transaction::Streak;
+use rookery_transaction::{LocalTransaction, Streak};
 use rookery_value::Value;
 use rookery_value::key::{self, Order};
 use rustc_hash::FxHashMap;
@@ -74,6 +78,7 @@ pub(crate) struct Survey {
     /// An entry here may be waiting for a parent with its key.
     under: Vec<IndexId>,
     streak: Streak,
+    version: LayoutVersion,
 }
 
 impl Vouchers {
@@ -122,6 +127,11 @@ impl Ceilings {
         }
     }
 
+    /// Has the next fresh keys wait for new surveys.
+    pub fn distrust(&self) {
+        self.0.lock().retain(|_, it| !it.is_surveyed);
+    }
+
     fn admit(&self, lookup: &Lookup, origins: &[Origin], version: LayoutVersion) -> bool {
         let mut ceilings = self.0.lock();
         let passed = ceilings.get_mut(&lookup.index).filter(|it| {
@@ -165,13 +175,28 @@ impl Ceilings {
     }
 }
 
+/// F6. Its error ends the transaction, and with it the anchor's ceilings.
+pub(crate) async fn check_absent(
+    at: &mut LocalTransaction,
+    index: IndexId,
+    key: &[u8],
+) -> kv::Result<()> {
+    if at.get(index, key, Access::EXCLUSIVE, Sees::Everything).await?.is_none() {
+        return Ok(());
+    }
+    let partition = at.leader().partition();
+    tracing::warn!(%partition, ?index, "a key that was taken for fresh is in use");
+    Err(kv::Error::StaleLayout)
+}
+
 impl Site {
     /// F3, at one partition.
     pub async fn answer_survey(&self, survey: Survey) -> kv::Result<Vec<u8>> {
         let is_rival =
             |index: &IndexId, it: &Ceiling| *index == survey.index && it.streak != survey.streak;
         self.ceilings.0.lock().retain(|index, it| !is_rival(index, it));
-        let (mut transaction, mut last) = (self.leader.begin(None)?, Vec::new());
+        let mut transaction = self.leader.begin_under(survey.version).await?; // F5
+        let mut last = Vec::new();
         let integers =
             KeyRange { start: Vec::new(), end: KeyRange::prefixed(&key_of(i64::MAX)).end };
         for index in survey.under.into_iter().chain([survey.index]) {
@@ -206,7 +231,8 @@ impl Party {
         if !site.ceilings.open(index, streak, *version, now) {
             return Ok(());
         }
-        let survey = || Survey { index, under: scheme.under(index).collect(), streak };
+        let (version, under) = (*version, || scheme.under(index).collect());
+        let survey = || Survey { index, under: under(), streak, version };
         let (request, mut last) = (Request::Survey(survey()), Vec::new());
         for _ in 0..2 {
             let asks = scheme.partitions.iter().map(|&it| coordinator.ask::<Vec<u8>>(it, &request));

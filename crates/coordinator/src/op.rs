@@ -13,7 +13,7 @@ use serde_bytes::ByteBuf;
 
 use crate::export::{Ask, Inventory};
 use crate::foresight::{self, Sighting};
-use crate::fresh::Ceilings;
+use crate::fresh::{self, Ceilings};
 use crate::participant::Request;
 use crate::{Coordinator, catch_up};
 
@@ -52,6 +52,8 @@ pub(crate) enum Op {
         index: IndexId,
         key: ByteBuf,
         row: ByteBuf,
+        /// Its key may not have been looked for here: see [`crate::fresh`].
+        is_fresh: bool,
     },
     Update {
         index: IndexId,
@@ -247,7 +249,12 @@ impl Op {
             Op::Lock(it, wait) => {
                 at.lock(it.index, &it.key, it.access, *wait).await.map(Answer::Flag)
             }
-            Op::Insert { index, key, row } => at.insert(*index, key, taken(row)).await.map(done),
+            Op::Insert { index, key, row, is_fresh } => {
+                if *is_fresh {
+                    Box::pin(fresh::check_absent(at, *index, key)).await?;
+                }
+                at.insert(*index, key, taken(row)).await.map(done)
+            }
             Op::Update { index, key, old, patch } => {
                 at.update(*index, key, old, taken(patch)).await.map(done)
             }

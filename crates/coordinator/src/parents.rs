@@ -157,7 +157,9 @@ impl Router {
         party
             .post(from, Op::Delete { index, key: key.clone().into(), old: row.clone().into() })
             .await?;
-        party.post(to, Op::Insert { index, key: key.into(), row: row.into() }).await
+        party
+            .post(to, Op::Insert { index, key: key.into(), row: row.into(), is_fresh: false })
+            .await
     }
 }
 

@@ -390,6 +390,9 @@ impl Party {
 
     /// Ends it everywhere. From here on, every call fails with `doom`.
     pub fn disband(&mut self, doom: kv::Error) {
+        if doom == kv::Error::StaleLayout {
+            self.terms.site.ceilings.distrust();
+        }
         self.members_that(|_, _| true).into_iter().for_each(|partition| self.dismiss(partition));
         (self.anchorage, self.doom) = (None, Some(doom));
     }

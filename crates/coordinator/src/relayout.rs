@@ -62,6 +62,8 @@ const NEGLIGIBLE_BYTES: usize = 16 << 10;
 /// After this many, new transactions wait for one batch in [`THROTTLE_PERIOD`], then for two, and so on.
 const STALLED_ROUNDS_MAX: u32 = 2;
 const THROTTLE_PERIOD: u32 = 4;
+/// See [`Coordinator::limit_move_batches`].
+const BATCHES_PER_DOUBLING: u32 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
@@ -154,6 +156,7 @@ impl Coordinator {
     }
 
     /// Has moves take at most this many rows at a time, so that a few rows try all that many would.
+    /// In a long round of catch-up the limit keeps doubling.
     pub fn limit_move_batches(&self, rows_max: usize) {
         self.batch_rows_max.store(rows_max.max(1), Ordering::Relaxed);
     }
@@ -254,6 +257,12 @@ impl Mover {
         }
     }
 
+    /// For the next batch of catch-up. A limit that is set for tests must not keep a move from ending.
+    fn keys_max(&self) -> usize {
+        let rows_max = self.coordinator.batch_rows_max.load(Ordering::Relaxed);
+        rows_max.saturating_mul(2usize.saturating_pow(self.batches / BATCHES_PER_DOUBLING))
+    }
+
     async fn run(&mut self) -> kv::Result<()> {
         let (coordinator, site) = (self.coordinator.clone(), self.site.clone());
         while site.pursuit.lock().order == self.order && !site.leader.is_deposed() {
@@ -341,7 +350,7 @@ impl Mover {
             if self.stalled_rounds > STALLED_ROUNDS_MAX + self.batches % THROTTLE_PERIOD {
                 party.raise_fences(&all, Duration::ZERO, false).await?;
             }
-            let bytes = party.catch_up(&transition, round, backlog).await?;
+            let bytes = party.catch_up(&transition, round, backlog, self.keys_max()).await?;
             (self.batches, self.bytes) = (self.batches + 1, self.bytes + bytes);
             if backlog.has_keys() {
                 return Ok(if self.stalled_rounds > 0 {
@@ -401,7 +410,7 @@ impl Mover {
             return Ok(false);
         }
         while round.backlog.has_keys() {
-            party.catch_up(transition, open_round, &mut round.backlog).await?;
+            party.catch_up(transition, open_round, &mut round.backlog, self.keys_max()).await?;
             if round.backlog.has_keys() && env.now() > give_up {
                 return Ok(false);
             }

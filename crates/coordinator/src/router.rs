@@ -300,6 +300,9 @@ impl Router {
         row: Vec<u8>,
     ) -> kv::Result<()> {
         let is_fresh = self.fresh.take().is_some_and(|it| (it.0, &it.1[..]) == (index, key));
+        // Another key may have been claimed since this one was.
+        let may_be_fresh = is_fresh
+            || self.vouchers.has(key) && self.layout.scheme.placement(index).can_be_parent();
         self.vouchers.spend(key);
         let partitions = self.destination(party, index, key, &row).await?;
         // A new key is no argument of its statement, but its family may be.
@@ -311,7 +314,8 @@ impl Router {
         }
         self.route_key(&partitions, index, key)?;
         self.foresight.forget(index, key);
-        let op = Op::Insert { index, key: key.to_vec().into(), row: row.into() };
+        let op =
+            Op::Insert { index, key: key.to_vec().into(), row: row.into(), is_fresh: may_be_fresh };
         post_each(party, &partitions, op).await?;
         if let ([partition], 2..) = (&partitions[..], self.layout.owners_of_key(index, key).len()) {
             self.remember(index, key, *partition);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use parking_lot::{Mutex, MutexGuard};
 use rookery_history::{Answer, AttemptId, Counter, Failure, History, Key, LISTS, Mark, Step};
 use tracing::debug;
@@ -25,6 +25,13 @@ const RECENT: usize = 4;
 const BULK: (usize, usize) = (144, 64 << 10);
 /// Clients, and transactions for each.
 const STAMPEDE: (usize, usize) = (6, 4);
+/// Clients that insert through a handover, and the most transactions for each.
+const INSERTERS: (usize, usize) = (3, 24);
+/// Enough rounds of contention to last through a fence or two.
+const CONTENTIONS: usize = 16;
+/// A little less than a fence waits before it has readers give way.
+const BEFORE_THE_FENCE_INSISTS: std::ops::Range<Duration> =
+    Duration::from_millis(15)..Duration::from_millis(40);
 
 /// What the clients of one run share.
 pub struct Crowd {
@@ -150,6 +157,73 @@ impl Crowd {
             }
         };
         drop(Client::new(self, tenant).read_around(self.any_key(), overwrite).await);
+    }
+
+    /// H8. Clients insert without a pause, so that some wait at a fence and are the first under the new
+    /// layout. Some choose ids that the sequence has yet to reach.
+    pub async fn insert_until(self: &Arc<Self>, tenant: usize, is_over: impl Fn() -> bool) {
+        let clients = (0..INSERTERS.0).map(async |_| {
+            let mut client = Client::new(self, tenant);
+            client.manner = Some(Manner::Sideways);
+            for _ in (0..INSERTERS.1).take_while(|_| !is_over()) {
+                let attempt = client.begin(false);
+                if client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.is_ok() {
+                    drop(client.commit().await);
+                }
+            }
+        });
+        join_all(clients.collect::<Vec<_>>()).await;
+    }
+
+    /// One writer stays open, so that fences go up and come down again while others contend.
+    pub async fn contend_at_the_fence(self: &Arc<Self>, tenant: usize) {
+        let mut slow = Client::new(self, tenant);
+        let attempt = slow.begin(false);
+        if slow.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.is_err() {
+            return;
+        }
+        let mut clients = std::array::from_fn(|_| Client::new(self, tenant));
+        for _ in 0..CONTENTIONS {
+            if self.contend(&mut clients).await.is_err() {
+                break;
+            }
+        }
+        drop(slow.commit().await);
+    }
+
+    /// Two readers hold up a writer, and the second waits for that writer. When the first gives way,
+    /// that closes a cycle. The second then writes, though what it has read is no longer true.
+    async fn contend(&self, clients: &mut [Client; 3]) -> Result<(), Failure> {
+        let (env, dice) = (&self.fleet.outside, self.fleet.dice());
+        let (wanted, held) = (self.any_key(), self.any_key());
+        let get = |key| Step::Get { key, lists: [true; LISTS] };
+        let insert = |key| Step::Insert { key, birth: self.mark() };
+        let append = |key| Step::Append { key, list: 0, mark: self.mark() };
+        for client in clients.iter_mut() {
+            client.manner = Some(Manner::Plain);
+            client.begin(false);
+        }
+        let [first, second, writer] = clients;
+        let ready = [
+            first.step(get(wanted)).await.is_ok(),
+            second.step(get(wanted)).await.is_ok(),
+            writer.step(insert(held)).await.is_ok(),
+        ];
+        env.sleep(dice.spread(BEFORE_THE_FENCE_INSISTS)).await;
+        let writing = OptionFuture::from(ready[2].then_some(async {
+            writer.write(vec![insert(wanted), append(wanted)]).await?;
+            writer.commit().await
+        }));
+        let reading = OptionFuture::from(ready[1].then_some(async {
+            env.sleep(dice.spread(GLANCING) / 8).await;
+            second.step(get(held)).await
+        }));
+        if let (_, Some(Ok(_))) = join(writing, reading).await
+            && second.write(vec![append(wanted)]).await.is_ok()
+        {
+            drop(second.commit().await);
+        }
+        if ready[0] { first.commit().await } else { Err(Failure::Unknown) }
     }
 
     fn any_key(&self) -> Key {

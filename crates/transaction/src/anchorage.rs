@@ -248,8 +248,7 @@ impl LocalTransaction {
                 if waited
                     >= FENCE_READERS_AFTER.max(shared.locks.patience(running).min(patience / 2))
                 {
-                    shared.locks.ask_to_give_way(running);
-                    leader.announce(shared);
+                    leader.ask_to_give_way(shared, running);
                 }
                 if waited >= patience && force && shared.harbour.anchored.contains_key(&running) {
                     shared.harbour.leave(running);

@@ -80,10 +80,7 @@ impl Draining<'_> {
                     waited >= READERS_PATIENCE.max(shared.locks.patience(*owner).min(patience / 2))
                 };
                 for owner in Vec::from_iter(elders.extract_if(.., is_due)) {
-                    if shared.open.contains_key(&owner) && !shared.viewers.contains(&owner) {
-                        shared.locks.ask_to_give_way(owner);
-                        leader.announce(&mut shared);
-                    }
+                    leader.ask_to_give_way(&mut shared, owner);
                 }
                 let only_viewers = shared.open.keys().all(|it| shared.viewers.contains(it));
                 if only_viewers && shared.prepared.is_empty() || waited >= patience {

@@ -251,15 +251,35 @@ impl Leader {
         account: Option<Account>,
         version: Option<LayoutVersion>,
     ) -> kv::Result<LocalTransaction> {
-        let join = |shared: &mut Shared| match version {
+        self.open_under(version, Some(owner), account).await
+    }
+
+    /// Like [`Leader::begin`], for Rookery's own look at the rows that this partition has under one
+    /// version of the layout (R5).
+    pub async fn begin_under(
+        self: &Arc<Self>,
+        version: LayoutVersion,
+    ) -> kv::Result<LocalTransaction> {
+        self.open_under(Some(version), None, None).await
+    }
+
+    async fn open_under(
+        self: &Arc<Self>,
+        version: Option<LayoutVersion>,
+        owner: Option<Owner>,
+        account: Option<Account>,
+    ) -> kv::Result<LocalTransaction> {
+        let open = |shared: &mut Shared| match version {
             // The change may have been applied at the anchor, and be on its way here.
             Some(version) if version > shared.layout.version && shared.harbour.fence.is_some() => {
                 None
             }
             Some(version) if version != shared.layout.version => Some(Err(kv::Error::StaleLayout)),
-            _ => Some(self.open_transaction(shared, Some(owner), account)),
+            _ => Some(self.open_transaction(shared, owner, account)),
         };
-        self.until(join).await?
+        let mut transaction = self.until(open).await??;
+        transaction.layout_version = version;
+        Ok(transaction)
     }
 
     pub(crate) fn open_transaction(
@@ -432,6 +452,15 @@ impl Leader {
         view.get_or_insert_with(take).clone()
     }
 
+    /// Has a transaction that has only read give way. One that reads a view already is left alone:
+    /// it has no locks left to say what it has read, and its view must stay the one that it has.
+    pub(crate) fn ask_to_give_way(&self, shared: &mut Shared, owner: Owner) {
+        if shared.open.contains_key(&owner) && !shared.viewers.contains(&owner) {
+            shared.locks.ask_to_give_way(owner);
+            self.announce(shared);
+        }
+    }
+
     /// Passes on what the lock table has decided. It follows every change to the table.
     pub(crate) fn announce(&self, shared: &mut Shared) {
         while let Some((owner, verdict)) = shared.locks.verdicts.pop() {
@@ -440,7 +469,10 @@ impl Leader {
                 Verdict::Deadlock(error) => Err(error),
                 Verdict::GaveWay(reads, other_statement) => {
                     let view = self.view(shared);
-                    shared.gave_way.insert(owner, Kept { view, reads, other_statement });
+                    let kept = Kept { view, reads, other_statement };
+                    let is_first = shared.gave_way.insert(owner, kept).is_none();
+                    let is_wounded = shared.wounded.contains_key(&owner);
+                    assert!(is_first || is_wounded, "{owner:?} has given way twice");
                     shared.viewers.extend(shared.open.contains_key(&owner).then_some(owner));
                     shared.harbour.leave(owner);
                     Ok(())

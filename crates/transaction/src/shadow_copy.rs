@@ -45,7 +45,8 @@ pub struct CopyBatch {
     /// The rows are the target's whole share of this.
     pub range: KeyRange,
     pub rows: PackedRows,
-    /// Another source may have sent the same keys. The row that came first then stays.
+    /// Another source may have sent the same keys. The row that came first then stays, and the key is
+    /// noted as written, so that the next round finds out whether both sources still have it.
     pub may_repeat_keys: bool,
 }
 
@@ -142,9 +143,14 @@ impl Leader {
         if may_repeat_keys {
             let keys = Vec::from_iter(rows.iter().map(|&(key, _)| (shadow, key.to_vec().into())));
             let mut has = transaction.has_rows(&keys).await?.into_iter();
-            rows.retain(|_| has.next() == Some(false));
+            let changed = Shadowing::changed_keys_prefix(stream.shadowing.open_round, stream.index);
+            for (key, _) in rows.extract_if(.., |_| has.next() == Some(true)) {
+                transaction.put_record(Shadowing::CHANGES, &[&changed, key].concat(), &());
+            }
         }
-        if rows.iter().all(|(_, row)| row.len() <= INLINE_ROW_BYTES_MAX) {
+        if !transaction.has_writes()
+            && rows.iter().all(|(_, row)| row.len() <= INLINE_ROW_BYTES_MAX)
+        {
             return transaction.commit_copy(stream, &rows, range.end).await;
         }
         let rows = rows.iter().map(|(key, row)| (key.to_vec(), row.to_vec())).collect();

@@ -1,4 +1,14 @@
 //! One transaction at one leader.
+//!
+//! One that has only read may lose its locks, which is to *give way*. It then reads one view, and
+//! if it goes on to write, it locks its reads again and checks that they have not changed.
+//!
+//! GIVE-WAY-1. The view is taken while the locks still stand, so it agrees with all that was read.
+//! GIVE-WAY-2. A transaction gives way once. The locks that it loses then, and those that it would have
+//!             taken since, are the only record of its reads.
+//! GIVE-WAY-3. Only the columns that a lock names are checked. So a read must name every column that it
+//!             uses, even one that nobody changes without deleting the row.
+//! GIVE-WAY-4. The parts of a transaction across partitions give way together or not at all.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,7 +21,7 @@ use rookery_kv::{
     Savepoint, Scan, SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
     TransactionId, TransactionStatus, Wait, cells,
 };
-use rookery_layout::Account;
+use rookery_layout::{Account, LayoutVersion};
 use rookery_partition::{Command, State, Tally, View};
 use rookery_runtime::{NodeId, format};
 use tokio::sync::oneshot;
@@ -52,6 +62,8 @@ pub struct LocalTransaction {
     anchorage: Option<Anchorage>,
     /// Whether it is one part of a transaction across partitions.
     tethered: bool,
+    /// The layout that it was begun for, if it has no anchorage here to keep that from changing.
+    pub(crate) layout_version: Option<LayoutVersion>,
     /// The view that it will keep if the snapshot now being taken succeeds.
     candidate: Option<Arc<View>>,
     pub(crate) account: Option<Account>,
@@ -119,6 +131,7 @@ impl LocalTransaction {
             owner,
             anchorage: None,
             tethered: false,
+            layout_version: None,
             candidate: None,
             account,
             state: shared.state.clone(),
@@ -158,6 +171,10 @@ impl LocalTransaction {
     /// to, and while it has only read, a long wait for a lock ends in [`kv::Error::LockTimeout`].
     pub fn tether(&mut self, nudge: Nudge) -> kv::Result<()> {
         let mut shared = self.leader.lock()?;
+        // GIVE-WAY-4. A fence or a drain may have come by since it was opened.
+        if shared.viewers.contains(&self.owner) {
+            return Err(kv::Error::StaleLayout);
+        }
         shared.open.insert(self.owner, Some(nudge));
         shared.locks.set_role(self.owner, Role::Tethered);
         self.tethered = true;
@@ -167,7 +184,7 @@ impl LocalTransaction {
     /// Promises, before the first read, that the transaction will not write.
     pub fn declare_read_only(&mut self) {
         let leader = self.leader.clone();
-        if let Ok(mut shared) = leader.lock()
+        if let Ok(mut shared) = leader.lock_for(self.owner)
             && self.kept_view(&mut shared).is_none()
             && matches!(self.mode, Mode::Reading)
         {
@@ -195,6 +212,7 @@ impl LocalTransaction {
         let view = self.candidate.take().ok_or(kv::Error::LeaderLost)?;
         let mut shared = self.leader.lock()?;
         shared.check_unwounded(self.owner)?;
+        assert!(self.tethered && matches!(self.mode, Mode::Reading), "GIVE-WAY-2, GIVE-WAY-4");
         let other_statement = shared.locks.opposing_statement(self.owner).or(self.held_up_by);
         let reads = shared.locks.surrender(self.owner);
         self.mode = Mode::GaveWay(Kept { view, reads, other_statement });
@@ -413,6 +431,7 @@ impl LocalTransaction {
             {
                 let mut shared = leader.lock_for(self.owner)?;
                 if let Some(view) = self.kept_view(&mut shared) {
+                    assert!(to_write.is_none(), "a write needs its lock");
                     if let Mode::GaveWay(Kept { reads, .. }) = &mut self.mode
                         && reads.len() <= UNLOCKED_READS_MAX
                     {
@@ -591,7 +610,15 @@ impl LocalTransaction {
         }
         let leader = self.leader.clone();
         let mut shared = leader.lock_for(self.owner)?;
-        Ok(self.kept_view(&mut shared).unwrap_or_else(|| self.current_view(&mut shared)))
+        if let Some(view) = self.kept_view(&mut shared) {
+            return Ok(view);
+        }
+        // R5. A part outlives the layout if its anchor was lost, and this read leaves no lock
+        // whose confirmation would show that.
+        if self.layout_version.is_some_and(|version| version != shared.layout.version) {
+            return Err(kv::Error::StaleLayout);
+        }
+        Ok(self.current_view(&mut shared))
     }
 
     pub(crate) fn reader<'a>(&'a self, view: &'a Arc<View>, sees: Sees) -> Reader<'a> {
@@ -744,6 +771,7 @@ impl Transaction for LocalTransaction {
         {
             let leader = self.leader.clone();
             let mut shared = leader.lock()?;
+            shared.check_unwounded(self.owner)?;
             self.kept_view(&mut shared);
             shared.viewers.remove(&self.owner);
             shared.locks.set_role(self.owner, Role::Writer);

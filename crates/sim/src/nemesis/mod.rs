@@ -268,7 +268,8 @@ impl Nemesis {
                 join(self.crowd.stampede(tenant), self.strike_leader(partition)).await.0
             }
             Fault::Ambush => {
-                self.crowd.ambush(tenant, self.strike_leader(partition).map(drop)).await
+                let ambush = self.crowd.ambush(tenant, self.strike_leader(partition).map(drop));
+                join(ambush, self.pass_unique_key(tenant)).await.0
             }
             Fault::SchemaChange => drop(self.change_schema(tenant).await),
             Fault::Drain => drop(self.drain(machine).await),
@@ -377,6 +378,11 @@ impl Nemesis {
         };
         let splits = self.crowd.scenario.partitions > 1 && self.dice().one_in(2);
         join(change, OptionFuture::from(splits.then(|| self.relayout(tenant)))).await.0.ok()?
+    }
+
+    async fn pass_unique_key(&self, tenant: usize) -> Option<()> {
+        let passing = self.fleet.stack.operator()?.pass_unique_key(&self.fleet, tenant);
+        self.fleet.outside.timeout(SPELL.end, passing).await.ok()?
     }
 
     async fn change_cell(&self, tenant: usize) -> Option<()> {
@@ -582,7 +588,7 @@ impl Nemesis {
         self.state.lock().moving.remove(&partition);
     }
 
-    /// What is left undone, the next recovery finishes.
+    /// Half the time, some clients aim at its handover. What is left undone, the next recovery finishes.
     pub async fn relayout(&self, tenant: usize) {
         let fleet = &self.fleet;
         fleet.stack.order_split(tenant, Cut::draw(self.dice()));
@@ -597,7 +603,16 @@ impl Nemesis {
                 fleet.stack.cancel_split(fleet, tenant).await;
             }
         };
-        let _ = fleet.outside.timeout(SPELL.end, join(pursuit, cancellation)).await;
+        let moving = fleet.outside.timeout(SPELL.end, join(pursuit, cancellation)).shared();
+        let is_over = || moving.peek().is_some();
+        let company = async {
+            match self.dice().below(6) {
+                0 | 1 => self.crowd.insert_until(tenant, is_over).await,
+                2 => self.crowd.contend_at_the_fence(tenant).await,
+                _ => {}
+            }
+        };
+        let _ = join(moving.clone(), company).await;
     }
 
     pub async fn lull(&self, duration: Duration) {

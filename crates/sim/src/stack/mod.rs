@@ -117,6 +117,10 @@ pub trait Operator: Send + Sync {
     /// Makes some change that no client's statement minds.
     async fn change_schema(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()>;
 
+    /// Gives a unique key to another row between two reads of one transaction, which writes in
+    /// between. It panics if they find different rows.
+    async fn pass_unique_key(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()>;
+
     async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()>;
 
     /// Succeeds if `fleet status` has a node for each machine, and all are up.

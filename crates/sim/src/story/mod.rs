@@ -11,6 +11,8 @@
 mod crash_points;
 mod delays;
 mod followers;
+mod giving_way;
+mod handovers;
 mod inside;
 mod packets;
 mod snapshots;

@@ -15,7 +15,7 @@ use crate::stack::{Cut, Place, SqlSession};
 /// Longer than any answer takes, and shorter than it takes to replace a leader.
 const MOMENT: Duration = Duration::from_millis(200);
 
-async fn connect(fleet: &Arc<Fleet>, machine: usize, script: &str) -> SqlSession {
+pub async fn connect(fleet: &Arc<Fleet>, machine: usize, script: &str) -> SqlSession {
     let mut session = fleet.stack.operator().unwrap().connect(fleet, machine);
     session.run_script(script).await.unwrap();
     session

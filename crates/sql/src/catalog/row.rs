@@ -7,7 +7,7 @@
 //! An index entry's key is its parts, then the row's key unless the parts are unique by
 //! themselves. Its one cell is the row's key.
 
-use rookery_kv::{ColumnSet, cells};
+use rookery_kv::{ColumnId, ColumnSet, cells};
 use rookery_value::key::{self, Order};
 use rookery_value::{Result, Value, cell};
 
@@ -84,6 +84,10 @@ pub fn order(part: &IndexPart) -> Order {
 pub fn push_part(key: &mut Vec<u8>, part: &IndexPart, value: &Value) {
     key::encode(value, order(part), key);
 }
+
+/// The one cell of a secondary index's entry. Whoever follows it must name it in the entry's lock, or
+/// after giving way would not notice that a unique key has passed to another row.
+pub const POINTER: ColumnSet = ColumnSet::of(ColumnId(0));
 
 /// The key of the row that a secondary index's entry points to.
 pub fn pointer(entry: &[u8]) -> &[u8] {

@@ -24,6 +24,7 @@ use super::{
     TableSource,
 };
 use crate::catalog::Index;
+use crate::catalog::row::POINTER;
 use crate::expr::{Comparison, Expr, Op, SlotSet};
 
 pub(super) struct OpenClaim {
@@ -46,7 +47,7 @@ impl Planner<'_> {
         let mut scan = Scan {
             row: row.clone(),
             path: candidate.path,
-            entry_access: Access::EXISTS,
+            entry_access: Access::read(POINTER),
             access: Access::read(decoded),
             impatient: false,
             decoded,

@@ -23,6 +23,8 @@ use crate::plan::{Output, TableRow};
 use crate::tree::{self, each};
 
 const PROBE: Access = Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(0)));
+/// It writes a column that no entry has, so that it keeps out other probes and no query.
+const ENTRY_PROBE: Access = Access::new(row::POINTER, ColumnSet::of(ColumnId(62)));
 
 pub struct OnConflict {
     /// The unique indexes whose conflicts are handled.
@@ -170,7 +172,8 @@ impl OnConflict {
         let is_row = index.index.entries == target.table.rows;
         let access = match &self.update {
             Some(upsert) if is_row => PROBE | upsert.access,
-            _ => PROBE,
+            None if is_row => PROBE,
+            _ => ENTRY_PROBE,
         };
         let found =
             context.kv.get(index.index.entries, &key, access, Sees::Everything).await.sql()?;

@@ -683,6 +683,7 @@ impl LockTable {
     }
 
     fn evict(&mut self, reader: Owner) -> Vec<Owner> {
+        assert!(!self.is_writer(reader), "a writer keeps its locks");
         if self.role(reader) == Role::Tethered {
             self.verdicts.push((reader, Verdict::Nudged));
             return Vec::new();

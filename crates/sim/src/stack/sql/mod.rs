@@ -402,6 +402,24 @@ impl Operator for SqlStack {
         Some(())
     }
 
+    async fn pass_unique_key(&self, fleet: &Arc<Fleet>, tenant: usize) -> Option<()> {
+        const ASK: &str = "SELECT id::text FROM seats WHERE turn = 1";
+        self.run_script(fleet, tenant, schema::SEATS).await?;
+        let mut reader = SqlSession::new(fleet, &self.listing, tenant);
+        reader.begin(false);
+        reader.run_script("BEGIN").await.ok()?;
+        let before = reader.query(ASK, false).await.ok()?;
+        let seat = fleet.dice().below(schema::FAMILIES);
+        let pass = format!(
+            "UPDATE seats SET turn = NULL WHERE turn = 1; UPDATE seats SET turn = 1 WHERE id = {seat}"
+        );
+        self.run_script(fleet, tenant, &pass).await;
+        reader.query("UPDATE seats SET visits = visits + 1 WHERE id = 0", false).await.ok()?;
+        let after = reader.query(ASK, false).await.ok()?;
+        assert_eq!(before, after, "one transaction has found two rows under a unique key");
+        reader.commit().await.ok()
+    }
+
     async fn set_draining(&self, fleet: &Fleet, machine: usize, draining: bool) -> Option<()> {
         let name = machine.to_string();
         self.control(fleet, |it| async move { it.set_draining(&name, draining).await }).await?.ok()

@@ -38,6 +38,11 @@ pub const TABLES: &str = "
     CREATE SEQUENCE numbers;
     CREATE SEQUENCE ids";
 
+/// A table as large as `families`, in which one row has the `turn`.
+pub const SEATS: &str = "
+    CREATE TABLE IF NOT EXISTS seats (id int PRIMARY KEY, turn int UNIQUE, visits int DEFAULT 0);
+    INSERT INTO seats SELECT id, CASE id WHEN 0 THEN 1 END FROM families ON CONFLICT (id) DO NOTHING";
+
 /// Each can be made at any time, and leaves every index as large as one of the tables.
 pub const CHANGES: [&str; 16] = [
     "SELECT setval('witnesses_id_seq', greatest(nextval('witnesses_id_seq') - 3, 1))",

@@ -1,0 +1,93 @@
+//! Stories of readers that give way, and of what they may do afterwards.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_history::Failure;
+use rookery_kv::{self as kv, Access, Advice, IndexId, Sees, Transaction, cells};
+use rookery_layout::PartitionId;
+use rookery_transaction::{Leader, LocalTransaction};
+
+use super::inside::{create, once};
+use super::spread;
+use super::unlocked::connect;
+use crate::scenario::Workload;
+use crate::stack::Place;
+
+/// It belongs to no tenant, so the audit does not mind its rows.
+const APART: PartitionId = PartitionId(99);
+const INDEX: IndexId = IndexId(99);
+const FENCE_PATIENCE: Duration = Duration::from_millis(100);
+
+async fn begin(leader: &Arc<Leader>) -> LocalTransaction {
+    let (mut transaction, anchorage) = leader.anchor(None).await.unwrap();
+    transaction.moor(anchorage);
+    transaction.advise(Advice { patience: Duration::from_secs(2), ..Advice::default() });
+    transaction
+}
+
+async fn read(transaction: &mut LocalTransaction, key: &[u8]) -> Option<Vec<u8>> {
+    transaction.get(INDEX, key, Access::EXISTS, Sees::Everything).await.unwrap()
+}
+
+/// GIVE-WAY-2. When the fence has the first reader give way, the second is in a cycle with the writer.
+#[test]
+fn a_reader_that_a_fence_finds_to_have_given_way_still_knows_what_it_has_read() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, APART).await;
+        let leader = fleet.leader_of(APART).unwrap().1;
+        let (mut first, mut second) = (begin(&leader).await, begin(&leader).await);
+        let (mut writer, mut mover) = (begin(&leader).await, leader.begin(None).unwrap());
+        assert_eq!([read(&mut first, b"k").await, read(&mut second, b"k").await], [None, None]);
+        writer.insert(INDEX, b"j", cells::single(b"row")).await.unwrap();
+        let writing = async {
+            writer.insert(INDEX, b"k", cells::single(b"row")).await.unwrap();
+            writer.commit(None).await.unwrap();
+        };
+        let fence = mover.raise_fence(FENCE_PATIENCE, false);
+        let (_, _, is_drained) = futures::join!(writing, read(&mut second, b"j"), fence);
+        assert_eq!(is_drained, Ok(true));
+        drop(mover);
+        assert!(matches!(second.intend_to_write().await, Err(kv::Error::StaleRead(_))));
+    });
+}
+
+/// GIVE-WAY-4. It would read an old view at its anchor, and the present everywhere else.
+#[test]
+fn a_transaction_that_has_given_way_alone_does_not_become_a_part_of_a_larger_one() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, APART).await;
+        let leader = fleet.leader_of(APART).unwrap().1;
+        let (mut late, _anchorage) = leader.anchor(None).await.unwrap();
+        assert_eq!(leader.begin(None).unwrap().raise_fence(FENCE_PATIENCE, false).await, Ok(true));
+        assert_eq!(late.tether(Arc::new(|| {})), Err(kv::Error::StaleLayout));
+    });
+}
+
+/// GIVE-WAY-3. The index has the key before and after, and the columns that were read are unchanged.
+#[test]
+fn a_reader_that_gave_way_notices_that_a_unique_key_has_passed_to_another_row() {
+    const CARDS: &str = "CREATE TABLE cards (id int PRIMARY KEY, owner int UNIQUE, charged int);
+        INSERT INTO cards VALUES (1, 7), (2, NULL)";
+    const PASS: &str = "UPDATE cards SET owner = NULL WHERE owner = 7;
+        UPDATE cards SET owner = 7 WHERE id = 2";
+    const BACK: &str = "UPDATE cards SET owner = NULL; UPDATE cards SET owner = 7 WHERE id = 1";
+    for is_split in [false, true] {
+        once((Workload::Sql, 0), async move |fleet| {
+            if is_split {
+                spread(&fleet, Place::ByKey).await;
+            }
+            let mut other = connect(&fleet, 3, CARDS).await;
+            for keys in ["= 7", "IN (7, 8)", "> 0", "> 0 ORDER BY owner LIMIT 1"] {
+                let ask = format!("BEGIN; SELECT id FROM cards WHERE owner {keys}");
+                let mut reader = connect(&fleet, 3, &ask).await;
+                other.run_script(PASS).await.unwrap();
+                let charged = reader.query("INSERT INTO cards VALUES (3)", false).await;
+                assert!(matches!(charged, Err(Failure::Refused(_))), "{ask}: {charged:?}");
+                reader.run_script("ROLLBACK").await.unwrap();
+                other.run_script(BACK).await.unwrap();
+            }
+            other.run_script("DROP TABLE cards").await.unwrap();
+        });
+    }
+}

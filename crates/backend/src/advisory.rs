@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use rookery_coordinator::{Begun, Bond, TenantTransaction};
 use rookery_kv::{self as kv, Wait};
 use rookery_layout::{Account, TenantId};
+use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, Link};
 use rookery_sql::{AdvisoryLock, kv_error};
 use rookery_transaction::{Leader, Owner, Plea};

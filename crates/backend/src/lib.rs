@@ -10,7 +10,8 @@
 //! B1. Nothing that depends on data leaves until the leader is confirmed or the commit is durable.
 //! B2. A commit that writes leaves a receipt that holds the step's whole reply.
 //! B3. A transaction ends when its gateway's link breaks or its leader is deposed.
-//! B4. A panic in a statement ends that transaction and nothing else.
+//! B4. A panic anywhere in a step ends that transaction and nothing else, unless it may have broken
+//!     what others share ([`rookery_runtime::panic`]). The step is not sent again.
 //! B5. A step runs on its transaction's budget, and can be interrupted until it commits (R14).
 //!
 //! This crate knows nothing of connections, and between transactions keeps nothing of a session but
@@ -36,12 +37,14 @@ mod trace;
 pub mod wire;
 mod work;
 
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use rookery_cluster::{Cluster, Delays, LeaderService, Pace};
 use rookery_coordinator::Coordinator;
+use rookery_layout::Account;
 use rookery_runtime::{Caller, ServiceId, SharedEnv, SharedNetwork, format};
 use rookery_share::Shares;
 use rookery_transaction::{LatencyCounter, Leader, Resolution};
@@ -104,6 +107,17 @@ impl Backend {
         cluster.serve(ServiceId::Backend, Arc::new(backend));
         owners
     }
+
+    /// Runs the control plane's work on a tenant's catalog. The error is for the operator.
+    async fn examine<F: Future>(
+        &self,
+        account: Account,
+        work: Pin<&mut F>,
+    ) -> Result<F::Output, String> {
+        let budget = self.shares.budget(account.tenant);
+        let outcome = self.env.contain(pin!(budget.charge_polls(work))).await;
+        outcome.map_err(|_| "it met a bug in Rookery, and nothing has changed".to_owned())
+    }
 }
 
 #[async_trait]
@@ -128,15 +142,17 @@ impl LeaderService for Backend {
                 Action::Unlock { session } => drop(self.shelf.take_locks(session)),
                 Action::Rollback(transaction) => {
                     if let Some(open) = self.withdraw(transaction) {
-                        Box::pin(self.roll_back(open)).await;
+                        _ = self.env.contain(Box::pin(self.roll_back(open)).as_mut()).await;
                     }
                 }
                 Action::ResolveLayout(declaration, partitions) => {
                     let scheme = declared::answer(&leader, account, &declaration, partitions);
-                    reply = format::encode(&scheme.await);
+                    let scheme = self.examine(account, Box::pin(scheme).as_mut()).await;
+                    reply = format::encode(&scheme.unwrap_or_else(|error| Some(Err(error))));
                 }
                 Action::Cut(goal) => {
-                    reply = format::encode(&Box::pin(self.cut(&leader, account, goal)).await);
+                    let mut cut = Box::pin(self.cut(&leader, account, goal));
+                    reply = format::encode(&self.examine(account, cut.as_mut()).await.flatten());
                 }
                 Action::Resolve(ticket) => {
                     self.coordinator.attend(&leader);

@@ -4,8 +4,8 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rookery_layout::PartitionId;
+use rookery_runtime::panic::Mutex;
 use rookery_transaction::Owner;
 use rustc_hash::FxHashMap;
 

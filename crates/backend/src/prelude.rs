@@ -10,7 +10,6 @@
 //! P2. The first stays open until then. If the second fails in a way that applied nothing, the
 //!     first goes on, so the client sees no error that it would not have seen anyway.
 
-use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 
 use futures::FutureExt;
@@ -63,7 +62,7 @@ impl Backend {
             tokio::select! {
                 biased;
                 _ = self.shelf.stopped(step.id, &budget) => None,
-                agrees = AssertUnwindSafe(tab.pace(work)).catch_unwind() => agrees.unwrap_or(None),
+                agrees = tab.pace(work) => agrees,
             }
         };
         open.tab = Some(tab);
@@ -88,7 +87,7 @@ async fn agrees(
             witness: None,
             known_layout: step.layout,
         };
-        worker.catch_up(step.backlog);
+        worker.catch_up(step.backlog).ok()?;
         let progress = worker.work(step.work, Some(Then::Stay)).await;
         (matches!(progress, Ok(Progress::Done { .. })) && wire == *earlier.wire).then_some(())?;
     }

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use parking_lot::Mutex;
 use rookery_budget::{Budget, Stop, TenantMemory};
+use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Link, SharedEnv};
 use rustc_hash::FxHashMap;
 

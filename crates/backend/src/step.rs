@@ -1,20 +1,19 @@
 //! One step of a transaction, from finding it to deciding its fate. Rules B1 to B5 are kept here.
 
 use std::collections::BTreeMap;
-use std::panic::AssertUnwindSafe;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{OptionFuture, poll_fn};
 use rookery_budget::{Budget, Reservation, Stop, interruptible_polls, reserve};
 use rookery_coordinator::Begun;
 use rookery_kv as kv;
 use rookery_layout::{Account, PartitionId};
 use rookery_memory::Shortage;
+use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, Link, Moment};
 use rookery_share::{Errand, Tab};
 use rookery_sql::{self as sql, kv_error};
@@ -60,6 +59,8 @@ pub(crate) struct Open {
     pub attachment: Arc<Attachment>,
     pub state: sql::TransactionState,
     pub savepoints: Vec<sql::Savepoint>,
+    /// Not counting those that PostgreSQL would have committed at once.
+    pub has_run_statement: bool,
     /// The gateway bounds their number.
     pub portals: BTreeMap<PortalId, Box<Portal>>,
     /// The statement that is midway, if one is.
@@ -133,7 +134,13 @@ impl Backend {
             prolonged: Vec::new(),
             transaction: None,
         };
-        let reply = Bytes::from(self.conclude(&mut keeper, step).await);
+        let (transaction, mut is_committing) = (step.transaction.unwrap_or(step.id), false);
+        let reply =
+            self.env.contain(pin!(self.conclude(&mut keeper, step, &mut is_committing))).await;
+        let reply = Bytes::from(reply.unwrap_or_else(|Panicked| {
+            drop(self.withdraw(transaction));
+            encoded(&panicked(is_committing))
+        }));
         let is_told =
             || Reply::decode(reply.clone()).is_ok_and(|it| it.effects.holds_locks.is_some());
         if let Some(holdings) = keeper.holdings.and_then(|holdings| holdings.settle(is_told())) {
@@ -142,10 +149,16 @@ impl Backend {
         reply
     }
 
-    async fn conclude(&self, keeper: &mut Keeper<'_>, step: Step<'_>) -> Vec<u8> {
+    async fn conclude(
+        &self,
+        keeper: &mut Keeper<'_>,
+        step: Step<'_>,
+        is_committing: &mut bool,
+    ) -> Vec<u8> {
         let mut wire = Vec::with_capacity(REPLY_BYTES);
         let (transaction, then) = (step.transaction.unwrap_or(step.id), step.then);
         let following = step.following.len();
+        let ends_block = matches!(step.following.last(), Some(Work::Nothing));
         let (mut open, mut reply) = match self.run(keeper, step, &mut wire).await {
             Ok(ran) => ran,
             Err(reply) => return encoded(&reply),
@@ -157,7 +170,9 @@ impl Backend {
             let wire_bytes = wire.len();
             reply.fate = Fate::Committed;
             reply.append_to(&mut wire);
-            if !open.kv.has_writes() || wire.len() <= NOTE_BYTES_MAX {
+            // The gateway may have no room for a large reply, and must not fail after a COMMIT.
+            if wire.len() <= NOTE_BYTES_MAX || !(open.kv.has_writes() || ends_block) {
+                *is_committing = true;
                 // Boxed, since it would otherwise be most of the future of every step.
                 let budget = open.budget.clone();
                 return budget
@@ -166,7 +181,9 @@ impl Backend {
             }
             wire.truncate(wire_bytes);
         }
-        if let Err(error) = open.kv.confirm().await {
+        let budget = open.budget.clone();
+        let confirmed = budget.charge_polls(pin!(open.kv.confirm())).await;
+        if let Err(error) = confirmed {
             return encoded(&Reply::failure(kv_error(error)));
         }
         let stays = match reply.result {
@@ -211,16 +228,16 @@ impl Backend {
         let (witness, known_layout) = (step.witness.map(|term| (caller.node, term)), step.layout);
         let mut worker =
             Worker { open: &mut open, session: &mut session, wire, begins, witness, known_layout };
-        budget.charge(|| worker.catch_up(step.backlog));
-        let work = AssertUnwindSafe(async {
+        budget.charge(|| worker.catch_up(step.backlog))?;
+        let work = async {
             let work = pin!(worker.work_through(step.work, step.following, step.then));
             self.supervise(work, &budget, tab.as_mut(), resent.as_mut()).await
-        });
+        };
         let result = {
-            let work = pin!(OptionFuture::from(Some(work.catch_unwind())));
+            let work = pin!(OptionFuture::from(Some(work)));
             tokio::select! {
                 biased;
-                result = self.until_stopped(step.id, &budget, work) => result.map_err(|_| panicked())?,
+                result = self.until_stopped(step.id, &budget, work) => result,
                 () = caller.link.broken() => return Err(lost().into()),
                 () = leader.loses(owner) => return Err(lost().into()),
             }
@@ -274,12 +291,12 @@ impl Backend {
     }
 
     /// Runs `work` unless the step is cancelled or evicted first, and then frees what it held.
-    async fn until_stopped<T, Panic>(
+    async fn until_stopped<T>(
         &self,
         step: StepId,
         budget: &Budget,
-        mut work: Pin<&mut OptionFuture<impl Future<Output = Result<Result<T, Stop>, Panic>>>>,
-    ) -> Result<Result<T, Stop>, Panic> {
+        mut work: Pin<&mut OptionFuture<impl Future<Output = Result<T, Stop>>>>,
+    ) -> Result<T, Stop> {
         budget.label(step.label());
         let (mut stopped, mut has_waited) = (pin!(self.shelf.stopped(step, budget)), false);
         let outcome = poll_fn(|context| {
@@ -298,7 +315,7 @@ impl Backend {
             Err(stop) => stop,
         };
         Box::pin(self.shares.free(budget, || work.set(None.into()))).await;
-        Ok(Err(stop))
+        Err(stop)
     }
 
     /// B5.
@@ -349,6 +366,7 @@ impl Backend {
             resent: step.is_resent.then(Resent::new),
             tab: Some(tab),
             savepoints: Vec::new(),
+            has_run_statement: false,
             portals: BTreeMap::new(),
             stream: None,
             prolonged: Vec::new(),
@@ -447,7 +465,9 @@ fn is_short_of_memory(error: &Error) -> bool {
     error.message == sql::memory_error(Shortage::ForNow).message
 }
 
-fn panicked() -> Error {
-    tracing::error!("a statement panicked, and its transaction was rolled back");
-    Error::internal("the statement met a bug in Rookery, and its transaction was rolled back")
+/// B4. The ticket of a commit that had begun tells the gateway whether this error is true.
+fn panicked(was_committing: bool) -> Reply {
+    tracing::error!(was_committing, "a step panicked, and its transaction was ended");
+    let fate = if was_committing { Fate::Unknown } else { Fate::RolledBack };
+    Reply { fate, ..failure(kv_error(kv::Error::Panicked), true) }
 }

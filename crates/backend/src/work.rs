@@ -118,7 +118,12 @@ impl Worker<'_, '_, '_> {
     }
 
     /// Call it before anything that could stop the step: the gateway sends a backlog only once.
-    pub fn catch_up(&mut self, backlog: Backlog) {
+    /// So it is never interrupted, and takes little time and memory whatever the transaction holds.
+    pub fn catch_up(&mut self, backlog: Backlog) -> Result<()> {
+        let known = backlog.rollback_to.map_or(0, |depth| depth + 1).max(backlog.savepoints_kept);
+        if known > self.open.savepoints.len() {
+            return Err(Error::internal("the transaction has lost its savepoints"));
+        }
         for portal in backlog.closed {
             self.open.portals.remove(&portal);
         }
@@ -132,8 +137,9 @@ impl Worker<'_, '_, '_> {
             sql.release(released);
             savepoints.truncate(backlog.savepoints_kept);
         }
-        savepoints.resize_with(backlog.savepoints, || sql.savepoint());
+        savepoints.extend(sql.savepoints(backlog.savepoints.saturating_sub(savepoints.len())));
         self.open.savepoints = savepoints;
+        Ok(())
     }
 
     async fn prepare(&mut self, text: &str, declared: &[Option<Type>]) -> Result<Arc<Prepared>> {
@@ -173,6 +179,12 @@ impl Worker<'_, '_, '_> {
         self.open.kv.name_statement(query.text);
         self.schedule(&prepared, &arguments, self.begins && lone).await?;
         let outcome = self.sql().0.execute(&prepared, arguments).await?;
+        // A sequel commits all that came before it, and its pipeline may yet fail.
+        if self.open.has_run_statement && self.session.effects.sequel.is_some() {
+            let message = "CREATE INDEX CONCURRENTLY cannot be executed within a pipeline";
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.open.has_run_statement |= !std::mem::take(&mut self.open.state.stands_alone);
         // Not the plan's columns: the schema may have changed while the statement waited for it.
         let columns = if let Outcome::Rows(rows) = &outcome { Some(rows.columns()) } else { None };
         preface(self.wire, columns, query.shape, &output)?;

@@ -95,20 +95,26 @@ impl Backups {
             self.cluster.env().sleep(TURN_POLL).await;
         }
         let _slot = self.turns.slots.acquire().await;
-        let reply = match task {
-            _ if caller.link.is_broken() => Vec::new(),
-            Task::Take(order) => format::encode(&self.take(leader, &order).await),
-            Task::Load(source, part) => format::encode(&self.load(leader, &source, part).await),
-            Task::Unite(layout) => {
-                format::encode(&self.coordinator.unite(leader, layout).await.map_err(Error::from))
+        let work = async {
+            match task {
+                _ if caller.link.is_broken() => Vec::new(),
+                Task::Take(order) => format::encode(&self.take(leader, &order).await),
+                Task::Load(source, part) => format::encode(&self.load(leader, &source, part).await),
+                Task::Unite(layout) => format::encode(
+                    &self.coordinator.unite(leader, layout).await.map_err(Error::from),
+                ),
+                Task::NoteRestored => {
+                    format::encode(&leader.note_restored().await.map_err(Error::from))
+                }
+                Task::IsRestored => {
+                    format::encode(&leader.is_restored().await.map_err(Error::from))
+                }
             }
-            Task::NoteRestored => {
-                format::encode(&leader.note_restored().await.map_err(Error::from))
-            }
-            Task::IsRestored => format::encode(&leader.is_restored().await.map_err(Error::from)),
         };
+        let reply = self.cluster.env().contain(Box::pin(work).as_mut()).await;
         self.turns.busy.lock().remove(&leader.partition());
-        reply
+        let bug = || Err::<(), _>(Error::Refused("it met a bug in Rookery".into()));
+        reply.unwrap_or_else(|_| format::encode(&bug()))
     }
 }
 

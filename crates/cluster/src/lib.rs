@@ -18,10 +18,10 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
 use rookery_layout::PartitionId;
 use rookery_partition::{Event, Purpose};
 use rookery_runtime::format::Format;
+use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_storage::{self as storage, Log, Store};
 use rookery_transaction::{LatencyCounter, Leader};

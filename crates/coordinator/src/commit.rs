@@ -13,10 +13,12 @@
 //! If anything in steps 4 and 5 is lost, any writer can [`Coordinator::settle`] the rest.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rookery_budget::Budget;
 use rookery_cluster::RouteError;
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
@@ -26,7 +28,7 @@ use tokio::sync::oneshot;
 
 use crate::member::{Member, Place};
 use crate::op::Op;
-use crate::participant::{Notice, Request};
+use crate::participant::{Notice, Request, charge};
 use crate::party::{Mode, Party};
 use crate::{Coordinator, SEARCH_MAX};
 
@@ -40,6 +42,7 @@ struct Round {
     anchorage: Option<Anchorage>,
     tally: Tally,
     receipt: Option<Receipt>,
+    budget: Option<Budget>,
 }
 
 impl Party {
@@ -88,7 +91,8 @@ impl Party {
             return here.commit_counting(receipt, tally).await;
         }
         let (coordinator, (told, outcome)) = (self.terms.coordinator.clone(), oneshot::channel());
-        let round = Round { coordinator, here, others, anchorage, tally, receipt };
+        let budget = Budget::current();
+        let round = Round { coordinator, here, others, anchorage, tally, receipt, budget };
         self.terms.coordinator.env.spawn(round.run(told));
         outcome.await.unwrap_or(Err(kv::Error::OutcomeUnknown))
     }
@@ -110,7 +114,7 @@ impl Party {
 
 impl Round {
     async fn run(self, told: oneshot::Sender<kv::Result<()>>) {
-        let Round { coordinator, here, others, anchorage, tally, receipt } = self;
+        let Round { coordinator, here, others, anchorage, tally, receipt, budget } = self;
         let (leader, owner) = (here.leader().clone(), here.owner());
         let writers: Vec<_> = others.iter().map(|it| it.0).chain([owner.anchor]).collect();
         let request = Request::Prepare(owner, writers.clone());
@@ -121,7 +125,10 @@ impl Round {
                 Err(RouteError::Unavailable | RouteError::Gone) => Err(kv::Error::LeaderLost),
             }
         }));
-        let (remote, local) = futures::join!(remote, here.prepare(writers.clone(), tally, receipt));
+        let local = pin!(here.prepare(writers.clone(), tally, receipt));
+        let local = pin!(charge(budget, local));
+        let (remote, local) = futures::join!(remote, coordinator.env.contain(local));
+        let local = local.unwrap_or(Err(kv::Error::OutcomeUnknown));
         let failures: Vec<_> = remote.into_iter().chain([local]).filter_map(Result::err).collect();
         // One refusal is a prepare that will never be. Short of that, a failure may yet commit.
         let refusal = failures.iter().find(|&error| *error != kv::Error::OutcomeUnknown);

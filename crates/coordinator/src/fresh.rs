@@ -26,10 +26,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use rookery_kv::{self as kv, Access, IndexId, KeyRange, Sees, Transaction};
 use rookery_layout::{Layout, LayoutVersion};
 use rookery_runtime::Moment;
+use rookery_runtime::panic::Mutex;
 use rookery_transaction::{LocalTransaction, Streak};
 use rookery_value::Value;
 use rookery_value::key::{self, Order};

@@ -49,10 +49,10 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rookery_cluster::{Cluster, RouteError};
 use rookery_kv as kv;
 use rookery_layout::PartitionId;
+use rookery_runtime::panic::Mutex;
 use rookery_runtime::{NodeId, ServiceId, SharedEnv, format};
 use rookery_share::Shares;
 use rookery_transaction::Owner;

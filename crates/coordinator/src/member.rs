@@ -185,8 +185,9 @@ impl Member {
 }
 
 fn unless_lost<T>(answer: kv::Result<T>) -> kv::Result<kv::Result<T>> {
+    use kv::Error::{Evicted, LeaderLost, Panicked, StaleLayout};
     match answer {
-        Err(lost @ (kv::Error::LeaderLost | kv::Error::StaleLayout)) => Err(lost),
+        Err(lost @ (LeaderLost | StaleLayout | Panicked | Evicted)) => Err(lost),
         answer => Ok(answer),
     }
 }

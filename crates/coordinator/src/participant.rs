@@ -1,14 +1,16 @@
 //! What a partition's leader does for the tenant's other partitions.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use rookery_budget::Budget;
 use rookery_cluster::LeaderService;
 use rookery_kv::{self as kv, IndexId, SequenceId, SequenceRule, SequenceState, TransactionId};
 use rookery_layout::{Account, LayoutVersion, PartitionId, Scheme, Transition};
+use rookery_runtime::panic::Panicked;
 use rookery_runtime::{Caller, NodeId, Service, format};
 use rookery_transaction::{
     CopyBatch, CopyStream, Counters, Drawn, IndexKey, Insistence, Leader, Owner, Shadowing, Tally,
@@ -116,13 +118,37 @@ impl LeaderService for Services {
             self.0.cluster.network().sever(caller.node);
             return Bytes::new();
         };
-        let (coordinator, site) = (&self.0, self.0.site(&leader));
+        let site = self.0.site(&leader);
+        let (guest, error) = match &request {
+            Request::Work(work) => (Some(work.owner), kv::Error::Panicked),
+            // Its entry may be in the log already.
+            Request::Prepare(..) => (None, kv::Error::OutcomeUnknown),
+            // These change what the partition's transactions share, in several steps.
+            Request::Inquire(_)
+            | Request::Decide(..)
+            | Request::Relayout(..)
+            | Request::Abandon(_)
+            | Request::AcceptCopy(_) => return Box::pin(self.serve(&site, caller, request)).await,
+            _ => (None, kv::Error::Panicked),
+        };
+        let answer = self.0.env.contain(pin!(self.serve(&site, caller, request))).await;
+        answer.unwrap_or_else(|Panicked| {
+            drop(guest.and_then(|owner| site.take_guest(owner)));
+            reply(Err::<(), _>(error))
+        })
+    }
+
+    fn serves_while_draining(&self) -> bool {
+        true
+    }
+}
+
+impl Services {
+    async fn serve(&self, site: &Arc<Site>, caller: Caller, request: Request) -> Bytes {
+        let (coordinator, site, leader) = (&self.0, site.clone(), site.leader.clone());
         match request {
             Request::Work(work) => reply(coordinator.work(&site, caller, work).await),
-            Request::Prepare(owner, writers) => reply(match site.take_guest(owner) {
-                Some(transaction) => transaction.prepare(writers, Tally::default(), None).await,
-                None => Err(kv::Error::LeaderLost),
-            }),
+            Request::Prepare(owner, writers) => reply(prepare(&site, owner, writers).await),
             Request::Interrupt(owner) => reply(leader.interrupt(owner)),
             Request::IsOpen(owner) => reply(Ok(coordinator.anchored.lock().contains_key(&owner))),
             Request::Inquire(owner) => reply(leader.inquire(owner).await),
@@ -177,9 +203,18 @@ impl LeaderService for Services {
             }
         }
     }
+}
 
-    fn serves_while_draining(&self) -> bool {
-        true
+async fn prepare(site: &Site, owner: Owner, writers: Vec<PartitionId>) -> kv::Result<()> {
+    let budget = site.budget_of(owner);
+    let transaction = site.take_guest(owner).ok_or(kv::Error::LeaderLost)?;
+    charge(budget, pin!(transaction.prepare(writers, Tally::default(), None))).await
+}
+
+pub(crate) async fn charge<F: Future>(budget: Option<Budget>, work: Pin<&mut F>) -> F::Output {
+    match budget {
+        Some(budget) => budget.charge_polls(work).await,
+        None => work.await,
     }
 }
 
@@ -231,7 +266,16 @@ impl Coordinator {
             }
             let mut transaction = site.leader.join(owner, account, version).await?;
             transaction.tether(self.nudge(node, owner))?;
-            site.admit_guest(caller, transaction);
+            // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
+            // the step could wait for a turn that had been given to this call, which only it can run.
+            let payer = self.shares.get().zip(account).filter(|_| node != self.me());
+            let budget = payer.map(|(shares, account)| shares.budget(account.tenant));
+            site.admit_guest(caller, transaction, budget);
+        }
+        let budget = site.budget_of(owner);
+        if budget.as_ref().is_some_and(Budget::is_evicted) {
+            drop(site.take_guest(owner));
+            return Err(kv::Error::Evicted);
         }
         let mut transaction = site.borrow_guest(owner).ok_or(kv::Error::LeaderLost)?;
         let witnessed = witness.is_some_and(|term| transaction.is_witnessed(node, term));
@@ -244,14 +288,12 @@ impl Coordinator {
             return Err(error);
         }
         let op = if witnessed && matches!(op, Op::Reconfirm) { Op::Flush } else { op };
-        // A call from this node runs inside its anchor's step, which is paced already. Paced twice,
-        // the step could wait for a turn that had been given to this call, which only it can run.
-        let payer = self.shares.get().zip(transaction.account()).filter(|_| node != self.me());
+        let payer = self.shares.get().zip(transaction.account()).zip(budget);
         let answer = {
             let work = pin!(Op::apply_all(queued, op, &mut transaction, self, &site.ceilings));
             match payer {
-                Some((shares, account)) => {
-                    shares.tab(account, Some(&site.leader), node).serve(work).await
+                Some(((shares, account), budget)) => {
+                    shares.tab(account, Some(&site.leader), node).serve(&budget, work).await
                 }
                 None => work.await,
             }

@@ -11,9 +11,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
+use rookery_budget::Budget;
 use rookery_kv::{self as kv, IndexId, IndexSize};
 use rookery_layout::PartitionId;
+use rookery_runtime::panic::Mutex;
 use rookery_runtime::{Caller, Moment};
 use rookery_transaction::{Leader, LocalTransaction, Owner};
 
@@ -52,15 +53,25 @@ struct Guest {
     /// `None` while a request is using it.
     transaction: Option<LocalTransaction>,
     anchor: Caller,
+    /// What it holds here counts against this, unless its anchor is on this node and has one already.
+    budget: Option<Budget>,
     heard_at: Option<Moment>,
 }
 
 impl Site {
-    pub fn admit_guest(&self, anchor: Caller, transaction: LocalTransaction) {
+    pub fn admit_guest(
+        &self,
+        anchor: Caller,
+        transaction: LocalTransaction,
+        budget: Option<Budget>,
+    ) {
         let owner = transaction.owner();
-        self.guests
-            .lock()
-            .insert(owner, Guest { transaction: Some(transaction), anchor, heard_at: None });
+        let guest = Guest { transaction: Some(transaction), anchor, budget, heard_at: None };
+        self.guests.lock().insert(owner, guest);
+    }
+
+    pub fn budget_of(&self, owner: Owner) -> Option<Budget> {
+        self.guests.lock().get(&owner)?.budget.clone()
     }
 
     pub fn borrow_guest(&self, owner: Owner) -> Option<LocalTransaction> {
@@ -213,8 +224,12 @@ impl Coordinator {
     }
 
     fn check_guests(&self, site: &Site, now: Moment) {
-        let (mut orphans, mut silent) = (Vec::new(), Vec::new());
+        let (mut orphans, mut silent, mut evicted) = (Vec::new(), Vec::new(), Vec::new());
         for (&owner, guest) in site.guests.lock().iter_mut() {
+            // It stays listed, so that its anchor can be told why.
+            if guest.budget.as_ref().is_some_and(Budget::is_evicted) {
+                evicted.extend(guest.transaction.take());
+            }
             if guest.anchor.link.is_broken() {
                 orphans.push(owner);
             } else if now - *guest.heard_at.get_or_insert(now) >= NEGLECT_MAX {
@@ -222,6 +237,7 @@ impl Coordinator {
                 silent.push((owner, guest.anchor.node));
             }
         }
+        drop(evicted);
         orphans.into_iter().for_each(|owner| site.end_guest(owner));
         for (owner, node) in silent {
             self.notify(node, &Notice::StillThere(site.leader.partition(), owner));

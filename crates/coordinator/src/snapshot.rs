@@ -7,13 +7,14 @@
 //! Only when every gate proves to have stayed closed, under the one true leader, are the views one
 //! state (hazard H4). Otherwise the attempt is void, and is made again.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rookery_kv::{self as kv, SchemaVersion};
 use rookery_runtime::NodeId;
+use rookery_runtime::panic::Mutex;
 use rookery_transaction::{Nudge, Owner};
 
 use crate::Coordinator;
@@ -53,6 +54,7 @@ impl Coordinator {
     pub(crate) fn nudged(&self, owner: Owner) {
         let cell = self.anchored.lock().get(&owner).cloned();
         let Some(cell) = cell else { return };
+        let env = self.env.clone();
         // On a task of its own, since a nudge may come from under a leader's mutex.
         self.env.spawn(async move {
             if let Some(cell) = cell.upgrade()
@@ -60,7 +62,8 @@ impl Coordinator {
             {
                 let mut party = cell.party.lock().await;
                 // It will not be nudged again, so if it cannot give way it must go.
-                if let Err(error) = party.give_way().await {
+                let given = env.contain(pin!(party.give_way())).await;
+                if let Err(error) = given.unwrap_or(Err(kv::Error::Panicked)) {
                     party.disband(error);
                 }
             }

@@ -1,6 +1,7 @@
 //! A transaction in a split tenant: each read and write goes to the partitions that own its key.
 //! The `router` works out which those are.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -38,7 +39,7 @@ pub(crate) struct SplitTransaction {
     site: Arc<Site>,
     router: Router,
     /// What was asked for without waiting, and goes to the party before anything else does.
-    unsent: Vec<Unsent>,
+    unsent: VecDeque<Unsent>,
     savepoints: usize,
     spares: Spares,
     /// It has drawn at its anchor. A home that is asked from elsewhere confirms each draw itself.
@@ -92,7 +93,7 @@ impl SplitTransaction {
             coordinator,
             site,
             router,
-            unsent: Vec::new(),
+            unsent: VecDeque::new(),
             savepoints: 0,
             spares: Spares::default(),
             drew_here: false,
@@ -179,13 +180,13 @@ impl SplitTransaction {
     }
 
     pub fn abandon_writes(&mut self) {
-        self.unsent.push(Unsent::Abandon);
+        self.unsent.push_back(Unsent::Abandon);
     }
 
     pub fn mark(&mut self, mark: Mark) {
         self.router.merges.clear();
         (self.router.foresight, self.spares) = Default::default();
-        self.unsent.push(Unsent::Mark(mark));
+        self.unsent.push_back(Unsent::Mark(mark));
     }
 
     pub async fn party(&mut self) -> kv::Result<MutexGuard<'_, Party>> {
@@ -196,7 +197,7 @@ impl SplitTransaction {
         let mut party = self.cell.party.lock().await;
         party.check()?;
         // If this is cancelled, what is left must not be lost.
-        while let Some(unsent) = self.unsent.first() {
+        while let Some(unsent) = self.unsent.front() {
             match *unsent {
                 Unsent::Mark(mark) => party.mark(mark),
                 Unsent::Abandon => party.abandon_writes(),
@@ -208,7 +209,7 @@ impl SplitTransaction {
                     }
                 }
             }
-            self.unsent.remove(0);
+            self.unsent.pop_front();
         }
         Ok((party, &mut self.router))
     }
@@ -426,8 +427,10 @@ impl Transaction for SplitTransaction {
 
     /// Unlike other marks it comes within a statement, whose scans and reads ahead must go on.
     fn set_plain_read(&mut self, is_plain: bool) {
-        self.unsent.pop_if(|last| matches!(last, Unsent::Mark(Mark::PlainRead(_))));
-        self.unsent.push(Unsent::Mark(Mark::PlainRead(is_plain)));
+        if let Some(Unsent::Mark(Mark::PlainRead(_))) = self.unsent.back() {
+            self.unsent.pop_back();
+        }
+        self.unsent.push_back(Unsent::Mark(Mark::PlainRead(is_plain)));
     }
 
     fn declare_random(&mut self, key: &[u8]) {
@@ -526,7 +529,7 @@ impl Transaction for SplitTransaction {
     fn discard(&mut self, index: IndexId) {
         self.wrote = true;
         self.growth.free(index, self.site.size(index).bytes);
-        self.unsent.push(Unsent::Discard(index));
+        self.unsent.push_back(Unsent::Discard(index));
     }
 
     fn savepoint(&mut self) -> Savepoint {

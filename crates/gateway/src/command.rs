@@ -156,7 +156,7 @@ impl Session {
         let tag = match class {
             Class::Set { setting, local } => self.set(setting, *local, last).await?,
             Class::Show(name) => self.show(name.as_deref()),
-            Class::Discard(what) => self.discard(*what).await?,
+            Class::Discard(what) => self.discard(*what, last).await?,
             Class::Prepare { name, parameter_types, query } => {
                 self.prepare(name, parameter_types, query).await?
             }
@@ -195,7 +195,7 @@ impl Session {
         wire::preface(&mut self.client.output, wanted.preface, columns, &wanted.formats);
     }
 
-    async fn discard(&mut self, what: Discard) -> Result<&'static str> {
+    async fn discard(&mut self, what: Discard, last: bool) -> Result<&'static str> {
         Ok(match what {
             Discard::All if self.block.is_shared() => {
                 let message = "DISCARD ALL cannot run inside a transaction block";
@@ -206,7 +206,8 @@ impl Session {
                 self.statements.deallocate(None)?;
                 self.settings.reset_all()?;
                 self.remote.unlock().await;
-                self.discard_temporary().await?;
+                // As in PostgreSQL, it commits at once at the head of a pipeline.
+                self.discard_temporary(true).await?;
                 self.drawn = Default::default();
                 "DISCARD ALL"
             }
@@ -216,7 +217,7 @@ impl Session {
             }
             // Plans belong to the leader and are always current.
             Discard::Plans => "DISCARD PLANS",
-            Discard::Temporary => self.discard_temporary().await.map(|()| "DISCARD TEMP")?,
+            Discard::Temporary => self.discard_temporary(last).await.map(|()| "DISCARD TEMP")?,
         })
     }
 

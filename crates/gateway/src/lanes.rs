@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use parking_lot::Mutex;
 use rookery_runtime::UnixMicros;
+use rookery_runtime::panic::Mutex;
 use rookery_transaction::Ticket;
 
 /// A lane that its last commit may still have locked rests until this many more have joined it.

@@ -39,19 +39,17 @@ mod survey;
 mod temporary;
 mod watch;
 
-use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use rookery_backend::Owners;
 use rookery_cluster::Cluster;
 use rookery_control::{Connections, Control, Strikes, Tenants};
 use rookery_guard::{Certificates, Lobby, Origin};
+use rookery_runtime::panic::Panicked;
 use rookery_runtime::{ServiceId, SharedEnv};
 use rookery_share::Shares;
-use rookery_value::Error;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use atlas::Atlas;
@@ -163,9 +161,19 @@ impl Gateway {
         };
         let mut session = Session::new(self.clone(), client, admission);
         let share = session.share.clone();
-        let ending = share.run(pin!(AssertUnwindSafe(session.converse()).catch_unwind())).await;
-        let bug = || Some(Error::internal("the session met a bug in Rookery"));
-        session.end(ending.map_or_else(|_| bug(), Result::err)).await;
+        let ending = {
+            let conversation = pin!(session.converse());
+            self.env.contain(pin!(share.run(conversation))).await
+        };
+        let reason = match ending {
+            Ok(ending) => ending.err(),
+            Err(Panicked) => {
+                // Its last message may be half written.
+                session.client.output.clear();
+                Some(Box::pin(session.remote.abandon()).await)
+            }
+        };
+        session.end(reason).await;
     }
 
     pub fn sessions(&self) -> usize {

@@ -9,6 +9,7 @@
 //! O5. The gateway retries only a transaction's first step. The client has then seen nothing of
 //!     the transaction, so nothing that it has seen can change.
 //!     One that was lost with its leader is sent again once, marked, and gets a small budget.
+//!     One that panicked is not sent again.
 //! O6. A request is never abandoned. To stop a step, the leader is asked to, and its answer awaited.
 //! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then
 //!     keeps nobody waiting: neither O3's half minute nor O5's retries apply.
@@ -45,6 +46,9 @@ const PAUSE_MAX: Duration = Duration::from_millis(50);
 /// Enough for most requests, so that they are allocated once.
 const REQUEST_BYTES: usize = 640;
 
+/// How often a step that was abandoned is told to stop.
+const ABANDON_ROUNDS: usize = 20;
+
 /// A transaction that has read more than this stays where it began.
 const PRELUDE_BYTES_MAX: usize = 8 << 10;
 
@@ -62,6 +66,10 @@ pub struct Remote {
     /// All the steps of a transaction that is adrift, and otherwise none.
     prelude: Vec<Earlier>,
     pub backlog: Backlog,
+    /// The transaction of a step whose reply has yet to be acted on.
+    in_flight: Option<StepId>,
+    /// A ticket has gone out since the client was last answered in full.
+    pub may_owe_outcome: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,6 +106,8 @@ impl Remote {
             state,
             prelude: Vec::new(),
             backlog,
+            in_flight: None,
+            may_owe_outcome: false,
         }
     }
 
@@ -290,6 +300,9 @@ impl Remote {
             (ending == Ending::Commit).then(|| self.gateway.lanes.issue(watch.env.wall_clock()));
         step.then = ticket.map_or(step.then, Then::Commit);
 
+        self.may_owe_outcome |= ticket.is_some();
+        self.in_flight = Some(step.transaction.unwrap_or(step.id));
+
         let mut alarm = None;
         let answer = tokio::select! {
             biased;
@@ -320,9 +333,15 @@ impl Remote {
             Err(RouteError::Unavailable) => (None, Reply::failure(self.leaderless())),
         };
         if reply.fate == Fate::Unknown {
+            let if_aborted = match reply.result {
+                Err(error) if reply.effects.refused => {
+                    Reply { effects: reply.effects, ..error.into() }
+                }
+                _ => failed_over(),
+            };
             reply = match ticket {
-                Some(ticket) => Box::pin(self.resolve(ticket)).await,
-                None => failed_over(),
+                Some(ticket) => Box::pin(self.resolve(ticket, if_aborted)).await,
+                None => if_aborted,
             };
             reply.effects.refused |= was_lost && std::mem::replace(&mut step.is_resent, true);
         }
@@ -337,6 +356,12 @@ impl Remote {
                 .connections
                 .count_commit(node == Some(self.gateway.cluster.network().me()));
         }
+        self.follow_reply(step, &reply, node);
+        reply
+    }
+
+    /// `node` is the one that answered.
+    fn follow_reply(&mut self, step: &Step<'_>, reply: &Reply, node: Option<NodeId>) {
         if let Some(holds) = reply.effects.holds_locks {
             self.locks_at = holds.then_some(self.anchor);
         }
@@ -350,7 +375,25 @@ impl Remote {
             (Fate::RolledBack, _) if self.is_begun() => State::Lost,
             _ => State::Unbegun,
         };
-        reply
+        self.in_flight = None;
+    }
+
+    /// After a panic in the session, which may have dropped a request against O6. Ends what that
+    /// has left at the leader, and returns what the client is to be told.
+    pub async fn abandon(&mut self) -> Error {
+        if let Some(transaction) = self.in_flight.take() {
+            for _ in 0..ABANDON_ROUNDS {
+                _ = self.call(Action::Cancel(self.last_step)).await;
+                self.gateway.env.sleep(PAUSE_MAX).await;
+                _ = self.call(Action::Rollback(transaction)).await;
+            }
+            self.locks_at.get_or_insert(self.anchor);
+        }
+        if self.may_owe_outcome {
+            let message = "the session met a bug in Rookery, and its commit's outcome is not known";
+            return Error::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message);
+        }
+        Error::internal("the session met a bug in Rookery")
     }
 
     async fn keep_cancelling(&self) -> Infallible {
@@ -360,7 +403,7 @@ impl Remote {
         }
     }
 
-    async fn resolve(&mut self, ticket: Ticket) -> Reply {
+    async fn resolve(&mut self, ticket: Ticket, if_aborted: Reply) -> Reply {
         let env = self.gateway.env.clone();
         let ask = async {
             loop {
@@ -369,7 +412,7 @@ impl Remote {
                 match self.call_leader(Action::Resolve(ticket)).await {
                     Ok((_, bytes)) => match format::decode::<rookery_kv::Result<_>>(&bytes) {
                         Ok(Ok(Verdict::Committed(note))) => return Reply::decode(note).ok(),
-                        Ok(Ok(Verdict::Aborted)) => return Some(failed_over()),
+                        Ok(Ok(Verdict::Aborted)) => return Some(if_aborted),
                         Ok(Ok(Verdict::Expired)) => return None,
                         Ok(Err(_)) | Err(_) => {}
                     },

@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rookery_backend::survey::{Interruption, SessionStatus};
 use rookery_budget::Budget;
 use rookery_control::{Connections, Tenants};
 use rookery_layout::TenantId;
+use rookery_runtime::panic::Mutex;
 use rookery_runtime::{
     Caller, CellId, NodeId, NodeInfo, Service, ServiceId, SharedNetwork, UnixMicros, format,
 };

@@ -220,6 +220,7 @@ impl Session {
         self.client.output.send(ReadyForQuery::new(status));
         self.retire_when_ready()?;
         self.client.flush().await?;
+        self.remote.may_owe_outcome = false;
         self.client.shrink();
         Ok(())
     }

@@ -10,6 +10,7 @@
 //! SURVEY-3. All who were waiting with the same question when a survey began share its answers.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -72,11 +73,14 @@ struct Latest {
 impl Service for Surveys {
     async fn answer(&self, _caller: Caller, request: Bytes) -> Bytes {
         let Ok(request) = format::decode::<SurveyRequest>(&request) else { return Bytes::new() };
-        match request.extent {
-            Extent::Fleet(surveyor) => self.take_turn(surveyor, request).await,
-            Extent::Cell => format::encode(&self.ask_own_cell(&request).await).into(),
-            Extent::Node => self.answer_here(request).into(),
-        }
+        let answer = pin!(async {
+            match request.extent {
+                Extent::Fleet(surveyor) => self.take_turn(surveyor, request).await,
+                Extent::Cell => format::encode(&self.ask_own_cell(&request).await).into(),
+                Extent::Node => self.answer_here(request).into(),
+            }
+        });
+        self.cluster.env().contain(answer).await.unwrap_or_default()
     }
 }
 

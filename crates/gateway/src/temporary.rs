@@ -26,7 +26,8 @@ impl Session {
         }
     }
 
-    pub async fn discard_temporary(&mut self) -> Result<()> {
+    /// Unless it is the `last` of its transaction, it commits with what follows.
+    pub async fn discard_temporary(&mut self, last: bool) -> Result<()> {
         if self.temporary_schema.is_none() {
             return Ok(());
         }
@@ -35,7 +36,7 @@ impl Session {
             Query { text: "DISCARD TEMP", declared: Default::default(), arguments, shape: None };
         let wanted = Wanted { formats: Formats::default(), preface: Preface::Nothing, limit: None };
         let work = Work::Execute(query, wanted.of(self.portals.new_id()));
-        let is_alone = !self.block.is_shared() && !self.remote.is_begun();
+        let is_alone = last && !self.block.is_shared() && !self.remote.is_begun();
         self.step(work, if is_alone { Ending::Commit } else { Ending::Stay }).await?;
         self.temporary_schema.take_if(|_| is_alone);
         Ok(())
@@ -48,7 +49,7 @@ impl Session {
         self.seat.signal.forget_cancel();
         self.statement_deadline = Some(self.gateway.env.now() + CLEANING_LIMIT);
         while self
-            .discard_temporary()
+            .discard_temporary(true)
             .await
             .is_err_and(|error| error.state != SqlState::DATABASE_DROPPED)
             && self.watch().check().is_ok()

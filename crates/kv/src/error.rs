@@ -47,6 +47,10 @@ pub enum Error {
     NoRoomToSpill(String),
     #[error("snapshot too old: this database has too many transactions that read old snapshots")]
     SnapshotTooOld,
+    #[error("the statement met a bug in Rookery, and its transaction was rolled back")]
+    Panicked,
+    #[error("the transaction was rolled back, because another partition's node needed its memory")]
+    Evicted,
 }
 
 impl Error {

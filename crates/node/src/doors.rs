@@ -3,22 +3,23 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use axum::serve::Listener;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, poll_fn};
 use ppp::v2;
 use rookery_guard::{Circle, Origin};
+use rookery_runtime::panic::contain;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::api::Api;
+use crate::env::poll_vital;
 use crate::latency::Latency;
 use crate::port::Port;
 use crate::{Node, Plaintext};
@@ -103,7 +104,9 @@ async fn usher<F: Future<Output = ()> + Send + 'static>(
 ) {
     while let Some(stream) = queue.recv().await {
         let Ok(stream) = TcpStream::from_std(stream) else { continue };
-        let mut connection = AssertUnwindSafe(serve(stream)).catch_unwind().map(drop).boxed();
+        let mut served = Box::pin(serve(stream));
+        let mut contained = async move { _ = contain(served.as_mut()).await }.boxed();
+        let mut connection = poll_fn(move |context| poll_vital(&mut contained, context)).boxed();
         if futures::poll!(&mut connection).is_pending() {
             spawn(connection);
         }

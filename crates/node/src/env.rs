@@ -62,7 +62,7 @@ impl Env for ServerEnv {
 }
 
 /// Ends the process if `work` panics. A node with a part missing would go on looking alive to its
-/// peers, whereas a dead one is replaced. The backend catches a statement's panic before this does.
+/// peers, whereas a dead one is replaced. A panic in a tenant's work is contained before it gets here.
 fn vital<T>(work: impl FnOnce() -> T) -> T {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| crate::process::exit_at_once(101))
 }

@@ -1,6 +1,7 @@
 //! Time, tasks and chance.
 
 use std::ops::{Add, Sub};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -35,7 +36,14 @@ pub trait Env: Send + Sync + 'static {
 
     /// Unpredictable on a server, so fit for passwords; drawn from the seed in the simulator.
     fn fill_random(&self, bytes: &mut [u8]);
+
+    /// The simulator says no, so that a failed assertion cannot pass for an error.
+    fn contains_panics(&self) -> bool {
+        true
+    }
 }
+
+use crate::panic::{Panicked, contain};
 
 pub type SharedEnv = Arc<dyn Env>;
 
@@ -72,6 +80,11 @@ impl dyn Env {
             result = future => Ok(result),
             () = async { self.sleep(limit).await } => Err(Elapsed),
         }
+    }
+
+    /// Runs work that is done for a tenant, and outlives a panic in it: see [`crate::panic`].
+    pub async fn contain<F: Future>(&self, work: Pin<&mut F>) -> Result<F::Output, Panicked> {
+        if self.contains_panics() { contain(work).await } else { Ok(work.await) }
     }
 
     /// Lets the other tasks on this thread run. Long computations call it every so often.

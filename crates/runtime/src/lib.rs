@@ -11,6 +11,7 @@
 mod env;
 pub mod format;
 mod network;
+pub mod panic;
 
 pub use env::{Elapsed, Env, Moment, SharedEnv, UnixMicros};
 pub use network::{

@@ -29,10 +29,10 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use parking_lot::{Mutex, RwLock};
 use rookery_budget::{Budget, NodeMemory};
 use rookery_layout::{Account, PartitionId, TenantId};
 use rookery_memory::{Allowance, Pool};
+use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{NodeId, ServiceId, SharedEnv, SharedNetwork};
 use rookery_transaction::Leader;
 use tokio::sync::Semaphore;

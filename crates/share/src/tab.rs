@@ -112,9 +112,10 @@ impl Tab {
 
     /// Runs one request of a transaction that began at another partition. It was admitted there,
     /// and here it pays for the CPU that it uses, without waiting unless it goes on for long.
-    pub async fn serve<T>(mut self, work: Pin<&mut impl Future<Output = T>>) -> T {
-        self.credits_paid = 0.0;
-        let budget = self.budget.clone();
+    /// `budget` is that of all the transaction's requests here.
+    pub async fn serve<T>(mut self, budget: &Budget, work: Pin<&mut impl Future<Output = T>>) -> T {
+        (self.credits_paid, self.budget) = (0.0, budget.clone());
+        budget.resume();
         self.pace(Pin::new(&mut budget.charge_polls(work))).await
     }
 

@@ -58,6 +58,8 @@ pub struct TransactionState {
     pub(crate) advisory: BTreeSet<AdvisoryLock>,
     /// Set when it asks for an advisory lock, for the caller to take and then confirm the leader.
     pub asked_for_lock: bool,
+    /// Set by a statement that no block may hold, for the caller to take. PostgreSQL commits such a one at once.
+    pub stands_alone: bool,
     /// What the rows that its statements hold are counted against.
     pub allowance: Option<Arc<rookery_memory::Allowance>>,
 }
@@ -79,7 +81,7 @@ struct Private {
 pub struct Savepoint {
     kv: kv::Savepoint,
     private: Option<Private>,
-    duties: Duties,
+    duties: Arc<Duties>,
 }
 
 impl TransactionState {
@@ -91,9 +93,18 @@ impl TransactionState {
 }
 
 impl Context<'_> {
-    pub fn savepoint(&mut self) -> Savepoint {
-        let (private, duties) = (self.state.private.clone(), self.state.duties.clone());
-        Savepoint { kv: self.kv.savepoint(), private, duties }
+    /// Makes `count` savepoints. They share one copy of the pending checks, which may be large.
+    pub fn savepoints(&mut self, count: usize) -> Vec<Savepoint> {
+        if count == 0 {
+            return Vec::new();
+        }
+        let (private, duties) = (&self.state.private, Arc::new(self.state.duties.clone()));
+        let savepoint = |_| Savepoint {
+            kv: self.kv.savepoint(),
+            private: private.clone(),
+            duties: duties.clone(),
+        };
+        (0..count).map(savepoint).collect()
     }
 
     /// Undoes what was done since `savepoint`, which stays. Later ones must not be used again.

@@ -40,6 +40,8 @@ pub fn kv_error(error: kv::Error) -> Error {
         kv::Error::TooLarge(_) => SqlState::PROGRAM_LIMIT_EXCEEDED,
         kv::Error::AlreadyCommitted => SqlState::ALREADY_COMMITTED,
         kv::Error::ReadOnly => SqlState::READ_ONLY_SQL_TRANSACTION,
+        kv::Error::Panicked => SqlState::INTERNAL_ERROR,
+        kv::Error::Evicted => SqlState::OUT_OF_MEMORY,
         kv::Error::Disk(_) => SqlState::IO_ERROR,
         kv::Error::OutcomeUnknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };

@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
+use rookery_runtime::panic::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Error, Result, Store};

@@ -6,6 +6,7 @@
 //! the bottom up, so a staged write is never newer than one of the same key in memory.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use rookery_kv::{IndexId, IndexSize, KeyRange, Savepoint, Sees, cells};
 use rookery_partition::{Change, Commit, RunId, Tally, Write};
@@ -89,7 +90,6 @@ impl Layer {
     }
 
     pub fn write(&mut self, index: IndexId, key: Vec<u8>, write: Pending) {
-        use std::collections::btree_map::Entry;
         self.changes_schema |= index == IndexId::CATALOG;
         match self.memory.entry(index).or_default().entry(key) {
             Entry::Vacant(entry) => {
@@ -175,13 +175,39 @@ impl Layer {
         }
         assert!(upper.runs.is_empty() || self.memory.is_empty(), "layers are staged bottom up");
         self.runs.extend(upper.runs);
+        self.memory_bytes += upper.memory_bytes;
         for (index, writes) in upper.memory {
-            writes.into_iter().for_each(|(key, write)| self.write(index, key, write));
+            self.merge(index, writes);
         }
         upper.growth.into_iter().for_each(|(index, growth)| self.grow(index, growth));
         self.discards.extend(upper.discards);
         self.net_bytes += upper.net_bytes;
         self.changes_schema |= upper.changes_schema;
+    }
+
+    /// Takes in newer writes, whose bytes are counted already. The fewer are moved to the more, or
+    /// releasing many savepoints would move the same writes once for each.
+    fn merge(&mut self, index: IndexId, mut moved: BTreeMap<Vec<u8>, Pending>) {
+        let kept = self.memory.entry(index).or_default();
+        let moves_older = kept.len() < moved.len();
+        if moves_older {
+            std::mem::swap(kept, &mut moved);
+        }
+        for (key, write) in moved {
+            let mut entry = match kept.entry(key) {
+                Entry::Occupied(entry) => entry,
+                Entry::Vacant(entry) => {
+                    entry.insert(write);
+                    continue;
+                }
+            };
+            let other = entry.insert(Pending::Delete);
+            self.memory_bytes -=
+                entry.key().len() + OVERHEAD_BYTES + write.size_bytes() + other.size_bytes();
+            let merged = if moves_older { other.over(&write) } else { write.over(&other) };
+            self.memory_bytes += merged.size_bytes();
+            entry.insert(merged);
+        }
     }
 }
 
@@ -227,10 +253,10 @@ impl Buffer {
     }
 
     pub fn release(&mut self, Savepoint(floor): Savepoint) {
-        while self.layers.len() > floor.max(1) {
-            let upper = self.layers.pop().expect("the length was checked");
-            self.statement().absorb(upper);
-        }
+        let floor = floor.clamp(1, self.layers.len());
+        let (kept, released) = self.layers.split_at_mut(floor);
+        released.iter_mut().for_each(|upper| kept[floor - 1].absorb(std::mem::take(upper)));
+        self.layers.truncate(floor);
         self.layers.push(Layer::default());
     }
 
@@ -251,5 +277,64 @@ impl Buffer {
     pub fn growth_bytes(&self, index: IndexId) -> i64 {
         let growth = self.layers.iter().flat_map(|layer| &layer.growth);
         growth.filter(|(grown, _)| *grown == index).map(|(_, size)| size.bytes).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_kv::ColumnId;
+
+    use super::*;
+
+    const INDEX: IndexId = IndexId::FIRST_USER;
+
+    fn cell(column: u16, value: u8) -> Vec<u8> {
+        let mut row = Vec::new();
+        cells::push(&mut row, (ColumnId(column), Some(&[value][..])));
+        row
+    }
+
+    #[test]
+    fn folding_layers_gives_what_writing_to_one_would_whichever_is_larger() {
+        for counts in [[2, 5, 9], [9, 5, 2], [5, 9, 2]] {
+            let (mut buffer, mut flat) = (Buffer::default(), Layer::default());
+            for (level, count) in (0..).zip(counts) {
+                for key in 0..count {
+                    let write = match (key + level) % 3 {
+                        0 => Pending::Put(cell(0, level)),
+                        1 => Pending::Patch(cell(key.into(), level)),
+                        _ if level == 2 => Pending::Delete,
+                        _ => Pending::Patch(cell(0, level)),
+                    };
+                    flat.write(INDEX, vec![key], write.clone());
+                    buffer.statement().write(INDEX, vec![key], write);
+                }
+                buffer.savepoint();
+            }
+            let folded = buffer.flatten();
+            assert_eq!(format!("{:?}", folded.memory), format!("{:?}", flat.memory));
+            assert_eq!(folded.memory_bytes, flat.memory_bytes);
+        }
+    }
+
+    /// A write that is moved to another map changes its address.
+    #[test]
+    fn releasing_savepoints_leaves_the_bulk_of_the_writes_where_they_are() {
+        let mut buffer = Buffer::default();
+        let mut savepoints = Vec::new();
+        for key in 0..8 {
+            buffer.statement().write(INDEX, vec![1, key], Pending::Delete);
+            savepoints.push(buffer.savepoint());
+        }
+        (0..200).for_each(|key| buffer.statement().write(INDEX, vec![0, key], Pending::Delete));
+        let address = |buffer: &Buffer| {
+            let mut maps = buffer.layers.iter().filter_map(|layer| layer.memory.get(&INDEX));
+            maps.find_map(|writes| writes.get(&[0, 50][..])).map(std::ptr::from_ref)
+        };
+        let before = address(&buffer);
+        for savepoint in savepoints.into_iter().rev() {
+            buffer.release(savepoint);
+            assert_eq!(address(&buffer), before);
+        }
     }
 }

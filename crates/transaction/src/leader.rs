@@ -8,11 +8,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
 use rookery_kv::{self as kv, TransactionId};
 use rookery_layout::{Account, Layout, LayoutVersion, PartitionId};
 use rookery_memory::Allowance;
 use rookery_partition::{Command, Commit, Event, State, Tally, View};
+use rookery_runtime::panic::{Mutex, MutexGuard};
 use rookery_runtime::{Moment, NodeId, SharedEnv, format};
 use rookery_storage::{SpillSpace, Store};
 use tokio::sync::{Notify, OnceCell, mpsc, oneshot};

@@ -17,8 +17,8 @@ use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rookery_partition::View;
+use rookery_runtime::panic::Mutex;
 use rookery_runtime::{SharedEnv, format};
 use rookery_storage::{
     self as storage, Order, Reach, Snapshot, SpillBlock, SpillSpace, Store, Visit,

@@ -188,9 +188,10 @@ impl LocalTransaction {
 
     /// Sends layers from memory to the store, from the bottom up, until little is left.
     fn stage(&mut self) -> kv::Result<()> {
-        let little_bytes = self.buffer.memory_bytes() / 4;
+        let mut left_bytes = self.buffer.memory_bytes();
+        let little_bytes = left_bytes / 4;
         for level in 0..self.buffer.layers.len() {
-            if self.buffer.memory_bytes() < little_bytes {
+            if left_bytes < little_bytes {
                 break;
             }
             let layer = &mut self.buffer.layers[level];
@@ -210,6 +211,7 @@ impl LocalTransaction {
                 self.staging.send(&self.leader, self.account, run, writes)?;
             }
             drop(rest);
+            left_bytes -= layer.memory_bytes;
             layer.staged();
         }
         Ok(())

@@ -27,10 +27,12 @@ fn table(catalog: &Catalog, numbers: &FxHashMap<Oid, usize>, table: &catalog::Ta
     let mut indexes = vec![index(table.rows, table.clustered().map_or(&[], |key| &key.parts))];
     indexes.extend(table.secondary().map(|it| index(it.entries, &it.parts)));
     let link = |key: &catalog::ForeignKey| {
+        // A restore can have left a key whose parent is gone.
+        let parent = *numbers.get(&key.parent)?;
         let primary = catalog.table(key.parent).clustered().filter(|it| it.oid == key.parent_index);
         let own = |theirs| key.columns.iter().zip(&key.parent_columns).find(|it| *it.1 == theirs);
         let columns = primary?.parts.iter().map(|part| position(*own(part.column()?)?.0));
-        Some(Link { columns: columns.collect::<Option<_>>()?, parent: numbers[&key.parent] })
+        Some(Link { columns: columns.collect::<Option<_>>()?, parent })
     };
     let links = table.foreign_keys.iter().filter_map(link).collect();
     let name = match table.schema {

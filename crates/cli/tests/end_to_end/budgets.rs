@@ -209,3 +209,40 @@ fn long_lists_and_a_large_value_fit_a_small_node() {
     client.execute("INSERT INTO large VALUES ($1)", &[&value]).unwrap();
     assert!(client.query_one("SELECT body FROM large", &[]).unwrap().get::<_, &str>(0) == value);
 }
+
+/// A gateway without room for the rows would fail after the COMMIT, as it does for a cancel.
+#[test]
+fn a_query_that_fails_before_its_commit_can_go_on_from_a_savepoint() {
+    let cluster = Cluster::start_with("--rtt 100ms");
+    let [_, far] = two_ways(&cluster, "shop");
+    let mut wire = Wire::open(&far);
+    for round in 0..6 {
+        wire.query("ROLLBACK; BEGIN; SAVEPOINT a; SELECT 1");
+        wire.say(&["query SELECT repeat('x', 200000); COMMIT"]);
+        // From here on the leader hears of a cancel only after it has answered.
+        sleep(Duration::from_millis(15 * round));
+        Wire::dial(&far).send_opening(CANCEL_REQUEST, &wire.key);
+        if wire.hear().ends_with("ready E") {
+            assert_eq!(wire.query("ROLLBACK TO a"), "ROLLBACK | ready T");
+            // A cancel may be late, and find this statement.
+            let heard = wire.query("SELECT 1");
+            assert!(heard.ends_with("SELECT 1 | ready T") || heard.contains("57014"), "{heard}");
+        }
+    }
+    assert!((0..3).all(|index| !cluster.node(index)["pid"].is_null()));
+}
+
+#[test]
+fn savepoints_do_not_each_copy_the_checks_that_are_pending() {
+    let cluster = Cluster::start_with("--nodes 1 --node-memory 256MiB");
+    let mut wire = Wire::open(&cluster.create("shop"));
+    wire.query(
+        "CREATE TABLE parent (id int PRIMARY KEY);
+         CREATE TABLE child (parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+    );
+    wire.query("BEGIN; INSERT INTO child SELECT generate_series(1, 2000)");
+    wire.query(&"SAVEPOINT a;".repeat(5000));
+    assert_eq!(wire.query("INSERT INTO parent VALUES (0)"), "INSERT 0 1 | ready T");
+    assert_eq!(wire.query("SET CONSTRAINTS ALL IMMEDIATE"), "ERROR 23503 | ready E");
+    assert_eq!(wire.query("ROLLBACK TO a; COMMIT"), "ROLLBACK | ERROR 23503 | ready I");
+}

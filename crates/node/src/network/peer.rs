@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::OptionFuture;
-use parking_lot::Mutex;
+use rookery_runtime::panic::Mutex;
 use rookery_runtime::{
     CallError, Caller, CellId, FAR_IDLE_MAX, Link, MESSAGE_BYTES_MAX, Network, NodeId, NodeInfo,
     ServiceId, format,

@@ -43,6 +43,10 @@ pub struct World {
     /// Numbers tasks and timers.
     serial: AtomicU64,
     schedule: Mutex<Schedule>,
+    /// Otherwise the nodes contain none.
+    expects_panics: AtomicBool,
+    /// Counts down to that panic, unless it is zero.
+    readings_to_panic: AtomicU64,
 }
 
 /// When it is due, and its serial number.
@@ -104,7 +108,36 @@ impl World {
             now_micros,
             serial,
             schedule,
+            expects_panics: AtomicBool::new(false),
+            readings_to_panic: AtomicU64::new(0),
         })
+    }
+
+    #[cfg(test)]
+    pub fn expect_panics(&self) {
+        self.expects_panics.store(true, Relaxed);
+    }
+
+    /// Has a tenant's work panic when it reads a clock for this time, not counting where that
+    /// would have to end its node.
+    #[cfg(test)]
+    pub fn panic_at(&self, reading: u64) {
+        self.readings_to_panic.store(reading, Relaxed);
+    }
+
+    /// Says whether it was still to come.
+    #[cfg(test)]
+    pub fn cancel_panic(&self) -> bool {
+        self.readings_to_panic.swap(0, Relaxed) > 0
+    }
+
+    fn note_reading(&self) {
+        if self.readings_to_panic.load(Relaxed) > 0
+            && rookery_budget::Budget::current().is_some()
+            && !rookery_runtime::panic::is_changing_shared_state()
+        {
+            assert!(self.readings_to_panic.fetch_sub(1, Relaxed) > 1, "a planted panic");
+        }
     }
 
     #[cfg(test)]

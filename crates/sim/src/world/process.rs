@@ -149,7 +149,12 @@ impl Process {
 }
 
 impl Env for Process {
+    fn contains_panics(&self) -> bool {
+        self.world.expects_panics.load(Relaxed)
+    }
+
     fn now(&self) -> Moment {
+        self.world.note_reading();
         let micros = self.world.now_micros.load(Relaxed) - self.frozen_micros.load(Relaxed);
         Moment(
             self.steady_start + Duration::from_nanos(micros * 10 * u64::from(self.steady_percent)),
@@ -157,6 +162,7 @@ impl Env for Process {
     }
 
     fn wall_clock(&self) -> UnixMicros {
+        self.world.note_reading();
         let true_micros = WALL_CLOCK_START_MICROS + self.world.now().as_micros() as i64;
         UnixMicros(true_micros + self.state.lock().wall_clock_error_micros)
     }

@@ -198,7 +198,8 @@ fn timing_of(table: &Table, name: &str) -> Option<(Oid, Timing)> {
         .or(key.map(|key| (key.oid, key.timing)))
 }
 
-pub fn refuse_in_block(context: &Context<'_>, command: &str) -> Result<()> {
+pub fn refuse_in_block(context: &mut Context<'_>, command: &str) -> Result<()> {
+    context.state.stands_alone = true;
     if context.session.in_block() {
         let message = format!("{command} cannot run inside a transaction block");
         return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));

@@ -13,9 +13,9 @@
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use parking_lot::{Mutex, MutexGuard};
 use quick_cache::unsync::Cache;
 use quick_cache::{DefaultHashBuilder, Weighter};
+use rookery_runtime::panic::{Mutex, MutexGuard};
 
 use crate::{Merge, StoreWrite};
 

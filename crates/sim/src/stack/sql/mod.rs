@@ -20,6 +20,8 @@ mod outages;
 #[cfg(test)]
 mod packing;
 #[cfg(test)]
+mod panics;
+#[cfg(test)]
 mod pins;
 #[cfg(test)]
 mod salvage;

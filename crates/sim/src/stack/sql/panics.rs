@@ -1,0 +1,103 @@
+//! A panic at each point of a tenant's work at which it reads a clock (R10, R14).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+use super::SqlStack;
+use crate::fleet::Fleet;
+use crate::run;
+use crate::stack::{Cut, Stack};
+use crate::world::{Process, World};
+
+const ROWS: &str =
+    "INSERT INTO items (id, birth, twin, family) SELECT n, 0, n, 0 FROM generate_series(0, 2) n";
+const ADD: &str = "UPDATE items SET birth = birth + 1";
+
+async fn connect(fleet: &Fleet, stack: &SqlStack, machine: usize) -> Client {
+    let stream = stack.listing.dial(fleet, machine).unwrap();
+    let (client, traffic) = stack.listing.credentials(0).connect_raw(stream, NoTls).await.unwrap();
+    fleet.outside.spawn(async { _ = traffic.await });
+    client
+}
+
+/// It fails if a lock was left, or if the rows differ.
+async fn count(observer: &Client) -> u64 {
+    let query = "SET lock_timeout = '5s'; SELECT birth FROM items FOR UPDATE";
+    let counts =
+        observer.simple_query(query).await.unwrap().into_iter().filter_map(|it| match it {
+            SimpleQueryMessage::Row(row) => row.get(0)?.parse::<u64>().ok(),
+            _ => None,
+        });
+    let counts = BTreeSet::from_iter(counts);
+    assert_eq!(counts.len(), 1, "{counts:?}");
+    counts.into_iter().sum()
+}
+
+async fn panic_everywhere(world: &World, fleet: &Fleet, stack: &SqlStack, script: &[&str]) {
+    let home = fleet.leader_of(stack.partitions(0)[0]).unwrap().0;
+    let gateway = fleet.machines().find(|&it| it != home).unwrap();
+    let observer = connect(fleet, stack, home).await;
+    let (mut client, mut has_heard_leader) = (connect(fleet, stack, gateway).await, false);
+    for reading in 1.. {
+        let before = count(&observer).await;
+        world.panic_at(reading);
+        let mut outcome = Ok(());
+        for query in script {
+            outcome = match outcome {
+                Ok(()) => client.batch_execute(query).await,
+                failed => failed,
+            };
+        }
+        if world.cancel_panic() {
+            outcome.unwrap();
+            break;
+        }
+        let error = outcome.as_ref().err().map(|it| it.as_db_error().expect("the client is told"));
+        has_heard_leader |= error.is_some_and(|it| it.severity() == "ERROR");
+        let added = count(&observer).await - before;
+        match error.map(|it| it.code()) {
+            None => assert_eq!(added, 1, "at {reading}"),
+            Some(&SqlState::INTERNAL_ERROR) => assert_eq!(added, 0, "at {reading}"),
+            Some(&SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN) => assert!(added <= 1),
+            _ => panic!("at {reading}: {error:?}"),
+        }
+        if client.batch_execute("ROLLBACK").await.is_err() {
+            client = connect(fleet, stack, gateway).await;
+        }
+    }
+    assert!(has_heard_leader, "a step that panicked was sent again");
+}
+
+#[test]
+fn a_panic_anywhere_in_a_tenants_work_ends_only_its_transaction_and_the_outcome_is_true() {
+    let (world, stack) = (World::new(0), SqlStack::new(1, 3));
+    world.expect_panics();
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, 3, Box::new(stack.clone()));
+    let (running, faulty) = (fleet.clone(), world.clone());
+    world.block_on(&outside, async move {
+        let fleet = &*running;
+        run::start(&running).await;
+        fleet.stack.found(&running).await;
+        connect(fleet, &stack, 0).await.batch_execute(ROWS).await.unwrap();
+        let last = format!("ROLLBACK TO s; {ADD}; COMMIT");
+        let block = ["BEGIN; SELECT FROM families; SAVEPOINT s", ADD, &last];
+        for script in [&[ADD][..], &block] {
+            panic_everywhere(&faulty, fleet, &stack, script).await;
+        }
+        stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
+        fleet.insist("split", || stack.pursue_split(fleet, 0)).await;
+        for (machine, partition) in stack.partitions(0).into_iter().enumerate() {
+            let lead = || stack.reshape(fleet, partition, vec![fleet.id(machine)], None);
+            fleet.insist("move the lead", lead).await;
+        }
+        fleet.outside.sleep(Duration::from_secs(1)).await;
+        for script in [&[ADD][..], &block] {
+            panic_everywhere(&faulty, fleet, &stack, script).await;
+        }
+    });
+    run::end(&fleet);
+}

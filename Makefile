@@ -10,6 +10,7 @@ test: build
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 	cargo test --release --workspace
+	tests/known-issues/run
 
 # The console in Chromium, on a fleet at work, and the alert rules under promtool.
 console: build

@@ -97,15 +97,16 @@ impl<'a, 'k> Session<'a, 'k> {
 
 /// `None` is the default. The temporary schema comes first, unless the setting gives it a place.
 fn search_path(view: &SessionView<'_>) -> Option<Arc<[String]>> {
-    let set = view.settings.explicit("search_path").map(|path| schemas(path, view.user));
+    let set = view.settings.explicit("search_path").map(|path| schemas(path, view));
     let Some(temporary) = view.temporary_schema else { return set };
     let mut path = set.as_ref().unwrap_or(&PUBLIC).to_vec();
     path.insert(path.iter().position(|name| name == "pg_temp").unwrap_or(0), temporary.to_owned());
     Some(path.into())
 }
 
-/// The names in a `search_path`, which are quoted as identifiers are.
-fn schemas(path: &str, user: &str) -> Arc<[String]> {
+/// The names in a `search_path`, which are quoted and cut as identifiers are. The temporary schemas of
+/// other sessions are left out, since one that is on the path is taken for the session's own.
+fn schemas(path: &str, view: &SessionView<'_>) -> Arc<[String]> {
     let mut quoted = false;
     let names = path.split(|character| {
         quoted ^= character == '"';
@@ -117,7 +118,13 @@ fn schemas(path: &str, user: &str) -> Arc<[String]> {
         None => name.to_ascii_lowercase(),
     };
     let names = names.map(|name| unquote(name.trim())).filter(|name| !name.is_empty());
-    names.map(|name| if name == "$user" { user.to_owned() } else { name }).collect()
+    let meant = |name: String| match &*name {
+        "$user" => Some(view.user.to_owned()),
+        own if Some(own) == view.temporary_schema => Some("pg_temp".to_owned()),
+        other if rookery_sql::catalog::is_temporary(other) => None,
+        name => Some(rookery_value::text::as_name(name).to_owned()),
+    };
+    names.filter_map(meant).collect()
 }
 
 impl rookery_sql::Session for Session<'_, '_> {

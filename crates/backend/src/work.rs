@@ -222,9 +222,12 @@ impl Worker<'_, '_, '_> {
         match &query.arguments {
             Arguments::Bound(encoded, formats) => self.decode(prepared?, encoded, formats),
             Arguments::Lifted { literals, original } => {
-                match prepared.and_then(|plan| self.decode(plan, literals, &Formats::default())) {
-                    Ok(bound) => Ok(bound),
-                    Err(_) => Ok((Box::pin(self.prepare(original, &[])).await?, Vec::new())),
+                // A column's fields steer how the literal of an interval is read, but not a parameter.
+                let plan =
+                    prepared.ok().filter(|it| !it.parameters().contains(&value::Type::Interval));
+                match plan.and_then(|plan| self.decode(plan, literals, &Formats::default()).ok()) {
+                    Some(bound) => Ok(bound),
+                    None => Ok((Box::pin(self.prepare(original, &[])).await?, Vec::new())),
                 }
             }
             Arguments::Selected(text) => Ok((prepared?, Box::pin(self.select_row(text)).await?)),

@@ -16,7 +16,7 @@ const ROW_OVERHEAD_BYTES: usize = 64;
 /// Rows of one index, as one read gave them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
-    index: IndexId,
+    pub index: IndexId,
     rows: Vec<(ByteBuf, ByteBuf)>,
 }
 

@@ -4,9 +4,11 @@
 //! is larger than any node comes back without a row being moved or an index being built. All load at
 //! once, straight from the vault, and each goes on after a failure from the last page that it committed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use rookery_kv::{IndexId, Pair};
 use rookery_layout::{LayoutVersion, PartitionId};
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
@@ -128,12 +130,20 @@ impl Backups {
     ) -> Result<()> {
         let manifest = self.reopen(source).await?;
         let (loaded, mut first) = (leader.pages_loaded().await?, 0);
+        let (catalog, unused) = self.catalog(source, &manifest).await?;
         for (number, chunk) in manifest.chunks.into_iter().enumerate() {
             let pages = if chunk.part.is_none_or(|it| it == part) { chunk.pages } else { 0 };
             let done = loaded.saturating_sub(first);
             if done < pages {
                 let mut rest = self.fetch(&source.address, number, chunk).await?;
                 rest.drain(..done as usize);
+                for page in &mut rest {
+                    match page.index {
+                        IndexId::CATALOG => *page = Page::new(page.index, catalog.clone()),
+                        index if unused.contains(&index) => *page = Page::new(index, Vec::new()),
+                        _ => {}
+                    }
+                }
                 self.commit(leader, first + done, rest).await?;
             }
             first += pages;
@@ -142,6 +152,22 @@ impl Backups {
             leader.skip_ids_through(manifest.last_id).await?;
         }
         Ok(())
+    }
+
+    /// The catalog's rows, which are the first page if there are any, without what dangles in a backup
+    /// of format 1. And the indexes that went with that.
+    async fn catalog(
+        &self,
+        source: &Source,
+        manifest: &Manifest,
+    ) -> Result<(Vec<Pair>, BTreeSet<IndexId>)> {
+        let Some(chunk) = manifest.chunks.first() else { return Ok(Default::default()) };
+        let pages = self.fetch(&source.address, 0, chunk.clone()).await?.into_iter();
+        let catalog = pages.map(Page::into_rows).find(|page| page.0 == IndexId::CATALOG);
+        let mut rows = catalog.map(|page| page.1).unwrap_or_default();
+        let unused = rookery_sql::remove_temporary(&mut rows)
+            .map_err(|error| Error::Refused(error.message.to_string()))?;
+        Ok((rows, unused))
     }
 
     async fn fetch(&self, folder: &Address, number: usize, chunk: Chunk) -> Result<Vec<Page>> {

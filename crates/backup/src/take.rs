@@ -192,7 +192,7 @@ impl<'a> Reader<'a> {
         while !rest.is_empty() {
             catalog.extend(export.read(home, IndexId::CATALOG, &mut rest).await?);
         }
-        let mut passed_over: BTreeSet<_> = rookery_sql::catalog::remove_temporary(&mut catalog)
+        let mut passed_over: BTreeSet<_> = rookery_sql::remove_temporary(&mut catalog)
             .map_err(|error| Error::Refused(error.message.to_string()))?;
         passed_over.insert(IndexId::CATALOG);
         let mut stretches = Vec::new();

@@ -124,6 +124,7 @@ impl Session {
     }
 
     pub fn enqueue<'a>(&mut self, pipeline: &mut Pipeline<'a>, source: Source<'a>, wanted: Wanted) {
+        self.provide_for(&Class::Run);
         pipeline.bytes += source.bytes();
         pipeline.statements.push(Queued {
             source,

@@ -19,7 +19,13 @@ const CLEANING_PAUSE: Duration = Duration::from_millis(100);
 impl Session {
     /// Call it before a statement of this class goes to the leader.
     pub fn provide_for(&mut self, class: &Class) {
-        if matches!(class, Class::CreateTemporary) && self.temporary_schema.is_none() {
+        let creates_there = || {
+            let path = self.settings.current().explicit("search_path").unwrap_or_default();
+            let first = path.split(',').next().unwrap_or_default();
+            first.trim().trim_matches('"').eq_ignore_ascii_case("pg_temp")
+        };
+        if self.temporary_schema.is_none() && (*class == Class::CreateTemporary || creates_there())
+        {
             let (node, boot) = (self.gateway.cluster.network().me().0, self.gateway.boot);
             let serial = self.gateway.env.random_u64();
             self.temporary_schema = Some(format!("pg_temp_{node:x}_{boot:x}_{serial:x}"));

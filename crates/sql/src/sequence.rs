@@ -72,7 +72,9 @@ impl Context<'_> {
         let entry = self.catalog().relation(oid).map_or(Oid::HEAD, Relation::entry);
         self.rely_on(&[entry]).await?;
         match self.catalog().relation(oid) {
-            Some(Relation::Sequence(sequence)) => Ok(sequence.clone()),
+            Some(relation @ Relation::Sequence(sequence)) => {
+                self.names().refuse_foreign(relation).map(|()| sequence.clone())
+            }
             Some(other) => Err(other.is_not("a sequence")),
             None => {
                 let message = format!("could not open relation with OID {}", oid.0);

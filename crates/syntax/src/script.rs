@@ -24,6 +24,7 @@ pub struct Piece<'a> {
     ///
     /// If there are literals, and it fails to bind or a literal is not valid for the type that its
     /// parameter was given, run `text` instead. That either works, or fails as the client expects.
+    /// Do the same if a parameter is an interval, whose literal is read by its column's fields.
     pub statement: Arc<Statement>,
     pub literals: Vec<Literal<'a>>,
     /// Where `text` starts in the script, in bytes.

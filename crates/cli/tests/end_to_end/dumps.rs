@@ -117,3 +117,17 @@ fn a_dump_under_load_is_consistent_and_holds_no_writer_up() {
         assert_ne!(sql(&url, "SELECT sum(amount) FROM ledger"), deposits);
     }
 }
+
+#[test]
+fn what_a_dump_restates_means_what_it_did() {
+    let (cluster, postgres) = (Cluster::start(), Postgres::start());
+    let (ours, theirs) = (cluster.create("origin"), postgres.create("origin"));
+    [&ours, &theirs].iter().for_each(|url| load(url, &script("restated.sql")));
+    let dump = cluster.dir.path().join("dump.sql");
+    success(program("pg_dump").args(["--no-owner", &ours, "--file"]).arg(&dump));
+    let copies = [cluster.create("copy"), postgres.create("copy")];
+    copies.iter().for_each(|url| load(url, &dump));
+    let probes = std::fs::read_to_string(script("restated_probes.sql")).unwrap();
+    let expected = sql(&theirs, &probes);
+    copies.iter().chain([&ours]).for_each(|url| assert_same(&sql(url, &probes), &expected));
+}

@@ -42,5 +42,6 @@ mod spilling;
 mod splits;
 mod spread;
 mod surrogates;
+mod temporary;
 mod wire;
 mod writing;

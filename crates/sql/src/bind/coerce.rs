@@ -87,26 +87,32 @@ impl Binder<'_> {
         let expr = match (&node.node, ty.element()) {
             // Only a constructor becomes an `oidvector` or an `int2vector`, and no other array.
             (Some(NodeEnum::AArrayExpr(array)), Some(element)) if !ty.is_array() => {
-                let array = self.array(array, Some(element))?;
+                let array = self.array(array, Some((element, typmod)))?;
                 self.convert(array, ty)?
             }
             (Some(NodeEnum::AArrayExpr(array)), Some(element)) => {
-                self.array(array, Some(element))?
+                self.array(array, Some((element, typmod)))?
             }
             _ => self.bind(node)?,
         };
         let location = expr.location;
-        let expr = match &expr.kind {
-            // `INTERVAL '2' DAY` cannot be read without its fields.
+        if !cast::allowed(expr.ty, ty, CastContext::Explicit) {
+            return cannot_cast(expr.ty, ty, cast.location);
+        }
+        Ok(fit(self.convert_with(expr, ty, typmod)?, typmod, CastContext::Explicit).at(location))
+    }
+
+    /// Casts to a type that has a modifier, but does not yet fit the value to that. It matters to the
+    /// literal of an interval alone, since `'2'` for `INTERVAL DAY` cannot be read without its fields.
+    pub fn convert_with(&mut self, expr: Expr, ty: Type, typmod: Typmod) -> Result<Expr> {
+        match &expr.kind {
             Kind::Constant(Value::Text(text))
                 if (expr.ty, ty) == (Type::Unknown, Type::Interval) =>
             {
-                self.interval_literal(text, typmod, location)?
+                Ok(self.interval_literal(text, typmod, expr.location)?.at(expr.location))
             }
-            _ if cast::allowed(expr.ty, ty, CastContext::Explicit) => self.convert(expr, ty)?,
-            _ => return cannot_cast(expr.ty, ty, cast.location),
-        };
-        Ok(fit(expr, typmod, CastContext::Explicit).at(location))
+            _ => self.coerce(expr, ty, CastContext::Explicit),
+        }
     }
 
     /// It is read now, unless its value depends on the session's IntervalStyle.
@@ -144,7 +150,8 @@ impl Binder<'_> {
             return Err(error.with_hint("You will need to rewrite or cast the expression."))
                 .at(expr.location);
         }
-        Ok(fit(self.convert(expr, column.ty)?, column.typmod, CastContext::Assignment))
+        let expr = self.convert_with(expr, column.ty, column.typmod)?;
+        Ok(fit(expr, column.typmod, CastContext::Assignment))
     }
 
     /// Converts the argument of a construct that takes one type only.

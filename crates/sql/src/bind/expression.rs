@@ -4,7 +4,7 @@ use rookery_syntax::ast::{
     self, BoolExprType, BoolTestType, MinMaxOp, Node, NodeEnum, NullTestType, a_const,
 };
 use rookery_value::cast::{self, CastContext};
-use rookery_value::{Error, Result, SqlState, Type, Value};
+use rookery_value::{Error, Result, SqlState, Type, Typmod, Value};
 
 use super::coerce::array_of;
 use super::output::refuse_if_too_wide;
@@ -54,8 +54,7 @@ impl Binder<'_> {
         for node in nodes {
             match &node.node {
                 Some(NodeEnum::ColumnRef(reference)) if is_star(reference) => {
-                    let columns =
-                        self.star(&tree::names(&reference.fields)).at(reference.location)?;
+                    let columns = self.spread_star(reference).at(reference.location)?;
                     exprs.extend(columns.into_iter().map(|column| column.expr));
                     refuse_if_too_wide(exprs.len())?;
                 }
@@ -240,7 +239,11 @@ impl Binder<'_> {
     }
 
     /// `element` is given if the array is about to be cast.
-    pub(super) fn array(&mut self, array: &ast::AArrayExpr, element: Option<Type>) -> Result<Expr> {
+    pub(super) fn array(
+        &mut self,
+        array: &ast::AArrayExpr,
+        element: Option<(Type, Typmod)>,
+    ) -> Result<Expr> {
         let items =
             array.elements.iter().map(|node| self.bind(node)).collect::<Result<Vec<_>>>()?;
         items
@@ -248,7 +251,10 @@ impl Binder<'_> {
             .filter(|item| item.ty.is_array())
             .try_for_each(|item| array_of(item.ty).map(drop))?;
         let items = match element {
-            Some(element) => self.convert_all(items, &vec![element; array.elements.len()])?,
+            Some((ty, typmod)) => {
+                let items = items.into_iter().map(|item| self.convert_with(item, ty, typmod));
+                items.collect::<Result<_>>()?
+            }
             None if items.is_empty() => {
                 let error = Error::new(
                     SqlState::INDETERMINATE_DATATYPE,
@@ -260,7 +266,7 @@ impl Binder<'_> {
             }
             None => self.unify("ARRAY", items)?,
         };
-        let element = element.unwrap_or_else(|| items[0].ty);
+        let element = element.map_or_else(|| items[0].ty, |(ty, _)| ty);
         Ok(Expr::apply(Op::Array(element), items, array_of(element)?))
     }
 
@@ -285,8 +291,9 @@ impl Binder<'_> {
         Ok(expr)
     }
 
-    pub(super) fn field(&self, row: Expr, name: &str) -> Result<Expr> {
+    pub(super) fn field(&mut self, row: Expr, name: &str) -> Result<Expr> {
         let found = self.fields_of(&row, name)?.into_iter().find(|field| field.name == name);
+        self.note_use(found.as_ref().and_then(|field| field.origin));
         let message = format!("could not identify column \"{name}\" in record data type");
         found.map_or_else(
             || fault(SqlState::UNDEFINED_COLUMN, row.location, message),
@@ -295,9 +302,10 @@ impl Binder<'_> {
     }
 
     /// The fields of a table's whole row, or of what a set-returning function gave, for `.asked`.
-    pub(super) fn fields_of(&self, row: &Expr, asked: &str) -> Result<Vec<Output>> {
+    pub(super) fn fields_of(&mut self, row: &Expr, asked: &str) -> Result<Vec<Output>> {
+        self.mention_row(row.location, false);
         let field = |name: &str, expr| Output { name: name.to_owned(), expr, origin: None };
-        match (row.as_apply(), row.as_slot().and_then(|slot| self.fields.get(&slot))) {
+        match (row.as_apply(), row.as_slot().and_then(|slot| self.fields.get(&slot).copied())) {
             _ if row.ty != Type::Record => {
                 let message = format!(
                     "column notation .{asked} applied to type {}, which is not a composite type",
@@ -311,6 +319,17 @@ impl Binder<'_> {
                     ..field
                 };
                 Ok(self.fields_of(row, asked)?.into_iter().map(guarded).collect())
+            }
+            (Some((Op::Row { names: Some(names), .. }, fields)), _)
+                if let Some(columns) = self.declared_columns_of(names) =>
+            {
+                let is_asked = |name: &str| asked == "*" || name == asked;
+                let then = columns.iter().map(|column| (&*column.name, &column.expr));
+                let now = names.iter().map(|name| &**name).zip(fields);
+                if !then.filter(|it| is_asked(it.0)).eq(now.filter(|it| is_asked(it.0))) {
+                    self.mention_positional();
+                }
+                Ok(columns)
             }
             (Some((Op::Row { names: Some(names), .. }, operands)), _) => Ok(names
                 .iter()

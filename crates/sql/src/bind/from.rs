@@ -54,6 +54,9 @@ impl Binder<'_> {
             _ => return Err(Error::unsupported("a table function of XML or JSON")),
         };
         self.add_item(aliased(Item { name, ..item }, alias.as_ref())?)?;
+        if let Some(NodeEnum::RangeVar(name)) = &node.node {
+            self.mention_source(name);
+        }
         Ok(relation)
     }
 
@@ -79,6 +82,7 @@ impl Binder<'_> {
         let outer_rival = self.scope().first_rival;
         if join.alias.is_some() {
             self.scope_mut().first_rival = first;
+            self.mention_positional();
         }
         let kind = join.jointype();
         let [is_left_nullable, is_right_nullable] = [JoinType::JoinRight, JoinType::JoinLeft]

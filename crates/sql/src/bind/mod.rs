@@ -19,6 +19,7 @@ mod from;
 mod grouping;
 mod grouping_sets;
 mod locking;
+mod mention;
 mod output;
 mod record;
 mod scope;
@@ -38,11 +39,12 @@ use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 
 pub use expression::require_collatable;
+pub use mention::Mention;
 pub use scope::{Clause, is_star};
 pub use target::Target;
 
 use crate::Cache;
-use crate::catalog::{Catalog, Lookups, Oid};
+use crate::catalog::{Catalog, Lookups, Oid, ViewSource};
 use crate::execute::Shape;
 use crate::expr::{Expr, Slot, SlotSet};
 use crate::plan::{
@@ -67,8 +69,10 @@ pub struct Binder<'a> {
     search_path: &'a [String],
     lookups: &'a Lookups,
     database: Option<&'a str>,
-    /// Within a view: the catalog and the search path that its text speaks of.
-    view: Option<Arc<(Catalog, Vec<String>)>>,
+    /// Within a view: what its text speaks of.
+    view: Option<Arc<Origin>>,
+    /// What is found in a view's own text, if anyone has asked.
+    mentions: Option<BTreeMap<usize, Mention>>,
     planner: Planner<'a>,
     /// The innermost is last. There is always one, for the clauses of INSERT, UPDATE and DELETE.
     scopes: Vec<Scope>,
@@ -91,6 +95,13 @@ pub struct Binder<'a> {
     deepest: usize,
     joins: usize,
     work: usize,
+}
+
+/// The schema as it was when a stored query was written.
+struct Origin {
+    catalog: Catalog,
+    search_path: Vec<String>,
+    sources: Vec<ViewSource>,
 }
 
 /// What binding found out about a whole statement.
@@ -138,6 +149,7 @@ impl<'a> Binder<'a> {
             lookups,
             database,
             view: None,
+            mentions: None,
             planner: Planner::new(None),
             scopes: vec![Scope::default()],
             parameters: parameters.iter().map(|ty| ty.filter(|&ty| ty != Type::Unknown)).collect(),
@@ -244,7 +256,8 @@ impl<'a> Binder<'a> {
         let literals = std::mem::take(&mut self.relative_literals);
         let database = self.database.take();
         self.show_table(row, None);
-        let expr = self.expr(tree::given(target.val.as_deref())?, clause);
+        let node = tree::given(target.val.as_deref())?;
+        let expr = self.unmentioned(|binder| binder.expr(node, clause));
         (self.scopes, self.columns, self.relative_literals) = (outer, named, literals);
         self.database = database;
         Ok(expr.map_err(unplaced)?.at(-1))
@@ -279,14 +292,16 @@ impl<'a> Binder<'a> {
     /// The catalog and the search path that names are looked up in just now.
     fn names(&self) -> Names<'_, '_> {
         match self.view.as_deref() {
-            Some((catalog, search_path)) => Names::of_stored_text(catalog, search_path),
+            Some(Origin { catalog, search_path, .. }) => {
+                Names::of_stored_text(catalog, search_path)
+            }
             None => self.all_names(),
         }
     }
 
     /// The same in the whole catalog, of which a view sees only the relations that it selects from.
     fn all_names(&self) -> Names<'_, '_> {
-        let search_path = self.view.as_deref().map_or(self.search_path, |view| &view.1);
+        let search_path = self.view.as_deref().map_or(self.search_path, |view| &view.search_path);
         let database = self.database.filter(|_| self.view.is_none());
         Names { catalog: self.catalog, search_path, lookups: self.lookups, database }
     }

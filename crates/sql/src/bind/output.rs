@@ -30,7 +30,7 @@ impl Binder<'_> {
             let name = if target.name.is_empty() { name_of(node) } else { &target.name }.to_owned();
             match &node.node {
                 Some(NodeEnum::ColumnRef(reference)) if is_star(reference) => {
-                    let columns = self.star(&tree::names(&reference.fields)).at(target.location)?;
+                    let columns = self.spread_star(reference).at(target.location)?;
                     let placed =
                         |column: Output| Output { expr: column.expr.at(target.location), ..column };
                     outputs.extend(columns.into_iter().map(placed));
@@ -42,7 +42,10 @@ impl Binder<'_> {
                     if let [Node { node: Some(NodeEnum::AStar(_)) }] = path.indirection[..] =>
                 {
                     let row = self.child(&path.arg)?;
-                    outputs.extend(self.fields_of(&row, "*")?);
+                    for field in self.fields_of(&row, "*")? {
+                        self.note_use(field.origin);
+                        outputs.push(field);
+                    }
                 }
                 _ => outputs.push(Output { name, expr: self.bind(node)?, origin: None }),
             }

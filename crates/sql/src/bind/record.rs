@@ -60,11 +60,14 @@ impl Binder<'_> {
             ];
             let arguments = [Expr::slot(slot, ty)].into_iter().chain(constants).collect();
             let text = self.function("_pg_json_column", arguments, &[])?;
-            let value = fit(
-                self.coerce(text, wanted, CastContext::Explicit)?,
-                typmod,
-                CastContext::Assignment,
-            );
+            let value = match wanted {
+                Type::Interval => {
+                    let fields = Expr::constant(typmod.0.into(), Type::Int4);
+                    self.function("_pg_interval", vec![text, fields], &[])?
+                }
+                _ => self.coerce(text, wanted, CastContext::Explicit)?,
+            };
+            let value = fit(value, typmod, CastContext::Assignment);
             let own = self.new_slot();
             outputs.push(Output { name, expr: value.in_slot(own), origin: None });
             computed.push((own, value));

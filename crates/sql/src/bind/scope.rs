@@ -95,10 +95,18 @@ pub(super) enum RowType {
     /// A row whose fields are named as its columns are.
     #[default]
     Record,
-    /// The row of a table or a view, which keeps these names whatever an alias calls the columns.
-    Declared(FieldNames),
+    Declared(DeclaredRow),
     /// The one value that a function returns.
     Scalar,
+}
+
+/// The row of a table or a view. It has the columns and the names that the relation has now, whatever
+/// an alias calls them, and also within a view that is older.
+pub(super) struct DeclaredRow {
+    pub fields: Vec<Expr>,
+    pub names: FieldNames,
+    /// What `(row).name` and `(row).*` select: the columns as they were when that was written.
+    pub columns: Vec<Output>,
 }
 
 #[derive(Clone)]
@@ -235,8 +243,9 @@ impl Binder<'_> {
             let message = "cannot use column reference in DEFAULT expression";
             return fault(SqlState::FEATURE_NOT_SUPPORTED, location, message);
         }
+        self.mention_column(reference);
         let found = match (&names[..], is_star(reference)) {
-            (_, true) => return self.whole_row(&names).at(location),
+            (_, true) => return self.whole_row(&names, location).at(location),
             ([name], false) => {
                 let mut found =
                     self.scopes.iter().rev().map(|scope| only(scope.all_columns(), name));
@@ -249,7 +258,7 @@ impl Binder<'_> {
         };
         let Some(column) = found.or_else(|| self.hidden_column(&names)).cloned() else {
             return match &names[..] {
-                [_] if self.item(&names).is_ok() => self.whole_row(&names),
+                [_] if self.item(&names).is_ok() => self.whole_row(&names, location),
                 [.., "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid"] => {
                     Err(Error::unsupported(format!("the system column {}", names.join("."))))
                 }
@@ -284,7 +293,12 @@ impl Binder<'_> {
     }
 
     /// The columns that `*` or `table.*` stands for.
-    pub(super) fn star(&mut self, qualifier: &[&str]) -> Result<Vec<Output>> {
+    pub(super) fn spread_star(&mut self, reference: &ColumnRef) -> Result<Vec<Output>> {
+        self.mention_star(reference);
+        self.star(&tree::names(&reference.fields))
+    }
+
+    fn star(&mut self, qualifier: &[&str]) -> Result<Vec<Output>> {
         let columns: Vec<_> = match qualifier {
             [] if self.scope().items.is_empty() => {
                 let message = "SELECT * with no tables specified is not valid";
@@ -297,7 +311,8 @@ impl Binder<'_> {
         Ok(columns)
     }
 
-    fn whole_row(&mut self, qualifier: &[&str]) -> Result<Output> {
+    fn whole_row(&mut self, qualifier: &[&str], location: i32) -> Result<Output> {
+        self.mention_row(location, true);
         match self.scope().clause {
             Clause::Generated => {
                 let message = "cannot use whole-row variable in column generation expression";
@@ -308,14 +323,23 @@ impl Binder<'_> {
             }
             _ => {}
         }
-        let (columns, item) = (self.star(qualifier)?.into_iter(), self.item(qualifier).ok());
-        let (mut fields, names): (Vec<_>, _) =
-            columns.map(|column| (column.expr, column.name.into())).unzip();
-        let row = match item.map(|item| &item.row_type) {
-            Some(RowType::Scalar) => fields.remove(0),
-            Some(RowType::Declared(names)) => Expr::named_row(fields, Some(names.clone())),
-            Some(RowType::Record) | None => Expr::named_row(fields, Some(Arc::new(names))),
+        let row = match self.item(qualifier).map(|item| &item.row_type) {
+            Ok(RowType::Declared(row)) => {
+                Expr::named_row(row.fields.clone(), Some(row.names.clone()))
+            }
+            row_type => {
+                let is_scalar = matches!(row_type, Ok(RowType::Scalar));
+                let columns = self.star(qualifier)?.into_iter();
+                let (mut fields, names): (Vec<_>, _) =
+                    columns.map(|column| (column.expr, column.name.into())).unzip();
+                if is_scalar {
+                    fields.remove(0)
+                } else {
+                    Expr::named_row(fields, Some(Arc::new(names)))
+                }
+            }
         };
+        let item = self.item(qualifier).ok();
         let expr = match item.and_then(|item| item.presence.clone()) {
             Some(presence) => row.unless_null(presence),
             None => row,
@@ -355,7 +379,15 @@ impl Binder<'_> {
         }
     }
 
-    fn item(&self, qualifier: &[&str]) -> Result<&Item> {
+    /// The columns of the relation whose whole row has these very names.
+    pub(super) fn declared_columns_of(&self, names: &FieldNames) -> Option<Vec<Output>> {
+        self.scopes.iter().flat_map(|scope| &scope.items).find_map(|item| match &item.row_type {
+            RowType::Declared(row) if Arc::ptr_eq(&row.names, names) => Some(row.columns.clone()),
+            _ => None,
+        })
+    }
+
+    pub(super) fn item(&self, qualifier: &[&str]) -> Result<&Item> {
         self.names().refuse_other_database(qualifier)?;
         let (schema, name) = match *qualifier {
             [name] => (None, name),

@@ -7,10 +7,12 @@ use rookery_kv::ColumnId;
 use rookery_syntax::ast::{NodeEnum, RangeVar};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
-use super::scope::{Item, Lockable, RowType, Scope};
+use super::scope::{DeclaredRow, Item, Lockable, RowType, Scope};
 use super::select::Select;
-use super::{Binder, Clause, Located, fault, unplaced};
-use crate::catalog::{self, Catalog, Entry, Index, PartSource, Sequence, Table, View};
+use super::{Binder, Clause, Located, Origin, fault, unplaced};
+use crate::catalog::{
+    self, Catalog, Entry, Index, Oid, PartSource, Sequence, Table, View, ViewColumn,
+};
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::expr::{Collation, Expr};
@@ -93,14 +95,25 @@ impl Binder<'_> {
                     self.unpopulated = Some(table.name.clone());
                 }
                 let row = self.table_row(&table);
-                Ok((
-                    self.table_relation(&row)?,
-                    declared(Item { hidden: vec![ctid(&row)], ..table_item(&row) }),
-                ))
+                let now = TableRow { table: self.catalog.table(table.oid).clone(), ..row };
+                let item = Item { hidden: vec![ctid(&row)], ..table_item(&row) };
+                let mut item = declared(item, table_item(&now).columns);
+                self.keep_places(table.oid, &mut item.columns);
+                Ok((self.table_relation(&row)?, item))
             }
             Entry::View(view) => {
-                let select = self.view(&view).map_err(unplaced)?;
-                self.derived(select).map(|(relation, item)| (relation, declared(item)))
+                let Some(Entry::View(now)) = self.catalog.entry(view.oid) else {
+                    return tree::given(None);
+                };
+                let select = self.view(now).map_err(unplaced)?;
+                let (relation, mut item) = self.derived(select)?;
+                let now = std::mem::take(&mut item.columns);
+                let as_then = |(output, then): (&Output, &ViewColumn)| Output {
+                    name: then.name.clone(),
+                    ..output.clone()
+                };
+                item.columns = now.iter().zip(&view.columns).map(as_then).collect();
+                Ok((relation, declared(item, now)))
             }
             Entry::Sequence(sequence) => {
                 let columns = [
@@ -115,6 +128,21 @@ impl Binder<'_> {
         }
     }
 
+    /// A list of aliases names columns by their places. So in a view, those that have since been
+    /// dropped still have theirs. The view cannot use them, or they could not have been dropped.
+    fn keep_places(&self, table: Oid, columns: &mut Vec<Output>) {
+        let mut sources = self.view.iter().flat_map(|origin| &origin.sources);
+        let Some(source) = sources.find(|source| source.oid == table) else { return };
+        for (place, (id, name)) in source.columns.iter().enumerate() {
+            if columns.get(place).is_none_or(|column| column.origin != Some((table, *id))) {
+                columns.insert(
+                    place,
+                    Output { name: name.clone(), expr: Expr::null(Type::Text), origin: None },
+                );
+            }
+        }
+    }
+
     pub fn system_table(&self, name: &RangeVar) -> Option<&'static SystemTable> {
         match self.names().resolve(&name.schemaname, &name.relname) {
             Ok(Class::System(table)) => Some(table),
@@ -125,7 +153,11 @@ impl Binder<'_> {
     fn system_rows(&mut self, table: &'static SystemTable) -> Result<(Relation, Item)> {
         let columns = table.columns.iter().map(|column| (column.name, column.ty));
         let mut select = match table.query() {
-            Some(sql) => self.stored_query(sql, (Catalog::empty(), Vec::new()))?,
+            Some(sql) => {
+                let origin =
+                    Origin { catalog: Catalog::empty(), search_path: vec![], sources: vec![] };
+                self.unmentioned(|binder| binder.stored_query(sql, origin))?
+            }
             None => {
                 let columns: Vec<_> = columns.chain([("tableoid", Type::Oid)]).collect();
                 self.computed(Arc::new(table), &columns)
@@ -149,6 +181,7 @@ impl Binder<'_> {
             found => found,
         };
         let relation = relation.at(name.location)?;
+        self.names().refuse_foreign(relation)?;
         let entry = match relation {
             catalog::Relation::Table(table) => Entry::Table(table.clone()),
             catalog::Relation::View(view) => Entry::View(view.clone()),
@@ -201,10 +234,10 @@ impl Binder<'_> {
     }
 
     /// Binds a query that was written for these names, and that sees nothing of the statement.
-    fn stored_query(&mut self, sql: &str, names: (Catalog, Vec<String>)) -> Result<Select> {
+    fn stored_query(&mut self, sql: &str, origin: Origin) -> Result<Select> {
         let statement = rookery_syntax::parse(sql)?;
         let Some(NodeEnum::SelectStmt(query)) = &statement.tree else { return tree::given(None) };
-        let outer_names = self.view.replace(Arc::new(names));
+        let outer_names = self.view.replace(Arc::new(origin));
         let outer_scopes = std::mem::replace(&mut self.scopes, vec![Scope::default()]);
         let select = self.select(query);
         (self.view, self.scopes) = (outer_names, outer_scopes);
@@ -218,9 +251,16 @@ impl Binder<'_> {
         Ok(self.plan_select(select).0)
     }
 
+    pub(super) fn view_text(&mut self, view: &View) -> Result<Select> {
+        let (search_path, sources) = (view.search_path.clone(), view.sources.clone());
+        self.stored_query(
+            &view.sql,
+            Origin { catalog: self.catalog.as_seen_by(view), search_path, sources },
+        )
+    }
+
     pub(super) fn view(&mut self, view: &View) -> Result<Select> {
-        let names = (self.catalog.as_seen_by(view), view.search_path.clone());
-        let mut select = self.stored_query(&view.sql, names)?;
+        let mut select = self.unmentioned(|binder| binder.view_text(view))?;
         select.outputs.truncate(view.columns.len());
         for ((output, column), number) in select.outputs.iter_mut().zip(&view.columns).zip(1..) {
             output.name.clone_from(&column.name);
@@ -253,9 +293,10 @@ fn column_expr(row: &TableRow, position: usize) -> Expr {
     Expr::slot(row.slot(position), column.ty).with_typmod(column.typmod).collated(collation)
 }
 
-fn declared(item: Item) -> Item {
-    let names = item.columns.iter().map(|column| column.name.as_str().into()).collect();
-    Item { row_type: RowType::Declared(Arc::new(names)), ..item }
+fn declared(item: Item, now: Vec<Output>) -> Item {
+    let (fields, names) = now.into_iter().map(|column| (column.expr, column.name.into())).unzip();
+    let row = DeclaredRow { fields, names: Arc::new(names), columns: item.columns.clone() };
+    Item { row_type: RowType::Declared(row), ..item }
 }
 
 fn table_item(row: &TableRow) -> Item {

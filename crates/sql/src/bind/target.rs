@@ -84,7 +84,8 @@ impl Binder<'_> {
     pub fn target(&mut self, name: &RangeVar) -> Result<Target> {
         self.refuse_other_database(name)?;
         let (table, through) = match self.names().resolve(&name.schemaname, &name.relname) {
-            Ok(Class::Own(catalog::Relation::View(view))) => {
+            Ok(Class::Own(relation @ catalog::Relation::View(view))) => {
+                self.names().refuse_foreign(relation)?;
                 let through = self.through(&view.clone())?;
                 (through.row.table.clone(), Some(through))
             }

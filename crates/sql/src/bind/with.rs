@@ -31,7 +31,7 @@ const UNKNOWN_ROWS: f64 = 100.0;
 const QUERIES_PER_WITH_MAX: usize = 1000;
 
 pub(super) struct Cte {
-    name: String,
+    pub name: String,
     /// Their names and types.
     columns: Vec<Output>,
     state: State,

@@ -100,7 +100,17 @@ impl Catalog {
             let public = Schema { oid: Oid::PUBLIC, name: "public".into(), comment };
             catalog.put(Entry::Schema(Arc::new(public)));
         }
+        catalog.forget_orphaned_keys();
         Ok(catalog)
+    }
+
+    /// A database that was restored in format 1 may have a foreign key to a table that was left out.
+    fn forget_orphaned_keys(&mut self) {
+        let is_sound = |key: &ForeignKey| self.entries.contains_key(&key.parent);
+        let orphans = self.tables().filter(|table| !table.foreign_keys.iter().all(is_sound));
+        let mut orphans: Vec<_> = orphans.map(|table| Table::clone(table)).collect();
+        orphans.iter_mut().for_each(|table| table.foreign_keys.retain(is_sound));
+        orphans.into_iter().for_each(|table| self.put(Entry::Table(Arc::new(table))));
     }
 
     /// The row to keep under `oid`, if any. The head's counts one more change.
@@ -323,23 +333,6 @@ const TEMPORARY_PREFIX: &str = "pg_temp_";
 
 pub fn is_temporary(schema: &str) -> bool {
     schema.starts_with(TEMPORARY_PREFIX)
-}
-
-/// Takes sessions' temporary schemas, and all that is in them, out of a catalog's rows. Returns the
-/// indexes that held their rows.
-pub fn remove_temporary(rows: &mut Vec<Pair>) -> Result<BTreeSet<IndexId>> {
-    let catalog = Catalog::decode(rows)?;
-    let is_passing = |entry: &&Entry| match (entry, entry.names().first()) {
-        (Entry::Schema(schema), _) => is_temporary(&schema.name),
-        (_, name) => name.is_some_and(|&(schema, _)| is_temporary(&catalog.schema(schema).name)),
-    };
-    let passing = BTreeSet::from_iter(catalog.entries().filter(is_passing).map(Entry::oid));
-    let keys = BTreeSet::from_iter(passing.iter().map(|oid| oid.key().to_vec()));
-    rows.retain(|(key, _)| !keys.contains(key));
-    let tables = catalog.tables().filter(|table| passing.contains(&table.oid));
-    Ok(tables
-        .flat_map(|it| it.indexes.iter().map(|index| index.entries).chain([it.rows]))
-        .collect())
 }
 
 /// `pg_temp` stands for the session's temporary schema, which is on its search path if it has one.

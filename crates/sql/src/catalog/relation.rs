@@ -6,7 +6,7 @@ use rookery_kv::{ColumnId, SequenceId, SequenceRule};
 use rookery_value::{Error, SqlState, Type, Typmod};
 use serde::{Deserialize, Serialize};
 
-use super::{Enumeration, Index, Oid, Table, enumeration};
+use super::{Enumeration, Formula, Index, Oid, Table, enumeration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
@@ -140,9 +140,7 @@ impl Entry {
                         column.sequences().iter().copied().chain(column.ty.enumeration().map(Oid)),
                     );
                 }
-                all.extend(
-                    table.formulas().flat_map(|formula| enumeration::named_in(&formula.sql)),
-                );
+                all.extend(table.formulas().flat_map(Formula::enumerations));
                 all
             }
         }

@@ -271,6 +271,11 @@ impl Table {
         self.indexes.iter().filter(|index| index.entries != self.rows && index.method.has_entries())
     }
 
+    /// Where its rows and its indexes' entries are kept.
+    pub fn stores(&self) -> Vec<IndexId> {
+        self.secondary().map(|index| index.entries).chain([self.rows]).collect()
+    }
+
     /// Its defaults, generated columns, checks, and the expressions of its indexes.
     pub fn formulas(&self) -> impl Iterator<Item = &Formula> {
         let defaults = self.columns.iter().filter_map(|column| match &column.default {
@@ -433,6 +438,10 @@ impl Index {
 }
 
 impl Formula {
+    pub fn enumerations(&self) -> impl Iterator<Item = Oid> {
+        super::enumeration::named_in(&self.sql)
+    }
+
     /// As an index's definition shows it: in parentheses, unless it is a call.
     pub fn as_index_part(&self) -> String {
         if self.function_name().is_some() { self.sql.clone() } else { format!("({})", self.sql) }

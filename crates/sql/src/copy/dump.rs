@@ -106,7 +106,7 @@ fn select_from_table(binder: &mut Binder<'_>, copy: &ast::CopyStmt) -> Result<as
         None => {}
     }
     let table = binder.table(name).map_err(|mut error| {
-        if error.state == SqlState::FEATURE_NOT_SUPPORTED {
+        if error.message.starts_with("COPY into view") {
             let message = format!("cannot copy from view \"{}\"", name.relname);
             error = Error::new(SqlState::WRONG_OBJECT_TYPE, message);
         }

@@ -13,6 +13,7 @@ use crate::catalog::Column;
 use crate::execute::Frame;
 use crate::expr::Expr;
 use crate::plan::TableRow;
+use crate::system::is_named;
 use crate::write::{Batch, Buffers, Bulk, TableWriter, default_of};
 use crate::{Context, Tag, tree};
 
@@ -30,6 +31,8 @@ pub struct Load {
     writer: TableWriter,
     target: TableRow,
     positions: Vec<usize>,
+    /// Those of them whose text has names to look up.
+    named: Vec<usize>,
     /// For the columns that are not copied.
     defaults: Vec<(usize, Expr)>,
     filter: Option<Expr>,
@@ -70,6 +73,7 @@ impl Load {
         Ok(Load {
             writer: TableWriter::new(binder.catalog(), &table)?,
             format: Format::parse(copy, &names)?,
+            named: positions.iter().copied().filter(|&at| is_named(table.columns[at].ty)).collect(),
             filter,
             target,
             positions,
@@ -189,6 +193,12 @@ impl CopyIn {
 
     async fn load_row(&mut self, context: &mut Context<'_>) -> Result<()> {
         let (load, frame, line) = (&*self.load, &mut self.frame, self.lines);
+        for &position in &load.named {
+            let (slot, ty) = (load.target.slot(position), load.target.table.columns[position].ty);
+            if let Some(text) = frame[slot].as_str() {
+                frame[slot] = Box::pin(context.read_names(text, ty)).await?;
+            }
+        }
         for (position, default) in &load.defaults {
             frame[load.target.slot(*position)] = default.value(context, frame).await?;
         }

@@ -13,6 +13,7 @@ use super::format::Kind;
 use super::reader::{Reader, malformed};
 use crate::Context;
 use crate::catalog::{Catalog, Column};
+use crate::system::is_named;
 
 const SHOWN_BYTES_MAX: usize = 100;
 
@@ -111,7 +112,11 @@ impl Parser {
     fn parse_field(&self, field: &[u8], column: &Column) -> Result<Value> {
         let value = match self.load.format.kind {
             Kind::Binary => binary::parse(field, column.ty)?,
-            Kind::Text | Kind::Csv => text::parse(text::utf8(field)?, column.ty, &self.settings)?,
+            // Looking a name up needs the transaction.
+            Kind::Text | Kind::Csv if is_named(column.ty) => Value::text(text::utf8(field)?),
+            Kind::Text | Kind::Csv => {
+                text::parse_modified(text::utf8(field)?, column.ty, column.typmod, &self.settings)?
+            }
         };
         let value = self.catalog.ranked(value, column.ty)?;
         cast::apply_typmod(value, column.ty, column.typmod, CastContext::Assignment)

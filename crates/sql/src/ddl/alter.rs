@@ -1,24 +1,21 @@
-//! ALTER TABLE. Each of its commands is saved, with its jobs done, before the next begins.
+//! ALTER TABLE. Each of its commands is saved, with its jobs done, before the next begins, but
+//! those that change types are done together (`retype`).
 
 use rookery_function::Volatility;
 use rookery_syntax::ast::{self, AlterTableType as Kind, DropBehavior, NodeEnum};
-use rookery_value::{Error, Result, SqlState, Type, Typmod, cell};
+use rookery_value::{Error, Result, SqlState, cell};
 use std::collections::BTreeSet;
 
-use super::column::{
-    admit_column_name, admit_column_type, admit_compression, admit_storage, collation_of,
-    require_identity_type,
-};
-use super::constraint::{admit_types, no_such_constraint};
+use super::column::{admit_column_name, admit_compression, admit_storage};
+use super::constraint::no_such_constraint;
 use super::dependency::Object;
 use super::drop::require_kind;
 use super::editor::Editor;
 use super::formula;
-use super::index::require_ordered;
 use super::job::{Fill, Job, Task};
 use super::storage_options::{admit_column_options, admit_storage_options};
 use crate::bind::Clause;
-use crate::catalog::{Column, ColumnDefault, Index, Method, Oid, Relation, Table, Timing};
+use crate::catalog::{ColumnDefault, Index, Method, Oid, Relation, Table, Timing};
 use crate::execute::Frame;
 use crate::tree::{self, each};
 use crate::write::default_of;
@@ -33,14 +30,19 @@ impl Editor<'_, '_> {
         let mut commands: Vec<_> = each!(AlterTableCmd in alter.cmds).map(Box::as_ref).collect();
         commands.sort_by_key(|command| pass(command));
         refuse_changed_inputs(&commands)?;
-        for command in commands {
+        let both_retype = |a: &&ast::AlterTableCmd, b: &&ast::AlterTableCmd| {
+            [a.subtype(), b.subtype()] == [Kind::AtAlterColumnType; 2]
+        };
+        for group in commands.chunk_by(both_retype) {
+            let command = group[0];
             if self.tune(oid, command)? {
                 continue;
             }
             match self.relation(oid) {
-                Relation::Table(table) if table.materialized.is_none() => {
-                    self.alter_once(oid, command).await?
-                }
+                Relation::Table(table) if table.materialized.is_none() => match command.subtype() {
+                    Kind::AtAlterColumnType => self.retype(oid, group)?,
+                    _ => self.alter_once(oid, command).await?,
+                },
                 other if is_for(command.subtype(), other) => {
                     return Err(unsupported(command.subtype(), other.kind()));
                 }
@@ -160,9 +162,6 @@ impl Editor<'_, '_> {
             (Kind::AtAlterConstraint, Some(NodeEnum::AtalterConstraint(alter))) => {
                 self.alter_constraint(oid, alter)
             }
-            (Kind::AtAlterColumnType, Some(NodeEnum::ColumnDef(definition))) => {
-                self.retype(oid, table.require(name)?, definition)
-            }
             (Kind::AtColumnDefault, _) => self.set_default(&table, table.require(name)?, command),
             (Kind::AtSetNotNull, _) => self.set_not_null(&table, table.require(name)?, true),
             (Kind::AtDropNotNull, _) => self.set_not_null(&table, table.require(name)?, false),
@@ -209,13 +208,13 @@ impl Editor<'_, '_> {
                 }
                 None => default_of(&mut binder, &row, position)?,
             };
-            Fill { position, expr, row, shape: binder.finish()?.shape }
+            Fill { values: vec![(position, expr)], row, shape: binder.finish()?.shape }
         };
-        if column.generation().is_some() || fill.expr.volatility() == Volatility::Volatile {
+        let expr = &fill.values[0].1;
+        if column.generation().is_some() || expr.volatility() == Volatility::Volatile {
             self.rewrite(oid, Some(Box::new(fill)))?;
         } else {
-            let value =
-                fill.expr.value(self.context, &mut Frame::new(&fill.shape, Vec::new())).await?;
+            let value = expr.value(self.context, &mut Frame::new(&fill.shape, Vec::new())).await?;
             if !value.is_null() {
                 let mut missing = Vec::new();
                 cell::encode(&value, &mut missing);
@@ -227,87 +226,6 @@ impl Editor<'_, '_> {
         for constraint in &rest.constraints {
             self.save_and_go_on(oid).await?;
             self.add_constraint(oid, constraint)?;
-        }
-        Ok(())
-    }
-
-    fn retype(&mut self, oid: Oid, position: usize, definition: &ast::ColumnDef) -> Result<()> {
-        let table = self.table(oid);
-        let old = &table.columns[position];
-        let (ty, typmod) = self.column_type(definition)?;
-        if old.generation().is_some() && definition.raw_default.is_some() {
-            let message = "cannot specify USING when altering type of generated column";
-            return Err(Error::new(SqlState::INVALID_COLUMN_DEFINITION, message));
-        }
-        self.admit_retyping(&table, old, ty)?;
-        let mut new =
-            Column { ty, typmod, collation: collation_of(definition, ty)?, ..old.clone() };
-        let fill = {
-            let mut binder = self.binder();
-            let row = binder.add_table(&table, None);
-            let expr = match &definition.raw_default {
-                Some(using) => binder.expr(using, Clause::Transform)?,
-                None => binder.expr(&tree::column_ref(&old.name), Clause::Transform)?,
-            };
-            let expr = binder.assign(expr, &new).map_err(|error| uncastable(error, "", &new))?;
-            Box::new(Fill { position, expr, row, shape: binder.finish()?.shape })
-        };
-        let rewrites = definition.raw_default.is_some() || !holds_as_is(old, ty, typmod);
-        new.missing = new.missing.filter(|_| !rewrites);
-        self.change_table(oid, |table| table.columns[position] = new.clone());
-        {
-            let mut binder = self.binder();
-            let row = binder.add_table(self.catalog.table(oid), None);
-            default_of(&mut binder, &row, position)
-                .map_err(|e| uncastable(e, "default for ", &new))?;
-        }
-        if let Some(ColumnDefault::Identity { sequence, .. }) = new.default {
-            self.change_sequence(sequence, |sequence| super::sequence::retype(sequence, ty));
-        }
-        if rewrites {
-            self.rewrite(oid, Some(fill))?;
-            self.recheck(oid, &new)?;
-        }
-        Ok(())
-    }
-
-    fn admit_retyping(&self, table: &Table, column: &Column, ty: Type) -> Result<()> {
-        admit_column_type(&column.name, ty)?;
-        if let Some(ColumnDefault::Identity { .. }) = column.default {
-            require_identity_type(ty)?;
-        }
-        let mut parts = table.indexes.iter().flat_map(|index| &index.parts);
-        if parts.any(|part| part.column() == Some(column.id)) {
-            require_ordered(ty)?;
-        }
-        for (dependent, _) in Object::Column(table.oid, column.id).dependents(&self.catalog) {
-            let user = match dependent {
-                Object::View(_) | Object::Table(_) => "a view or rule",
-                Object::Column(..) => "a generated column",
-                _ => continue,
-            };
-            let message = format!("cannot alter type of a column used by {user}");
-            let detail =
-                format!("{} depends on column \"{}\"", self.describe(dependent), column.name);
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_detail(detail));
-        }
-        Ok(())
-    }
-
-    /// Has the constraints on a column checked again, since its values have changed.
-    fn recheck(&mut self, oid: Oid, column: &Column) -> Result<()> {
-        let table = self.catalog.table(oid);
-        let checks =
-            table.checks.iter().filter(|check| check.condition.columns.contains(&column.id));
-        let checks = checks.filter(|check| check.validated);
-        self.jobs.extend(checks.map(|check| Job { table: oid, task: Task::Check(check.oid) }));
-        let own = table.foreign_keys.iter().filter(|key| key.columns.contains(&column.id));
-        let theirs =
-            self.catalog.references_to(oid).filter(|r| r.1.parent_columns.contains(&column.id));
-        for (child, key) in own.map(|key| (table, key)).chain(theirs) {
-            admit_types(child, key, self.catalog.table(key.parent))?;
-            let job = Job { table: child.oid, task: Task::ForeignKey(key.oid) };
-            self.jobs.extend(key.validated.then_some(job));
         }
         Ok(())
     }
@@ -438,22 +356,19 @@ fn unsupported(kind: Kind, noun: &str) -> Error {
     Error::unsupported(format!("the {name} form of ALTER {}", noun.to_uppercase()))
 }
 
-/// USING must see the row as it was before the statement, and here it sees what earlier commands left.
+/// USING must see the row as it was before the statement, and here the drops have been done by then.
 fn refuse_changed_inputs(commands: &[&ast::AlterTableCmd]) -> Result<()> {
-    let mut changed = BTreeSet::new();
-    for command in commands {
-        if let (Kind::AtAlterColumnType, Some(NodeEnum::ColumnDef(definition))) =
-            (command.subtype(), tree::inner(&command.def))
+    let drops = commands.iter().filter(|command| command.subtype() == Kind::AtDropColumn);
+    let dropped: BTreeSet<_> = drops.map(|command| &command.name).collect();
+    let mut changed = dropped.clone();
+    for command in commands.iter().filter(|command| command.subtype() == Kind::AtAlterColumnType) {
+        if let Some(NodeEnum::ColumnDef(definition)) = tree::inner(&command.def)
             && let Some(using) = &definition.raw_default
-            && formula::column_names(using)?.iter().any(|name| changed.contains(name))
+            && formula::column_names(using)?.iter().any(|name| dropped.contains(name))
         {
-            return Err(Error::unsupported(
-                "USING a column that the same statement drops or retypes",
-            ));
+            return Err(Error::unsupported("USING a column that the same statement drops"));
         }
-        let is_new = !matches!(command.subtype(), Kind::AtAlterColumnType | Kind::AtDropColumn)
-            || changed.insert(&command.name);
-        if !is_new && command.subtype() == Kind::AtAlterColumnType {
+        if !changed.insert(&command.name) {
             return Err(Error::unsupported(
                 "retyping a column that the same statement drops or retypes",
             ));
@@ -492,29 +407,6 @@ fn pass(command: &ast::AlterTableCmd) -> u8 {
         (_, Some(NodeEnum::Constraint(constraint))) if !constraint.keys.is_empty() => 4,
         (Kind::AtValidateConstraint | Kind::AtAlterConstraint | Kind::AtSetIdentity, _) => 6,
         _ => 5,
-    }
-}
-
-/// Whether every value of a column is, byte for byte, a value of the new type.
-fn holds_as_is(old: &Column, ty: Type, typmod: Typmod) -> bool {
-    let is_text = |ty| matches!(ty, Type::Text | Type::Varchar);
-    if is_text(old.ty) && is_text(ty) {
-        let fits = |new| old.typmod.characters().is_some_and(|old| old <= new);
-        return typmod.characters().is_none_or(fits);
-    }
-    old.ty == ty && (typmod == old.typmod || typmod.is_none())
-}
-
-fn uncastable(error: Error, what: &str, column: &Column) -> Error {
-    if error.state != SqlState::DATATYPE_MISMATCH {
-        return error;
-    }
-    let (name, ty) = (&column.name, column.ty);
-    let message = format!("{what}column \"{name}\" cannot be cast automatically to type {ty}");
-    let error = Error::new(SqlState::DATATYPE_MISMATCH, message);
-    match what {
-        "" => error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")),
-        _ => error,
     }
 }
 

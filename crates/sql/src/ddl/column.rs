@@ -122,7 +122,7 @@ impl Editor<'_, '_> {
         })
     }
 
-    fn column_formula(
+    pub fn column_formula(
         &mut self,
         table: &Arc<Table>,
         position: usize,

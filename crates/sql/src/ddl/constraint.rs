@@ -1,6 +1,7 @@
 //! Adding, validating and changing constraints.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, ConstrType, Node};
@@ -11,7 +12,8 @@ use super::job::{Job, Task};
 use super::table::admit_tablespace;
 use crate::bind::Clause;
 use crate::catalog::{
-    Action, Check, ForeignKey, Index, IndexPart, KeyConstraint, Oid, PartSource, Table, Timing,
+    Action, Check, ForeignKey, Formula, Index, IndexPart, KeyConstraint, Oid, PartSource, Table,
+    Timing,
 };
 use crate::tree;
 use crate::write::Link;
@@ -38,14 +40,19 @@ impl Editor<'_, '_> {
         }
     }
 
-    fn add_check(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
-        let table = self.table(oid);
-        let node = tree::given(constraint.raw_expr.as_deref())?;
+    pub fn check_condition(&mut self, table: &Arc<Table>, node: &Node) -> Result<Formula> {
         let (condition, expr) =
-            self.formula(&table, node, |binder, node| binder.condition(node, Clause::Check))?;
+            self.formula(table, node, |binder, node| binder.condition(node, Clause::Check))?;
         if !expr.is_pure() {
             return Err(Error::unsupported("a check that reads or changes the database"));
         }
+        Ok(condition)
+    }
+
+    fn add_check(&mut self, oid: Oid, constraint: &ast::Constraint) -> Result<()> {
+        let table = self.table(oid);
+        let condition =
+            self.check_condition(&table, tree::given(constraint.raw_expr.as_deref())?)?;
         let only = match condition.columns[..] {
             [id] => vec![&*table.column(id).name],
             _ => Vec::new(),

@@ -82,14 +82,7 @@ impl Object {
             }
             Object::View(oid) => users.extend(views_on(catalog, oid, None)),
             Object::Enumeration(oid) => users = users_of_type(catalog, Type::Enum(oid.0)),
-            Object::Sequence(oid) => {
-                users.extend(views_on(catalog, oid, None));
-                for table in catalog.tables() {
-                    let drawing =
-                        table.columns.iter().filter(|column| column.sequences().contains(&oid));
-                    users.extend(drawing.map(|column| Object::Default(table.oid, column.id)));
-                }
-            }
+            Object::Sequence(oid) => users = users_of_sequence(catalog, oid),
             Object::Index(table, oid) => {
                 let relying =
                     catalog.references_to(table).filter(|(_, key)| key.parent_index == oid);
@@ -122,6 +115,23 @@ fn parts_of(catalog: &Catalog, oid: Oid, only: Option<ColumnId>) -> Vec<Object> 
         .chain(keys.map(|key| Object::ForeignKey(oid, key.oid)))
         .chain(owned.map(|sequence| Object::Sequence(sequence.oid)))
         .collect()
+}
+
+/// Whatever refers to an entry that is gone, and whose kind is therefore unknown.
+pub fn users_of_missing(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+    let keys =
+        catalog.references_to(oid).map(|(table, key)| Object::ForeignKey(table.oid, key.oid));
+    let others = [users_of_sequence(catalog, oid), users_of_type(catalog, Type::Enum(oid.0))];
+    keys.chain(others.into_iter().flatten()).collect()
+}
+
+fn users_of_sequence(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+    let mut users: Vec<_> = views_on(catalog, oid, None).collect();
+    for table in catalog.tables() {
+        let drawing = table.columns.iter().filter(|column| column.sequences().contains(&oid));
+        users.extend(drawing.map(|column| Object::Default(table.oid, column.id)));
+    }
+    users
 }
 
 fn users_of_type(catalog: &Catalog, ty: Type) -> Vec<Object> {
@@ -161,28 +171,26 @@ fn views_on(catalog: &Catalog, oid: Oid, column: Option<ColumnId>) -> impl Itera
     views.filter_map(|view| catalog.relation(view.oid)).map(Object::of)
 }
 
-/// The views that group by a primary key, and show columns which only that key makes unambiguous.
 fn views_grouping_by(catalog: &Catalog, table: Oid, index: Oid) -> Vec<Object> {
-    let mut keyless = Table::clone(catalog.table(table));
-    let reads_table = |view: &&Arc<View>| view.sources.iter().any(|source| source.oid == table);
-    let views: Vec<_> = catalog.views().filter(reads_table).collect();
-    if views.is_empty() || keyless.clustered().is_none_or(|key| key.oid != index) {
+    if catalog.table(table).clustered().is_none_or(|key| key.oid != index) {
         return Vec::new();
     }
-    keyless.indexes.retain(|other| other.oid != index);
+    let views = catalog.views().filter(|view| needs_key(catalog, view, table));
+    views.filter_map(|view| catalog.relation(view.oid)).map(Object::of).collect()
+}
+
+/// Whether a view groups by a table's primary key, and shows columns which only that key makes unambiguous.
+pub fn needs_key(catalog: &Catalog, view: &View, table: Oid) -> bool {
+    if !view.sources.iter().any(|source| source.oid == table) || !view.sql.contains("GROUP BY") {
+        return false;
+    }
+    let mut keyless = Table::clone(catalog.table(table));
+    keyless.indexes.retain(|index| !index.is_primary());
     let mut without = catalog.clone();
     without.put(Entry::Table(Arc::new(keyless)));
-    let breaks = |view: &&Arc<View>| {
-        let names = Names::of_stored_text(&without, &[]);
-        let bound = Binder::new(names, &[]).view_query(view);
-        bound.is_err_and(|error| error.state == SqlState::GROUPING_ERROR)
-    };
-    views
-        .into_iter()
-        .filter(breaks)
-        .filter_map(|view| catalog.relation(view.oid))
-        .map(Object::of)
-        .collect()
+    let names = Names::of_stored_text(&without, &[]);
+    let bound = Binder::new(names, &[]).view_query(view);
+    bound.is_err_and(|error| error.state == SqlState::GROUPING_ERROR)
 }
 
 impl Editor<'_, '_> {

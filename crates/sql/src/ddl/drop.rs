@@ -1,14 +1,15 @@
 //! Dropping objects, and what depends on them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use rookery_syntax::ast::{self, DropBehavior, Node, NodeEnum, ObjectType};
 use rookery_value::{Error, Notice, Result, SqlState};
 
 use super::dependency::{Bond, Object};
-use super::editor::Editor;
+use super::editor::{Editor, find};
 use super::maintenance::refuse_in_block;
-use crate::catalog::{ColumnDefault, Oid, Relation};
+use crate::catalog::{Catalog, ColumnDefault, Entry, Oid, Relation, Table};
 use crate::tree;
 
 impl Editor<'_, '_> {
@@ -39,7 +40,8 @@ impl Editor<'_, '_> {
         if kind == ObjectType::ObjectSchema {
             return self.require_schema(&name.relname).map(Object::Schema);
         }
-        let relation = self.find(&name).map_err(|mut error| {
+        // What a session has left behind may be dropped by any other.
+        let relation = find(self.context, self.names(), &name).map_err(|mut error| {
             if error.state == SqlState::UNDEFINED_TABLE {
                 error.message = format!("{} \"{}\" does not exist", noun(kind), name.relname);
                 if kind == ObjectType::ObjectIndex {
@@ -78,30 +80,8 @@ impl Editor<'_, '_> {
         }
     }
 
-    /// All that goes with `targets`, and the users among it, each with the first thing that it was
-    /// found to use.
-    pub fn with_dependents(&self, targets: &[Object]) -> (BTreeSet<Object>, Vec<(Object, Object)>) {
-        let mut doomed: BTreeSet<Object> = targets.iter().copied().collect();
-        let mut unremarkable = doomed.clone();
-        let mut users = Vec::new();
-        let mut unexplored: Vec<Object> = doomed.iter().rev().copied().collect();
-        while let Some(object) = unexplored.pop() {
-            for (dependent, bond) in object.dependents(&self.catalog) {
-                if bond == Bond::Part {
-                    unremarkable.insert(dependent);
-                }
-                if doomed.insert(dependent) {
-                    users.push((dependent, object));
-                    unexplored.push(dependent);
-                }
-            }
-        }
-        users.retain(|(user, _)| !unremarkable.contains(user));
-        (doomed, users)
-    }
-
     pub fn remove(&mut self, targets: &[Object], cascade: bool) -> Result<()> {
-        let (doomed, users) = self.with_dependents(targets);
+        let (doomed, users) = self.catalog.with_dependents(targets);
         if !cascade && !users.is_empty() {
             return Err(self.obstructed(targets, &users));
         }
@@ -142,6 +122,38 @@ impl Editor<'_, '_> {
     }
 
     pub fn erase(&mut self, doomed: &BTreeSet<Object>) -> Result<()> {
+        self.catalog.erase(doomed).into_iter().try_for_each(|table| self.rewrite(table, None))
+    }
+}
+
+impl Catalog {
+    /// All that goes with `targets`, and the users among it, each with the first thing that it was
+    /// found to use.
+    pub(super) fn with_dependents(
+        &self,
+        targets: &[Object],
+    ) -> (BTreeSet<Object>, Vec<(Object, Object)>) {
+        let mut doomed: BTreeSet<Object> = targets.iter().copied().collect();
+        let mut unremarkable = doomed.clone();
+        let mut users = Vec::new();
+        let mut unexplored: Vec<Object> = doomed.iter().rev().copied().collect();
+        while let Some(object) = unexplored.pop() {
+            for (dependent, bond) in object.dependents(self) {
+                if bond == Bond::Part {
+                    unremarkable.insert(dependent);
+                }
+                if doomed.insert(dependent) {
+                    users.push((dependent, object));
+                    unexplored.push(dependent);
+                }
+            }
+        }
+        users.retain(|(user, _)| !unremarkable.contains(user));
+        (doomed, users)
+    }
+
+    /// Gives the tables that have lost the key by which their rows are kept.
+    pub(super) fn erase(&mut self, doomed: &BTreeSet<Object>) -> Vec<Oid> {
         let mut tables = BTreeSet::<Oid>::new();
         for &object in doomed {
             match object {
@@ -150,7 +162,7 @@ impl Editor<'_, '_> {
                 | Object::Table(oid)
                 | Object::View(oid)
                 | Object::Sequence(oid) => {
-                    self.catalog.remove(oid);
+                    self.remove(oid);
                 }
                 Object::Column(table, _) | Object::Default(table, _) => drop(tables.insert(table)),
                 Object::Index(table, _)
@@ -160,25 +172,21 @@ impl Editor<'_, '_> {
                 }
             }
         }
+        let mut keyless = Vec::new();
         for oid in tables.into_iter().filter(|&oid| !doomed.contains(&Object::Table(oid))) {
-            let lost_its_key = self.change_table(oid, |table| {
-                let was_clustered = table.clustered().is_some();
-                table.indexes.retain(|index| !doomed.contains(&Object::Index(oid, index.oid)));
-                table.checks.retain(|check| !doomed.contains(&Object::Check(oid, check.oid)));
-                table
-                    .foreign_keys
-                    .retain(|key| !doomed.contains(&Object::ForeignKey(oid, key.oid)));
-                table.columns.retain(|column| !doomed.contains(&Object::Column(oid, column.id)));
-                for column in &mut table.columns {
-                    column.default.take_if(|_| doomed.contains(&Object::Default(oid, column.id)));
-                }
-                was_clustered && table.clustered().is_none()
-            });
-            if lost_its_key {
-                self.rewrite(oid, None)?;
+            let mut table = Table::clone(self.table(oid));
+            let was_clustered = table.clustered().is_some();
+            table.indexes.retain(|index| !doomed.contains(&Object::Index(oid, index.oid)));
+            table.checks.retain(|check| !doomed.contains(&Object::Check(oid, check.oid)));
+            table.foreign_keys.retain(|key| !doomed.contains(&Object::ForeignKey(oid, key.oid)));
+            table.columns.retain(|column| !doomed.contains(&Object::Column(oid, column.id)));
+            for column in &mut table.columns {
+                column.default.take_if(|_| doomed.contains(&Object::Default(oid, column.id)));
             }
+            keyless.extend((was_clustered && table.clustered().is_none()).then_some(oid));
+            self.put(Entry::Table(Arc::new(table)));
         }
-        Ok(())
+        keyless
     }
 }
 

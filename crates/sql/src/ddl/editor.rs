@@ -234,14 +234,15 @@ impl<'a, 'c> Editor<'a, 'c> {
     }
 
     pub fn find(&self, name: &ast::RangeVar) -> Result<Relation<'_>> {
-        find(self.context, self.names(), name)
+        let relation = find(self.context, self.names(), name)?;
+        self.names().refuse_foreign(relation).map(|()| relation)
     }
 
     /// [`Editor::find`], for a statement that can say IF EXISTS.
     pub fn find_if(&mut self, name: &ast::RangeVar, missing_ok: bool) -> Result<Option<Oid>> {
         match self.find(name).map(Relation::oid) {
             Ok(oid) => Ok(Some(oid)),
-            Err(mut error) if missing_ok => {
+            Err(mut error) if missing_ok && error.state != SqlState::FEATURE_NOT_SUPPORTED => {
                 error.message = format!("relation \"{}\" does not exist", name.relname);
                 self.skip(error).map(|()| None)
             }
@@ -352,17 +353,13 @@ fn neighbours(before: &Catalog, after: &Catalog, oid: Oid) -> Vec<Oid> {
     let keys = |table: Option<&Table>| table.map(|t| t.foreign_keys.clone()).unwrap_or_default();
     let (old_keys, new_keys) = (keys(old), keys(new));
     let moved = old.is_some_and(|old| {
-        let kept = new.map(stores).unwrap_or_default();
-        stores(old).iter().any(|store| !kept.contains(store))
+        let kept = new.map(Table::stores).unwrap_or_default();
+        old.stores().iter().any(|store| !kept.contains(store))
     });
     let is_settled = |key: &_| !moved && old_keys.contains(key) && new_keys.contains(key);
     let parents = old_keys.iter().chain(&new_keys).filter(|key| !is_settled(key));
     let children = before.references_to(oid).filter(|_| moved).map(|(child, _)| child.oid);
     parents.map(|key| key.parent).chain(children).collect()
-}
-
-fn stores(table: &Table) -> Vec<IndexId> {
-    table.secondary().map(|index| index.entries).chain([table.rows]).collect()
 }
 
 async fn discard_unused(
@@ -372,8 +369,8 @@ async fn discard_unused(
 ) -> Result<()> {
     match (old, new) {
         (Some(Entry::Table(old)), new) => {
-            let kept = if let Some(Entry::Table(new)) = new { stores(new) } else { Vec::new() };
-            let unused = stores(old).into_iter().filter(|store| !kept.contains(store));
+            let kept = if let Some(Entry::Table(new)) = new { new.stores() } else { Vec::new() };
+            let unused = old.stores().into_iter().filter(|store| !kept.contains(store));
             unused.for_each(|store| context.kv.discard(store));
         }
         (Some(Entry::Sequence(old)), Some(Entry::Sequence(new))) if old.counter == new.counter => {}

@@ -119,7 +119,7 @@ impl Editor<'_, '_> {
         let row = binder.add_table(self.catalog.table(table), None);
         let old = Expr::slot(row.slot(position), ty);
         let expr = Expr::apply(Op::CastNames { from: ty, to: ty }, vec![old], ty);
-        let fill = Fill { position, expr, row, shape: binder.finish()?.shape };
+        let fill = Fill { values: vec![(position, expr)], row, shape: binder.finish()?.shape };
         self.rewrite(table, Some(Box::new(fill)))
     }
 }

@@ -37,14 +37,11 @@ impl Editor<'_, '_> {
             binder.add_table(table, None);
             Ok::<_, Error>((bind(&mut binder, node)?, binder.finish()?))
         };
-        let bind_text = |editor: &Self, text: &str| {
-            let statement = rookery_syntax::parse(text)?;
-            let target = each!(ResTarget in select_in(&statement)?.target_list).next();
-            bind(editor, tree::given(target.and_then(|target| target.val.as_deref()))?)
-        };
+        let bind_text =
+            |editor: &Self, text: &str| bind(editor, &parse_expression(&text[PREFIX.len()..])?);
         refuse_parameters(&bind(self, node)?.1)?;
         let mut columns = BTreeSet::new();
-        let mut text = rewrite_columns(deparse(tree::select_of([node.clone()]))?, |name| {
+        let mut text = rewrite_columns(restate(tree::select_of([node.clone()]))?, |name| {
             columns.extend(table.position_of(name).map(|position| table.columns[position].id));
             name.to_owned()
         })?;
@@ -58,7 +55,7 @@ impl Editor<'_, '_> {
 
     /// The text of a view's query.
     pub fn query_text(&mut self, select: &ast::SelectStmt) -> Result<String> {
-        let mut text = deparse(select.clone())?;
+        let mut text = restate(select.clone())?;
         let mut binder = self.binder();
         binder.query(select_in(&*rookery_syntax::parse(&text)?)?, &[])?;
         let literals = binder.finish()?.relative_literals;
@@ -88,7 +85,7 @@ impl Editor<'_, '_> {
     }
 }
 
-fn quoted(text: &str) -> String {
+pub fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
@@ -128,7 +125,14 @@ pub fn refuse_parameters(bound: &Bound) -> Result<()> {
     Ok(())
 }
 
-fn select_in(statement: &Statement) -> Result<&ast::SelectStmt> {
+/// Its locations are those in `SELECT sql`.
+pub fn parse_expression(sql: &str) -> Result<Node> {
+    let statement = rookery_syntax::parse(&format!("{PREFIX}{sql}"))?;
+    let target = each!(ResTarget in select_in(&statement)?.target_list).next();
+    tree::given(target.and_then(|target| target.val.as_deref().cloned()))
+}
+
+pub fn select_in(statement: &Statement) -> Result<&ast::SelectStmt> {
     match &statement.tree {
         Some(NodeEnum::SelectStmt(select)) => Ok(select),
         _ => tree::given(None),
@@ -155,7 +159,72 @@ pub fn require_immutable(expr: &Expr, message: &str) -> Result<()> {
     Ok(())
 }
 
-pub fn deparse(select: ast::SelectStmt) -> Result<String> {
+/// A query as text. The deparser is not always right, so its text is parsed again and compared.
+pub fn restate(select: ast::SelectStmt) -> Result<String> {
+    let (wanted, mut text) = (as_json(&select)?, deparse(select)?);
+    let unfaithful = || Error::unsupported("keeping this expression, which cannot be written back");
+    let reread = |text: &str| {
+        let statement = rookery_syntax::parse(text).map_err(|error| match error.state {
+            SqlState::SYNTAX_ERROR => unfaithful(),
+            _ => error,
+        })?;
+        as_json(select_in(&statement)?)
+    };
+    let mut found = reread(&text)?;
+    // It writes `pg_catalog.bpchar` as `char`, which has one character.
+    let cut = padded_types(&wanted).zip(padded_types(&found)).filter(|(a, b)| a.1 != b.1);
+    let cut: BTreeSet<_> = cut.map(|(_, found)| found.0).collect();
+    if !cut.is_empty() {
+        cut.iter().rev().for_each(|&start| text.insert_str(start, "pg_catalog.bp"));
+        found = reread(&text)?;
+    }
+    if is_same_tree(&wanted, &found) { Ok(text) } else { Err(unfaithful()) }
+}
+
+/// Where each `pg_catalog.bpchar` is named, and whether it has a length.
+fn padded_types(tree: &Json) -> impl Iterator<Item = (usize, bool)> {
+    nodes_of_kind(tree, "type_name").into_iter().filter_map(|name| {
+        let is_padded =
+            name["names"].as_array()?.len() == 2 && last_name(&name["names"])? == "bpchar";
+        let has_length = !name["typmods"].as_array()?.is_empty();
+        is_padded.then_some((name["location"].as_u64()? as usize, has_length))
+    })
+}
+
+/// Whether two differ only in where and how things are written.
+fn is_same_tree(one: &Json, other: &Json) -> bool {
+    let is_of_form = |field: &str| {
+        field.ends_with("location")
+            || ["list_start", "list_end"].iter().any(|end| field.ends_with(end))
+            || ["funcformat", "row_format"].contains(&field)
+    };
+    // `'t'::boolean` is written as `true`.
+    let truth = |node: &Json| {
+        let (cast, constant) = (&node["TypeCast"], &node["AConst"]["val"]["Boolval"]);
+        let text = cast["arg"]["node"]["AConst"]["val"]["Sval"]["sval"].as_str();
+        let text = text.filter(|_| last_name(&cast["type_name"]["names"]) == Some("bool"));
+        constant["boolval"].as_bool().or_else(|| text::parse_bool(text?))
+    };
+    let mut unseen = vec![(one, other)];
+    while let Some(pair) = unseen.pop() {
+        match pair {
+            (one, other) if truth(one).is_some() && truth(one) == truth(other) => {}
+            (Json::Array(one), Json::Array(other)) if one.len() == other.len() => {
+                unseen.extend(one.iter().zip(other));
+            }
+            (Json::Object(one), Json::Object(other)) if one.keys().eq(other.keys()) => {
+                let fields = one.iter().zip(other.values()).filter(|it| !is_of_form(it.0.0));
+                unseen.extend(fields.map(|((_, one), other)| (one, other)));
+            }
+            (Json::Array(_) | Json::Object(_), _) => return false,
+            (one, other) if one != other => return false,
+            _ => {}
+        }
+    }
+    true
+}
+
+fn deparse(select: ast::SelectStmt) -> Result<String> {
     let _working_memory = room_for_a_copy(&select, DEPARSER_BYTES_PER_NODE)?;
     let text = NodeEnum::SelectStmt(Box::new(select)).deparse(Default::default());
     text.map_err(|error| Error::unsupported(format!("keeping this expression ({error})")))
@@ -205,30 +274,6 @@ pub fn column_names(expression: &Node) -> Result<Vec<String>> {
     Ok(references.filter_map(|it| last_name(&it["fields"])).map(String::from).collect())
 }
 
-/// Replaces each relation in a query for which `replace`, given its schema, its name and whether it
-/// has an alias, has something. A name that a WITH query shares is left alone.
-pub fn rewrite_relations(
-    sql: &str,
-    replace: impl Fn(&str, &str, bool) -> Option<String>,
-) -> Result<String> {
-    let tree = as_json(&rookery_syntax::parse(sql)?.tree)?;
-    let own: Vec<_> =
-        nodes_of_kind(&tree, "CommonTableExpr").iter().map(|cte| &cte["ctename"]).collect();
-    let replacements = nodes_of_kind(&tree, "RangeVar").into_iter().filter_map(|range| {
-        let (schema, name) = (range["schemaname"].as_str()?, &range["relname"]);
-        let new = replace(schema, name.as_str()?, !range["alias"].is_null());
-        Some((
-            range["location"].as_u64()? as usize,
-            new.filter(|_| !(schema.is_empty() && own.contains(&name)))?,
-        ))
-    });
-    let mut text = sql.to_owned();
-    for (start, new) in replacements.collect::<BTreeSet<_>>().into_iter().rev() {
-        text.replace_range(dotted_name_at(&text, start), &new);
-    }
-    Ok(text)
-}
-
 /// Replaces each reference to a column, qualified or not, with the bare name that `rename` gives.
 fn rewrite_columns(mut text: String, mut rename: impl FnMut(&str) -> String) -> Result<String> {
     let tree = as_json(&rookery_syntax::parse(&text)?.tree)?;
@@ -250,7 +295,7 @@ fn last_name(path: &Json) -> Option<&str> {
     path.as_array()?.last()?["node"]["String"]["sval"].as_str()
 }
 
-fn dotted_name_at(text: &str, start: usize) -> Range<usize> {
+pub fn dotted_name_at(text: &str, start: usize) -> Range<usize> {
     let mut quoted = false;
     let length = text[start..].find(|c: char| {
         quoted ^= c == '"';

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rookery_kv::{ColumnId, KeyRange};
-use rookery_syntax::ast::{self, NodeEnum, SortByDir, SortByNulls};
+use rookery_syntax::ast::{self, Node, NodeEnum, SortByDir, SortByNulls};
 use rookery_value::{Error, Result, SqlState, Type};
 
 use super::Sequel;
@@ -17,7 +17,7 @@ use super::naming::admit_constraint_name;
 use super::storage_options::admit_storage_options;
 use super::table::admit_tablespace;
 use crate::bind::{Clause, require_collatable};
-use crate::catalog::{Index, IndexPart, Method, Oid, PartSource, Relation, Table, Timing};
+use crate::catalog::{Formula, Index, IndexPart, Method, Oid, PartSource, Relation, Table, Timing};
 use crate::system::other_class_named;
 use crate::tree::{self, each};
 
@@ -56,15 +56,30 @@ impl Editor<'_, '_> {
             index.include.push(column_named(&table, &element.name)?);
         }
         if let Some(node) = &create.where_clause {
-            let (formula, expr) =
-                self.formula(&table, node, |binder, node| binder.condition(node, Clause::Index))?;
-            require_immutable(&expr, "functions in index predicate must be marked IMMUTABLE")?;
-            index.predicate = Some(formula);
+            index.predicate = Some(self.index_predicate(&table, node)?);
         }
         if !self.is_free(table.schema, &create.idxname, create.if_not_exists)? {
             return Ok(());
         }
         self.add_index(table.oid, index)
+    }
+
+    pub fn index_predicate(&mut self, table: &Arc<Table>, node: &Node) -> Result<Formula> {
+        let (formula, expr) =
+            self.formula(table, node, |binder, node| binder.condition(node, Clause::Index))?;
+        require_immutable(&expr, "functions in index predicate must be marked IMMUTABLE")?;
+        Ok(formula)
+    }
+
+    pub fn index_expression(&mut self, table: &Arc<Table>, node: &Node) -> Result<(Formula, Type)> {
+        let (formula, expr) =
+            self.formula(table, node, |binder, node| binder.expr(node, Clause::Index))?;
+        require_immutable(&expr, "functions in index expression must be marked IMMUTABLE")?;
+        require_ordered(expr.ty)?;
+        if expr.ty == Type::Record {
+            return Err(Error::unsupported("a row as a part of an index"));
+        }
+        Ok((formula, expr.ty))
     }
 
     fn part(
@@ -94,16 +109,10 @@ impl Editor<'_, '_> {
             None => column_named(table, &element.name)
                 .map(|id| (PartSource::Column(id), table.column(id).ty))?,
             Some(node) => {
-                let (formula, expr) =
-                    self.formula(table, node, |binder, node| binder.expr(node, Clause::Index))?;
-                require_immutable(&expr, "functions in index expression must be marked IMMUTABLE")?;
-                require_ordered(expr.ty)?;
-                if expr.ty == Type::Record {
-                    return Err(Error::unsupported("a row as a part of an index"));
-                }
+                let (formula, ty) = self.index_expression(table, node)?;
                 match (&node.node, &formula.columns[..]) {
-                    (Some(NodeEnum::ColumnRef(_)), &[id]) => (PartSource::Column(id), expr.ty),
-                    _ => (PartSource::Expression(formula), expr.ty),
+                    (Some(NodeEnum::ColumnRef(_)), &[id]) => (PartSource::Column(id), ty),
+                    _ => (PartSource::Expression(formula), ty),
                 }
             }
         };

@@ -42,10 +42,10 @@ pub enum Task {
     ForeignKey(Oid),
 }
 
-/// A new value for one column, computed from the row as it was.
+/// New values for some columns, computed from the row as it was.
 pub struct Fill {
-    pub position: usize,
-    pub expr: Expr,
+    /// By ascending position.
+    pub values: Vec<(usize, Expr)>,
     pub row: TableRow,
     pub shape: Shape,
 }
@@ -211,7 +211,8 @@ async fn rewrite(
 ) -> Result<()> {
     let table = &*writer.table;
     let key_columns = writer.clustered.iter().flat_map(|key| key.index.inputs());
-    let positions = key_columns.map(|id| table.position(id)).chain(fill.map(|fill| fill.position));
+    let filled = || fill.iter().flat_map(|fill| &fill.values).map(|(position, _)| *position);
+    let positions = key_columns.map(|id| table.position(id)).chain(filled());
     let required: Vec<usize> = positions.filter(|&at| table.columns[at].not_null).collect();
     let mut rows = match (fill, &writer.clustered) {
         (Some(fill), _) => Rows::of(&fill.row.table, from, ColumnSet::ALL),
@@ -225,11 +226,13 @@ async fn rewrite(
     let mut checks = repeat_checks(writer.clustered.as_ref().filter(|_| fill.is_none()));
     while let Some((_, mut stored)) = rows.next_with(context, &mut checks).await? {
         let values = &mut rows.values;
-        if let Some((Fill { position, expr, row, .. }, frame)) = &mut filling {
-            frame.row_mut(row).clone_from_slice(values);
-            values[*position] = expr.value(context, frame).await?;
-            let cell = [(&table.columns[*position], &values[*position])];
-            stored = cells::merge(&stored, encoder.cells(cell.into_iter()));
+        if let Some((fill, frame)) = &mut filling {
+            frame.row_mut(&fill.row).clone_from_slice(values);
+            for (position, expr) in &fill.values {
+                values[*position] = expr.value(context, frame).await?;
+            }
+            let cells = filled().map(|position| (&table.columns[position], &values[position]));
+            stored = cells::merge(&stored, encoder.cells(cells));
         }
         required.iter().try_for_each(|&position| refuse_null(context, table, position, values))?;
         writer.place(context, values, &mut key)?;

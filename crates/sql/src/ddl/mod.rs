@@ -9,6 +9,7 @@
 //! than enums.
 
 mod alter;
+mod archive;
 mod backfill;
 mod column;
 mod comment;
@@ -24,6 +25,7 @@ mod job;
 mod maintenance;
 mod naming;
 mod rename;
+mod retype;
 mod sequence;
 mod storage_options;
 mod table;
@@ -36,7 +38,9 @@ use rookery_value::{Error, Result, Type, Value};
 
 use crate::bind::Binder;
 use crate::{Context, Tag, tree};
+pub use archive::remove_temporary;
 pub use backfill::Sequel;
+pub use dependency::needs_key;
 use editor::Editor;
 pub use editor::write_head;
 pub use maintenance::LOCK_COLUMN;

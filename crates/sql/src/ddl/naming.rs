@@ -68,20 +68,27 @@ impl Editor<'_, '_> {
     /// The schema that a new relation belongs in.
     pub fn home_of(&mut self, name: &ast::RangeVar) -> Result<Oid> {
         refuse_other_database(self.context, name)?;
-        if name.relpersistence == "u" && name.schemaname == "pg_temp" {
-            let message = "only temporary relations may be created in temporary schemas";
-            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        let is_usable = |schema: &&String| {
+            *schema == "pg_temp" || !is_temporary(schema) && self.schema_named(schema).is_some()
+        };
+        let schema = match &*name.schemaname {
+            "" if name.relpersistence == "t" => "pg_temp".to_owned(),
+            "" => self.context.search_path().iter().find(is_usable).cloned().ok_or_else(|| {
+                Error::new(
+                    SqlState::INVALID_SCHEMA_NAME,
+                    "no schema has been selected to create in",
+                )
+            })?,
+            named => named.to_owned(),
+        };
+        match (&*name.relpersistence, schema == "pg_temp" || is_temporary(&schema)) {
+            ("u", true) => {
+                let message = "only temporary relations may be created in temporary schemas";
+                Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message))
+            }
+            ("t", _) | (_, true) => self.temporary_schema(&schema),
+            _ => self.writable_schema(&schema),
         }
-        if name.relpersistence == "t" || name.schemaname == "pg_temp" {
-            return self.temporary_schema(&name.schemaname);
-        }
-        if !name.schemaname.is_empty() {
-            return self.writable_schema(&name.schemaname);
-        }
-        let mut path = self.context.search_path().iter().filter(|schema| !is_temporary(schema));
-        path.find_map(|schema| self.schema_named(schema)).ok_or_else(|| {
-            Error::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
-        })
     }
 
     pub fn writable_schema(&self, name: &str) -> Result<Oid> {

@@ -22,6 +22,10 @@ impl Editor<'_, '_> {
         }
         if rename.rename_type() == ObjectType::ObjectSchema {
             let schema = self.catalog.schema(self.require_schema(old)?);
+            if is_temporary(old) {
+                let message = format!("must be owner of schema {old}");
+                return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+            }
             self.admit_schema_name(new)?;
             let schema = Schema { name: new.clone(), ..Schema::clone(schema) };
             self.catalog.put(Entry::Schema(Arc::new(schema)));

@@ -19,7 +19,10 @@ impl Editor<'_, '_> {
     pub fn temporary_schema(&mut self, named: &str) -> Result<Oid> {
         let name = unaliased(self.context.search_path(), "pg_temp").to_owned();
         if !matches!(named, "" | "pg_temp") && named != name {
-            let message = "cannot create temporary relation in non-temporary schema";
+            let message = match is_temporary(named) {
+                true => "cannot create relations in temporary schemas of other sessions",
+                false => "cannot create temporary relation in non-temporary schema",
+            };
             return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
         if !is_temporary(&name) {
@@ -47,6 +50,7 @@ impl Editor<'_, '_> {
         let doomed =
             self.catalog.schemas().filter(|schema| schema.name == own || is_orphan(&schema.name));
         let doomed = self
+            .catalog
             .with_dependents(&doomed.map(|schema| Object::Schema(schema.oid)).collect::<Vec<_>>());
         self.erase(&doomed.0)
     }

@@ -9,6 +9,7 @@
 //! into one is a `checkpoint`, so whatever binds, plans or computes can be interrupted.
 
 mod effect;
+mod equivalence;
 mod eval;
 mod impure;
 mod op;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rookery_function::quote_identifier;
 use rookery_kv::ColumnId;
-use rookery_value::{Error, Result, SqlState, Type, Typmod};
+use rookery_value::{Error, Result, SqlState, Type, Typmod, text};
 
 use super::{FIRST_VIEW, PG_CATALOG, SCHEMAS, SystemTable, TABLES, builtin, spelling};
 use crate::Context;
@@ -192,7 +192,7 @@ impl<'a> Attribute<'a> {
     pub fn stored_default(&self) -> Option<String> {
         match self.default? {
             ColumnDefault::Expression(formula) | ColumnDefault::Generated(formula) => {
-                Some(spelling::stored(&formula.sql, self.ty))
+                Some(spelling::stored_with(&formula.sql, (self.ty, self.typmod)))
             }
             ColumnDefault::Sequence(oid) => {
                 Some(spelling::stored(&format!("nextval('{}')", oid.0), self.ty))
@@ -259,11 +259,17 @@ impl<'a, 'p> Names<'a, 'p> {
 
     /// Those of the search path that exist, with or without one that it only implies.
     pub(super) fn schemas_searched(self, implicit: bool) -> impl Iterator<Item = &'p str> {
-        let is_named = move |schema: &str| {
-            !is_temporary(schema) && self.search_path.iter().any(|name| name == schema)
-        };
-        self.searched()
-            .filter(move |name| self.schema_named(name).is_some() && (implicit || is_named(name)))
+        let names = move |schema: &str| self.search_path.iter().any(|name| name == schema);
+        self.searched().filter(move |&name| match name {
+            "pg_temp" => false,
+            _ if is_temporary(name) && names("pg_temp") => {
+                self.schema_named(name).is_some() || self.search_path[0] == name
+            }
+            _ => {
+                self.schema_named(name).is_some()
+                    && (implicit || !is_temporary(name) && names(name))
+            }
+        })
     }
 
     fn find_in(self, schema: &str, name: &str) -> Option<Class<'a>> {
@@ -317,6 +323,15 @@ impl<'a, 'p> Names<'a, 'p> {
         self.is_temporary(schema) && self.schema_named("pg_temp") != Some(schema)
     }
 
+    /// What one session keeps in its temporary relations is not for another.
+    pub fn refuse_foreign(self, relation: Relation<'_>) -> Result<()> {
+        if self.is_foreign(relation.schema()) {
+            let message = "cannot access temporary relations of other sessions";
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        Ok(())
+    }
+
     pub(super) fn is_visible(self, class: Class<'_>) -> bool {
         self.resolve("", class.name()).is_ok_and(|found| found.oid() == class.oid())
     }
@@ -356,7 +371,7 @@ pub(super) fn is_system_schema(oid: Oid) -> bool {
     SCHEMAS.iter().any(|schema| schema.0 == oid)
 }
 
-/// The parts of a dotted name, unquoted or folded to lower case.
+/// The parts of a dotted name, unquoted or folded to lower case, and cut as identifiers are.
 pub(super) fn split_name(text: &str) -> Result<Vec<String>> {
     let invalid = || Err(Error::new(SqlState::INVALID_NAME, "invalid name syntax"));
     let (mut parts, mut part, mut quoted) = (Vec::new(), String::new(), false);
@@ -375,5 +390,5 @@ pub(super) fn split_name(text: &str) -> Result<Vec<String>> {
         return invalid();
     }
     parts.push(part);
-    Ok(parts)
+    Ok(parts.iter().map(|part| text::as_name(part).to_owned()).collect())
 }

@@ -1,24 +1,17 @@
 //! Indexes, constraints and views, written as the SQL that would make them again.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_function::quote_identifier;
 use rookery_kv::ColumnId;
-use rookery_syntax::ast::NodeEnum;
 use rookery_value::{Result, Type};
 
 use super::class::{Class, Names};
-use super::{function, spelling};
+use super::{spelling, view};
 use crate::Context;
-use crate::bind::Binder;
 use crate::catalog::{
     Action, Constraint, ForeignKey, Formula, Index, IndexPart, PartSource, Relation, Table, Timing,
-    UNRECORDED, View, ViewSource,
 };
-use crate::ddl::formula;
-use crate::expr::Kind;
-use crate::tree;
 
 pub fn index(context: &Context<'_>, table: &Arc<Table>, index: &Index, pretty: bool) -> String {
     let (names, class) = (context.names(), Class::Own(Relation::Table(table)));
@@ -87,7 +80,7 @@ fn columns(table: &Table, ids: &[ColumnId]) -> String {
     list(ids.iter().map(|&id| &*table.column(id).name))
 }
 
-fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
+pub(super) fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
     names.map(quote_identifier).collect::<Vec<_>>().join(", ")
 }
 
@@ -173,72 +166,13 @@ pub fn action(action: Action) -> &'static str {
     }
 }
 
-/// A view's query is kept as it was written, in the names of that time. This gives one that means
-/// the same now, though it is not laid out as PostgreSQL would.
-pub fn view(context: &Context<'_>, class: Class<'_>) -> Option<String> {
-    match class {
+/// A view's query, though it is not laid out as PostgreSQL would.
+pub fn view(context: &Context<'_>, class: Class<'_>) -> Result<Option<String>> {
+    Ok(match class {
         _ if let Some(view) = class.as_view() => {
-            let names = context.names();
-            restated(names, view).ok().map(|sql| format!(" {};", names.with_type_names(&sql)))
+            Some(format!(" {};", context.names().with_type_names(&view::restated(context, view)?)))
         }
         Class::System(table) => table.query().map(|sql| format!(" {sql};")),
         Class::Own(_) => None,
-    }
-}
-
-fn restated(names: Names<'_, '_>, view: &View) -> Result<String> {
-    let then = names.catalog.as_seen_by(view);
-    let mut sql = formula::rewrite_relations(&view.sql, |schema, name, has_alias| {
-        let oid = then.resolve(&view.search_path, schema, name, &UNRECORDED).ok()?.oid();
-        let source = view.sources.iter().find(|source| source.oid == oid)?;
-        let (now, is_renamed) = source_now(names, source)?;
-        Some(if is_renamed && !has_alias {
-            format!("{now} {}", quote_identifier(name))
-        } else {
-            now
-        })
-    })?;
-    let statement = rookery_syntax::parse(&sql)?;
-    let Some(NodeEnum::SelectStmt(select)) = &statement.tree else { return tree::given(None) };
-    let mut binder = Binder::new(names, &[]);
-    let query = binder.query(select, &[])?;
-    let pinned: BTreeMap<_, _> = binder.finish()?.relative_literals.into_iter().collect();
-    for (location, literal) in pinned.into_iter().rev() {
-        if let (Kind::Constant(value), Type::Regclass) = (&literal.kind, literal.ty)
-            && let Some(class) = names.class(function::oid(value))
-            && let Some(place) = formula::literal_at(&sql, location)
-        {
-            sql.replace_range(place, &format!("'{}'", names.shortest(class).replace('\'', "''")));
-        }
-    }
-    let wanted = view.columns.iter().map(|column| &*column.name);
-    if query.outputs.iter().map(|output| &*output.name).eq(wanted.clone()) {
-        return Ok(sql);
-    }
-    Ok(format!("SELECT * FROM ({sql}) {}({})", quote_identifier(&view.name), list(wanted)))
-}
-
-/// What gives a source's columns as they were, and whether that goes by another name.
-fn source_now(names: Names<'_, '_>, source: &ViewSource) -> Option<(String, bool)> {
-    let relation = names.catalog.relation(source.oid)?;
-    let now: Vec<(ColumnId, &str)> = match relation {
-        Relation::Table(table) => {
-            table.columns.iter().map(|column| (column.id, &*column.name)).collect()
-        }
-        Relation::View(view) => {
-            (1..).map(ColumnId).zip(view.columns.iter().map(|column| &*column.name)).collect()
-        }
-        _ => Vec::new(),
-    };
-    let name = names.shortest(Class::Own(relation));
-    if now.iter().copied().eq(source.columns.iter().map(|(id, name)| (*id, &**name))) {
-        return Some((name, relation.name() != source.name));
-    }
-    let kept = source.columns.iter().filter_map(|(id, then)| {
-        let (_, now) = now.iter().find(|column| column.0 == *id)?;
-        let alias =
-            if now == then { String::new() } else { format!(" AS {}", quote_identifier(then)) };
-        Some(format!("{}{alias}", quote_identifier(now)))
-    });
-    Some((format!("(SELECT {} FROM {name})", kept.collect::<Vec<_>>().join(", ")), true))
+    })
 }

@@ -5,6 +5,7 @@ use super::relation::default_oid;
 use super::{Sheet, SystemTable, each, values};
 use crate::Context;
 use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Table};
+use crate::ddl::needs_key;
 
 pub const PG_CLASS: Oid = Oid(1259);
 pub const PG_CONSTRAINT: Oid = Oid(2606);
@@ -103,6 +104,12 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             let columns =
                 source.used.iter().copied().map(number).chain(source.used.is_empty().then_some(0));
             columns.for_each(|column| depend(rule, (PG_CLASS, source.oid, column), "n"));
+            if let Some(Relation::Table(table)) = context.catalog().relation(source.oid)
+                && let Some(key) = table.clustered().and_then(|index| index.constraint.as_ref())
+                && needs_key(context.catalog(), view, table.oid)
+            {
+                depend(rule, (PG_CONSTRAINT, key.oid, 0), "n");
+            }
         }
     }
     depend(own, (PG_NAMESPACE, relation.schema(), 0), "n");

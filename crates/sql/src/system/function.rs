@@ -120,7 +120,7 @@ fn of_definitions() -> Vec<Effect> {
         Effect::of_catalog("pg_get_viewdef(oid, bool = false) -> text", view_definition),
         Effect::of_catalog("pg_get_viewdef(oid, int4) -> text", view_definition),
         Effect::of_catalog("pg_get_viewdef(text, bool = false) -> text", |a, c| {
-            Ok(definition::view(c, c.names().written(text(&a[0]))?).into())
+            Ok(definition::view(c, c.names().written(text(&a[0]))?)?.into())
         }),
         Effect::of_catalog("obj_description(oid, name = null) -> text", |a, c| {
             Ok(description(a, c).into())
@@ -255,7 +255,9 @@ fn serial_sequence(arguments: &[Value], context: &Context<'_>) -> Result<Value> 
 }
 
 fn view_definition(arguments: &[Value], context: &Context<'_>) -> Result<Value> {
-    Ok(class(arguments, context).and_then(|class| definition::view(context, class)).into())
+    class(arguments, context)
+        .map_or(Ok(None), |class| definition::view(context, class))
+        .map(Value::from)
 }
 
 fn description<'a>(arguments: &[Value], context: &'a Context<'_>) -> Option<&'a str> {

@@ -260,7 +260,8 @@ pub fn time_precision(ty: Type, typmod: Typmod) -> [Value; 2] {
 fn views(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     if class.kind() == "v" {
         let is_writable = yes(writable_columns(context, class).contains(&true));
-        let rest = values![definition::view(context, class), is_writable, is_writable];
+        let rest =
+            values![definition::view(context, class).unwrap_or_default(), is_writable, is_writable];
         sheet.push(path_of(context, class).chain(rest));
     }
 }

@@ -29,8 +29,9 @@ mod name;
 mod privilege;
 mod procedure_oids;
 mod relation;
-mod spelling;
+pub mod spelling;
 mod types;
+mod view;
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;

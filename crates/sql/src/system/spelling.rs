@@ -2,7 +2,11 @@
 //!
 //! Migration tools compare and parse this text. It is made from the parse tree, with the types
 //! that the binder finds for each node. Rarer forms are shown as they were written.
+//!
+//! A dump is made of it too. So what was spelled is bound again, and if that is not the expression
+//! that is stored, the whole is shown as it was written.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rookery_function::quote_identifier;
@@ -10,13 +14,14 @@ use rookery_syntax::Statement;
 use rookery_syntax::ast::{
     self, AExprKind, BoolExprType, CoercionForm, MinMaxOp, Node, NodeEnum, NullTestType, a_const,
 };
-use rookery_value::cast::{self, CastContext};
+use rookery_value::cast;
 use rookery_value::{Error, Result, Type, Typmod};
 
+use super::is_named;
 use crate::Context;
-use crate::bind::{Binder, Clause};
+use crate::bind::{Binder, Bound, Clause};
 use crate::catalog::{Formula, Oid, Relation, Table};
-use crate::ddl::formula::deparse;
+use crate::ddl::formula;
 use crate::expr::{Expr, Kind};
 use crate::tree::{self, each};
 
@@ -25,25 +30,113 @@ use crate::tree::{self, each};
 const NODES_BOUND_MAX: u32 = 50_000;
 
 /// What stands for a `pg_node_tree`: the type that a bare literal takes, and the expressions.
-pub fn stored(sql: &str, ty: Type) -> String {
-    format!("{}:{sql}", ty.oid())
+pub(super) fn stored(sql: &str, ty: Type) -> String {
+    stored_with(sql, (ty, Typmod::NONE))
+}
+
+pub(super) fn stored_with(sql: &str, (ty, typmod): (Type, Typmod)) -> String {
+    format!("{}/{}:{sql}", ty.oid(), typmod.0)
 }
 
 /// `pg_get_expr`. With `pretty`, only the parentheses that are needed.
-pub fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: bool) -> String {
-    let Some((oid, sql)) = stored.split_once(':') else { return stored.to_owned() };
-    let ty = oid.parse().ok().and_then(Type::from_oid);
-    let mut binder = Binder::new(context.names(), &[]);
-    if let Some(Relation::Table(table)) = context.catalog().relation(relation) {
-        binder.add_table(table, None);
-    }
-    let mut speller = Speller { context, binder, pretty, nodes_bound: 0 };
-    let spelled = ty.and_then(|ty| speller.list(sql, ty).ok());
+pub(super) fn spell(context: &Context<'_>, relation: Oid, stored: &str, pretty: bool) -> String {
+    let parts = stored.split_once(':').and_then(|(bare, sql)| {
+        let (oid, typmod) = bare.split_once('/')?;
+        Some(((Type::from_oid(oid.parse().ok()?)?, Typmod(typmod.parse().ok()?)), sql))
+    });
+    let Some((bare, sql)) = parts else { return stored.to_owned() };
+    let table = match context.catalog().relation(relation) {
+        Some(Relation::Table(table)) => Some(table),
+        _ => None,
+    };
+    let spelled = Subject { context, table, bare }.list(sql, pretty);
     context.names().with_type_names(spelled.as_deref().unwrap_or(sql))
 }
 
+/// A formula of `table` with its types written out, and with enums by their oids still.
+pub fn typed(context: &Context<'_>, table: &Arc<Table>, sql: &str, bare: (Type, Typmod)) -> String {
+    let spelled = Subject { context, table: Some(table), bare }.list(sql, false);
+    spelled.unwrap_or_else(|_| sql.to_owned())
+}
+
+/// Puts names in place of the oids that stand for relations and their kin in stored SQL. `literals`
+/// are from binding it.
+pub(super) fn name_oids(
+    context: &Context<'_>,
+    sql: &mut String,
+    literals: Vec<(i32, Expr)>,
+) -> Result<()> {
+    let named = literals.into_iter().filter(|(_, literal)| is_named(literal.ty));
+    for (location, literal) in named.collect::<BTreeMap<_, _>>().into_iter().rev() {
+        let Some(place) = formula::literal_at(sql, location) else { continue };
+        let value = match (&literal.kind, literal.as_apply()) {
+            (Kind::Constant(value), _) => value.clone(),
+            (_, Some((_, [Expr { kind: Kind::Constant(text), .. }]))) => {
+                context.cast_names(text, Type::Text, literal.ty)?
+            }
+            _ => continue,
+        };
+        let mut text = Vec::new();
+        context.write_text(&value, literal.ty, &mut text);
+        sql.replace_range(place, &formula::quoted(&String::from_utf8_lossy(&text)));
+    }
+    Ok(())
+}
+
+/// Where expressions stand.
+#[derive(Clone, Copy)]
+struct Subject<'a, 'c> {
+    context: &'a Context<'c>,
+    table: Option<&'a Arc<Table>>,
+    /// The type that a bare literal takes.
+    bare: (Type, Typmod),
+}
+
+impl<'a> Subject<'a, '_> {
+    fn binder(self) -> Binder<'a> {
+        let mut binder = Binder::new(self.context.names(), &[]);
+        self.table.into_iter().for_each(|table| _ = binder.add_table(table, None));
+        binder
+    }
+
+    fn bind(self, node: &Node) -> Result<(Expr, Bound)> {
+        let mut binder = self.binder();
+        let expr = match binder.expr(node, Clause::Check)? {
+            expr if expr.ty == Type::Unknown => {
+                binder.convert_with(expr, self.bare.0, self.bare.1)?
+            }
+            expr => expr,
+        };
+        Ok((expr, binder.finish()?))
+    }
+
+    fn list(self, sql: &str, pretty: bool) -> Result<String> {
+        let (statement, mut spelled) = (parse(sql)?, Vec::new());
+        for target in each!(ResTarget in targets(&statement)) {
+            let node = tree::given(target.val.as_deref())?;
+            let stored = self.bind(node)?.0;
+            let mut speller =
+                Speller { context: self.context, binder: self.binder(), pretty, nodes_bound: 0 };
+            let faithful = speller.whole(node, self.bare).and_then(|text| self.named(&text)).ok();
+            spelled.push(match faithful.filter(|(_, expr)| expr.is_equivalent(&stored)) {
+                Some((text, _)) => text,
+                None => self.named(&format!("({})", as_written(node, Grip::None)?.0))?.0,
+            });
+        }
+        Ok(spelled.join(", "))
+    }
+
+    /// An expression's text with no oids in it, and what it means.
+    fn named(self, text: &str) -> Result<(String, Expr)> {
+        let (expr, bound) = self.bind(&formula::parse_expression(text)?)?;
+        let mut select = format!("SELECT {text}");
+        name_oids(self.context, &mut select, bound.relative_literals)?;
+        Ok((select.split_off("SELECT ".len()), expr))
+    }
+}
+
 /// What an index calls the column that holds a formula, and its type.
-pub fn name_and_type(
+pub(super) fn name_and_type(
     context: &Context<'_>,
     table: &Arc<Table>,
     formula: &Formula,
@@ -59,7 +152,7 @@ pub fn name_and_type(
 }
 
 /// Whether it needs no parentheses as a part of an index.
-pub fn is_call(formula: &Formula) -> bool {
+pub(super) fn is_call(formula: &Formula) -> bool {
     parse(&formula.sql).is_ok_and(|statement| {
         let mut nodes =
             each!(ResTarget in targets(&statement)).map(|target| tree::inner(&target.val));
@@ -103,15 +196,13 @@ enum Grip {
 }
 
 impl Speller<'_, '_> {
-    fn list(&mut self, sql: &str, ty: Type) -> Result<String> {
-        let (statement, mut spelled) = (parse(sql)?, Vec::new());
-        for target in each!(ResTarget in targets(&statement)) {
-            let node = tree::given(target.val.as_deref())?;
-            let own = self.bound(node)?.ty;
-            let phrase = self.converted(node, if own == Type::Unknown { ty } else { own })?;
-            spelled.push(self.within(phrase, Grip::None));
-        }
-        Ok(spelled.join(", "))
+    fn whole(&mut self, node: &Node, (ty, typmod): (Type, Typmod)) -> Result<String> {
+        let phrase = match self.bound(node)?.ty {
+            Type::Unknown if ty == Type::Interval => self.literal(node, ty, typmod)?,
+            Type::Unknown => self.literal(node, ty, Typmod::NONE)?,
+            _ => self.phrase(node)?,
+        };
+        Ok(self.within(phrase, Grip::None))
     }
 
     fn bound(&mut self, node: &Node) -> Result<Expr> {
@@ -147,7 +238,7 @@ impl Speller<'_, '_> {
 
     fn literal(&mut self, node: &Node, ty: Type, typmod: Typmod) -> Result<Phrase> {
         let expr = self.bound(node)?;
-        let expr = self.binder.coerce(expr, ty, CastContext::Explicit)?;
+        let expr = self.binder.convert_with(expr, ty, typmod)?;
         let (mut text, name) = (Vec::new(), ty.format(typmod));
         match (&expr.kind, &node.node) {
             (Kind::Constant(value), _) if !value.is_null() => {
@@ -200,6 +291,7 @@ impl Speller<'_, '_> {
                     self.arguments(&call.args, operands.iter().map(|operand| operand.ty))?;
                 Ok(Phrase(format!("{}({arguments})", quote_identifier(name)), Grip::Whole))
             }
+            NodeEnum::FuncCall(call) => self.keyword_call(node, call, &expr),
             NodeEnum::CoalesceExpr(pick) => self.alike("COALESCE(", &pick.args, expr.ty, ")"),
             NodeEnum::MinMaxExpr(pick) if pick.op() == MinMaxOp::IsGreatest => {
                 self.alike("GREATEST(", &pick.args, expr.ty, ")")
@@ -211,11 +303,29 @@ impl Speller<'_, '_> {
             NodeEnum::SqlvalueFunction(_) => {
                 as_written(node, Grip::Whole).map(|p| Phrase(p.0.to_uppercase(), p.1))
             }
-            NodeEnum::ColumnRef(_) | NodeEnum::FuncCall(_) | NodeEnum::CaseExpr(_) => {
-                as_written(node, Grip::Whole)
-            }
+            NodeEnum::ColumnRef(_) | NodeEnum::CaseExpr(_) => as_written(node, Grip::Whole),
             _ => as_written(node, Grip::None),
         }
+    }
+
+    /// A call that has a syntax of its own. Those that are written as operators bring parentheses.
+    fn keyword_call(&mut self, node: &Node, call: &ast::FuncCall, whole: &Expr) -> Result<Phrase> {
+        let text = match (tree::names(&call.funcname).pop(), &call.args[..], whole.as_apply()) {
+            (Some("timezone"), [zone, time], Some((_, [bound_zone, bound_time]))) => {
+                let (time, zone) =
+                    (self.converted(time, bound_time.ty)?, self.converted(zone, bound_zone.ty)?);
+                format!(
+                    "{} AT TIME ZONE {}",
+                    self.within(time, Grip::Whole),
+                    self.within(zone, Grip::Whole)
+                )
+            }
+            (Some("timezone" | "overlaps" | "is_normalized"), ..) => {
+                as_written(node, Grip::None)?.0
+            }
+            _ => return as_written(node, Grip::Whole),
+        };
+        Ok(Phrase(format!("({text})"), Grip::Whole))
     }
 
     fn written_cast(&mut self, cast: &ast::TypeCast, whole: &Expr) -> Result<Phrase> {
@@ -350,6 +460,6 @@ fn operand_types(symbol: &str, left: Type, right: Type) -> Result<[Type; 2]> {
 }
 
 fn as_written(node: &Node, grip: Grip) -> Result<Phrase> {
-    let select = deparse(tree::select_of([node.clone()]))?;
+    let select = formula::restate(tree::select_of([node.clone()]))?;
     Ok(Phrase(select.strip_prefix("SELECT ").unwrap_or(&select).to_owned(), grip))
 }

@@ -44,8 +44,12 @@ impl Assignments {
             }
             let expr = match source_of(target)? {
                 Source::Node(node) if tree::is_default(node) && target.indirection.is_empty() => {
-                    values.push((position, default_of(binder, row, position)?));
-                    continue;
+                    if !written.is_view() {
+                        values.push((position, default_of(binder, row, position)?));
+                        continue;
+                    }
+                    // It means the view's own default, and a view has none.
+                    Expr::null(column.ty)
                 }
                 Source::Node(node) => binder.expr(node, Clause::Set)?,
                 Source::FirstOfSubquery(node, width) => {

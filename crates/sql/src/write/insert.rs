@@ -2,7 +2,7 @@
 
 use rookery_syntax::ast::{self, OverridingKind};
 use rookery_value::key::{self, Order};
-use rookery_value::{Error, Result, SqlState, Value};
+use rookery_value::{Error, Result, SqlState, Type, Value};
 
 use super::batch::{Batch, is_conflict};
 use super::conflict::{OnConflict, Progress};
@@ -250,8 +250,10 @@ impl<'a> Listed<'a> {
             && select.limit_offset.is_none()
             && select.with_clause.is_none();
         if !is_plain_list {
+            // The literal of an interval is left to be read with its column's fields.
+            let hint = |ty| if ty == Type::Interval { Type::Unknown } else { ty };
             let hints: Vec<_> =
-                self.positions.iter().map(|&at| self.table.columns[at].ty).collect();
+                self.positions.iter().map(|&at| hint(self.table.columns[at].ty)).collect();
             let query = binder.query(select, &hints)?;
             let row = query.outputs.into_iter().map(|output| Some(output.expr)).collect();
             return Ok((Some(query.plan), vec![self.fit(binder, row)?]));

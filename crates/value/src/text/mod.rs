@@ -42,7 +42,7 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
     Ok(match ty {
         Type::Unknown | Type::Text | Type::Varchar | Type::Enum(_) => Value::text(text),
         Type::Bpchar => Value::Bpchar(text.into()),
-        Type::Name => Value::text(&text[..text.floor_char_boundary(NAME_BYTES_MAX)]),
+        Type::Name => Value::text(as_name(text)),
         Type::Char => char_value(parse_char(text)),
         Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid(ty, text))?),
         Type::Int2 | Type::Int4 | Type::Int8 => parse_integer(text, ty, |int| fit(int, ty))?,
@@ -69,6 +69,26 @@ pub fn parse(text: &str, ty: Type, settings: &Settings) -> Result<Value> {
         Type::Int2Vector => composite::parse_vector(text, Type::Int2, settings)?,
         Type::OidVector => composite::parse_vector(text, Type::Oid, settings)?,
     })
+}
+
+/// [`parse`], for a column's type. An interval's fields say what its bare numbers count.
+pub fn parse_modified(text: &str, ty: Type, typmod: Typmod, settings: &Settings) -> Result<Value> {
+    if typmod.is_none() || ty.element().unwrap_or(ty) != Type::Interval {
+        return parse(text, ty, settings);
+    }
+    let read = |text: &str| Ok(Interval::parse(text, typmod, settings.interval_style)?.into());
+    if ty == Type::Interval {
+        return read(text);
+    }
+    let texts = composite::parse_array(text, Type::Text, settings)?;
+    let Some(texts) = texts.as_array() else { return Ok(texts) };
+    let items = texts.items.iter().map(|item| item.as_str().map_or(Ok(Value::Null), read));
+    Ok(Value::array_from(texts.lower_bound, Type::Interval, items.collect::<Result<_>>()?))
+}
+
+/// As much of it as a name can hold.
+pub fn as_name(text: &str) -> &str {
+    &text[..text.floor_char_boundary(NAME_BYTES_MAX)]
 }
 
 /// Appends the value. NULL has no text, so it appends nothing.

@@ -1,0 +1,79 @@
+//! What belongs to one session stays out of other sessions, and out of backups.
+
+use std::path::Path;
+
+use crate::harness::{Cluster, connect, sql, try_sql};
+
+/// The backup in `tests/backups/dangling` was taken after these too.
+const DEPENDENTS: &str = "CREATE TEMP TABLE staging (id serial, note text);
+    CREATE TYPE pg_temp.mood AS ENUM ('sad', 'glad');
+    CREATE TABLE copied (LIKE staging INCLUDING ALL);
+    ALTER TABLE copied ALTER id DROP NOT NULL;
+    CREATE TABLE typed (id int PRIMARY KEY, feeling mood UNIQUE, CHECK (id > 0 OR 'sad'::mood IS NULL));
+    CREATE TABLE keyed (feeling mood PRIMARY KEY);
+    CREATE VIEW feelings AS SELECT feeling FROM typed;
+    INSERT INTO typed VALUES (1, 'sad');
+    INSERT INTO keyed VALUES ('glad')";
+
+fn assert_nothing_dangles(url: &str) {
+    assert_eq!(sql(url, "INSERT INTO copied (note) VALUES ('x') RETURNING *"), "NULL|x");
+    assert_eq!(sql(url, "INSERT INTO typed VALUES (-1); SELECT * FROM typed ORDER BY 1"), "-1\n1");
+    assert_eq!(sql(url, "SELECT to_regclass('feelings'), * FROM keyed"), "NULL|glad");
+}
+
+#[test]
+fn a_backup_leaves_out_what_depends_on_temporary_objects() {
+    let cluster = Cluster::start();
+    let vault = tempfile::tempdir().unwrap();
+    cluster.run(&format!("fleet backups --to {} --every never", vault.path().display()));
+    for (name, url) in
+        [("whole", cluster.create("whole")), ("split", cluster.create_split("split"))]
+    {
+        let mut session = connect(&url).unwrap();
+        session.batch_execute(DEPENDENTS).unwrap();
+        cluster.run(&format!("db backup {name}"));
+        let copy = cluster.run(&format!("db restore {name}-again --from {name}"));
+        assert_nothing_dangles(&copy);
+        sql(&copy, "INSERT INTO keyed VALUES ('sad')");
+    }
+}
+
+#[test]
+fn a_restore_leaves_out_what_dangles_in_a_backup_of_format_1() {
+    let cluster = Cluster::start();
+    let backups = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/backups/dangling");
+    let from = backups.canonicalize().unwrap();
+    let url = cluster.run(&format!("db restore shop --from {}", from.display()));
+    assert_nothing_dangles(&url);
+    assert_eq!(sql(&url, "INSERT INTO kept.child VALUES (7) RETURNING id"), "7");
+}
+
+#[test]
+fn a_session_cannot_use_the_temporary_relations_of_another() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let mut owner = connect(&url).unwrap();
+    let create = "CREATE TEMP TABLE secret (id serial PRIMARY KEY); INSERT INTO secret VALUES (1);
+        CREATE VIEW shown AS SELECT * FROM secret";
+    owner.batch_execute(create).unwrap();
+    let schema =
+        sql(&url, "SELECT relnamespace::regnamespace FROM pg_class WHERE relname = 'secret'");
+    for (statement, state) in [
+        ("SELECT * FROM @.secret", "0A000"),
+        ("SELECT * FROM @.shown", "0A000"),
+        ("DELETE FROM @.secret", "0A000"),
+        ("DELETE FROM @.shown", "0A000"),
+        ("COPY @.secret TO STDOUT", "0A000"),
+        ("TRUNCATE @.secret", "0A000"),
+        ("ALTER TABLE IF EXISTS @.secret ADD note text", "0A000"),
+        ("SELECT nextval('@.secret_id_seq')", "0A000"),
+        ("CREATE TEMP TABLE child (id int REFERENCES @.secret)", "0A000"),
+        ("CREATE TABLE @.intruder (id int)", "42P16"),
+        ("SET search_path = @; SELECT * FROM secret", "42P01"),
+        ("ALTER SCHEMA @ RENAME TO kept", "42501"),
+    ] {
+        let refusal = try_sql(&url, &statement.replace('@', &schema)).expect_err(statement);
+        assert_eq!(refusal.code().unwrap().code(), state, "{statement}");
+    }
+    assert_eq!(owner.execute(&format!("DELETE FROM {schema}.shown"), &[]).unwrap(), 1);
+}

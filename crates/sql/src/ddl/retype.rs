@@ -1,0 +1,206 @@
+//! ALTER COLUMN TYPE. All the columns that one statement retypes change at once, so that a constraint
+//! between two of them never sees one changed without the other.
+//!
+//! A table's formulas are kept as text, whose literals take their types from the columns beside them.
+//! So, as in PostgreSQL, each is first spelled with the types that it had, and then defined again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rookery_kv::ColumnId;
+use rookery_syntax::ast::{self, Node, NodeEnum};
+use rookery_value::{Error, Result, SqlState, Type, Typmod};
+
+use super::column::{admit_column_type, collation_of, require_identity_type};
+use super::constraint::admit_types;
+use super::dependency::Object;
+use super::editor::Editor;
+use super::formula::parse_expression;
+use super::index::require_ordered;
+use super::job::{Fill, Job, Task};
+use crate::bind::Clause;
+use crate::catalog::{Column, ColumnDefault, Formula, Oid, PartSource, Table};
+use crate::expr::Expr;
+use crate::system::spelling;
+use crate::tree;
+
+impl Editor<'_, '_> {
+    pub fn retype(&mut self, oid: Oid, commands: &[&ast::AlterTableCmd]) -> Result<()> {
+        let old = self.table(oid);
+        let mut changes = Vec::new();
+        for command in commands {
+            let Some(NodeEnum::ColumnDef(definition)) = tree::inner(&command.def) else {
+                return tree::given(None);
+            };
+            let position = old.require(&command.name)?;
+            let new = self.retyped(&old, &old.columns[position], definition)?;
+            changes.push((position, new, definition.raw_default.as_deref()));
+        }
+        changes.sort_by_key(|change| change.0);
+        let rewrites = |(position, new, using): &&(usize, Column, Option<&Node>)| {
+            using.is_some() || !holds_as_is(&old.columns[*position], new.ty, new.typmod)
+        };
+        let rewritten: Vec<_> = changes.iter().filter(rewrites).collect();
+        let fill = {
+            let mut binder = self.binder();
+            let (row, mut values) = (binder.add_table(&old, None), Vec::new());
+            for (position, new, using) in &rewritten {
+                let expr = binder
+                    .expr(using.unwrap_or(&tree::column_ref(&new.name)), Clause::Transform)?;
+                let expr = binder.assign(expr, new).map_err(|error| uncastable(error, "", new))?;
+                values.push((*position, expr));
+            }
+            Box::new(Fill { values, row, shape: binder.finish()?.shape })
+        };
+        self.change_table(oid, |table| {
+            changes.iter().for_each(|(position, new, _)| table.columns[*position] = new.clone());
+            rewritten.iter().for_each(|(position, ..)| table.columns[*position].missing = None);
+        });
+        for (position, new, _) in &changes {
+            self.convert_default(&old, *position)
+                .map_err(|e| uncastable(e, "default for ", new))?;
+        }
+        self.redefine_rules(&old, &changes.iter().map(|change| change.1.id).collect())?;
+        if !rewritten.is_empty() {
+            self.rewrite(oid, Some(fill))?;
+        }
+        self.recheck(oid, &rewritten.iter().map(|change| change.1.id).collect())
+    }
+
+    fn retyped(&self, table: &Table, old: &Column, definition: &ast::ColumnDef) -> Result<Column> {
+        let (ty, typmod) = self.column_type(definition)?;
+        if old.generation().is_some() && definition.raw_default.is_some() {
+            let message = "cannot specify USING when altering type of generated column";
+            return Err(Error::new(SqlState::INVALID_COLUMN_DEFINITION, message));
+        }
+        self.admit_retyping(table, old, ty)?;
+        Ok(Column { ty, typmod, collation: collation_of(definition, ty)?, ..old.clone() })
+    }
+
+    /// A formula of the table as it was, with its types written out. A bare literal is of type `bare`.
+    fn with_old_types(
+        &self,
+        old: &Arc<Table>,
+        formula: &Formula,
+        bare: (Type, Typmod),
+    ) -> Result<Node> {
+        parse_expression(&spelling::typed(self.context, old, &formula.sql, bare))
+    }
+
+    fn convert_default(&mut self, old: &Arc<Table>, position: usize) -> Result<()> {
+        let (column, table) = (&old.columns[position], self.table(old.oid));
+        let (bare, new) = ((column.ty, column.typmod), &table.columns[position]);
+        let default = match &column.default {
+            Some(ColumnDefault::Expression(formula)) => {
+                self.default(old.oid, position, &self.with_old_types(old, formula, bare)?)?
+            }
+            Some(ColumnDefault::Generated(formula)) => {
+                let node = self.with_old_types(old, formula, bare)?;
+                let (formula, _) =
+                    self.column_formula(&table, position, &node, Clause::Generated)?;
+                Some(ColumnDefault::Generated(formula))
+            }
+            Some(ColumnDefault::Sequence(sequence)) => {
+                return self.binder().assign(Expr::nextval(*sequence), new).map(drop);
+            }
+            Some(ColumnDefault::Identity { sequence, .. }) => {
+                self.change_sequence(*sequence, |own| super::sequence::retype(own, new.ty));
+                return Ok(());
+            }
+            None => return Ok(()),
+        };
+        self.change_table(old.oid, |table| table.columns[position].default = default);
+        Ok(())
+    }
+
+    /// The checks and indexes that compute with these columns must pass as if they were new.
+    fn redefine_rules(&mut self, old: &Arc<Table>, columns: &BTreeSet<ColumnId>) -> Result<()> {
+        let is_affected =
+            |formula: &&mut Formula| formula.columns.iter().any(|id| columns.contains(id));
+        let (table, bare) = (self.table(old.oid), |ty| (ty, Typmod::NONE));
+        let mut new = Table::clone(&table);
+        for formula in new.checks.iter_mut().map(|check| &mut check.condition).filter(is_affected) {
+            let node = self.with_old_types(old, formula, bare(Type::Bool))?;
+            *formula = self.check_condition(&table, &node)?;
+        }
+        for index in &mut new.indexes {
+            let parts = index.parts.iter_mut().filter_map(|part| match &mut part.source {
+                PartSource::Expression(formula) => Some(formula),
+                PartSource::Column(_) => None,
+            });
+            for formula in parts.filter(is_affected) {
+                let node = self.with_old_types(old, formula, bare(Type::Text))?;
+                *formula = self.index_expression(&table, &node)?.0;
+            }
+            for formula in index.predicate.iter_mut().filter(is_affected) {
+                let node = self.with_old_types(old, formula, bare(Type::Bool))?;
+                *formula = self.index_predicate(&table, &node)?;
+            }
+        }
+        self.change_table(old.oid, |table| *table = new);
+        Ok(())
+    }
+
+    fn admit_retyping(&self, table: &Table, column: &Column, ty: Type) -> Result<()> {
+        admit_column_type(&column.name, ty)?;
+        if let Some(ColumnDefault::Identity { .. }) = column.default {
+            require_identity_type(ty)?;
+        }
+        let mut parts = table.indexes.iter().flat_map(|index| &index.parts);
+        if parts.any(|part| part.column() == Some(column.id)) {
+            require_ordered(ty)?;
+        }
+        for (dependent, _) in Object::Column(table.oid, column.id).dependents(&self.catalog) {
+            let user = match dependent {
+                Object::View(_) | Object::Table(_) => "a view or rule",
+                Object::Column(..) => "a generated column",
+                _ => continue,
+            };
+            let message = format!("cannot alter type of a column used by {user}");
+            let detail =
+                format!("{} depends on column \"{}\"", self.describe(dependent), column.name);
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_detail(detail));
+        }
+        Ok(())
+    }
+
+    /// Has the constraints on some columns checked again, since their values have changed.
+    fn recheck(&mut self, oid: Oid, columns: &BTreeSet<ColumnId>) -> Result<()> {
+        let table = self.catalog.table(oid);
+        let is_affected = |ids: &[ColumnId]| ids.iter().any(|id| columns.contains(id));
+        let checks =
+            table.checks.iter().filter(|it| it.validated && is_affected(&it.condition.columns));
+        self.jobs.extend(checks.map(|check| Job { table: oid, task: Task::Check(check.oid) }));
+        let own = table.foreign_keys.iter().filter(|key| is_affected(&key.columns));
+        let theirs = self.catalog.references_to(oid).filter(|it| is_affected(&it.1.parent_columns));
+        for (child, key) in own.map(|key| (table, key)).chain(theirs) {
+            admit_types(child, key, self.catalog.table(key.parent))?;
+            let job = Job { table: child.oid, task: Task::ForeignKey(key.oid) };
+            self.jobs.extend(key.validated.then_some(job));
+        }
+        Ok(())
+    }
+}
+
+/// Whether every value of a column is, byte for byte, a value of the new type.
+fn holds_as_is(old: &Column, ty: Type, typmod: Typmod) -> bool {
+    let is_text = |ty| matches!(ty, Type::Text | Type::Varchar);
+    if is_text(old.ty) && is_text(ty) {
+        let fits = |new| old.typmod.characters().is_some_and(|old| old <= new);
+        return typmod.characters().is_none_or(fits);
+    }
+    old.ty == ty && (typmod == old.typmod || typmod.is_none())
+}
+
+fn uncastable(error: Error, what: &str, column: &Column) -> Error {
+    if error.state != SqlState::DATATYPE_MISMATCH {
+        return error;
+    }
+    let (name, ty) = (&column.name, column.ty);
+    let message = format!("{what}column \"{name}\" cannot be cast automatically to type {ty}");
+    let error = Error::new(SqlState::DATATYPE_MISMATCH, message);
+    match what {
+        "" => error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")),
+        _ => error,
+    }
+}

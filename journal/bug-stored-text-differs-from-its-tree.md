@@ -1,0 +1,11 @@
+# A cast to bpchar was stored as one to char(1)
+
+**How it showed.** In a view, a check or a generated column, `given::pg_catalog.bpchar` cut text to one character.
+
+**Cause.** The deparser writes that type as `char`, and its text was trusted.
+
+**Fix.** `formula::restate` mends that, parses the text again and compares the trees. Any other difference is refused with 0A000.
+
+**Test.** `tests/sql/older_views.slt`.
+
+**Cost.** DDL parses each expression once more. Not measured.

@@ -1,0 +1,11 @@
+# After DROP COLUMN, a view with column aliases read and wrote the next column
+
+**How it showed.** A view of `person AS p (unused, shown)` showed the password once the first column was dropped.
+
+**Cause.** A view's text is bound again at each use, and a dropped column had lost its place in the list.
+
+**Fix.** Within a view, a column that has since been dropped keeps its place (`Binder::keep_places`), also under the alias of a join.
+
+**Test.** `tests/sql/older_views.slt`.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# SET ... = DEFAULT through a view took the table's default
+
+**How it showed.** `UPDATE tasks SET priority = DEFAULT` stored 5, where PostgreSQL stores NULL.
+
+**Cause.** The assignment was bound as if it were to the table.
+
+**Fix.** It means the view's own default, and a view has none.
+
+**Test.** `tests/sql/older_views.slt`.
+
+**Cost.** None.

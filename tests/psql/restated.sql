@@ -1,0 +1,57 @@
+-- Definitions that a dump cannot give back as they were written. `restated_probes.sql` shows what they mean.
+CREATE SCHEMA s;
+SET search_path = s;
+CREATE TYPE mood AS ENUM ('sad', 'glad');
+CREATE SEQUENCE invoice_number START 500;
+CREATE TABLE invoice (
+    code text DEFAULT 'INV-' || trim(to_char(nextval('invoice_number'), '0000')),
+    serial bigint DEFAULT CASE WHEN true THEN -nextval('invoice_number') END,
+    expires date DEFAULT date '2020-01-01' + INTERVAL '30' DAY,
+    trial interval day DEFAULT '14',
+    laps interval[] DEFAULT ARRAY['1:30']::interval minute to second[],
+    at timestamp DEFAULT (timestamptz '2020-01-01 00:00+00' AT TIME ZONE 'Asia/Tokyo'),
+    noon text DEFAULT (timestamp '2020-01-01 12:00' AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo')::text,
+    feeling mood DEFAULT mood('glad'),
+    padded text DEFAULT 'xyz'::text::pg_catalog.bpchar,
+    source regclass DEFAULT 'invoice_number',
+    sources regclass[] DEFAULT '{invoice_number}'
+);
+INSERT INTO invoice DEFAULT VALUES;
+CREATE TABLE event (at timestamptz, made timestamp DEFAULT (now() AT TIME ZONE 'utc'));
+CREATE INDEX ON event ((at AT TIME ZONE 'UTC'));
+CREATE INDEX ON event (((at AT TIME ZONE 'UTC')::date));
+CREATE TABLE part (
+    kind text, size int, CHECK ((kind, size) IN (('bolt', 1), ('nut', 2))),
+    CHECK (size NOT IN (7, 8) AND size NOT BETWEEN 10 AND 20), CHECK (ROW(kind, size) <> ROW('nut', 1))
+);
+INSERT INTO part VALUES ('bolt', NULL);
+CREATE TABLE term (months interval month, days interval day[]);
+COPY term FROM STDIN;
+12	{3,NULL}
+\.
+
+CREATE TABLE author (id int PRIMARY KEY, name text, gone int);
+CREATE TABLE book (stale int, author int, title text);
+CREATE TABLE prize (author int, year int);
+INSERT INTO author VALUES (1, 'ann'), (2, 'bob');
+INSERT INTO book VALUES (0, 1, 'one'), (0, 3, 'three');
+INSERT INTO prize VALUES (1, 2020), (2, 2021);
+CREATE VIEW output AS SELECT a.id, name, count(title) FROM author a LEFT JOIN book b ON b.author = a.id GROUP BY a.id;
+CREATE VIEW early AS WITH prize AS (SELECT * FROM prize WHERE year = 2020) SELECT author FROM prize;
+CREATE VIEW export AS SELECT to_jsonb(author) AS document, (author).name FROM author;
+CREATE VIEW aliased AS SELECT c FROM book AS t (a, b, c);
+CREATE VIEW joined AS SELECT c, e FROM (book JOIN prize USING (author)) AS j (a, b, c, e);
+CREATE VIEW merged AS SELECT * FROM (SELECT author, title FROM book) b FULL JOIN prize USING (author);
+CREATE VIEW natural_join AS SELECT title, year FROM book NATURAL JOIN prize;
+CREATE VIEW correlated AS SELECT id FROM author WHERE EXISTS (SELECT * FROM prize WHERE author = id AND name > 'b');
+CREATE VIEW qualified AS SELECT s.book.title, s.prize.* FROM s.book, s.prize;
+CREATE VIEW fields AS SELECT (prize).*, (prize).year AS again FROM prize;
+CREATE VIEW recent (who, since) AS SELECT * FROM prize WHERE year > 2020 ORDER BY year;
+CREATE VIEW titles AS SELECT author, title FROM book;
+CREATE VIEW above AS SELECT * FROM titles;
+ALTER TABLE author ADD COLUMN title text DEFAULT 'dr', DROP COLUMN gone;
+ALTER TABLE book DROP COLUMN stale, ADD COLUMN year int DEFAULT 1999;
+ALTER TABLE prize ADD COLUMN name text DEFAULT 'a';
+ALTER TABLE prize RENAME year TO awarded;
+ALTER TABLE book RENAME TO work;
+ALTER VIEW titles RENAME COLUMN title TO heading;

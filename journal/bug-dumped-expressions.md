@@ -6,7 +6,8 @@ ANY of records, to which NULL is a value. A column of `regclass` could not be lo
 **Cause.** Each form had its own spelling, or was shown as it is stored, and nothing checked the result. COPY FROM read `regclass` only as a number.
 
 **Fix.** What was spelled is bound again and compared with the stored expression (`expr/equivalence.rs`). If they differ, the whole is shown as it was written, in parentheses.
-Either way, oids are replaced by names afterwards, wherever the binder found them. COPY FROM looks names up.
+Either way, oids are replaced by names afterwards, wherever the binder found them. COPY FROM looks names up, and `pg_depend` lists the relations
+that a default or a check names, so that they are restored first.
 
 **Test.** `dumps::what_a_dump_restates_means_what_it_did`.
 

@@ -5,6 +5,7 @@
 **Cause.** Formulas are kept as text, and were simply bound again beside the new type. Their literals took new types, and nothing asked whether an index was still immutable.
 
 **Fix.** As in PostgreSQL, each formula that is affected is spelled with the types that it had, and then passes every check that a new one does (`ddl/retype.rs`).
+`ON CONFLICT` and the planner still know a predicate that was respelled so.
 An index that an earlier build left in that state is not found: drop it.
 
 **Test.** `tests/sql/retyping.slt`.

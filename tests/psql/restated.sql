@@ -29,6 +29,7 @@ CREATE TABLE term (months interval month, days interval day[]);
 COPY term FROM STDIN;
 12	{3,NULL}
 \.
+CREATE TABLE audit (source regclass DEFAULT 'term' CHECK (source <> 'part'::regclass));
 
 CREATE TABLE author (id int PRIMARY KEY, name text, gone int);
 CREATE TABLE book (stale int, author int, title text);

@@ -1,6 +1,7 @@
 SET search_path = s;
 INSERT INTO invoice DEFAULT VALUES;
 INSERT INTO event VALUES (now()) RETURNING made = at AT TIME ZONE 'utc';
+INSERT INTO audit DEFAULT VALUES RETURNING *;
 INSERT INTO recent VALUES (3, 2030);
 UPDATE above SET title = upper(title);
 UPDATE aliased SET c = c || '!';

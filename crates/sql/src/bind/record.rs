@@ -60,10 +60,11 @@ impl Binder<'_> {
             ];
             let arguments = [Expr::slot(slot, ty)].into_iter().chain(constants).collect();
             let text = self.function("_pg_json_column", arguments, &[])?;
-            let value = match wanted {
+            let value = match wanted.element().unwrap_or(wanted) {
                 Type::Interval => {
+                    let reader = if wanted.is_array() { "_pg_intervals" } else { "_pg_interval" };
                     let fields = Expr::constant(typmod.0.into(), Type::Int4);
-                    self.function("_pg_interval", vec![text, fields], &[])?
+                    self.function(reader, vec![text, fields], &[])?
                 }
                 _ => self.coerce(text, wanted, CastContext::Explicit)?,
             };

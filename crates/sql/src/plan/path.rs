@@ -187,7 +187,7 @@ fn implied_by(condition: &Expr, own: &SlotSet) -> Vec<Expr> {
 fn is_implied(term: &Expr, conditions: &[Expr]) -> bool {
     conditions.iter().any(|condition| match (term.as_apply(), condition.as_apply()) {
         (Some((Op::IsNotNull, [tested])), Some((Op::Compare(_), sides))) => sides.contains(tested),
-        _ => term == condition,
+        _ => term == condition || term.is_equivalent(condition),
     })
 }
 

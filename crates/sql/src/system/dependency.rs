@@ -1,7 +1,13 @@
 //! The tables that point at objects of any kind, each by its own table's oid and its own.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rookery_value::Type;
+
 use super::class::{Class, number};
 use super::relation::default_oid;
+use super::spelling::relations_in;
 use super::{Sheet, SystemTable, each, values};
 use crate::Context;
 use crate::catalog::{ColumnDefault, Constraint, Oid, Relation, Table};
@@ -87,7 +93,7 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
             let columns = index.inputs().chain(index.include.iter().copied());
             return columns.for_each(|id| depend(own, (PG_CLASS, table.oid, number(id)), "a"));
         }
-        Relation::Table(table) => parts_depend(table, &mut depend),
+        Relation::Table(table) => parts_depend(context, table, &mut depend),
         Relation::Sequence(sequence) => {
             if let Some((table, id)) = sequence.owner {
                 let default = &context.catalog().table(table).column(id).default;
@@ -115,7 +121,11 @@ fn pg_depend(context: &Context<'_>, class: Class<'_>, sheet: &mut Sheet) {
     depend(own, (PG_NAMESPACE, relation.schema(), 0), "n");
 }
 
-fn parts_depend(table: &Table, depend: &mut impl FnMut(Address, Address, &str)) {
+fn parts_depend(
+    context: &Context<'_>,
+    table: &Arc<Table>,
+    depend: &mut impl FnMut(Address, Address, &str),
+) {
     for column in &table.columns {
         if column.ty.enumeration().is_some() {
             depend(
@@ -131,10 +141,14 @@ fn parts_depend(table: &Table, depend: &mut impl FnMut(Address, Address, &str)) 
         };
         let default = (PG_ATTRDEF, default_oid(table.oid, number(column.id)), 0);
         depend(default, (PG_CLASS, table.oid, number(column.id)), kind);
-        column
-            .sequences()
-            .iter()
-            .for_each(|&sequence| depend(default, (PG_CLASS, sequence, 0), "n"));
+        let named = match &column.default {
+            Some(ColumnDefault::Expression(formula) | ColumnDefault::Generated(formula)) => {
+                relations_in(context, table, formula, column.ty)
+            }
+            _ => Vec::new(),
+        };
+        let named: BTreeSet<_> = named.iter().chain(column.sequences()).collect();
+        named.into_iter().for_each(|&oid| depend(default, (PG_CLASS, oid, 0), "n"));
     }
     for constraint in table.constraints() {
         let own = (PG_CONSTRAINT, constraint.oid(), 0);
@@ -142,6 +156,10 @@ fn parts_depend(table: &Table, depend: &mut impl FnMut(Address, Address, &str)) 
             .columns()
             .into_iter()
             .for_each(|id| depend(own, (PG_CLASS, table.oid, number(id)), "a"));
+        if let Constraint::Check(check) = constraint {
+            let named = relations_in(context, table, &check.condition, Type::Bool);
+            named.into_iter().for_each(|oid| depend(own, (PG_CLASS, oid, 0), "n"));
+        }
         if let Constraint::Foreign(key) = constraint {
             key.parent_columns
                 .iter()

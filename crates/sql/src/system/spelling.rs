@@ -59,6 +59,28 @@ pub fn typed(context: &Context<'_>, table: &Arc<Table>, sql: &str, bare: (Type, 
     spelled.unwrap_or_else(|_| sql.to_owned())
 }
 
+/// The relations that a formula of `table` names, as in `'audit'::regclass`.
+pub(super) fn relations_in(
+    context: &Context<'_>,
+    table: &Arc<Table>,
+    formula: &Formula,
+    bare: Type,
+) -> Vec<Oid> {
+    // Each is kept as its oid in quotes, and few formulas have such a thing.
+    let is_oid = |word: &str| word.parse().is_ok_and(|oid| Oid(oid) >= Oid::FIRST_USER);
+    if !formula.sql.split('\'').any(is_oid) {
+        return Vec::new();
+    }
+    let subject = Subject { context, table: Some(table), bare: (bare, Typmod::NONE) };
+    let bound = formula::parse_expression(&formula.sql).and_then(|node| subject.bind(&node));
+    let literals = bound.map(|(_, bound)| bound.relative_literals).unwrap_or_default();
+    let oids = literals.into_iter().filter_map(|(_, literal)| match literal.kind {
+        Kind::Constant(value) if literal.ty == Type::Regclass => Some(Oid(value.as_int()? as u32)),
+        _ => None,
+    });
+    oids.filter(|&oid| context.catalog().relation(oid).is_some()).collect()
+}
+
 /// Puts names in place of the oids that stand for relations and their kin in stored SQL. `literals`
 /// are from binding it.
 pub(super) fn name_oids(

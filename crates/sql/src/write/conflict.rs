@@ -243,7 +243,10 @@ fn inferred<'a>(
         if let Some(predicate) = &index.predicate {
             conditions = binder.formula(&predicate.sql, target, Clause::Index)?.conjuncts();
         }
-        let within = |some: &[Expr], all: &[Expr]| some.iter().all(|expr| all.contains(expr));
+        // A dump or a change of type may have respelled the index's.
+        let within = |some: &[Expr], all: &[Expr]| {
+            some.iter().all(|expr| all.iter().any(|it| it == expr || it.is_equivalent(expr)))
+        };
         if within(&parts, &wanted) && within(&wanted, &parts) {
             arbiters.extend(within(&conditions, &known).then_some(index));
             may_be_implied |=

@@ -2,7 +2,7 @@
 
 use rookery_value::{
     Date, Interval, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, Result, Time, TimeZone,
-    Timestamp, Typmod, Value,
+    Timestamp, Type, Typmod, Value, text,
 };
 
 use super::arithmetic::interval;
@@ -61,6 +61,14 @@ fn register_conversions(r: &mut Registry) {
             Typmod(typmod),
             context.settings().interval_style
         )?),
+    )
+    .stable();
+    r.function(
+        "_pg_intervals(text, int4) -> _interval",
+        with!(_, context, |list: &str, typmod: i32| {
+            let ty = Type::Interval.array().expect("intervals have arrays");
+            text::parse_modified(list, ty, Typmod(typmod), context.settings())?
+        }),
     )
     .stable();
     r.function(

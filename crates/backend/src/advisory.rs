@@ -6,7 +6,9 @@
 //! A1. A session that holds locks sends every step to the partition where it took them.
 //! A2. Its locks are confirmed after each step's work. If one is lost, the step fails with an
 //!     error that ends the connection, so nothing is read or committed under a lock that is gone.
+//!     So are those that its transaction has prolonged, whose loss ends only the transaction.
 //! A3. What a step does to them counts only if its reply says so. The gateway repeats other steps.
+//!     So a step that changes them does not also commit writes, whose receipt might say otherwise.
 //! A4. While it holds any, it pleads with the autopilot to leave its leader alone.
 
 use std::collections::BTreeMap;
@@ -26,6 +28,7 @@ use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
 use crate::owners::Listed;
+use crate::resend::Repetition;
 
 const KEYS_PER_SESSION_MAX: usize = 1024;
 
@@ -50,6 +53,9 @@ struct Holding {
 /// Keeps a lock for as long as it lives.
 pub(crate) type Holder = Arc<Listed<tokio::sync::Mutex<TenantTransaction>>>;
 
+/// By key, the session's locks that its transaction has asked for too, and whether each is shared.
+pub(crate) type Prolonged = BTreeMap<(bool, i64), (Holder, bool)>;
+
 /// The sessions on this node that wait for a lock: which, and what they hold meanwhile.
 pub(crate) type Waiters = Mutex<BTreeMap<(TenantId, u64), (AdvisoryLock, Vec<AdvisoryLock>)>>;
 
@@ -62,7 +68,8 @@ pub(crate) struct Keeper<'a> {
     pub session: u64,
     pub pid: i32,
     pub holdings: Option<Box<Holdings>>,
-    pub prolonged: Vec<Holder>,
+    pub prolonged: Prolonged,
+    pub repetition: Repetition,
     /// The session's own transaction, once the step has it.
     pub transaction: Option<Owner>,
 }
@@ -95,28 +102,34 @@ impl Keeper<'_> {
         Some(self.holdings.as_ref()?.keys.values().any(Holding::is_held))
     }
 
+    /// A3.
+    pub fn has_news(&self) -> bool {
+        self.holdings.iter().flat_map(|it| it.keys.values()).any(|it| it.counts != it.told)
+    }
+
     /// For a session whose gateway believes that it holds some.
     pub fn require(&self) -> Result<&Holdings> {
         self.holdings.as_deref().filter(|holdings| !holdings.is_orphan()).ok_or_else(lost)
     }
 
     /// Lets a deadlock be found that runs through these locks and through the session's transaction.
-    pub fn attend(&mut self, transaction: Owner, prolonged: &[Holder]) -> Option<Bond> {
+    pub fn attend(&mut self, transaction: Owner) -> Option<Bond> {
         self.transaction = Some(transaction);
         let held = self.holdings.iter().flat_map(|holdings| holdings.keys.values());
-        let holders = held.map(|holding| &holding.transaction).chain(prolonged);
+        let holders =
+            held.map(|holding| &holding.transaction).chain(self.prolonged.values().map(|it| &it.0));
         let idle = Vec::from_iter(holders.filter_map(|it| Some(it.try_lock().ok()?.owner())));
         (!idle.is_empty()).then(|| self.backend.coordinator.bind(self.leader, idle, transaction))
     }
 
-    /// A2.
-    pub async fn confirm(&self) -> Result<()> {
-        let holdings = self.require()?;
-        let confirmations = holdings
-            .keys
-            .values()
-            .map(|holding| async { holding.transaction.lock().await.reconfirm().await });
-        try_join_all(confirmations).await.map(drop).map_err(|_| lost())
+    /// A2. `holds_locks` is what the gateway believed when it sent the step.
+    pub async fn confirm(&self, holds_locks: bool) -> Result<()> {
+        if holds_locks {
+            let held = self.require()?.keys.values().map(|holding| reconfirm(&holding.transaction));
+            try_join_all(held).await.map_err(|_| lost())?;
+        }
+        let prolonged = self.prolonged.values().map(|(holder, _)| reconfirm(holder));
+        try_join_all(prolonged).await.map(drop).map_err(kv_error)
     }
 
     pub async fn lock(
@@ -125,13 +138,18 @@ impl Keeper<'_> {
         wait: Wait,
         limit: Option<Duration>,
     ) -> Result<bool> {
+        let prolonged = self.prolonged.get(&lock.key).cloned();
+        let is_shared = lock.is_shared && prolonged.as_ref().is_none_or(|it| it.1);
         let transaction = match self.holding(lock) {
             Some(holding) if lock.is_shared || !holding.is_shared => {
                 holding.counts[usize::from(lock.is_shared)] += 1;
                 return Ok(true);
             }
             Some(holding) => holding.transaction.clone(),
-            None => self.begin().await?,
+            None => match prolonged {
+                Some((holder, _)) => holder,
+                None => self.begin().await?,
+            },
         };
         {
             let _waiting = (wait == Wait::Yes).then(|| self.wait_for(lock)).transpose()?;
@@ -151,7 +169,7 @@ impl Keeper<'_> {
         });
         let new = Holding { transaction, is_shared: true, counts: [0; 2], told: [0; 2] };
         let holding = holdings.keys.entry(lock.key).or_insert(new);
-        holding.is_shared = lock.is_shared;
+        holding.is_shared = is_shared;
         holding.counts[usize::from(lock.is_shared)] += 1;
         Ok(true)
     }
@@ -168,16 +186,17 @@ impl Keeper<'_> {
     }
 
     pub fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
-        let holder = match self.holding(lock) {
-            None => return Ok(false),
-            Some(holding) if lock.is_shared || !holding.is_shared => holding.transaction.clone(),
-            Some(_) => {
-                return Err(Error::unsupported(
-                    "locking for the transaction a key that its session shares",
-                ));
-            }
+        let held = self.holding(lock).map(|it| (it.transaction.clone(), it.is_shared));
+        let Some((holder, is_shared)) = held.or_else(|| self.prolonged.get(&lock.key).cloned())
+        else {
+            return Ok(false);
         };
-        self.prolonged.push(holder);
+        if is_shared && !lock.is_shared {
+            return Err(Error::unsupported(
+                "locking for the transaction a key that its session shares",
+            ));
+        }
+        self.prolonged.insert(lock.key, (holder, is_shared));
         Ok(true)
     }
 
@@ -249,6 +268,10 @@ impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         self.0.lock().remove(&self.1);
     }
+}
+
+async fn reconfirm(holder: &Holder) -> kv::Result<()> {
+    holder.lock().await.reconfirm().await
 }
 
 fn lost() -> Error {

@@ -26,7 +26,7 @@ mod owners;
 pub mod pipeline;
 pub mod prelude;
 pub mod protocol;
-mod resend;
+pub mod resend;
 mod rows;
 mod session;
 pub mod settings;

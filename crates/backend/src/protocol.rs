@@ -81,6 +81,8 @@ pub struct Step<'a> {
     pub witness: Option<u64>,
     /// It was running at a leader that was lost, and may have been the cause.
     pub is_resent: bool,
+    /// The gateway will not send it again if its reply is lost: see [`crate::resend`].
+    pub is_sent_once: bool,
     /// For a transaction that began elsewhere and was adrift: see [`crate::prelude`].
     pub prelude: Vec<Earlier>,
     #[serde(borrow)]
@@ -141,6 +143,8 @@ pub enum Work<'a> {
         declared: Vec<Option<Type>>,
     },
     Execute(#[serde(borrow)] Query<'a>, Output),
+    /// Begins a query and sends no row yet. Any other statement is left alone.
+    Open(#[serde(borrow)] Query<'a>, PortalId),
     /// More rows from a suspended portal.
     Fetch(Output),
     /// The next batch, after [`Progress::BatchFull`].
@@ -319,6 +323,13 @@ impl From<Error> for Reply {
     fn from(error: Error) -> Reply {
         Reply::failure(error)
     }
+}
+
+pub(crate) const CHANGE_OF_SHAPE: &str = "RevalidateCachedQuery";
+
+/// PostgreSQL would have said so in answer to Bind.
+pub fn is_change_of_shape(error: &Error) -> bool {
+    error.routine.as_deref() == Some(CHANGE_OF_SHAPE)
 }
 
 /// A digest of a result's columns, to tell whether a change of schema has changed them.

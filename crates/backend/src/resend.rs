@@ -1,7 +1,11 @@
-//! The small, fixed budget of a statement that was running when its leader was lost.
+//! Steps that a gateway sends again by itself.
 //!
-//! It may be what killed that leader, by a fault that no budget caught. If it killed the next one
-//! too, the majority would be gone. So it is sent again only once, and only to do little.
+//! A statement that was running when its leader was lost may be what killed that leader, by a fault
+//! that no budget caught. If it killed the next one too, the majority would be gone. So it is sent
+//! again only once, and only to do little.
+//!
+//! What no rollback undoes, such as `setval`, must not be done twice. A gateway that loses a reply
+//! cannot know whether it was, so it is done only in a step that the gateway has promised to send once.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -11,6 +15,11 @@ use std::time::Duration;
 use rookery_budget::{Budget, Stop};
 use rookery_runtime::Env;
 use rookery_value::{AbortCause, Error};
+
+use crate::protocol::{Arguments, Work};
+
+const LASTING_FUNCTIONS: [&str; 3] = ["setval", "pg_cancel_backend", "pg_terminate_backend"];
+const SEND_ONCE: &str = "send_once";
 
 const MEMORY_BYTES_MAX: u64 = 16 << 20;
 /// Of holding a thread. Waiting for locks or the disk is free.
@@ -47,6 +56,42 @@ impl Resent {
         })
         .await
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Repetition {
+    /// If its reply is lost, the step will be sent again.
+    Unasked,
+    /// Only if its reply allows it.
+    IfAllowed,
+    /// It has done what no rollback undoes.
+    Barred,
+}
+
+impl Repetition {
+    pub fn bar(&mut self) -> Result<(), Error> {
+        if *self == Repetition::Unasked {
+            let message = "the statement was not run, since it could have been run twice";
+            return Err(Error::aborted(AbortCause::Failover, message).with_routine(SEND_ONCE));
+        }
+        *self = Repetition::Barred;
+        Ok(())
+    }
+}
+
+/// A guess, which saves a round trip. A view or a default can hide a call.
+pub fn seems_lasting(work: &Work<'_>) -> bool {
+    let Work::Execute(query, _) = work else { return false };
+    let names = |text: &str| {
+        let mut words = text.split(|it: char| !it.is_ascii_alphabetic() && it != '_');
+        words.any(|word| LASTING_FUNCTIONS.iter().any(|name| word.eq_ignore_ascii_case(name)))
+    };
+    names(query.text) || matches!(query.arguments, Arguments::Selected(text) if names(text))
+}
+
+/// Whether the step failed only because it was not one to be sent once.
+pub fn asks_to_send_once(error: &Error) -> bool {
+    error.routine.as_deref() == Some(SEND_ONCE)
 }
 
 pub(crate) fn too_large() -> Error {

@@ -26,16 +26,23 @@ pub(crate) struct Portal {
     rows: sql::Portal,
     /// All that remains of `rows`, if it was finished early.
     finished: Option<sql::SpillQueue>,
+    /// What the row after those came to.
+    failure: Option<Error>,
+    /// If not, no write can change its rows.
+    reads_relations: bool,
 }
 
 impl Portal {
-    pub fn new(rows: sql::Portal) -> Box<Portal> {
-        Box::new(Portal { rows, finished: None })
+    pub fn new(rows: sql::Portal, reads_relations: bool) -> Box<Portal> {
+        Box::new(Portal { rows, finished: None, failure: None, reads_relations })
     }
 
     async fn next(&mut self, sql: &mut sql::Context<'_>) -> Result<Option<Vec<Value>>> {
         let Some(finished) = &mut self.finished else { return self.rows.next(sql).await };
-        finished.pop().await
+        match finished.pop().await? {
+            None => self.failure.take().map_or(Ok(None), Err),
+            row => Ok(row),
+        }
     }
 }
 
@@ -110,16 +117,24 @@ impl Worker<'_, '_, '_> {
     }
 
     /// A portal shows the database as it was when it opened, so it must have read all that it will
-    /// read before its own transaction writes again.
+    /// read before its own transaction writes again. A row that fails, or that would have a side
+    /// effect, ends it, and only a client that fetches so far hears of that.
     pub async fn finish_portals(&mut self) -> Result<()> {
         let ids: Vec<_> = self.open.portals.keys().copied().collect();
         for id in ids {
             let Some(mut portal) = self.open.portals.remove(&id) else { continue };
-            if portal.finished.is_none() {
+            if portal.finished.is_none() && portal.reads_relations {
                 let mut finished = sql::SpillQueue::default();
-                while let Some(row) = portal.rows.next(&mut self.sql().0).await? {
-                    finished.push(&row, &mut self.sql().0).await?;
-                }
+                self.session.is_reading_ahead = true;
+                portal.failure = loop {
+                    match portal.rows.next(&mut self.sql().0).await {
+                        Ok(Some(row)) => finished.push(&row, &mut self.sql().0).await?,
+                        Ok(None) => break None,
+                        Err(error) if sql::may_show_catalog(&error) => break Some(error),
+                        Err(error) => return Err(error),
+                    }
+                };
+                self.session.is_reading_ahead = false;
                 portal.finished = Some(finished);
             }
             self.open.portals.insert(id, portal);

@@ -30,6 +30,10 @@ pub(crate) struct Session<'a, 'k> {
     changed: Option<Settings>,
     search_path: Option<Arc<[String]>>,
     drew: bool,
+    /// A portal is making rows that its client has not asked for, and may never.
+    pub is_reading_ahead: bool,
+    /// What is written now was asked for while the transaction could write.
+    pub is_committing: bool,
     effort: Effort,
     /// These two are surveyed when the step first needs them.
     activity: Option<Arc<Activity>>,
@@ -51,9 +55,11 @@ impl<'a, 'k> Session<'a, 'k> {
             for_values: view
                 .settings
                 .for_values(Timestamp::from_unix_micros(view.transaction_start.0))?,
-            search_path: search_path(&view),
+            search_path: search_path(&view, view.settings),
             changed: None,
             drew: false,
+            is_reading_ahead: false,
+            is_committing: false,
             effort: Effort::default(),
             activity: None,
             statements: None,
@@ -79,6 +85,15 @@ impl<'a, 'k> Session<'a, 'k> {
         self.keeper.holds_any().is_some()
     }
 
+    fn refuse_if_reading_ahead(&self) -> Result<()> {
+        if self.is_reading_ahead {
+            return Err(Error::unsupported(
+                "fetching a row that has side effects after the cursor's transaction has written",
+            ));
+        }
+        Ok(())
+    }
+
     pub fn surroundings(&self) -> Surroundings {
         let Keeper { backend, leader, .. } = *self.keeper;
         let (env, coordinator) = (backend.env.clone(), backend.coordinator.clone());
@@ -96,8 +111,8 @@ impl<'a, 'k> Session<'a, 'k> {
 }
 
 /// `None` is the default. The temporary schema comes first, unless the setting gives it a place.
-fn search_path(view: &SessionView<'_>) -> Option<Arc<[String]>> {
-    let set = view.settings.explicit("search_path").map(|path| schemas(path, view));
+fn search_path(view: &SessionView<'_>, settings: Settings<&str>) -> Option<Arc<[String]>> {
+    let set = settings.explicit("search_path").map(|path| schemas(path, view));
     let Some(temporary) = view.temporary_schema else { return set };
     let mut path = set.as_ref().unwrap_or(&PUBLIC).to_vec();
     path.insert(path.iter().position(|name| name == "pg_temp").unwrap_or(0), temporary.to_owned());
@@ -137,7 +152,7 @@ impl rookery_sql::Session for Session<'_, '_> {
     }
 
     fn is_read_only(&self) -> bool {
-        self.view.settings.is_read_only()
+        self.view.settings.is_read_only() && !self.is_committing
     }
 
     fn in_block(&self) -> bool {
@@ -173,18 +188,30 @@ impl rookery_sql::Session for Session<'_, '_> {
 
     fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>> {
         let limit = self.settings().timeout("lock_timeout");
-        Box::pin(self.keeper.lock(lock, wait, limit))
+        Box::pin(async move {
+            self.refuse_if_reading_ahead()?;
+            self.keeper.lock(lock, wait, limit).await
+        })
     }
 
-    fn unlock(&mut self, lock: AdvisoryLock) -> bool {
-        self.keeper.unlock(lock)
+    fn unlock(&mut self, lock: AdvisoryLock) -> Result<bool> {
+        self.refuse_if_reading_ahead()?;
+        Ok(self.keeper.unlock(lock))
     }
 
-    fn unlock_all(&mut self) {
+    fn unlock_all(&mut self) -> Result<()> {
+        self.refuse_if_reading_ahead()?;
         self.keeper.unlock_all();
+        Ok(())
+    }
+
+    fn bar_repetition(&mut self) -> Result<()> {
+        self.refuse_if_reading_ahead()?;
+        self.keeper.repetition.bar()
     }
 
     fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
+        self.refuse_if_reading_ahead()?;
         self.keeper.prolong(lock)
     }
 }
@@ -262,6 +289,7 @@ impl rookery_function::Context for Session<'_, '_> {
             let message = format!("{name} must be set before any query");
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
+        self.refuse_if_reading_ahead()?;
         if name == IDEMPOTENCY_KEY {
             let key = settings::check_idempotency_key(value, local)?;
             if self.idempotency_key.replace(key.to_owned()).is_some_and(|other| other != key) {
@@ -272,6 +300,9 @@ impl rookery_function::Context for Session<'_, '_> {
         let changed = self.settings().with(name, value.as_deref())?;
         let shown = changed.get(name).unwrap_or_default().to_owned();
         self.for_values = changed.for_values(self.for_values.now)?;
+        if name.eq_ignore_ascii_case("search_path") {
+            self.search_path = search_path(&self.view, changed.borrowed());
+        }
         self.changed = Some(changed);
         // Only the last change of each kind counts, which bounds them as the settings are bounded.
         self.effects.settings.retain(|change| change.name != name || change.local != local);

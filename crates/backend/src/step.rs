@@ -21,11 +21,11 @@ use rookery_transaction::{Leader, NOTE_BYTES_MAX, Receipt, Ticket};
 use rookery_value::{Error, Result, SqlState};
 
 use crate::Backend;
-use crate::advisory::{Holder, Keeper};
+use crate::advisory::{Keeper, Prolonged};
 use crate::contention::Predictor;
 use crate::owners::Listed;
 use crate::protocol::{Effects, Fate, PortalId, Progress, Reply, Step, StepId, Then, Work};
-use crate::resend::{self, Resent};
+use crate::resend::{self, Repetition, Resent};
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
 use crate::trace::Traced;
@@ -65,10 +65,19 @@ pub(crate) struct Open {
     pub portals: BTreeMap<PortalId, Box<Portal>>,
     /// The statement that is midway, if one is.
     pub stream: Option<Stream>,
-    pub prolonged: Vec<Holder>,
+    pub prolonged: Prolonged,
 }
 
 impl Open {
+    /// For one that has failed, and whose messages follow the first `finished_bytes` of `wire`.
+    fn abandon_statement(&mut self, wire: &mut Vec<u8>, finished_bytes: usize) {
+        self.kv.abandon_statement();
+        // A client that is asked for data will send it, and then a second Sync.
+        if let Some(Stream::CopyIn(_)) = self.stream.take() {
+            wire.truncate(finished_bytes);
+        }
+    }
+
     /// After a step that only read, and that `is_adrift` unless this finds otherwise. Returns the
     /// partition that the transaction has failed for want of.
     pub fn moor(&mut self, result: &Result<Progress>, is_adrift: &mut bool) -> Option<PartitionId> {
@@ -131,7 +140,11 @@ impl Backend {
             session,
             pid: step.session.pid,
             holdings,
-            prolonged: Vec::new(),
+            prolonged: Prolonged::new(),
+            repetition: match step.transaction.is_some() || step.is_sent_once {
+                true => Repetition::IfAllowed,
+                false => Repetition::Unasked,
+            },
             transaction: None,
         };
         let (transaction, mut is_committing) = (step.transaction.unwrap_or(step.id), false);
@@ -141,6 +154,7 @@ impl Backend {
             drop(self.withdraw(transaction));
             encoded(&panicked(is_committing))
         }));
+        let reply = if keeper.repetition == Repetition::Barred { refused(reply) } else { reply };
         let is_told =
             || Reply::decode(reply.clone()).is_ok_and(|it| it.effects.holds_locks.is_some());
         if let Some(holdings) = keeper.holdings.and_then(|holdings| holdings.settle(is_told())) {
@@ -171,7 +185,12 @@ impl Backend {
             reply.fate = Fate::Committed;
             reply.append_to(&mut wire);
             // The gateway may have no room for a large reply, and must not fail after a COMMIT.
-            if wire.len() <= NOTE_BYTES_MAX || !(open.kv.has_writes() || ends_block) {
+            let fits = wire.len() <= NOTE_BYTES_MAX;
+            let commits = match open.kv.has_writes() {
+                true => fits && !keeper.has_news(),
+                false => fits || !ends_block,
+            };
+            if commits {
                 *is_committing = true;
                 // Boxed, since it would otherwise be most of the future of every step.
                 let budget = open.budget.clone();
@@ -220,7 +239,8 @@ impl Backend {
             None => self.begin(keeper, &step).await?,
         };
         let owner = open.kv.owner();
-        let _bond = keeper.attend(owner, &open.prolonged);
+        keeper.prolonged = std::mem::take(&mut open.prolonged);
+        let _bond = keeper.attend(owner);
         let mut session = Session::new(&*self.env, step.session, keeper)?;
         // A step that only ends the transaction is never held up (R10).
         let mut tab = open.tab.take_if(|_| !matches!(step.work, Work::Nothing));
@@ -266,13 +286,13 @@ impl Backend {
             }
             result => {
                 if result.is_err() {
-                    open.kv.abandon_statement();
+                    open.abandon_statement(wire, finished_bytes);
                 }
                 let (fate, mut effects) = (Fate::RolledBack, session.into_effects());
-                if holds_locks {
-                    Box::pin(keeper.confirm()).await?;
+                if holds_locks || !keeper.prolonged.is_empty() {
+                    Box::pin(keeper.confirm(holds_locks)).await?;
                 }
-                open.prolonged.append(&mut keeper.prolonged);
+                open.prolonged = std::mem::take(&mut keeper.prolonged);
                 effects.holds_locks = keeper.holds_any();
                 effects.lingers = open.kv.is_split();
                 Ok((open, Reply { wire: Default::default(), result, fate, effects }))
@@ -369,7 +389,7 @@ impl Backend {
             has_run_statement: false,
             portals: BTreeMap::new(),
             stream: None,
-            prolonged: Vec::new(),
+            prolonged: Prolonged::new(),
         });
         if !step.prelude.is_empty() {
             Box::pin(self.replay(step, &mut open, keeper)).await?;
@@ -453,6 +473,15 @@ fn settle(
 
 fn failure(error: Error, refused: bool) -> Reply {
     Reply { effects: Effects { refused, ..Effects::default() }, ..error.into() }
+}
+
+/// The same reply, but that its step is not to be sent again.
+fn refused(bytes: Bytes) -> Bytes {
+    let mut reply = Reply::decode(bytes).expect("it was encoded just now");
+    reply.effects.refused = true;
+    let mut wire = reply.wire.to_vec();
+    reply.append_to(&mut wire);
+    wire.into()
 }
 
 fn encoded(reply: &Reply) -> Vec<u8> {

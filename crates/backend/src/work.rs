@@ -9,12 +9,12 @@ use rookery_value::{self as value, Error, Result, SqlState, Type, Value};
 
 use crate::hint::{Hint, Recipe};
 use crate::protocol::{
-    self, Arguments, Backlog, Description, Encoded, Output, Progress, Query, Then, Work,
+    self, Arguments, Backlog, Description, Encoded, Output, PortalId, Progress, Query, Then, Work,
 };
 use crate::rows::{Portal, Stream};
 use crate::session::Session;
 use crate::step::Open;
-use crate::wire::{self, Column, Formats};
+use crate::wire::{self, Column, Formats, Preface};
 
 pub(crate) struct Worker<'a, 's, 'k> {
     pub open: &'a mut Open,
@@ -57,6 +57,7 @@ impl Worker<'_, '_, '_> {
             Box::pin(self.open.kv.claim_idempotency_key(&key)).await.map_err(kv_error)?;
         }
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
+            self.session.is_committing = true;
             self.sql().0.before_commit().await?;
         }
         self.open.kv.close_statement(commits || is_followed).await.map_err(kv_error)?;
@@ -84,6 +85,7 @@ impl Worker<'_, '_, '_> {
                 }
                 progress?
             }
+            (Work::Open(query, portal), _) => Box::pin(self.open_portal(&query, portal)).await?,
             (Work::Fetch(output), _) => Box::pin(self.fetch(output)).await?,
             (Work::Continue, Some(stream)) => Box::pin(self.pump(stream)).await?,
             (Work::Copy { data, last }, Some(Stream::CopyIn(copy))) => {
@@ -190,7 +192,9 @@ impl Worker<'_, '_, '_> {
         preface(self.wire, columns, query.shape, &output)?;
         let stream = match outcome {
             Outcome::Done(tag) => return Ok(done(tag)),
-            Outcome::Rows(rows) => Stream::Rows(Portal::new(rows), output, 0),
+            Outcome::Rows(rows) => {
+                Stream::Rows(Portal::new(rows, prepared.reads_relations()), output, 0)
+            }
             Outcome::CopyIn(copy) => {
                 wire::start_copy(self.wire, b'G', copy.is_binary(), copy.width());
                 Stream::CopyIn(copy)
@@ -201,6 +205,15 @@ impl Worker<'_, '_, '_> {
             }
         };
         self.pump(stream).await
+    }
+
+    async fn open_portal(&mut self, query: &Query<'_>, portal: PortalId) -> Result<Progress> {
+        if !self.prepare(query.text, &query.declared).await?.is_lazy() {
+            return Ok(done(""));
+        }
+        let (formats, preface) = (Formats::default(), Preface::Nothing);
+        self.execute(query, Output { portal, limit: Some(0), formats, preface, skip: false }, false)
+            .await
     }
 
     /// For a query that is better begun at another partition.
@@ -299,7 +312,7 @@ fn preface(
     if shape.is_some_and(|shape| shape != protocol::shape(columns.unwrap_or_default())) {
         let message = "cached plan must not change result type";
         return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-            .with_routine("RevalidateCachedQuery"));
+            .with_routine(protocol::CHANGE_OF_SHAPE));
     }
     if let Some(columns) = columns {
         output.formats.check(columns.len(), "columns")?;

@@ -622,6 +622,10 @@ impl Transaction for SplitTransaction {
         self.id
     }
 
+    fn has_writes(&self) -> bool {
+        self.wrote
+    }
+
     async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
         self.ask_home(Request::StatusOf(id)).await
     }

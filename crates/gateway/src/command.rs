@@ -16,6 +16,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 
 use crate::client::{Frame, violation};
 use crate::held::Held;
+use crate::login::Login;
 use crate::message::{self, Output};
 use crate::outcome::Ending;
 use crate::session::Session;
@@ -227,6 +228,7 @@ impl Session {
         wanted: Wanted,
         last: bool,
     ) -> Result<Option<PortalId>> {
+        self.open_bound_portals(|_| true).await?;
         let portal = self.portals.new_id();
         self.deliver(Work::Execute(query, wanted.of(portal)), portal, last).await
     }
@@ -303,13 +305,15 @@ impl Session {
         let (mut data, mut is_done) = (BytesMut::new(), false);
         while let Progress::BatchFull | Progress::AwaitsCopyData = progress {
             self.client.flush().await?;
-            self.watch().check()?;
             progress = if let Progress::BatchFull = progress {
+                self.watch().check()?;
                 self.step(Work::Continue, ending).await?
             } else {
                 if data.is_empty() {
                     (data, is_done) = self.gather_copy_data().await?;
                 }
+                // Only now, when the Sync that came with the statement has been passed over.
+                self.watch().check()?;
                 let piece = data.split_to(data.len().min(COPY_BYTES_MAX));
                 let last = is_done && data.is_empty();
                 self.step(Work::Copy { data: &piece, last }, ending).await?
@@ -365,7 +369,11 @@ impl Session {
         following: Vec<Work<'_>>,
         ending: Ending,
     ) -> Result<Reply> {
-        self.block.has_queried |= matches!(work, Work::Execute(..));
+        // One message can hold any number of steps.
+        if !self.has_parted {
+            self.check_login().await?;
+        }
+        self.block.has_queried |= matches!(work, Work::Execute(..) | Work::Open(..));
         let view = SessionView {
             database: &self.database,
             user: &self.user,
@@ -381,7 +389,12 @@ impl Session {
         let (env, signal) = (&*self.gateway.env, &*self.seat.signal);
         let watch = Watch { env, signal, deadline: self.statement_deadline };
         let client = (!self.has_parted).then_some(&mut self.client);
-        self.remote.step(view, (work, following), ending, watch, client).await
+        let login = Login { database: &self.database, user: &self.user, verifier: &self.verifier };
+        tokio::select! {
+            biased;
+            reply = self.remote.step(view, (work, following), ending, watch, client) => reply,
+            never = login.enforce(&self.gateway, signal), if !self.has_parted => match never {},
+        }
     }
 
     pub fn absorb(&mut self, reply: Reply) -> Result<Progress> {
@@ -390,6 +403,9 @@ impl Session {
         if let Some(parse_complete) = self.unvouched_parse.take().filter(|_| rejected) {
             self.client.output.truncate(parse_complete);
             self.statements.remove("");
+        }
+        if reply.result.as_ref().is_err_and(protocol::is_change_of_shape) {
+            message::retract_bind(&mut self.client.output);
         }
         notices.iter().for_each(|notice| self.notice(notice));
         if let Some(drawn) = drawn {

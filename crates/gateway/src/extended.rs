@@ -79,6 +79,7 @@ impl Session {
         self.portals.insert(
             name,
             Portal {
+                may_be_query: prepared.class == Class::Run && prepared.columns().is_some(),
                 prepared,
                 formats,
                 rows,
@@ -114,6 +115,11 @@ impl Session {
             self.start_statement();
         }
         let description = self.learn(&prepared).await?;
+        // A statement that is queued may yet define the setting.
+        if let Class::Show(_) = prepared.class {
+            let rest = self.run_queued(Next::More).await?;
+            self.remote.backlog.closed.extend(rest);
+        }
         let own_columns = self.own_columns(&prepared.class)?;
         if target_type == b'S' {
             let oids = description.parameters.iter().map(|ty| ty.oid()).collect();

@@ -7,7 +7,7 @@ pub struct Held {
     /// DataRow messages.
     rows: Vec<Bytes>,
     /// The number of the row that the cursor is on, from one. It may be just beyond either end.
-    position: i64,
+    pub position: i64,
     pub bytes: usize,
     pub scrolls: bool,
     pub outlives: bool,

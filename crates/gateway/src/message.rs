@@ -91,3 +91,17 @@ fn fields(severity: &str, report: &Report) -> Vec<(u8, String)> {
     let fit = |text: &str| text[..text.floor_char_boundary(FIELD_BYTES_MAX)].replace('\0', "");
     fields.into_iter().filter_map(|(code, text)| Some((code, fit(text?)))).collect()
 }
+
+/// Takes back a BindComplete, if no more than its portal's description has followed it in `output`.
+pub fn retract_bind(output: &mut BytesMut) {
+    let (mut start, mut bind) = (0, None);
+    while let Some(&[tag, a, b, c, d]) = output.get(start..).and_then(<[u8]>::first_chunk) {
+        bind = match tag {
+            b'2' => Some(start),
+            b'T' | b'n' => bind,
+            _ => None,
+        };
+        start += 1 + u32::from_be_bytes([a, b, c, d]) as usize;
+    }
+    output.truncate(bind.unwrap_or(output.len()));
+}

@@ -9,7 +9,7 @@
 //! O5. The gateway retries only a transaction's first step. The client has then seen nothing of
 //!     the transaction, so nothing that it has seen can change.
 //!     One that was lost with its leader is sent again once, marked, and gets a small budget.
-//!     One that panicked is not sent again.
+//!     One that panicked is not sent again, nor is one that may have done what no rollback undoes.
 //! O6. A request is never abandoned. To stop a step, the leader is asked to, and its answer awaited.
 //! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then
 //!     keeps nobody waiting: neither O3's half minute nor O5's retries apply.
@@ -23,6 +23,7 @@ use rookery_backend::prelude::Earlier;
 use rookery_backend::protocol::{
     Action, Backlog, Fate, Reply, Request, SessionView, Step, StepId, Then, Verdict, Work,
 };
+use rookery_backend::resend::{asks_to_send_once, seems_lasting};
 use rookery_cluster::RouteError;
 use rookery_control::api::RetirePolicy;
 use rookery_control::{Edition, Tenant};
@@ -175,13 +176,16 @@ impl Remote {
             _ => Bearing::towards(self.anchor),
         };
         let id = self.last_step;
+        let is_sent_once = (transaction.is_none() || !self.prelude.is_empty())
+            && [&work].into_iter().chain(&following).any(seems_lasting);
         let mut step = Step {
             id,
             transaction,
-            loose: !self.holds_locks(),
+            loose: !self.holds_locks() && !is_sent_once,
             layout,
             witness: None,
             is_resent: false,
+            is_sent_once,
             prelude: Vec::new(),
             session,
             backlog,
@@ -191,7 +195,7 @@ impl Remote {
         };
         if transaction.is_none() {
             self.anchor = self.locks_at.unwrap_or(partition);
-        } else if partition != self.anchor || is_guess {
+        } else if (partition != self.anchor || is_guess) && !is_sent_once {
             // Even where it is already, since only a beginning can be sent on to the right place.
             let shift = self.shift(partition, &mut step, ending, watch, client.as_deref_mut());
             if let Some(reply) = Box::pin(shift).await? {
@@ -212,7 +216,9 @@ impl Remote {
             let better =
                 if let Fate::Elsewhere(partition) = reply.fate { Some(partition) } else { None };
             let next = better.or(self.locks_at);
-            (self.anchor, step.loose) = (next.unwrap_or(self.tenant.home), next.is_none());
+            step.is_sent_once |= reply.result.as_ref().is_err_and(asks_to_send_once);
+            self.anchor = next.unwrap_or(self.tenant.home);
+            step.loose = next.is_none() && !step.is_sent_once;
             let now = self.gateway.env.now();
             if now >= *give_up.get_or_insert(now + RETRY_LIMIT) || self.is_cut_off() {
                 return Ok(reply);
@@ -343,6 +349,7 @@ impl Remote {
                 Some(ticket) => Box::pin(self.resolve(ticket, if_aborted)).await,
                 None => if_aborted,
             };
+            reply.effects.refused |= step.is_sent_once;
             reply.effects.refused |= was_lost && std::mem::replace(&mut step.is_resent, true);
         }
         if let Some(ticket) = ticket.filter(|_| reply.fate != Fate::Unknown) {

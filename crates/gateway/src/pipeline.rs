@@ -153,6 +153,8 @@ impl Session {
     ) -> Result<Option<PortalId>> {
         let (answers, unvouched_parse) = (self.client.output.split(), self.unvouched_parse.take());
         let unnamed = self.statements.unnamed();
+        // The unnamed portal was bound after these statements.
+        self.open_bound_portals(|name| !name.is_empty()).await?;
         let (mut rest, mut portal) = (&pipeline.statements[..], None);
         while !rest.is_empty() {
             // The next Bind has closed it.

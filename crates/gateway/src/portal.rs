@@ -28,6 +28,8 @@ pub struct Portal {
     pub rows: Rows,
     /// How many savepoints there were when it was opened. `None` once its transaction has committed.
     pub depth: Option<usize>,
+    /// It returns rows, and the leader has yet to be asked to open it.
+    pub may_be_query: bool,
     /// A Describe message is to be answered when the portal runs.
     pub owes_description: bool,
     /// How many rows FETCH and MOVE have gone past, unless it scrolls.
@@ -89,6 +91,10 @@ impl Portals {
 
     pub fn get_mut(&mut self, name: &str) -> Result<&mut Portal> {
         self.by_name.get_mut(name).ok_or_else(|| missing(name))
+    }
+
+    fn held(&mut self, name: &str) -> Option<&mut Held> {
+        if let Rows::Held(held) = &mut self.by_name.get_mut(name)?.rows { Some(held) } else { None }
     }
 
     /// Refuses a new portal whose name is taken, or that with `bytes` would be one too many.
@@ -162,6 +168,38 @@ impl Session {
         }
     }
 
+    /// Call it before a statement that may write. A query shows the database as it was at its Bind,
+    /// and the leader can see to that only for those that it has heard of.
+    pub async fn open_bound_portals(&mut self, is_wanted: fn(&str) -> bool) -> Result<()> {
+        let waiting = (self.portals.by_name.iter())
+            .filter(|(name, portal)| portal.may_be_query && portal.is_unrun() && is_wanted(name));
+        for name in Vec::from_iter(waiting.map(|(name, _)| name.clone())) {
+            let unvouched_parse = self.unvouched_parse.take();
+            Box::pin(self.open_bound_portal(&name)).await?;
+            self.unvouched_parse = unvouched_parse;
+        }
+        Ok(())
+    }
+
+    async fn open_bound_portal(&mut self, name: &str) -> Result<()> {
+        let id = self.portals.new_id();
+        let portal = self.portals.get_mut(name)?;
+        let prepared = portal.prepared.clone();
+        let Rows::Bound(arguments, formats) = std::mem::replace(&mut portal.rows, Rows::Broken)
+        else {
+            return Err(cannot_run(name));
+        };
+        let work = Work::Open(prepared.query(bound(&arguments, formats.clone())), id);
+        let progress = self.step(work, Ending::Stay).await?;
+        let portal = self.portals.get_mut(name)?;
+        portal.may_be_query = false;
+        portal.rows = match progress {
+            Progress::Suspended { .. } => Rows::AtLeader(id),
+            _ => Rows::Bound(arguments, formats),
+        };
+        Ok(())
+    }
+
     /// CLOSE. Returns its tag.
     pub fn close_cursor(&mut self, name: Option<&str>) -> Result<&'static str> {
         let Some(name) = name else {
@@ -213,6 +251,7 @@ impl Session {
             formats,
             rows,
             depth,
+            may_be_query: false,
             owes_description: false,
             passed: 0,
             is_no_scroll: true,
@@ -220,8 +259,25 @@ impl Session {
         self.portals.insert(name.to_owned(), portal).map(|()| "DECLARE CURSOR")
     }
 
-    /// FETCH, or MOVE if `skip`. Returns the number of rows.
+    /// FETCH, or MOVE if `skip`. Returns the number of rows. If it fails, a cursor whose rows are
+    /// here stays where it was, and any other cannot be run again.
     pub async fn fetch(
+        &mut self,
+        name: &str,
+        direction: Direction,
+        count: i64,
+        formats: Formats,
+        skip: bool,
+    ) -> Result<u64> {
+        let start = self.portals.held(name).map(|held| held.position);
+        let fetched = self.move_cursor(name, direction, count, formats, skip).await;
+        if let (Err(_), Some(start), Some(held)) = (&fetched, start, self.portals.held(name)) {
+            held.position = start;
+        }
+        fetched
+    }
+
+    async fn move_cursor(
         &mut self,
         name: &str,
         direction: Direction,
@@ -271,11 +327,13 @@ impl Session {
                 "changing the format of a cursor with SCROLL or WITH HOLD",
             ));
         }
-        held.fetch(direction, count).try_fold(0, |sent, row| {
+        let start = held.position;
+        let sent = held.fetch(direction, count).try_fold(0, |sent, row| {
             rookery_budget::check()?;
             self.client.output.extend_from_slice(if skip { &[] } else { row });
             Ok(sent + 1)
-        })
+        });
+        sent.inspect_err(|_| held.position = start)
     }
 
     /// Sends or skips up to `limit` of a portal's rows, and returns how many there were.
@@ -313,6 +371,9 @@ impl Session {
             }
             Rows::Held(_) | Rows::Broken => return Err(cannot_run(name)),
         };
+        if let Work::Execute(..) = work {
+            self.open_bound_portals(|_| true).await?;
+        }
         let progress = self.step(work, Ending::Stay).await?;
         let (count, rest) = match self.stream(progress, Ending::Stay).await? {
             Progress::Suspended { rows } => (rows, Some(id)),

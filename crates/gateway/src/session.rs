@@ -41,7 +41,7 @@ pub struct Session {
     pub database: String,
     pub user: String,
     /// That of the password with which it logged in.
-    verifier: String,
+    pub verifier: String,
     pub remote: Remote,
     /// Only if it came by the name.
     pub retirement: Option<Box<Retirement>>,
@@ -106,9 +106,9 @@ impl Session {
         self.client.output.send(BackendKeyData::new(self.seat.pid, secret));
         self.ready().await?;
         // After an error in the extended protocol, everything up to the next Sync is skipped.
-        let mut skipping = false;
+        let (mut skipping, mut is_ready) = (false, true);
         loop {
-            let Frame { tag, body } = self.next_frame().await?;
+            let Frame { tag, body } = self.next_frame(is_ready).await?;
             self.retirement.iter_mut().for_each(|it| it.note_message(&*self.gateway.env));
             self.check_login().await?;
             self.is_extended = tag != b'Q';
@@ -137,7 +137,8 @@ impl Session {
                 let earlier = Box::pin(self.run_queued(Next::More)).await.err();
                 Box::pin(self.fail(earlier.unwrap_or(error))).await?;
             }
-            if matches!(tag, b'S' | b'Q' | b'F') {
+            is_ready = matches!(tag, b'S' | b'Q' | b'F');
+            if is_ready {
                 skipping = false;
                 self.ready().await?;
             } else if skipping && !self.client.ahead().any(|(tag, _)| tag == b'S') {
@@ -172,7 +173,7 @@ impl Session {
     }
 
     /// Whoever stole a password must not outstay it, nor a login that raced with a suspension.
-    async fn check_login(&mut self) -> Result<()> {
+    pub async fn check_login(&mut self) -> Result<()> {
         let tenant = self.remote.tenant().await;
         if tenant.is_suspended {
             self.seat.signal.terminate(crate::SUSPENDED);
@@ -185,7 +186,8 @@ impl Session {
         Ok(())
     }
 
-    async fn next_frame(&mut self) -> Result<Frame> {
+    /// Unless it `is_ready`, the client is waiting to hear that, perhaps after a commit.
+    async fn next_frame(&mut self, is_ready: bool) -> Result<Frame> {
         let (setting, state, idle) = match self.block.is_under_way() {
             true => (
                 "idle_in_transaction_session_timeout",
@@ -197,7 +199,10 @@ impl Session {
         let limit = self.settings.current().timeout(setting);
         let env = limit.map(|_| self.gateway.env.clone());
         let frame = poll_fn(|context| {
-            if !self.block.is_under_way() && self.seat.signal.poll_closed(context).is_ready() {
+            if is_ready
+                && !self.block.is_under_way()
+                && self.seat.signal.poll_closed(context).is_ready()
+            {
                 let message = "terminating connection because this node is shutting down";
                 return Err(Error::new(SqlState::ADMIN_SHUTDOWN, message)).into();
             }

@@ -136,6 +136,9 @@ pub trait Transaction: Send {
 
     fn id_if_assigned(&self) -> Option<TransactionId>;
 
+    /// Whether its commit would change anything. To have an id is such a change.
+    fn has_writes(&self) -> bool;
+
     async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus>;
 
     /// Lets other tenants run. Call it every thousand rows or so of work that reads nothing.

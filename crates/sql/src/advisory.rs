@@ -52,8 +52,7 @@ impl AdvisoryLock {
 
 pub fn functions() -> Vec<Effect> {
     let unlock_all = Effect::action("pg_advisory_unlock_all() -> void", |_, c| {
-        c.session.unlock_all();
-        Box::pin(async { Ok(Value::Void) })
+        Box::pin(async { c.session.unlock_all().map(|()| Value::Void) })
     });
     [overloads::<false>(""), overloads::<true>("_shared"), vec![unlock_all]]
         .into_iter()
@@ -105,7 +104,7 @@ impl Context<'_> {
     }
 
     async fn unlock(&mut self, lock: AdvisoryLock) -> Result<Value> {
-        let was_held = self.session.unlock(lock);
+        let was_held = self.session.unlock(lock)?;
         if !was_held {
             let kind = if lock.is_shared { "ShareLock" } else { "ExclusiveLock" };
             let message = format!("you don't own a lock of type {kind}");

@@ -100,6 +100,15 @@ impl Prepared {
             && !matches!(self.action, Action::Utility)
     }
 
+    /// Whether it does nothing until its first row is asked for.
+    pub fn is_lazy(&self) -> bool {
+        matches!(self.action, Action::Query(_)) && self.bound.shape.writes.is_empty()
+    }
+
+    pub fn reads_relations(&self) -> bool {
+        !self.bound.relations.is_empty()
+    }
+
     pub(crate) fn text(&self) -> &Arc<str> {
         &self.statement.text
     }

@@ -38,6 +38,7 @@ impl Context<'_> {
             );
             return Err(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
         }
+        self.session.bar_repetition()?;
         self.kv
             .sequence_set(*counter, SequenceState { last_value: value, is_called })
             .await

@@ -46,9 +46,12 @@ pub trait Session: rookery_function::Context + Sessions + Send + Sync {
     fn lock(&mut self, lock: AdvisoryLock, wait: Wait) -> BoxFuture<'_, Result<bool>>;
 
     /// Undoes one `lock`, and says whether there was one.
-    fn unlock(&mut self, lock: AdvisoryLock) -> bool;
+    fn unlock(&mut self, lock: AdvisoryLock) -> Result<bool>;
 
-    fn unlock_all(&mut self);
+    fn unlock_all(&mut self) -> Result<()>;
+
+    /// Call it before doing what no rollback undoes, and what must not be done twice.
+    fn bar_repetition(&mut self) -> Result<()>;
 
     /// Whether the session has the lock. If so, it keeps it at least until the transaction ends.
     fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool>;

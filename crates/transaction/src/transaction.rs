@@ -989,6 +989,10 @@ impl Transaction for LocalTransaction {
         self.hold?.id
     }
 
+    fn has_writes(&self) -> bool {
+        LocalTransaction::has_writes(self)
+    }
+
     async fn status_of(&mut self, id: TransactionId) -> kv::Result<TransactionStatus> {
         self.leader.status_of(id).await
     }

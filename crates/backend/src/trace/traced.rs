@@ -345,6 +345,10 @@ impl Transaction for Traced {
         self.inner.kv_ref().id_if_assigned()
     }
 
+    fn has_writes(&self) -> bool {
+        self.inner.has_writes()
+    }
+
     async fn status_of(&mut self, id: TransactionId) -> Result<TransactionStatus> {
         self.inner.kv().status_of(id).await
     }

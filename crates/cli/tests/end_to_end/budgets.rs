@@ -246,3 +246,21 @@ fn savepoints_do_not_each_copy_the_checks_that_are_pending() {
     assert_eq!(wire.query("SET CONSTRAINTS ALL IMMEDIATE"), "ERROR 23503 | ready E");
     assert_eq!(wire.query("ROLLBACK TO a; COMMIT"), "ROLLBACK | ERROR 23503 | ready I");
 }
+
+#[test]
+fn a_fetch_that_there_is_no_room_for_skips_no_rows() {
+    let cluster = Cluster::start_with("--nodes 1 --node-memory 160MiB");
+    let mut wire = Wire::open(&cluster.create("hog"));
+    // The first of them to fail has room for its rows, and none for the copy that would be sent.
+    let is_refused = |rows: &usize| {
+        let query = format!("SELECT n, repeat('x', 100000) FROM generate_series(1, {rows}) n");
+        wire.query("CLOSE ALL");
+        let declared = wire.query(&format!("DECLARE c CURSOR WITH HOLD FOR {query}"));
+        assert_eq!(declared, "DECLARE CURSOR | ready I");
+        wire.say(&["query FETCH ALL c"]);
+        let tags = std::iter::from_fn(|| wire.receive()).map(|(tag, _)| tag);
+        tags.take_while(|&tag| tag != b'Z').last() == Some(b'E')
+    };
+    let rows = (100..1000).step_by(50).find(is_refused).unwrap();
+    assert_eq!(wire.query("MOVE ALL c"), format!("MOVE {rows} | ready I"));
+}

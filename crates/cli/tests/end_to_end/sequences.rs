@@ -1,6 +1,7 @@
 //! Sequences are outside transactions, so an old transaction must not find them as they once were.
 
 use crate::harness::{Cluster, connect, eventually, sql};
+use crate::wire::Wire;
 
 const DRAWN_FROM: &str = "CREATE TABLE item (id serial, shelf int);
     INSERT INTO item (shelf) SELECT 1 FROM generate_series(1, 5000)";
@@ -51,5 +52,28 @@ fn a_snapshot_finds_a_sequence_that_has_since_been_restarted_no_further_back_tha
         sql(&url, "TRUNCATE item RESTART IDENTITY");
         let row = reader.query_one("SELECT last_value FROM item_id_seq", &[]).unwrap();
         assert_eq!(row.get::<_, i64>(0), 7);
+    }
+}
+
+#[test]
+fn setval_is_not_sent_again_after_a_failover_even_if_a_view_hides_it() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    let leader = cluster.leader("shop");
+    let far = cluster.url_at(&url, (leader + 1) % 3);
+    sql(&far, "CREATE SEQUENCE a; CREATE SEQUENCE b; CREATE VIEW v AS SELECT setval('b', 100)");
+    let statements =
+        ["SELECT setval('a', 100); SELECT pg_sleep(60)", "TABLE v; SELECT pg_sleep(60)"];
+    let setters = statements.map(|statement| {
+        let mut wire = Wire::open(&far);
+        wire.say(&[&format!("query {statement}")]);
+        wire
+    });
+    let values = "SELECT last_value FROM a UNION ALL SELECT last_value FROM b";
+    eventually("both calls", || (sql(&far, values) == "100\n100").then_some(()));
+    cluster.kill(leader);
+    for mut setter in setters {
+        let heard = setter.hear();
+        assert!(heard.ends_with("ERROR 40001 | ready I"), "{heard}");
     }
 }

@@ -1,7 +1,7 @@
 //! What a session owns in the database, advisory locks and temporary tables, when things end badly.
 
 use crate::altering::on_both;
-use crate::harness::{Cluster, eventually, sql};
+use crate::harness::{Cluster, eventually, sql, try_sql};
 use crate::wire::Wire;
 
 fn is_free(url: &str, key: u32) -> bool {
@@ -107,4 +107,79 @@ fn a_split_that_takes_a_lock_away_ends_its_session() {
     cluster.run("db split shop --partitions 2 --wait");
     assert!(is_free(&url, 1));
     assert_eq!(holder.query("SELECT 1"), "FATAL 57P01 | closed");
+}
+
+#[test]
+fn a_transaction_does_not_commit_under_a_prolonged_lock_that_it_has_lost() {
+    let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
+    let url = cluster.url_at(&cluster.create("shop"), 0);
+    cluster.run("db split shop --partitions 2 --by hash --wait");
+    for (node, partition) in
+        cluster.show("shop")["partitions"].as_array().unwrap().iter().enumerate()
+    {
+        cluster.run(&format!("db move shop --partition {} --to {node} --wait", partition["id"]));
+    }
+    let holders = Vec::from_iter((1..=24).map(|key| {
+        let mut wire = Wire::open(&url);
+        // An id ties the transaction to the home, wherever its key is.
+        wire.query(&format!(
+            "BEGIN; SELECT pg_current_xact_id(); SELECT pg_advisory_lock({key});
+             SELECT pg_advisory_xact_lock({key}); SELECT pg_advisory_unlock({key})"
+        ));
+        (key, wire)
+    }));
+    cluster.kill(1);
+    let lost = Vec::from_iter(holders.into_iter().filter_map(|(key, mut wire)| {
+        let try_lock = format!("SELECT pg_try_advisory_xact_lock({key})");
+        let is_free = eventually("a leader", || try_sql(&url, &try_lock).ok()) == "t";
+        is_free.then(|| wire.query("COMMIT"))
+    }));
+    assert!(!lost.is_empty() && lost.iter().all(|it| it == "ERROR 40001 | ready I"), "{lost:?}");
+}
+
+#[test]
+fn a_copy_that_times_out_as_it_begins_is_ready_once() {
+    let cluster = Cluster::start_with("--rtt 100ms");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t (id int)");
+    let mut wire = Wire::open(&cluster.url_at(&url, (cluster.leader("shop") + 1) % 3));
+    for millis in [30, 60, 90] {
+        wire.query(&format!("SET statement_timeout = {millis}"));
+        wire.say(&["parse - COPY t FROM STDIN", "bind - -", "execute -", "sync"]);
+        let heard = [(); 3].map(|()| wire.hear_one());
+        if heard[2] == "copy in" {
+            assert_eq!(wire.hear_one(), "ERROR 57014");
+            wire.say(&["copy-data 1\\n", "copy-done", "sync"]);
+        }
+        assert_eq!(wire.hear(), "ready I");
+        assert_eq!(wire.query(""), "empty | ready I");
+    }
+}
+
+#[test]
+fn a_commit_is_answered_in_full_by_a_node_that_is_stopping() {
+    let cluster = Cluster::start();
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t (id int)");
+    let node = (cluster.leader("shop") + 1) % 3;
+    let [mut writer, mut idler] = [(); 2].map(|()| Wire::open(&cluster.url_at(&url, node)));
+    writer.query("BEGIN; INSERT INTO t VALUES (1)");
+    cluster.signal(node, rustix::process::Signal::TERM);
+    assert_eq!(idler.hear(), "FATAL 57P01 | closed");
+    writer.say(&["parse - COMMIT", "bind - -", "execute -", "sync"]);
+    assert_eq!(writer.hear(), "parsed | bound | COMMIT | ready I");
+    assert_eq!(writer.hear(), "FATAL 57P01 | closed");
+}
+
+#[test]
+fn a_transaction_that_has_written_has_an_id() {
+    on_both(|url| {
+        sql(url, "CREATE TABLE t (id int PRIMARY KEY)");
+        let has_id = "SELECT pg_current_xact_id_if_assigned() IS NOT NULL";
+        assert_eq!(sql(url, &format!("SELECT FROM t; {has_id}")), "f");
+        assert_eq!(sql(url, &format!("CREATE TABLE u (); {has_id}")), "t");
+        let id = sql(url, "INSERT INTO t VALUES (1); SELECT txid_current_if_assigned()");
+        assert_eq!(sql(url, &format!("SELECT txid_status({id})")), "committed");
+    });
 }

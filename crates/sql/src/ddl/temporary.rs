@@ -66,19 +66,23 @@ impl Context<'_> {
     pub(crate) async fn end_temporary(&mut self) -> Result<()> {
         let catalog = self.catalog().clone();
         let schema = self.names().schema_named("pg_temp");
-        for table in catalog
-            .tables()
-            .filter(|table| Some(table.schema) == schema)
-            .collect::<Vec<_>>()
-            .iter()
-            .rev()
-        {
-            let name = quote_identifier(&table.name);
-            let text = match table.on_commit {
-                OnCommit::PreserveRows => continue,
-                OnCommit::DeleteRows => format!("DELETE FROM pg_temp.{name}"),
-                OnCommit::Drop => format!("DROP TABLE pg_temp.{name} CASCADE"),
-            };
+        let (mut drops, mut deletes) = (Vec::new(), Vec::new());
+        for table in catalog.tables().filter(|table| Some(table.schema) == schema) {
+            let name = format!("pg_temp.{}", quote_identifier(&table.name));
+            match table.on_commit {
+                OnCommit::PreserveRows => {}
+                OnCommit::DeleteRows => deletes.push(format!("DELETE FROM {name}")),
+                OnCommit::Drop => drops.push(name),
+            }
+        }
+        let drop = (!drops.is_empty()).then(|| format!("DROP TABLE {} CASCADE", drops.join(", ")));
+        // One statement, so that foreign keys among the tables are checked once all are empty.
+        let delete = deletes.pop().map(|last| {
+            let others = deletes.iter().enumerate().map(|(at, it)| format!("d{at} AS ({it})"));
+            let others = Vec::from_iter(others).join(", ");
+            if others.is_empty() { last } else { format!("WITH {others} {last}") }
+        });
+        for text in drop.into_iter().chain(delete) {
             let prepared = self.prepare(&rookery_syntax::parse(&text)?, &[]).await?;
             self.execute(&prepared, Vec::new()).await?;
         }

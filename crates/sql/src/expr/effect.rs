@@ -69,10 +69,10 @@ fn table() -> Vec<Effect> {
         action!("pg_current_xact_id() -> xid8", |_, c| Value::Xid8(c.kv.id().await.sql()?.0)),
         action!("txid_current() -> int8", |_, c| c.kv.id().await.sql()?.0 as i64),
         action!("pg_current_xact_id_if_assigned() -> xid8", |_, c| {
-            c.kv.id_if_assigned().map(|id| Value::Xid8(id.0))
+            id_if_written(c).await?.map(|id| Value::Xid8(id.0))
         }),
         action!("txid_current_if_assigned() -> int8", |_, c| {
-            c.kv.id_if_assigned().map(|id| id.0 as i64)
+            id_if_written(c).await?.map(|id| id.0 as i64)
         }),
         action!("pg_xact_status(xid8) -> text", |a, c| status(&a[0], c).await?),
         action!("txid_status(int8) -> text", |a, c| status(&a[0], c).await?),
@@ -80,6 +80,11 @@ fn table() -> Vec<Effect> {
         action!("pg_sequence_last_value(regclass) -> int8", |a, c| last_value(oid(&a[0]), c)
             .await?),
     ]
+}
+
+/// PostgreSQL gives an id at the first write, so a client may take NULL to mean that there was none.
+async fn id_if_written(context: &mut Context<'_>) -> Result<Option<rookery_kv::TransactionId>> {
+    if context.kv.has_writes() { context.kv.id().await.sql().map(Some) } else { Ok(None) }
 }
 
 impl Effect {

@@ -251,6 +251,7 @@ async fn interrupt(pid: i32, how: Interruption, context: &mut Context<'_>) -> Re
             ),
         });
     }
+    context.session.bar_repetition()?;
     let was_found = context.session.interrupt(pid, how).await?;
     if !was_found {
         let message = format!("PID {pid} is not a PostgreSQL backend process");

@@ -12,6 +12,7 @@ use rustix::process::Signal;
 
 use crate::harness::{Cluster, connect, eventually, refusal, sql, success, text, try_sql};
 use crate::machines::{Machines, Node};
+use crate::wire::Wire;
 
 #[test]
 fn an_old_password_works_until_it_is_retired_and_its_sessions_end_with_it() {
@@ -214,4 +215,31 @@ fn a_node_that_was_away_while_the_secret_was_replaced_is_let_in_only_with_the_ne
     eventually("three nodes up", || (up(&new_token) == Some(3)).then_some(()));
     nodes.pop();
     assert_eq!(eventually("an answer", || try_sql(&at(2), "select n from counter").ok()), "2");
+}
+
+#[test]
+fn what_was_sent_or_begun_before_a_password_was_retired_stops_with_it() {
+    let cluster = Cluster::start();
+    let old = cluster.create("shop");
+    let new = cluster.run("db password shop");
+    sql(&new, "create table t (a int)");
+    let queries = [
+        "select pg_sleep(0.1); commit;".repeat(300) + "insert into t values (1)",
+        "insert into t select 2 from pg_sleep(30)".to_owned(),
+        "copy t from stdin".to_owned(),
+    ];
+    let mut thieves = queries.map(|query| {
+        let mut wire = Wire::open(&old);
+        wire.say(&[&format!("query {query}")]);
+        wire
+    });
+    assert_eq!(thieves[2].hear_one(), "copy in");
+    cluster.run("db password shop --retire");
+    assert!(connect(&old).is_err());
+    thieves[2].say(&["copy-data 3\\n", "copy-done"]);
+    for mut thief in thieves {
+        let heard = thief.hear();
+        assert!(heard.ends_with("FATAL 57P01 | closed"), "{heard}");
+    }
+    assert_eq!(sql(&new, "select count(*) from t"), "0");
 }

@@ -71,6 +71,37 @@ async fn panic_everywhere(world: &World, fleet: &Fleet, stack: &SqlStack, script
     assert!(has_heard_leader, "a step that panicked was sent again");
 }
 
+/// The gateway then hears of the commit only from its receipt, as when another partition is lost.
+#[test]
+fn a_session_has_the_advisory_lock_that_it_is_told_of_after_a_commit_that_was_resolved() {
+    let (world, stack) = (World::new(0), SqlStack::new(1, 3));
+    world.expect_panics();
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, 3, Box::new(stack.clone()));
+    let (running, faulty) = (fleet.clone(), world.clone());
+    world.block_on(&outside, async move {
+        let fleet = &*running;
+        run::start(&running).await;
+        fleet.stack.found(&running).await;
+        let rival = connect(fleet, &stack, 0).await;
+        rival.batch_execute(ROWS).await.unwrap();
+        for key in 1.. {
+            let client = connect(fleet, &stack, 1).await;
+            client.batch_execute("SELECT pg_advisory_lock_shared(0)").await.unwrap();
+            faulty.panic_at(key);
+            let statement = format!("{ADD} WHERE id = 0 RETURNING pg_advisory_lock({key})");
+            let outcome = client.batch_execute(&statement).await;
+            if faulty.cancel_panic() {
+                break;
+            }
+            let attempt = format!("SELECT pg_try_advisory_xact_lock({key})");
+            let is_free: bool = rival.query_one(&attempt, &[]).await.unwrap().get(0);
+            assert!(outcome.is_err() || !is_free, "at {key}");
+        }
+    });
+    run::end(&fleet);
+}
+
 #[test]
 fn a_panic_anywhere_in_a_tenants_work_ends_only_its_transaction_and_the_outcome_is_true() {
     let (world, stack) = (World::new(0), SqlStack::new(1, 3));

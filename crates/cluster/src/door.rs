@@ -144,7 +144,9 @@ impl Cluster {
                     return Found::Here(leader.clone());
                 }
                 (None, Knock::Continuing) => {
-                    let former = self.former_leaders.lock().get(&partition).and_then(Weak::upgrade);
+                    // Any will do, since a service finds the transaction by its id.
+                    let latest = |all: &Vec<Weak<Leader>>| all.iter().rev().find_map(Weak::upgrade);
+                    let former = self.former_leaders.lock().get(&partition).and_then(latest);
                     return former.map_or(Found::Elsewhere(None), Found::Here);
                 }
                 _ => {}

@@ -85,7 +85,10 @@ async fn tick(cluster: Arc<Cluster>) {
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
             let now = cluster.env.now();
             cluster.leaders.read().values().for_each(|leader| leader.tend(now));
-            cluster.former_leaders.lock().retain(|_, leader| leader.strong_count() > 0);
+            cluster.former_leaders.lock().retain(|_, leaders| {
+                leaders.retain(|leader| leader.strong_count() > 0);
+                !leaders.is_empty()
+            });
             cluster.waiting.lock().retain(|_, waiters| {
                 waiters.retain(|waiter| !waiter.is_closed());
                 !waiters.is_empty()
@@ -135,7 +138,11 @@ impl Cluster {
                 let leader = self.leading(partition);
                 leader.on_deposed();
                 if !leader.is_idle() {
-                    self.former_leaders.lock().insert(partition, Arc::downgrade(&leader));
+                    self.former_leaders
+                        .lock()
+                        .entry(partition)
+                        .or_default()
+                        .push(Arc::downgrade(&leader));
                 }
                 self.leaders.write().remove(&partition);
             }

@@ -58,7 +58,7 @@ pub struct Cluster {
     questions: mpsc::UnboundedSender<driver::Question>,
     leaders: RwLock<FxHashMap<PartitionId, Arc<Leader>>>,
     /// Leaders of the past that readers may still be using.
-    former_leaders: Mutex<BTreeMap<PartitionId, Weak<Leader>>>,
+    former_leaders: Mutex<BTreeMap<PartitionId, Vec<Weak<Leader>>>>,
     /// Requests that wait at this node for a partition's leader to be known.
     waiting: Mutex<BTreeMap<PartitionId, Vec<oneshot::Sender<door::Found>>>>,
     witnessed: RwLock<FxHashMap<PartitionId, u64>>,

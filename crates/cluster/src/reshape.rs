@@ -203,7 +203,11 @@ impl Cluster {
         let draining = leader.drain();
         let patience = if failures < SHORT_DRAINS { SHORT_DRAIN_PATIENCE } else { DRAIN_PATIENCE };
         let may_force = || failures >= DRAINS_BEFORE_FORCE && !must_wait(leader, insistence);
-        if draining.finish(patience).await || may_force() {
+        if draining.finish(patience).await {
+            return self.hand_over(leader, heirs).await;
+        }
+        if may_force() {
+            draining.spare_readers().await;
             return self.hand_over(leader, heirs).await;
         }
         drop(draining);

@@ -74,7 +74,8 @@ const SEARCH_MAX: Duration = Duration::from_secs(5);
 pub struct Coordinator {
     cluster: Arc<Cluster>,
     env: SharedEnv,
-    sites: Mutex<BTreeMap<PartitionId, Arc<site::Site>>>,
+    /// By partition and term. Those of former leaders stay for as long as they have readers.
+    sites: Mutex<BTreeMap<(PartitionId, u64), Arc<site::Site>>>,
     /// The split transactions that are anchored on this node.
     anchored: Mutex<BTreeMap<Owner, Weak<snapshot::Cell>>>,
     evaluator: OnceLock<kv::Evaluator>,

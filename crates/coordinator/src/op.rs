@@ -366,8 +366,7 @@ async fn lock(
         if holder.anchor == here || coordinator.ask(holder.anchor, &request).await != Ok(false) {
             return Ok(false);
         }
-        let site = coordinator.sites.lock().get(&here).cloned();
-        site.inspect(|site| site.end_guest(holder));
+        coordinator.sites_of(here).iter().for_each(|site| site.end_guest(holder));
     }
     at.lock(index, key, access, wait).await
 }

@@ -118,7 +118,12 @@ impl LeaderService for Services {
             self.0.cluster.network().sever(caller.node);
             return Bytes::new();
         };
-        let site = self.0.site(&leader);
+        let site = match &request {
+            Request::Work(Work { owner, join: None, .. }) => {
+                self.0.host_of(*owner, self.0.site(&leader))
+            }
+            _ => self.0.site(&leader),
+        };
         let (guest, error) = match &request {
             Request::Work(work) => (Some(work.owner), kv::Error::Panicked),
             // Its entry may be in the log already.
@@ -227,7 +232,6 @@ async fn confirm(leader: &Arc<Leader>, asker: NodeId, witness: Option<u64>) -> k
 
 impl Service for Services {
     fn receive(&self, from: NodeId, notice: Bytes) {
-        let site = |partition| self.0.sites.lock().get(&partition).cloned();
         match format::decode(&notice) {
             Ok(Notice::GiveWay(owner)) => self.0.nudged(owner),
             Ok(Notice::StillThere(partition, owner)) => {
@@ -236,10 +240,10 @@ impl Service for Services {
                 }
             }
             Ok(Notice::End(partition, owner)) => {
-                site(partition).iter().for_each(|it| it.end_guest(owner))
+                self.0.sites_of(partition).iter().for_each(|it| it.end_guest(owner))
             }
             Ok(Notice::Forget(partition, owner)) => {
-                site(partition).iter().for_each(|it| it.leader.forget(owner))
+                self.0.sites_of(partition).iter().for_each(|it| it.leader.forget(owner))
             }
             Err(error) => tracing::warn!(%from, %error, "dropped a notice from a peer"),
         }

@@ -4,6 +4,7 @@
 //! settles commits that were left half done, and looks for deadlocks. It stops when the partition
 //! has been quiet for a few seconds, and the site goes with it (R8).
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -151,10 +152,8 @@ impl Site {
 
 impl Coordinator {
     pub(crate) fn site(self: &Arc<Self>, leader: &Arc<Leader>) -> Arc<Site> {
-        let mut sites = self.sites.lock();
-        if let Some(site) =
-            sites.get(&leader.partition()).filter(|it| Arc::ptr_eq(&it.leader, leader))
-        {
+        let (mut sites, key) = (self.sites.lock(), (leader.partition(), leader.term()));
+        if let Some(site) = sites.get(&key).filter(|it| Arc::ptr_eq(&it.leader, leader)) {
             return site.clone();
         }
         let (guests, settling, census, anchoring, ids, pursuit, ceilings) = Default::default();
@@ -169,12 +168,26 @@ impl Coordinator {
             pursuit,
             ceilings,
         });
-        // A request that was on its way to a deposed leader must not displace its successor.
-        if sites.get(&leader.partition()).is_none_or(|it| it.leader.term() < leader.term()) {
-            sites.insert(leader.partition(), site.clone());
+        if let Entry::Vacant(place) = sites.entry(key) {
+            place.insert(site.clone());
             self.env.spawn(self.clone().watch(site.clone()));
         }
         site
+    }
+
+    /// The partition's sites on this node, the latest first.
+    pub(crate) fn sites_of(&self, partition: PartitionId) -> Vec<Arc<Site>> {
+        let sites = self.sites.lock();
+        sites.range((partition, 0)..=(partition, u64::MAX)).rev().map(|it| it.1.clone()).collect()
+    }
+
+    /// A reader stays the guest of the leader that it joined, even if this node has come to lead anew.
+    pub(crate) fn host_of(&self, guest: Owner, present: Arc<Site>) -> Arc<Site> {
+        let has_guest = |site: &Arc<Site>| site.guests.lock().contains_key(&guest);
+        if has_guest(&present) {
+            return present;
+        }
+        self.sites_of(present.leader.partition()).into_iter().find(has_guest).unwrap_or(present)
     }
 
     /// Call it before waiting for anything at `leader`: that may be a commit which it inherited.

@@ -8,17 +8,21 @@
 //! A session's advisory lock may be held for hours, and no drain can wait for that. Its holder
 //! makes a [`Plea`] instead, which puts off the moves that nobody is waiting for.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_runtime::Moment;
 use serde::{Deserialize, Serialize};
 
+use crate::leader::Shared;
 use crate::{Leader, Owner};
 
 const WAVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A transaction that has only read, and still runs after this long, must give way.
 const READERS_PATIENCE: Duration = Duration::from_millis(40);
+/// Across partitions, giving way takes five round trips.
+const SPARING_READERS_MAX: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// If it takes longer, readers that have yet to be confirmed are lost, and the handover is not.
 const CONFIRMATION_MAX: Duration = Duration::from_millis(100);
@@ -49,6 +53,8 @@ pub(crate) struct Drain {
     since: Moment,
     /// An operator's move and the node's own stop may come at once.
     pub askers: u32,
+    /// The handover is about to happen, and would take with it whatever joined now.
+    is_closed: bool,
     given_up: u32,
     pleas: u32,
     pleading_since: Moment,
@@ -61,6 +67,7 @@ impl Drop for Draining<'_> {
     fn drop(&mut self) {
         let mut shared = self.0.shared();
         shared.drain.askers -= 1;
+        shared.drain.is_closed &= shared.drain.askers > 0;
         shared.drain.given_up += 1;
         self.0.bulletin.post(&shared);
     }
@@ -69,22 +76,47 @@ impl Drop for Draining<'_> {
 impl Draining<'_> {
     /// Waits at most `patience` until a handover would harm no transaction, and says whether it has.
     pub async fn finish(&self, patience: Duration) -> bool {
+        // One that is expected to write would fail if it gave way, so it gets longer to end.
+        let grace = |shared: &Shared, owner| {
+            READERS_PATIENCE.max(shared.locks.patience(owner).min(patience / 2))
+        };
+        self.await_transactions(patience, grace, |_, _| true).await
+    }
+
+    /// For a handover that will not wait for writers any longer. Those that only read need not be lost.
+    pub async fn spare_readers(&self) {
+        self.0.shared().drain.is_closed = true;
+        let is_reader = |shared: &Shared, owner| !shared.locks.is_writer(owner);
+        self.await_transactions(SPARING_READERS_MAX, |_, _| Duration::ZERO, is_reader).await;
+    }
+
+    /// Says whether all that are `awaited` have ended or given way. Each is asked to give way after
+    /// its `grace`, also one that joins meanwhile.
+    async fn await_transactions(
+        &self,
+        patience: Duration,
+        grace: impl Fn(&Shared, Owner) -> Duration,
+        awaited: impl Fn(&Shared, Owner) -> bool,
+    ) -> bool {
         let (leader, began) = (self.0, self.0.env.now());
-        let mut elders: Vec<Owner> = leader.shared().open.keys().copied().collect();
+        // When each was first seen, until it has been asked.
+        let mut unasked_since = BTreeMap::<Owner, Option<Moment>>::new();
         let is_drained = loop {
-            let waited = leader.env.now() - began;
+            let now = leader.env.now();
             {
                 let Ok(mut shared) = leader.lock() else { return true };
-                // One that is expected to write would fail if it gave way, so it gets longer to end.
-                let is_due = |owner: &mut Owner| {
-                    waited >= READERS_PATIENCE.max(shared.locks.patience(*owner).min(patience / 2))
-                };
-                for owner in Vec::from_iter(elders.extract_if(.., is_due)) {
-                    leader.ask_to_give_way(&mut shared, owner);
+                for owner in Vec::from_iter(shared.open.keys().copied()) {
+                    let is_due = |since: &mut Moment| now - *since >= grace(&shared, owner);
+                    if unasked_since.entry(owner).or_insert(Some(now)).take_if(is_due).is_some() {
+                        leader.ask_to_give_way(&mut shared, owner);
+                    }
                 }
-                let only_viewers = shared.open.keys().all(|it| shared.viewers.contains(it));
-                if only_viewers && shared.prepared.is_empty() || waited >= patience {
-                    break only_viewers;
+                let is_safe = |it: &Owner| shared.viewers.contains(it) || !awaited(&shared, *it);
+                let is_drained = shared.open.keys().all(is_safe);
+                let is_settled = !shared.prepared.keys().any(|&it| awaited(&shared, it));
+                if is_drained && is_settled || now - began >= patience {
+                    shared.drain.is_closed |= is_drained;
+                    break is_drained;
                 }
             }
             leader.env.sleep(POLL_INTERVAL).await;
@@ -158,6 +190,9 @@ impl Leader {
         let since_wave = Duration::from_micros((drained_us % WAVE_INTERVAL.as_micros()) as u64);
         if age < since_wave {
             self.env.timeout(WAVE_INTERVAL - since_wave, self.deposed()).await.ok();
+        }
+        while self.lock().is_ok_and(|shared| shared.drain.is_closed) {
+            self.env.timeout(POLL_INTERVAL, self.deposed()).await.ok();
         }
     }
 

@@ -95,6 +95,43 @@ fn readers_keep_their_view_and_a_slow_writer_its_locks_while_their_replicas_leav
 }
 
 #[test]
+fn a_reader_outlives_leaders_that_leave_and_come_back() {
+    let cluster = Cluster::start();
+    cluster.run("fleet autopilot off");
+    let url = cluster.url_at(&cluster.create("shop"), 2);
+    sql(&url, "CREATE TABLE t AS SELECT 1 AS n FROM generate_series(1, 100)");
+    let count = |client: &mut postgres::Client| -> i64 {
+        client.query_one("SELECT count(n) FROM t", &[]).unwrap().get(0)
+    };
+    let reader = || {
+        let mut reader = connect(&url).unwrap();
+        reader.batch_execute("BEGIN READ ONLY").unwrap();
+        assert_eq!(count(&mut reader), 100);
+        reader
+    };
+    let lead_from = |node: usize| {
+        for partition in cluster.show("shop")["partitions"].as_array().unwrap() {
+            cluster
+                .run(&format!("db move shop --partition {} --to {node} --wait", partition["id"]));
+        }
+    };
+    for partitions in [1, 2] {
+        cluster.run(&format!("db split shop --partitions {partitions} --by hash --wait"));
+        lead_from(0);
+        let mut first = reader();
+        lead_from(1);
+        lead_from(0);
+        assert_eq!(count(&mut first), 100);
+        let mut second = reader();
+        lead_from(1);
+        second.batch_execute("COMMIT").unwrap();
+        // Long enough for the leader that had only the second reader to be dropped.
+        thread::sleep(std::time::Duration::from_secs(3));
+        assert_eq!(count(&mut first), 100);
+    }
+}
+
+#[test]
 fn orders_for_which_there_is_no_room_are_refused() {
     let cluster = Cluster::start_with("--nodes 4 --disk size=1MB");
     cluster.run("fleet autopilot off");

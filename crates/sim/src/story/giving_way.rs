@@ -52,6 +52,46 @@ fn a_reader_that_a_fence_finds_to_have_given_way_still_knows_what_it_has_read() 
     });
 }
 
+#[test]
+fn a_drain_has_late_readers_give_way_and_then_lets_nobody_join() {
+    const DRAIN_PATIENCE: Duration = Duration::from_millis(180);
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, APART).await;
+        let leader = fleet.leader_of(APART).unwrap().1;
+        let (mut early, draining) = (begin(&leader).await, leader.drain());
+        read(&mut early, b"k").await;
+        let late = async {
+            fleet.outside.sleep(Duration::from_millis(10)).await;
+            let mut late = begin(&leader).await;
+            read(&mut late, b"k").await;
+            late
+        };
+        let (is_drained, _late) = futures::join!(draining.finish(DRAIN_PATIENCE), late);
+        assert!(is_drained);
+        let joins =
+            || fleet.outside.timeout(Duration::from_secs(1), leader.await_wave(Duration::MAX));
+        assert!(joins().await.is_err());
+        drop(draining);
+        assert!(joins().await.is_ok());
+    });
+}
+
+#[test]
+fn a_handover_that_aborts_writers_first_has_readers_give_way() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, APART).await;
+        let leader = fleet.leader_of(APART).unwrap().1;
+        let (mut reader, mut writer) = (begin(&leader).await, begin(&leader).await);
+        read(&mut reader, b"k").await;
+        writer.insert(INDEX, b"j", cells::single(b"row")).await.unwrap();
+        let draining = leader.drain();
+        assert!(!draining.finish(Duration::ZERO).await);
+        draining.spare_readers().await;
+        drop(writer);
+        assert!(draining.finish(Duration::ZERO).await);
+    });
+}
+
 /// GIVE-WAY-4. It would read an old view at its anchor, and the present everywhere else.
 #[test]
 fn a_transaction_that_has_given_way_alone_does_not_become_a_part_of_a_larger_one() {

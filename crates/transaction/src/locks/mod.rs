@@ -495,7 +495,7 @@ impl LockTable {
         self.holdings.get(&owner).map_or(Role::Reader, |holdings| holdings.role)
     }
 
-    fn is_writer(&self, owner: Owner) -> bool {
+    pub fn is_writer(&self, owner: Owner) -> bool {
         matches!(self.role(owner), Role::Writer | Role::Lender)
     }
 

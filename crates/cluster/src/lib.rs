@@ -231,8 +231,13 @@ impl Cluster {
     /// The revision of the tenant's content in this node's replica, if that has applied all
     /// that it holds. It wakes nothing (R8).
     pub async fn revision_at_rest(&self, partition: PartitionId) -> Option<u64> {
+        Some(self.state_at_rest(partition).await?.revision)
+    }
+
+    /// The same, with all else that the replica knows of its content.
+    pub async fn state_at_rest(&self, partition: PartitionId) -> Option<rookery_partition::State> {
         let driver::Disk { log, store } = self.disk.clone();
-        let read = move || rookery_partition::revision_at_rest(partition, &*log, &*store);
+        let read = move || rookery_partition::state_at_rest(partition, &*log, &*store);
         self.env.offload(read).await.ok()?
     }
 

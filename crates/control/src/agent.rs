@@ -70,6 +70,8 @@ pub enum Request {
     MembersSince(Vec<PartitionId>),
     /// `UnixMicros`: its wall clock. With the cell's time, if the asker knows it.
     Clock(Option<UnixMicros>),
+    /// `Vec<Size>`: of this node's replicas, none of which is woken.
+    Sizes,
     /// `()`, at once.
     Probe,
 }
@@ -120,6 +122,8 @@ pub struct Agent {
     pub may_hold_alone: AtomicBool,
     /// Its former disks that are no partition's members any more, whatever the records say.
     pub rebuilt: Mutex<BTreeSet<NodeId>>,
+    /// The nodes whose mirrors the directory waits for, which this node has salvaged (RECOVER-2).
+    pub awaited_mirrors: Mutex<Vec<NodeId>>,
     /// Only for placing replicas. It comes from this node's disk, so it must end no wait (R6).
     forgotten: Mutex<BTreeSet<NodeId>>,
     /// Held while `forgotten` is changed and written, so that the disk gets the changes in order.
@@ -148,6 +152,7 @@ impl Service for Agent {
             Ok(Request::Mirror { beyond }) => reply(Ok(self.mirror.copy(beyond))),
             Ok(Request::Clock(cell_time)) => reply(Ok(self.exchange_time(cell_time))),
             Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
+            Ok(Request::Sizes) => reply(Ok(self.sizes().await)),
             Ok(Request::Probe) => reply(Ok(())),
             Ok(Request::Audited(query)) => {
                 let machine = self.machine.clone();
@@ -190,6 +195,7 @@ impl Agent {
             is_on_copy,
             may_hold_alone: true.into(),
             rebuilt: Mutex::default(),
+            awaited_mirrors: Mutex::default(),
             forgotten,
             forgetting,
         }))

@@ -281,7 +281,9 @@ pub struct FleetStatus {
     /// What to do, if partitions wait for nodes that may never answer.
     pub advice: Option<String>,
     pub nodes: Vec<NodeStatus>,
-    /// The nodes that hold a replica or have a client. The others can be switched off.
+    /// Of these, only some nodes may be listed, and nothing is known of one that does not answer.
+    pub cells_not_heard: Vec<u16>,
+    /// The listed nodes that may hold a replica or have a client. The others can be switched off.
     pub nodes_in_use: usize,
     /// The sum over the nodes.
     pub tenants_over_limit: usize,
@@ -298,6 +300,8 @@ pub struct NodeStatus {
     /// `None` until it has joined one.
     pub cell: Option<u16>,
     pub replicas: usize,
+    /// It is known to hold no replica: it says so itself, or the directory does.
+    pub is_empty: bool,
     pub leaders: usize,
     /// Its clients' connections.
     pub sessions: u64,

@@ -146,6 +146,8 @@ impl Control {
             gauges: Mutex::default(),
             public_address: settings.public_address,
         });
+        let (agent, tenants) = (control.agent.clone(), control.tenants());
+        control.cluster.env().spawn(isolation::make_up_for_absences(agent, tenants));
         control.cluster.network().serve(ServiceId::Cell, cells::Errand::service(control.clone()));
         Ok(control)
     }

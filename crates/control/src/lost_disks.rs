@@ -23,6 +23,8 @@ const PEERS_ASKED_MAX: usize = 2;
 const PEER_PATIENCE: Duration = Duration::from_millis(500);
 /// Stands for the token in what a node adds to its audit log of its own accord.
 const AUTHOR: &str = "rookery";
+const MAY_BE_CUT_OFF: &str = "This node reaches no majority of its cell, so it may be the one that is \
+    cut off: try another, and forget no node that still runs. If the others are really down:";
 
 pub async fn watch(agent: Arc<Agent>) {
     loop {
@@ -116,7 +118,8 @@ impl Agent {
 
     /// The names of the nodes without which some partition here cannot serve.
     pub fn blockers(&self, status: &Status) -> Vec<String> {
-        self.names(self.absent(&[&status.awaited[..], &status.missed].concat()))
+        let mirrors = self.awaited_mirrors.lock().clone();
+        self.names(self.absent(&[&status.awaited[..], &status.missed, &mirrors].concat()))
     }
 
     /// What a node that has not caught up is waiting for.
@@ -131,7 +134,7 @@ impl Agent {
             let copies = copies.join(" and node ");
             text += &format!(", since the files of node {copies} are copies, and may be old");
         }
-        format!("{text}. {}", advice(&self.names(absent)))
+        format!("{text}. {}", self.advise(&self.names(absent)))
     }
 
     /// For a client of a partition that has no leader. Only this cell's nodes are known to be away.
@@ -141,7 +144,15 @@ impl Agent {
         if absent.is_empty() {
             return "If that lasts, `rookery fleet status` says what it waits for".into();
         }
-        format!("It waits for {}. {}", self.describe(&absent), advice(&self.names(absent)))
+        format!("It waits for {}. {}", self.describe(&absent), self.advise(&self.names(absent)))
+    }
+
+    /// A node cannot tell the loss of most others from being cut off from them.
+    pub fn advise(&self, names: &[impl AsRef<str>]) -> String {
+        match self.is_in_minority() {
+            true => format!("{MAY_BE_CUT_OFF} {}", advice(names)),
+            false => advice(names),
+        }
     }
 
     /// Adds whom the cluster waits for to an error that says only that something does not answer. A
@@ -158,7 +169,7 @@ impl Agent {
             return error;
         }
         let names = Vec::from_iter(names);
-        let (nodes, advice) = (names.join(" and node "), advice(&names));
+        let (nodes, advice) = (names.join(" and node "), self.advise(&names));
         Error::Unavailable(format!(
             "the directory does not answer. It waits for node {nodes}. {advice}"
         ))

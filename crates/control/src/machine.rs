@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use rookery_layout::{PartitionId, TenantId};
 use rookery_packer::{Capacity, CpuUse};
@@ -19,6 +20,7 @@ use crate::record::TenantRecord;
 
 /// A node that hears no more from the directory forgets which nodes were slow.
 const BRIEFING_LASTS: Duration = Duration::from_secs(10);
+const SIZES_AT_ONCE_MAX: usize = 4;
 
 /// The computer that a node runs on.
 pub trait Machine: Send + Sync + 'static {
@@ -116,6 +118,14 @@ pub struct Reading {
     pub reprieve: Duration,
 }
 
+/// What a replica stores, as of an index of its log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Size {
+    pub partition: PartitionId,
+    pub applied: u64,
+    pub used_bytes: u64,
+}
+
 /// The clocks as they stood when the node was last asked.
 #[derive(Clone, Copy)]
 pub struct LastReading {
@@ -128,6 +138,16 @@ impl Agent {
     pub fn is_slow(&self, node: NodeId) -> bool {
         let (nodes, said_at) = &*self.slow_nodes.lock();
         nodes.contains(&node) && self.cluster.env().now() - *said_at < BRIEFING_LASTS
+    }
+
+    pub async fn sizes(&self) -> Vec<Size> {
+        let hosted = futures::stream::iter(self.cluster.hosted().await);
+        let size = |partition| async move {
+            let state = self.cluster.state_at_rest(partition).await?;
+            Some(Size { partition, applied: state.applied.index, used_bytes: state.used_bytes() })
+        };
+        let sizes: Vec<_> = hosted.map(size).buffered(SIZES_AT_ONCE_MAX).collect().await;
+        sizes.into_iter().flatten().collect()
     }
 
     pub async fn readings(&self, briefing: Briefing) -> Readings {

@@ -357,14 +357,26 @@ impl Mirror {
         loop {
             let cursor = self.read().cursor;
             let page = self.page(cursor).await?;
-            if cursor < page.floor {
+            // A mirror lacks no tenant that existed at its cursor, or a recovery would drop that.
+            if cursor < page.floor || cursor == Version::default() && !page.is_last {
                 return self.reload().await;
             }
+            let is_urgent = page.is_exposed && page.changes.iter().any(|it| self.is_new_login(it));
             self.take(page.changes, page.through, Base::Kept).await?;
+            if is_urgent {
+                self.shelf.flush().await?;
+            }
             if page.is_last {
                 return Ok(());
             }
         }
+    }
+
+    /// Whether it is of a new tenant or password, and this node is to hold some of that tenant.
+    fn is_new_login(&self, change: &Change) -> bool {
+        let Change::Tenant(record) = change else { return false };
+        record.holders().any(|holder| holder == self.owner.node)
+            && self.record(&record.name).is_none_or(|known| known.verifier != record.verifier)
     }
 
     /// Starts afresh, for a node that was away so long that the feed has forgotten some removals.

@@ -30,7 +30,7 @@ use crate::upkeep::PATIENCE;
 use crate::{Control, Error, Result};
 
 /// A node that has not looked at its calls for this long has stood still. Its links last no longer.
-const STALL_MIN: Duration = Duration::from_secs(1);
+pub const STALL_MIN: Duration = Duration::from_secs(1);
 /// How long it then takes to read what has been waiting in its sockets.
 pub const BACKLOG_TIME: Duration = Duration::from_secs(1);
 

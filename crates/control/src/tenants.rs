@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use rookery_layout::{Account, PartitionId, TenantId};
 use rookery_runtime::{CellId, Moment, NodeId, NodeInfo};
 
-use crate::Result;
 use crate::agent::Agent;
 use crate::api::RetirePolicy;
 use crate::cells::Sighting;
 use crate::record::TenantRecord;
+use crate::{Error, Result};
 
 /// Long enough for the directory to elect a new leader.
 const DIRECTORY_PATIENCE: Duration = Duration::from_secs(5);
@@ -70,15 +70,16 @@ impl Tenants {
     }
 
     /// The tenant called `name`, if `user` is its user. Only a miss asks a directory.
-    pub async fn lookup(&self, name: &str, user: &str) -> Result<Option<Tenant>> {
+    pub async fn lookup(self: &Arc<Self>, name: &str, user: &str) -> Result<Option<Tenant>> {
         match self.find(name, user).await {
             Err(error) => Err(self.agent.with_blockers(error).await),
             found => found,
         }
     }
 
-    async fn find(&self, name: &str, user: &str) -> Result<Option<Tenant>> {
+    async fn find(self: &Arc<Self>, name: &str, user: &str) -> Result<Option<Tenant>> {
         self.agent.mirror.await_checked(DIRECTORY_PATIENCE).await?;
+        self.agent.await_missed_news().await;
         let is_theirs = |tenant: &Tenant| tenant.user == user;
         let mirrored = || self.mirrored(name).filter(is_theirs);
         if let Some(tenant) = mirrored() {
@@ -92,25 +93,42 @@ impl Tenants {
             }
         }
         let id = user.strip_prefix('t').and_then(|id| id.parse().ok()).map(TenantId);
-        let seen = self.search(name, id, DIRECTORY_PATIENCE).await?;
-        Ok(seen.and_then(|seen| self.describe(&seen.record, &seen.nodes)).filter(is_theirs))
+        let search = Box::pin(self.search(name, id, DIRECTORY_PATIENCE));
+        let abroad = self.sighting(name).filter(|(_, seen)| Some(seen.cell) != self.agent.cell());
+        let abroad = abroad.and_then(|(_, seen)| self.describe_sighted(&seen));
+        let seen = match abroad.filter(|it| self.is_cut_off_from(it, it.home)) {
+            Some(known) => {
+                // It may only have moved on, to nodes that answer and take longer to find.
+                self.renew(known.name, known.account.tenant);
+                let cut_off = |_| Error::Unavailable("this node is cut off; connect again".into());
+                self.agent
+                    .cluster
+                    .env()
+                    .timeout(RENEWAL_PATIENCE, search)
+                    .await
+                    .map_err(cut_off)??
+            }
+            None => search.await?,
+        };
+        Ok(seen.and_then(|seen| self.describe_sighted(&seen)).filter(is_theirs))
     }
 
     /// The tenant as this node last heard of it.
     pub fn get(&self, name: &str) -> Option<Tenant> {
-        let sighted =
-            || self.sighting(name).and_then(|(_, it)| self.describe(&it.record, &it.nodes));
+        let sighted = || self.sighting(name).and_then(|(_, it)| self.describe_sighted(&it));
         self.mirrored(name).or_else(sighted)
     }
 
-    /// For a tenant of this cell, it costs one atomic load.
+    /// For a tenant of this cell, it costs a few atomic loads and a look at the clock.
     pub fn is_current(&self, edition: Edition) -> bool {
         edition.generation == self.agent.mirror.generation()
+            && !self.agent.may_have_missed_news()
             && edition.until.is_none_or(|until| self.agent.cluster.env().now() < until)
     }
 
     /// For a session whose `edition` is no longer current, before it follows its tenant.
     pub async fn await_news(&self, known: &Tenant, edition: Option<Edition>) {
+        self.agent.await_missed_news().await;
         let env = self.agent.cluster.env();
         let is_old = |at: Moment| env.now() - at >= SIGHTING_LIFETIME * 2;
         let was_busy = edition.and_then(|it| it.until).is_some_and(|until| !is_old(until));
@@ -134,7 +152,7 @@ impl Tenants {
         if seen.as_ref().is_none_or(|(at, _)| now - *at >= SIGHTING_LIFETIME) {
             self.renew(known.name.clone(), id);
         }
-        let tenant = seen.and_then(|(_, it)| self.describe(&it.record, &it.nodes));
+        let tenant = seen.and_then(|(_, it)| self.describe_sighted(&it));
         Some((
             tenant.unwrap_or_else(|| known.clone()),
             Edition { generation, until: Some(now + GLANCE_PAUSE) },
@@ -155,6 +173,15 @@ impl Tenants {
     /// Whether this node is on the small side of a network partition, and most of the replicas are not.
     pub fn is_cut_off_from(&self, tenant: &Tenant, partition: PartitionId) -> bool {
         self.agent.is_cut_off_from(|| tenant.replicas.get(&partition).cloned().unwrap_or_default())
+    }
+
+    /// The nodes of the other cells' tenants that were used last, at most so many.
+    pub(crate) fn sighted_nodes(&self, count_max: usize) -> Vec<NodeInfo> {
+        let mut sightings = Vec::from_iter(self.abroad.lock().sightings.values().cloned());
+        sightings.sort_by_key(|&(at, _)| std::cmp::Reverse(at));
+        let (nodes, mut taken) =
+            (sightings.iter().flat_map(|(_, seen)| &seen.nodes), BTreeSet::new());
+        nodes.filter(|node| taken.insert(node.id)).take(count_max).cloned().collect()
     }
 
     /// For each other cell that `is_wanted`, the nodes through which to reach it.
@@ -215,6 +242,11 @@ impl Tenants {
 
     fn mirrored(&self, name: &str) -> Option<Tenant> {
         self.agent.mirror.tenant(name).and_then(|record| self.describe(&record, record.visitors()))
+    }
+
+    fn describe_sighted(&self, seen: &Sighting) -> Option<Tenant> {
+        let tenant = self.describe(&seen.record, &seen.nodes)?;
+        Some(Tenant { is_suspended: tenant.is_suspended || seen.is_suspended, ..tenant })
     }
 
     /// `nodes` are those that the tenant may be on, and that may be far. One that is half restored is not there.

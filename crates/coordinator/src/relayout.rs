@@ -67,7 +67,10 @@ const BATCHES_PER_DOUBLING: u32 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
+    /// The home's layout has the very scheme that was asked for, by this order.
     pub done: bool,
+    /// The home has heard of this order: a later one, or another with the same number.
+    pub overtaken_by: Option<u64>,
     /// Rows dealt with, out of about `rows`, in the latest bulk copy.
     pub rows_seen: u64,
     pub rows: u64,
@@ -169,9 +172,14 @@ impl Coordinator {
         insistence: Insistence,
     ) -> kv::Result<Progress> {
         let (_, layout) = site.leader.settled_state().await?;
+        // An earlier build gave the layout its order when a move began, and not when it ended.
+        if layout.half_moved_from.is_some() {
+            return Err(kv::Error::Disk(Layout::HALF_MOVED.into()));
+        }
         let mut pursuit = site.pursuit.lock();
-        if order < pursuit.order {
-            return Ok(Progress::default());
+        let latest = pursuit.order.max(layout.order);
+        if order < latest || order == layout.order && layout.scheme != target {
+            return Ok(Progress { overtaken_by: Some(latest), ..Progress::default() });
         }
         (pursuit.order, pursuit.insistence) = (order, insistence);
         let done = !pursuit.running && layout.order == order;

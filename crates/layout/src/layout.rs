@@ -74,6 +74,13 @@ impl Layout {
         self.owners(None)
     }
 
+    pub fn may_have_rows_in(&self, partition: PartitionId) -> bool {
+        self.half_moved_from
+            .iter()
+            .chain([&self.scheme])
+            .any(|it| it.partitions.contains(&partition))
+    }
+
     pub fn is_copied(&self, index: IndexId) -> bool {
         *self.scheme.placement(index) == Placement::Copied
     }

@@ -54,6 +54,6 @@ pub use recall::DiskOrigin;
 pub use record::{Position, RecordSummary};
 pub use shadow::{ShadowStep, Shadowing};
 pub use state::State;
-pub use survey::{Survey, revision_at_rest};
+pub use survey::{Survey, state_at_rest};
 pub use view::{Space, View};
 pub use zones::{Refusal, Zones};

@@ -72,19 +72,19 @@ impl Survey {
     }
 }
 
-/// A replica's [`State::revision`], read from the disk without waking it. `None` unless it has applied
+/// A replica's [`State`], read from the disk without waking it. `None` unless it has applied
 /// its whole log, since the rest may hold a commit.
-pub fn revision_at_rest(
+pub fn state_at_rest(
     partition: PartitionId,
     log: &dyn Log,
     store: &dyn Store,
-) -> storage::Result<Option<u64>> {
+) -> storage::Result<Option<State>> {
     let Some(bytes) = log.record(storage::GroupId(partition.0)) else { return Ok(None) };
     let record: Record = decode(&bytes, "the record", partition)?;
     let state = State::read(partition, &*store.snapshot())?;
     let is_whole =
         |state: &State| record.standing == Standing::Member && state.applied == record.last();
-    Ok(state.filter(is_whole).map(|state| state.revision))
+    Ok(state.filter(is_whole))
 }
 
 /// The first partition from `from` on that has rows. Keys from `0xff` on are the control plane's.

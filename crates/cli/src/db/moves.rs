@@ -29,18 +29,20 @@ pub fn split(client: &Client, name: &str, order: &SplitDatabase, wait: bool) -> 
     if !wait {
         return Ok(Output::new(&started, progress + &note));
     }
-    let (bar, started) = (progress_bar(progress), started.database);
+    let bar = progress_bar(progress);
     let finished = client.poll(&["databases", name], |now: DatabaseDetail| {
         bar.set_length(now.split_rows.max(1));
         bar.set_position(now.split_rows_done);
         (now.database.moves_running == 0).then_some(())?;
-        if now.database.moves_done > started.moves_done {
-            return Some(Ok(now));
-        }
-        // It was called off, unless the node that answered has yet to hear of it.
+        // Only the directory can tell how it ended: `moves_done` also counts the moves of replicas.
         let state: SplitState = client.get(&["databases", name, "splits"]).ok()?;
-        Some(Err(anyhow!("{name} keeps the layout that it had: {}", state.cancelled?)))
+        (!state.running).then_some(match state.cancelled {
+            Some(reason) => Err(anyhow!("{name} keeps the layout that it had: {reason}")),
+            None => Ok(now),
+        })
     })??;
+    let present = finished.partitions.len();
+    ensure!(present == order.partitions, "a later order has given {name} {present} partitions");
     Ok(Output::new(&finished, format!("{name} now has {count}{note}")))
 }
 

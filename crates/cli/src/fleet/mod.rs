@@ -121,13 +121,16 @@ fn await_drained(client: &Client, node: &str) -> Result<()> {
     let mut has_begun = false;
     let is_empty = client.poll(&["fleet"], |fleet: FleetStatus| {
         let Some(status) = fleet.nodes.iter().find(|status| status.id == node.into()) else {
-            return Some(true);
+            return fleet.cells_not_heard.is_empty().then_some(true);
         };
+        if !status.is_empty && status.cell.is_none_or(|it| fleet.cells_not_heard.contains(&it)) {
+            return None;
+        }
         let replicas_at_first = bar.length().unwrap_or(1).max(status.replicas as u64);
         bar.set_length(replicas_at_first);
         bar.set_position(replicas_at_first - status.replicas as u64);
         has_begun |= status.draining;
-        (status.replicas == 0 || has_begun && !status.draining).then_some(status.replicas == 0)
+        (status.is_empty || has_begun && !status.draining).then_some(status.is_empty)
     })?;
     ensure!(is_empty, "the drain of node {node} was undone before it finished");
     Ok(())

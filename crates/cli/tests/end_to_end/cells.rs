@@ -1,13 +1,16 @@
 //! A fleet of several cells, which customers and operators see as one.
 
 use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
 use crate::faults::shop;
-use crate::harness::{Cluster, connect, eventually, refusal, sql, success, text};
+use crate::harness::{Cluster, connect, eventually, pid, refusal, sql, success, text};
 use crate::protocol::CANCEL_REQUEST;
 use crate::wire::Wire;
 
@@ -140,4 +143,60 @@ fn a_database_is_not_sent_to_a_cell_that_lacks_one_of_its_zones() {
         (down.count() == lost.len()).then_some(())
     });
     cluster.refuses("db move shop --cell 1", "in as many zones");
+}
+
+/// Its peers are paused, so that the calls come before it has heard from any.
+#[test]
+fn a_node_on_an_empty_disk_denies_no_database_of_another_cell() {
+    let cluster = Cluster::start_with("--nodes 6 --zones 3 --cell-nodes 3");
+    cluster.create("far");
+    cluster.run("db move far --cell 1 --wait");
+    let (node, peers) =
+        (cluster.node(0), Vec::from_iter((1..6).map(|it| pid(&cluster.node(it)).unwrap())));
+    let signal_peers = |signal| peers.iter().for_each(|&peer| kill_process(peer, signal).unwrap());
+    cluster.kill(0);
+    std::fs::remove_dir_all(text(&node["data_dir"])).unwrap();
+    signal_peers(Signal::STOP);
+    cluster.restart(0);
+    let address = text(&node["api"]).replace("http://", "");
+    let calls = ["/v1/databases/far", "/v1/usage"].map(|path| {
+        let mut socket = eventually("the API", || TcpStream::connect(&address).ok());
+        let head =
+            format!("Host: db\r\nConnection: close\r\nAuthorization: Bearer {}", cluster.token);
+        write!(socket, "GET {path} HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+        socket
+    });
+    thread::sleep(Duration::from_secs(1));
+    signal_peers(Signal::CONT);
+    for socket in calls {
+        let answer = std::io::read_to_string(socket).unwrap();
+        let has_it = answer.starts_with("HTTP/1.1 200") && answer.contains("\"far\"");
+        assert!(has_it || answer.starts_with("HTTP/1.1 503"), "{answer}");
+    }
+}
+
+#[test]
+fn a_drain_does_not_end_because_its_cell_falls_silent() {
+    let cluster = Cluster::start_with("--nodes 7 --cell-nodes 3 --disk mib=4");
+    let mut cells = [0, 1].map(|cell| (cell, nodes_in(&cluster, cell)));
+    cells.sort_by_key(|(_, nodes)| nodes.len());
+    let [(_, small), (cell, large)] = cells;
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    cluster.run(&format!("db move shop --cell {cell} --wait"));
+    let noise = "SELECT string_agg(md5((n * 99 + m)::text), '') FROM generate_series(1, 30) m";
+    sql(&url, &format!("CREATE TABLE t AS SELECT n, ({noise}) FROM generate_series(1, 8000) n"));
+    let drained = cluster.replicas("shop")[0];
+    let pids = Vec::from_iter(large.iter().map(|&node| pid(&cluster.node(node)).unwrap()));
+    let status = || cluster.json("fleet status")["nodes"][drained].take();
+    let mut drain = through(&cluster, small[0], &format!("fleet drain {drained}"));
+    thread::scope(|scope| {
+        let drain = scope.spawn(move || success(&mut drain));
+        eventually("the drain to begin", || (status()["draining"] == true).then_some(()));
+        pids.iter().for_each(|&node| kill_process(node, Signal::STOP).unwrap());
+        thread::sleep(Duration::from_secs(5));
+        pids.iter().for_each(|&node| kill_process(node, Signal::CONT).unwrap());
+        drain.join().unwrap();
+    });
+    assert!(!cluster.replicas("shop").contains(&drained));
 }

@@ -274,6 +274,6 @@ pub fn text(value: &Value) -> String {
     value.as_str().unwrap_or_else(|| panic!("{value} is not text")).to_owned()
 }
 
-fn pid(node: &Value) -> Option<Pid> {
+pub fn pid(node: &Value) -> Option<Pid> {
     Pid::from_raw(node["pid"].as_i64()?.try_into().ok()?)
 }

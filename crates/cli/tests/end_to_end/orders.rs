@@ -1,12 +1,13 @@
-//! Calls that wait at a paused node, while their callers go on.
+//! What becomes of an order, and what its caller is told.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Stdio;
 
 use rustix::process::Signal;
 
 use crate::cells::{nodes_in, through};
-use crate::harness::{Cluster, eventually, sql, success, text};
+use crate::harness::{Cluster, connect, eventually, sql, success, text};
 
 /// The caller stays connected, as a proxy does whose own client has left.
 #[test]
@@ -58,4 +59,31 @@ fn a_drop_that_was_relayed_to_a_paused_node_spares_the_next_database_of_that_nam
         assert_eq!(sql(&url, "SELECT 1"), "1");
         assert!(cluster.run("db list").contains("shop"));
     }
+}
+
+/// A replica moves meanwhile, which counts among the database's moves too.
+#[test]
+fn a_split_that_is_called_off_is_not_reported_as_done() {
+    let cluster = Cluster::start_with("--nodes 4");
+    cluster.run("fleet autopilot off");
+    let url = cluster.create("shop");
+    sql(&url, "CREATE TABLE t AS SELECT generate_series(1, 1000) AS n");
+    let spare = (0..4).find(|node| !cluster.replicas("shop").contains(node)).unwrap();
+    // The handover waits some seconds for it.
+    let mut writer = connect(&url).unwrap();
+    writer.batch_execute("BEGIN; DELETE FROM t WHERE n <= 20").unwrap();
+    let mut split = cluster.command("db split shop --partitions 2 --wait");
+    let mut split = split.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let listed = || cluster.json("db list")[0].take();
+    eventually("the split to begin", || {
+        let listed = listed();
+        (listed["moves_running"] != 0 || listed["moves_done"] != 0).then_some(())
+    });
+    cluster.run(&format!("fleet drain {spare} --no-wait"));
+    eventually("a move", || (listed()["moves_done"] != 0).then_some(()));
+    cluster.command("db split shop --cancel").output().unwrap();
+    drop(writer);
+    let is_done = eventually("the command to end", || split.try_wait().unwrap()).success();
+    let partitions = cluster.show("shop")["partitions"].as_array().unwrap().len();
+    assert_eq!(partitions, if is_done { 2 } else { 1 });
 }

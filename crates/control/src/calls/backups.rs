@@ -25,6 +25,10 @@ impl Control {
         if order.keep.is_some_and(|keep| !(1..=KEEP_MAX).contains(&keep)) {
             return Err(Error::Invalid(format!("keep from 1 to {KEEP_MAX} backups")));
         }
+        // It needs every cell, and a call that fails for want of one must not have changed anything.
+        let mut failing = self.list_databases(&Scope::Operator).await?;
+        failing.retain(|database| database.failure.is_some());
+        let mut policy = self.backup_policy().await?;
         if order != BackupSchedule::default() {
             let root =
                 order.to.as_deref().map(Address::parse).transpose().map_err(Error::Invalid)?;
@@ -33,15 +37,13 @@ impl Control {
             }
             let (period, keep) = (order.every_seconds.map(Duration::from_secs), order.keep);
             let request = Request::Amend(Amendment::Backups { root, period, keep });
-            self.change_fleet_wide::<Charter>(&request).await?;
+            policy = self.change_fleet_wide::<Charter>(&request).await?.backups;
         }
-        let schedule = self.backup_policy().await?.map(|policy| BackupSchedule {
+        let schedule = policy.map(|policy| BackupSchedule {
             to: Some(policy.root.to_string()),
             every_seconds: Some(policy.period.unwrap_or_default().as_secs()),
             keep: Some(policy.keep),
         });
-        let mut failing = self.list_databases(&Scope::Operator).await?;
-        failing.retain(|database| database.failure.is_some());
         Ok(FleetBackups { schedule: schedule.unwrap_or_default(), failing })
     }
 

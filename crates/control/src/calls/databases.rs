@@ -93,7 +93,8 @@ impl Control {
 
     pub async fn list_databases(&self, scope: &Scope) -> Result<Vec<Database>> {
         let mut all = self.list_here(scope).await?;
-        let others = self.agent.other_cells();
+        let mut others = self.all_cells().await?;
+        others.retain(|&cell| Some(cell) != self.cell());
         for (_, theirs) in self
             .agent
             .ask_cells::<Vec<_>>(others, &Errand::List(scope.clone()), CHANGE_PATIENCE)

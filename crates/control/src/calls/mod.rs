@@ -32,4 +32,4 @@ pub use quotas::QuotaCheck;
 /// How long a change waits for the directory: several elections.
 pub const CHANGE_PATIENCE: Duration = Duration::from_secs(15);
 /// How long a report waits for what it can do without: one election.
-const REPORT_PATIENCE: Duration = Duration::from_secs(3);
+pub const REPORT_PATIENCE: Duration = Duration::from_secs(3);

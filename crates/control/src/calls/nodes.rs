@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rookery_cluster::Members;
 use rookery_runtime::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,6 @@ use crate::api::{
     Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeLoad, NodeName, NodeStatus,
 };
 use crate::cells::Errand;
-use crate::lost_disks::advice;
 use crate::{Control, Error, Result, directory};
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
@@ -28,6 +28,7 @@ pub struct NodeReport {
     node: NodeInfo,
     answers: bool,
     draining: bool,
+    is_empty: bool,
     report: Report,
     load: Option<NodeLoad>,
 }
@@ -46,13 +47,17 @@ impl Control {
     }
 
     pub async fn fleet_status(&self) -> FleetStatus {
-        let mut reports = self.status_here().await;
+        let (mut reports, mut cells_not_heard) = (self.status_here().await, Vec::new());
+        if !self.mirror.has_caught_up() {
+            cells_not_heard.push(self.cell().unwrap_or(CellId::FIRST).0);
+        }
         for (cell, theirs) in
             self.agent.ask_cells(self.agent.other_cells(), &Errand::Status, CELL_PATIENCE).await
         {
             // Of a cell that does not answer, only its contacts are known.
             let contacts =
                 || self.agent.contacts(cell).into_iter().map(|it| self.report_on(it, None));
+            cells_not_heard.extend(theirs.is_err().then_some(cell.0));
             reports.extend(theirs.unwrap_or_else(|_| Vec::from_iter(contacts())));
         }
         let blockers = BTreeSet::from_iter(reports.iter().flat_map(|it| &it.report.blocked_by));
@@ -61,7 +66,7 @@ impl Control {
             format!(
                 "Partitions wait for node {}. {}",
                 blockers.join(" and node "),
-                advice(&blockers)
+                self.agent.advise(&blockers)
             )
         });
         // One line for each machine: the disk that answers, or else its newest.
@@ -69,14 +74,12 @@ impl Control {
             reports.into_iter().map(NodeStatus::from).map(|it| (it.id.clone(), it)).collect();
         let nodes: Vec<NodeStatus> = by_name.into_values().collect();
         FleetStatus {
-            nodes_in_use: nodes
-                .iter()
-                .filter(|node| node.replicas > 0 || node.sessions > 0)
-                .count(),
+            nodes_in_use: nodes.iter().filter(|node| !node.is_empty || node.sessions > 0).count(),
             tenants_over_limit: (nodes.iter().flat_map(|node| &node.load))
                 .map(|load| load.tenants_over_limit)
                 .sum(),
             nodes,
+            cells_not_heard,
             advice,
         }
     }
@@ -84,9 +87,10 @@ impl Control {
     /// The disks that answer come last.
     pub(crate) async fn status_here(&self) -> Vec<NodeReport> {
         // Without the directory, the mirror's roster is the best there is.
-        let (_, loads, reports) = tokio::join!(
+        let (caught_up, directory, loads, reports) = tokio::join!(
             biased;
             self.mirror.catch_up(STATUS_PATIENCE),
+            directory::ask::<Members>(&self.cluster, &directory::Request::Members, STATUS_PATIENCE),
             directory::ask(&self.cluster, &directory::Request::Loads, STATUS_PATIENCE),
             self.agent.ask_all(&Request::Report, STATUS_PATIENCE)
         );
@@ -96,7 +100,13 @@ impl Control {
         let linked = reports.into_iter().map(|(node, report)| self.report_on(node, report.ok()));
         let loads: BTreeMap<NodeId, NodeLoad> = loads.unwrap_or_default();
         let with_load = |it: NodeReport| NodeReport { load: loads.get(&it.node.id).cloned(), ..it };
-        silent.chain(linked.map(with_load)).collect()
+        let directory = caught_up.and(directory);
+        let by_the_record = |it: NodeReport| {
+            let is_unlisted = |members: &Members| members.all().all(|node| node != it.node.id);
+            let is_empty = it.report.replicas == 0 && directory.as_ref().is_ok_and(is_unlisted);
+            NodeReport { is_empty: it.is_empty || is_empty, ..it }
+        };
+        silent.chain(linked.map(with_load)).map(by_the_record).collect()
     }
 
     /// Returns once it is recorded that the node is to hold nothing, or may hold replicas again.
@@ -108,8 +118,15 @@ impl Control {
 
     /// Switches the autopilot, if `on` is given. Moves that it has begun are finished either way.
     pub async fn autopilot(&self, on: Option<bool>) -> Result<Autopilot> {
-        let cells: Vec<Autopilot> =
-            self.ask_every_directory(&directory::Request::Autopilot { on }).await?;
+        // Each cell has a switch of its own, and none is touched unless all answer.
+        let mut cells: Vec<Autopilot> =
+            self.ask_every_directory(&directory::Request::Autopilot { on: None }).await?;
+        if on.is_some() {
+            let switched = self.ask_every_directory(&directory::Request::Autopilot { on }).await;
+            cells = switched.map_err(|error| {
+                Error::Unavailable(format!("some cells may have been switched, but {error}"))
+            })?;
+        }
         let on = cells.iter().any(|cell| cell.on);
         let mut decisions = Vec::from_iter(cells.into_iter().flat_map(|cell| cell.decisions));
         decisions.sort_by_key(|decision| decision.unix_seconds);
@@ -207,12 +224,15 @@ impl Control {
             connections: Default::default(),
         });
         let draining = mirror.members.get(&node.id).is_some_and(|member| member.draining);
-        NodeReport { node, answers, draining, report, load: None }
+        let is_empty = answers && report.replicas == 0;
+        NodeReport { node, answers, draining, is_empty, report, load: None }
     }
 }
 
 impl From<NodeReport> for NodeStatus {
-    fn from(NodeReport { node, answers, draining, report, load }: NodeReport) -> NodeStatus {
+    fn from(
+        NodeReport { node, answers, draining, is_empty, report, load }: NodeReport,
+    ) -> NodeStatus {
         NodeStatus {
             id: node.name.as_str().into(),
             up: report.waiting_for.is_none(),
@@ -220,6 +240,7 @@ impl From<NodeReport> for NodeStatus {
             zone: node.zone,
             cell: node.cell.map(|cell| cell.0),
             replicas: report.replicas,
+            is_empty,
             leaders: report.leaders,
             sessions: report.connections.sessions,
             sessions_retired: report.connections.retired,

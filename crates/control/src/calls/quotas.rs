@@ -46,8 +46,10 @@ impl Control {
     /// A quota below what the customer has takes nothing away, and stops its growth.
     pub async fn set_quota(&self, order: SetQuota) -> Result<CustomerQuota> {
         order.customer.iter().try_for_each(|customer| check_name("customer", customer))?;
-        self.change_fleet_wide::<()>(&Request::SetQuota(order.clone())).await?;
-        self.show_quota(&Scope::Operator, order.customer).await
+        // It needs every cell, and a call that fails for want of one must not have changed anything.
+        let before = self.show_quota(&Scope::Operator, order.customer.clone()).await?;
+        let limit = self.change_fleet_wide(&Request::SetQuota(order)).await?;
+        Ok(CustomerQuota { limit, ..before })
     }
 
     pub(crate) async fn quota_check(&self, scope: &Scope) -> Result<Option<QuotaCheck>> {

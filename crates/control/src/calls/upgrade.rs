@@ -41,8 +41,10 @@ impl Control {
         let format = newest.unwrap_or_default();
         check_all_read(stances, format)?;
         check_all_read(self.require_everywhere(format).await?, format)?;
-        self.change_fleet_wide::<Charter>(&Request::Amend(Amendment::Format(format))).await?;
-        self.fleet_format().await
+        let before = self.fleet_format().await?;
+        let charter: Charter =
+            self.change_fleet_wide(&Request::Amend(Amendment::Format(format))).await?;
+        Ok(FleetFormat { in_force: charter.format.0, ..before })
     }
 
     pub(crate) async fn format_in_force(&self) -> Result<Format> {

@@ -22,6 +22,30 @@ impl Control {
         self.agent.cell()
     }
 
+    /// Until then it would take the fleet for one cell, and itself for a node of that (R6).
+    pub(crate) async fn await_roster(&self) -> Result<()> {
+        let env = self.cluster.env();
+        let has_roster = || self.cell().is_some() && !self.mirror.read().members.is_empty();
+        if has_roster() {
+            return Ok(());
+        }
+        let arrival = async {
+            while !has_roster() {
+                env.sleep(RETRY_PAUSE).await;
+            }
+        };
+        env.timeout(CHANGE_PATIENCE, arrival).await.map_err(|_| Error::no_directory())
+    }
+
+    /// For an answer that must cover the whole fleet. A new cell hears of the others from the root.
+    pub(crate) async fn all_cells(&self) -> Result<Vec<CellId>> {
+        self.mirror.catch_up(CHANGE_PATIENCE).await?;
+        if !self.agent.is_alone() && self.mirror.read().cells.is_empty() {
+            self.catch_up_with_root().await?;
+        }
+        Ok(self.agent.cells())
+    }
+
     /// The cell whose nodes answer for a tenant, if there is such a tenant.
     pub async fn cell_of_tenant(&self, name: &str) -> Result<Option<CellId>> {
         let seen = self.tenants.search(name, None, CHANGE_PATIENCE).await?;
@@ -50,7 +74,7 @@ impl Control {
         request: &Request,
     ) -> Result<Vec<T>> {
         let ask = |cell| self.agent.ask_directory(cell, request, CHANGE_PATIENCE);
-        try_join_all(self.agent.cells().into_iter().map(ask)).await
+        try_join_all(self.all_cells().await?.into_iter().map(ask)).await
     }
 
     /// Has the root carry out a change to a fleet-wide record. When it returns, every node that

@@ -32,6 +32,8 @@ pub struct Sighting {
     pub record: TenantRecord,
     /// Those that may hold its replicas.
     pub nodes: Vec<NodeInfo>,
+    /// A node whose own directory is down hears of that in no other way.
+    pub is_suspended: bool,
 }
 
 struct Search<'a> {
@@ -45,6 +47,7 @@ struct Search<'a> {
 impl Agent {
     /// Says that there is no such tenant here only if the mirror has caught up.
     pub(super) async fn find(&self, name: &str, id: Option<TenantId>) -> Result<Option<Sighting>> {
+        self.await_missed_news().await;
         // A client is told that a tenant which is being restored does not exist, and it may be done.
         let is_expected = |it: &Sighting| Some(it.record.id) == id && !it.record.is_restoring();
         if let Some(sighting) = self.sight(name).filter(is_expected) {
@@ -64,7 +67,8 @@ impl Agent {
         holders.dedup();
         let mut nodes = self.on_roster(&holders);
         nodes.extend(record.visitors().iter().filter(|node| holders.contains(&node.id)).cloned());
-        Some(Sighting { cell: self.cell()?, record: (*record).clone(), nodes })
+        let is_suspended = self.mirror.read().suspended.contains(&record.id);
+        Some(Sighting { cell: self.cell()?, record: (*record).clone(), nodes, is_suspended })
     }
 
     /// The tenant of that name. It has another `id` only if the one expected is gone for good.

@@ -45,9 +45,10 @@ impl Agent {
             if !is_due && wanted.is_empty() && kept.is_empty() {
                 continue;
             }
-            let mut unknown = self.listed_strangers().await;
-            let linked = self.cluster.network().linked();
-            let known = kept.into_values().chain(linked).filter(|node| unknown.remove(&node.id));
+            let (listed, linked) = (self.listed_strangers().await, self.cluster.network().linked());
+            // One that was located and does not answer may have been replaced since.
+            let unknown = &listed - &linked.iter().map(|node| node.id).collect();
+            let known = kept.into_values().chain(linked).filter(|node| listed.contains(&node.id));
             wanted.extend(known.map(|node| (node.id, node)));
             self.keep(&wanted);
             if is_due && !unknown.is_empty() {

@@ -32,6 +32,8 @@ pub struct Page {
     pub is_last: bool,
     /// A mirror that has not come this far may have missed a removal, and must start afresh.
     pub floor: Version,
+    /// A replica of the directory is away, so these may outlive the directory's own copies in mirrors alone.
+    pub is_exposed: bool,
 }
 
 #[derive(Default)]
@@ -86,7 +88,9 @@ impl Office {
         let last = entries.last().map_or(after, |entry| entry.0);
         let through = if is_last { last.max(floor) } else { last };
         let changes = entries.into_iter().map(|(_, change)| change).collect();
-        rows.conclude(Ok(Page { changes, through, is_last, floor })).await
+        let linked = self.agent().linked();
+        let is_exposed = self.leader.voters().iter().any(|voter| !linked.contains(voter));
+        rows.conclude(Ok(Page { changes, through, is_last, floor, is_exposed })).await
     }
 
     pub(super) async fn await_news(&self, after: Version) -> Result<bool> {

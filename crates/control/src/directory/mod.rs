@@ -16,6 +16,7 @@ mod liaison;
 mod passage;
 mod provision;
 mod quotas;
+mod recovery;
 mod reservation;
 mod retirement;
 mod room;
@@ -142,7 +143,7 @@ pub enum Request {
     Amend(Amendment),
     /// `TenantRecord`, once the order is recorded.
     BackUp { name: String, id: TenantId, is_fresh: bool },
-    /// `()`
+    /// `Totals`: the quota, as it is afterwards.
     SetQuota(SetQuota),
     /// `()`
     Suspend { tenant: TenantId, is_suspended: bool },
@@ -275,6 +276,8 @@ pub struct Directory {
     monitor: Mutex<Monitor>,
     watching: Watching,
     root: Mutex<root::Root>,
+    /// The latest term in which it has made good whatever it may have lost.
+    recovered_in: tokio::sync::Mutex<u64>,
     /// Held while fleet-wide records are copied.
     copying: tokio::sync::Mutex<()>,
     /// Held for the whole of an order to drain, so that orders take effect as they arrived.
@@ -311,6 +314,7 @@ impl Directory {
             monitor: Mutex::default(),
             watching: Watching::default(),
             root: Mutex::default(),
+            recovered_in: Default::default(),
             copying: Default::default(),
             drain_order: Default::default(),
             reserved,
@@ -322,6 +326,9 @@ impl Directory {
 impl LeaderService for Service {
     async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
         let office = Office { directory: self.0.clone(), leader: Authority::own(leader) };
+        if let Err(error) = office.ensure_recovered().await {
+            return reply::<()>(Err(error));
+        }
         // Every node waits here for news, so a new leader is soon asked something.
         office.ensure_steward();
         match format::decode(&request) {

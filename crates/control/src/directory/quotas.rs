@@ -18,7 +18,7 @@ use crate::{Error, Result};
 const CUSTOMER_LOCKS: IndexId = IndexId(SUBJECTS.0 + 30);
 
 impl Office {
-    pub(super) async fn set_quota(&self, order: SetQuota) -> Result<()> {
+    pub(super) async fn set_quota(&self, order: SetQuota) -> Result<Totals> {
         let customer = order.customer.map(Into::into);
         let mut rows = Rows::locking(&self.leader).await?;
         let mut limit = CUSTOMER_QUOTA_DEFAULT;
@@ -33,7 +33,7 @@ impl Office {
             size_bytes: order.size_bytes.unwrap_or(limit.size_bytes),
             tps: order.tps.unwrap_or(limit.tps),
         };
-        rows.publish(&self.directory.feed, Change::Quota { customer, limit }).await
+        rows.publish(&self.directory.feed, Change::Quota { customer, limit }).await.map(|()| limit)
     }
 
     pub(super) async fn set_suspended(&self, tenant: TenantId, is_suspended: bool) -> Result<()> {

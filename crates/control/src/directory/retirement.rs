@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_kv::IndexId;
-use rookery_layout::PartitionId;
+use rookery_layout::{Layout, PartitionId};
+use tokio::sync::OnceCell;
 
 use super::Office;
 use super::rows::{Rows, SHARED, SUBJECTS};
 use crate::Result;
 use crate::record::{Change, TenantRecord};
+use crate::upkeep::PATIENCE;
 
 /// From a retired partition to how long it has been so, at least.
 const RETIRED_FOR: IndexId = IndexId(SUBJECTS.0 + 15);
@@ -29,14 +31,17 @@ impl Office {
         self.cluster().env().sleep(COUNT_INTERVAL).await;
         let mut rows = Rows::locking(&self.leader).await?;
         let Some(mut record) = rows.tenant(&seen.name).await? else { return Ok(()) };
-        let count = record.partitions.len();
+        let (count, layout) = (record.partitions.len(), OnceCell::new());
         for id in seen.retired() {
             if record.partition_mut(id).is_none() {
                 continue;
             }
             let waited = rows.retired_for(id).await? + COUNT_INTERVAL;
             // During a passage, some of its replicas are in a cell that never disowns them (C4).
-            if waited < RETIREMENT || record.passage.is_some() {
+            if waited < RETIREMENT
+                || record.passage.is_some()
+                || !self.has_left(&seen, id, &layout).await
+            {
                 rows.set_retired_for(id, Some(waited)).await?;
             } else {
                 record.partitions.retain(|partition| partition.id != id);
@@ -47,6 +52,25 @@ impl Office {
             return rows.commit().await;
         }
         rows.publish(&self.directory.feed, Change::Tenant(record)).await
+    }
+
+    /// Whether the home still says so. It may have been salvaged since, and have its former layout back.
+    async fn has_left(
+        &self,
+        record: &TenantRecord,
+        partition: PartitionId,
+        layout: &OnceCell<Option<Arc<Layout>>>,
+    ) -> bool {
+        let (home, hints) = (record.home().id, Vec::from_iter(record.home().holders()));
+        let ask = || async {
+            Some(self.directory.coordinator.report(home, &hints, PATIENCE).await?.layout)
+        };
+        let Some(layout) = layout.get_or_init(ask).await else { return false };
+        let is_in_use = layout.may_have_rows_in(partition);
+        if is_in_use {
+            tracing::warn!(%partition, "a retired partition is in use, and stays until the next split or merge");
+        }
+        !is_in_use
     }
 }
 

@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::authority::{Authority, PendingOrder};
-use super::feed::Feed;
+use super::feed::{Feed, Stamp};
 use super::ids::IdRange;
 use super::watching::Ledger;
 use crate::record::{Change, Member, Provenance, Subject, TenantRecord, TokenRecord, Version};
@@ -107,6 +107,13 @@ impl Rows {
         if !self.admit(&key).await? {
             return self.conclude(Ok(())).await;
         }
+        let _until_committed = self.append(feed, change).await?;
+        Ok(self.0.commit(None).await?)
+    }
+
+    /// Readers of the feed wait for the commit only as long as the result is kept.
+    pub async fn append<'a>(&mut self, feed: &'a Feed, change: Change) -> Result<Stamp<'a>> {
+        let key = change.subject().key();
         if let Some(former) = self.take::<Version>(SUBJECTS, &key).await? {
             self.take::<Version>(FEED, &former.key()).await?;
         }
@@ -115,7 +122,7 @@ impl Rows {
             self.take::<Version>(SINGLES, &[Single::FleetWide as u8]).await?;
         }
         // Readers of the feed wait for this stamp, so every contended lock is taken before it.
-        let stamp = feed.stamp(&mut self)?;
+        let stamp = feed.stamp(self)?;
         if is_fleet_wide {
             self.put(SINGLES, &[Single::FleetWide as u8], &stamp.version).await?;
         }
@@ -123,7 +130,7 @@ impl Rows {
             self.put(SUBJECTS, &key, &stamp.version).await?;
         }
         self.put(FEED, &stamp.version.key(), &(stamp.version, change)).await?;
-        Ok(self.0.commit(None).await?)
+        Ok(stamp)
     }
 
     /// Commits, with the removals at these versions gone from the feed.
@@ -206,6 +213,10 @@ impl Rows {
 
     pub async fn floor(&mut self) -> Result<Version> {
         Ok(self.get(FLOOR, &[], SHARED).await?.unwrap_or_default())
+    }
+
+    pub async fn all_changes(&mut self) -> Result<Vec<(Version, Change)>> {
+        self.scan(FEED, KeyRange::ALL, SHARED, None).await
     }
 
     /// The first changes after `after` and before `before`. None means that there are none.

@@ -4,14 +4,17 @@
 //!     the directory can finish the job, and a failure before the commit leaves only orphans.
 //! S2. The tenant's home moves the rows. The steward only keeps asking it to, with a number that
 //!     tells this order from an earlier one, which a deposed steward might still be giving.
-//! S3. A partition is retired only once the home has said that the move is done, and is destroyed
-//!     some time after, since gateways may yet ask it what became of a commit.
+//! S3. A partition is retired only once the home has said that its layout does without it, and is
+//!     destroyed some time after, since gateways may yet ask it what became of a commit.
+//! S4. A salvage may lose an order that the home has heard of. Each makes the step between numbers
+//!     longer, so that none is given to two schemes, and one that is too low is raised.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use rookery_cluster::RouteError;
+use rookery_coordinator::Progress;
 use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_transaction::Insistence;
 
@@ -24,6 +27,8 @@ use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
+/// More than a tenant ever has (S4).
+const ORDERS_PER_SALVAGE: u64 = 1 << 32;
 
 impl Office {
     /// Of `scheme.partitions` only the number counts. The tenant's own are used first, in order, so
@@ -76,6 +81,7 @@ impl Office {
             record.ordered_at = self.cluster().env().wall_clock();
         }
         record.schemes_ordered += 1;
+        record.schemes_ordered += self.orders_skipped();
         rows.set_target(id, record.schemes_ordered, &scheme).await?;
         rows.set_provenance(id, provenance).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
@@ -161,6 +167,9 @@ impl Office {
                 break layout.map(|it| (it.scheme.partitions.clone(), it.order == order));
             }
             match coordinator.relayout(scheme, order, insistence, &hints).await {
+                Ok(Progress { overtaken_by: Some(latest), .. }) => {
+                    return self.renumber(record, order, latest).await.map(|()| None);
+                }
                 Ok(progress) if !progress.done => self.cluster().env().sleep(POLL_PAUSE).await,
                 ended => break ended.map(|_| (scheme.partitions.clone(), true)),
             }
@@ -170,6 +179,21 @@ impl Office {
             Err(RouteError::Gone) => Ok(None),
             Err(error) => Err(Error::Unavailable(error.to_string())),
         }
+    }
+
+    fn orders_skipped(&self) -> u64 {
+        self.leader.state().applied.salvages() * ORDERS_PER_SALVAGE
+    }
+
+    /// S4. It does nothing if it is this directory that has replaced the order.
+    async fn renumber(&self, seen: &TenantRecord, order: u64, latest: u64) -> Result<()> {
+        let (mut rows, mut record) = self.lock_tenant(&seen.name, |it| it.id == seen.id).await?;
+        let Some((_, scheme)) = rows.target(record.id).await?.filter(|it| it.0 == order) else {
+            return Ok(());
+        };
+        record.schemes_ordered = latest + 1 + self.orders_skipped();
+        rows.set_target(record.id, record.schemes_ordered, &scheme).await?;
+        rows.publish(&self.directory.feed, Change::Tenant(record)).await
     }
 
     async fn conclude_split(

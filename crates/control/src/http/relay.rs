@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -16,14 +16,17 @@ use rookery_runtime::{CallError, CellId, ServiceId, format};
 use serde::{Deserialize, Serialize};
 use tower::ServiceExt;
 
-use super::{LAYOUT_BYTES_MAX, Shared};
-use crate::calls::CHANGE_PATIENCE;
+use super::{BODY_BYTES_MAX, LAYOUT_BYTES_MAX, Shared};
+use crate::calls::{CHANGE_PATIENCE, REPORT_PATIENCE};
 use crate::cells::Errand;
 use crate::orders::{BACKLOG_TIME, Call};
 use crate::{Control, Error, Result};
 
 const RESPONSE_BYTES_MAX: usize = 128 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// The calls that a node answers before it knows the fleet. They say what they leave out.
+const NEED_NO_ROSTER: [&str; 6] =
+    ["/v1/init", "/v1/node", "/v1/fleet", "/v1/fleet/{node}/forget", "/v1/audit", "/metrics"];
 
 /// A request or a response.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,13 +59,16 @@ pub async fn keep_open(State(control): Shared, request: Request, next: Next) -> 
 
 pub async fn relay(State(control): Shared, request: Request, next: Next) -> Result<Response> {
     let (name, cell) = (database_in(request.uri()), cell_in(request.uri()));
-    let stays = name.is_none() || control.agent.is_alone();
-    if request.extensions().get::<Relayed>().is_some() || stays && cell.is_none() {
+    let route = request.extensions().get().map(MatchedPath::as_str);
+    if route.is_some_and(|route| !NEED_NO_ROSTER.contains(&route)) {
+        control.await_roster().await?;
+    }
+    if request.extensions().get::<Relayed>().is_some() || name.is_none() && cell.is_none() {
         return Ok(next.run(request).await);
     }
     let (head, body) = request.into_parts();
-    let body =
-        to_bytes(body, LAYOUT_BYTES_MAX).await.map_err(|it| Error::Invalid(it.to_string()))?;
+    let bytes_max = if head.method.is_safe() { BODY_BYTES_MAX } else { LAYOUT_BYTES_MAX };
+    let body = to_bytes(body, bytes_max).await.map_err(|it| Error::Invalid(it.to_string()))?;
     let run_in = async |cell: Option<CellId>| match cell.filter(|&it| Some(it) != control.cell()) {
         None => Ok(next.clone().run(Request::from_parts(head.clone(), body.clone().into())).await),
         Some(cell) => {
@@ -75,9 +81,16 @@ pub async fn relay(State(control): Shared, request: Request, next: Next) -> Resu
     let Some(name) = name else { return run_in(cell).await };
     let env = control.cluster.env();
     let deadline = env.now() + CHANGE_PATIENCE;
-    let mut cell = match control.mirror.tenant(&name) {
-        Some(_) => Ok(control.cell()),
-        None => control.cell_of_tenant(&name).await,
+    let mut cell = match control.agent.is_alone() || control.mirror.tenant(&name).is_some() {
+        true => Ok(control.cell()),
+        false => control.cell_of_tenant(&name).await,
+    };
+    // A mirror that is behind may not have heard of the other cells.
+    let is_alone = async || {
+        if control.agent.is_alone() {
+            _ = control.mirror.catch_up(REPORT_PATIENCE).await;
+        }
+        control.agent.is_alone()
     };
     while env.now() < deadline {
         if !matches!(cell, Err(Error::Moved(_))) {
@@ -85,8 +98,11 @@ pub async fn relay(State(control): Shared, request: Request, next: Next) -> Resu
             let response = run_in(asked).await?;
             let is_missing = response.status() == StatusCode::NOT_FOUND;
             // Something else may be missing, such as a node that the call names.
-            let is_final =
-                async || asked.is_none() || control.cell_of_tenant(&name).await == Ok(asked);
+            let is_final = async || {
+                asked.is_none()
+                    || is_alone().await
+                    || control.cell_of_tenant(&name).await == Ok(asked)
+            };
             if response.status() != StatusCode::MISDIRECTED_REQUEST
                 && (!is_missing || is_final().await)
             {

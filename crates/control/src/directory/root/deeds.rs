@@ -54,6 +54,21 @@ impl Conveyance {
     }
 }
 
+impl Rows {
+    /// Gives a name to the first of the cells that have it, unless one of them has its deed.
+    pub(in crate::directory) async fn ensure_deed(
+        &mut self,
+        name: &str,
+        cells: &[CellId],
+    ) -> Result<()> {
+        let present: Option<Deed> = self.get(DEEDS, name.as_bytes(), EXCLUSIVE).await?;
+        if present.is_some_and(|deed| cells.contains(&deed.cell)) {
+            return Ok(());
+        }
+        self.set(DEEDS, name.as_bytes(), Some(&Deed { cell: cells[0], stamp: 0 })).await
+    }
+}
+
 impl Office {
     pub(super) async fn deed(&self, name: &str) -> Result<Option<Deed>> {
         let mut rows = Rows::snapshot(&self.leader)?;

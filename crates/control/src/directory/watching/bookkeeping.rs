@@ -1,19 +1,24 @@
 //! Keeping each tenant's [`Ledger`] in the directory's rows, and reporting from them.
 //!
 //! An entry leaves memory before it is written, so a write whose outcome is unknown may lose it,
-//! but can never count it twice.
+//! but can never count it twice. A size that is lost so would leave the one before it on the bill for as
+//! long as its tenant is idle, so after any loss the sizes are compared with what the replicas hold.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::ledger::{Entry, Ledger, Month};
 use crate::api::UsageReport;
 use crate::directory::Office;
 use crate::directory::rows::Rows;
+use crate::machine::Size;
 use crate::record::TenantRecord;
-use crate::{Result, Scope};
+use crate::{Result, Scope, agent};
 
 const BOOKING_PAUSE: Duration = Duration::from_secs(30);
 const LEDGERS_PER_COMMIT_MAX: usize = 128;
+const SIZES_PATIENCE: Duration = Duration::from_secs(20);
 
 impl Office {
     /// Runs until the term ends.
@@ -25,8 +30,36 @@ impl Office {
             self.cluster().env().sleep(BOOKING_PAUSE).await;
             if let Err(error) = self.book_all().await {
                 tracing::info!(%error, "some usage was not booked");
+                self.doubt_sizes();
+            }
+            if !self.watching().are_sizes_current.swap(true, Ordering::Relaxed)
+                && let Err(error) = self.correct_sizes().await
+            {
+                tracing::info!(%error, "the sizes that are billed were not checked");
+                self.doubt_sizes();
             }
         }
+    }
+
+    /// It only lowers them, and leaves alone a ledger that has had a reading since the nodes were asked.
+    async fn correct_sizes(&self) -> Result<()> {
+        let ledgers = Rows::snapshot(&self.leader)?.ledgers().await?;
+        let answers =
+            self.agent().ask_all::<Vec<Size>>(&agent::Request::Sizes, SIZES_PATIENCE).await;
+        let mut sizes = Vec::from_iter(answers.into_iter().flat_map(|(_, it)| it).flatten());
+        sizes.sort_by_key(|size| size.applied);
+        let latest = BTreeMap::from_iter(sizes.iter().map(|it| (it.partition, it.used_bytes)));
+        for before in ledgers.iter().filter(|ledger| ledger.overstates(&latest)) {
+            let mut rows = Rows::locking(&self.leader).await?;
+            let record = rows.record(&before.name).await?;
+            let is_ours = |it: &TenantRecord| it.id == before.tenant && it.leaving_for().is_none();
+            let Some(record) = record.filter(is_ours) else { continue };
+            let mut ledger = self.take_booked(&mut rows, &record).await?;
+            ledger.lower_sizes(before, &latest);
+            rows.put_ledger(&ledger).await?;
+            rows.commit().await?;
+        }
+        Ok(())
     }
 
     /// Brings a tenant's ledger up to date, in a transaction that holds the lock on its `record`.
@@ -86,6 +119,12 @@ impl Office {
             Ledger::new(record.id, record.name.clone(), record.customer.clone(), now)
         });
         let entry = self.watching().unbooked.lock().remove(&record.id);
+        // An order that is refused after this, or given up, would take the smaller size along.
+        if self.leader.order.is_some()
+            && entry.as_ref().is_some_and(|it| ledger.overstates(&it.sizes()))
+        {
+            self.doubt_sizes();
+        }
         ledger.book(&record.into(), entry.unwrap_or_else(|| Entry::new(record)), now);
         Ok(ledger)
     }

@@ -33,7 +33,7 @@ const MICROS_PER_HOUR: f64 = 3600e6;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ledger {
     pub tenant: TenantId,
-    name: Arc<str>,
+    pub name: Arc<str>,
     customer: Option<Arc<str>>,
     months: BTreeMap<Month, Usage>,
     /// Hours have been added up to here. From here on they are those of the next two fields.
@@ -80,6 +80,10 @@ impl From<&TenantRecord> for Terms {
 impl Entry {
     pub fn new(record: &TenantRecord) -> Entry {
         Entry { name: record.name.clone(), usage: Usage::default(), partitions: BTreeMap::new() }
+    }
+
+    pub fn sizes(&self) -> BTreeMap<PartitionId, u64> {
+        self.partitions.iter().map(|(&id, standing)| (id, standing.used_bytes)).collect()
     }
 
     pub fn add(&mut self, reading: &Reading) {
@@ -131,6 +135,24 @@ impl Ledger {
         month.transactions += news;
         month.log_bytes += entry.usage.log_bytes;
         month.cpu_seconds += entry.usage.cpu_seconds;
+    }
+
+    /// Whether it charges for more than one of these partitions holds.
+    pub fn overstates(&self, sizes: &BTreeMap<PartitionId, u64>) -> bool {
+        self.partitions
+            .iter()
+            .any(|(id, it)| sizes.get(id).is_some_and(|&size| size < it.used_bytes))
+    }
+
+    /// To `sizes`, where they are still as they were `before` those were measured.
+    pub fn lower_sizes(&mut self, before: &Ledger, sizes: &BTreeMap<PartitionId, u64>) {
+        for (id, standing) in &mut self.partitions {
+            if let Some(&size) = sizes.get(id)
+                && before.partitions.get(id).is_some_and(|it| it.used_bytes == standing.used_bytes)
+            {
+                standing.used_bytes = size.min(standing.used_bytes);
+            }
+        }
     }
 
     pub fn close(&mut self) {

@@ -11,6 +11,7 @@ mod ledger;
 mod overview;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rookery_layout::TenantId;
@@ -46,6 +47,10 @@ pub struct Watching {
     unbooked: Mutex<BTreeMap<TenantId, Entry>>,
     /// Held while entries are on their way from `unbooked` to the directory's rows.
     booking: tokio::sync::Mutex<()>,
+    /// The nodes whose readings came in the latest round.
+    heard: Mutex<Vec<NodeId>>,
+    /// No reading can have been lost since the sizes in the ledgers were last compared with the replicas.
+    are_sizes_current: AtomicBool,
 }
 
 impl Office {
@@ -65,9 +70,18 @@ impl Office {
     pub(super) fn begin_watching(&self) {
         *self.watching().history.lock() = History::default();
         self.watching().unbooked.lock().clear();
+        self.doubt_sizes();
+    }
+
+    fn doubt_sizes(&self) {
+        self.watching().are_sizes_current.store(false, Ordering::Relaxed);
     }
 
     pub(super) fn watch(&self, nodes: &[(NodeId, Readings)]) {
+        let heard = Vec::from_iter(nodes.iter().map(|&(node, _)| node));
+        if std::mem::replace(&mut *self.watching().heard.lock(), heard.clone()) != heard {
+            self.doubt_sizes();
+        }
         let mut readings = Vec::from_iter(nodes.iter().flat_map(|(_, it)| &it.partitions));
         readings.sort_by_key(|reading| reading.partition);
         let Watching { history, unbooked, .. } = self.watching();

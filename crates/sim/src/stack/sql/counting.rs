@@ -10,7 +10,7 @@ use rookery_control::{Control, Scope, directory_of};
 use rookery_runtime::CellId;
 use rookery_transaction::Tally;
 
-use super::{SqlStack, name};
+use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
 use crate::run;
 use crate::world::{Process, World};
@@ -77,6 +77,35 @@ impl Trial {
         assert!(*highest.lock() > 0);
     }
 
+    async fn billed_bytes(&self) -> f64 {
+        let (before, seconds) = (self.usage().await.databases[0].usage, 10);
+        self.fleet.outside.sleep(Duration::from_secs(seconds)).await;
+        let hours = self.usage().await.databases[0].usage.used_byte_hours - before.used_byte_hours;
+        hours * 3600.0 / seconds as f64
+    }
+
+    /// The reading that tells of it is lost with the directory's leader.
+    async fn empty_just_before_a_crash(self) {
+        let fleet = &self.fleet;
+        let run = async |script| {
+            let run = async || {
+                SqlSession::new(fleet, &self.stack.listing, 0).run_script(script).await.ok()
+            };
+            fleet.insist(script, run).await;
+            fleet.outside.sleep(Duration::from_secs(3)).await;
+        };
+        run("CREATE TABLE t AS SELECT repeat('x', 1000) FROM generate_series(1, 1000)").await;
+        assert!(self.billed_bytes().await > 5e5);
+        // After the first minute a leader's own housekeeping sends no further reading.
+        fleet.outside.sleep(Duration::from_secs(50)).await;
+        run("DROP TABLE t").await;
+        let leader = self.directory_leader();
+        fleet.crash(leader);
+        fleet.start(leader);
+        fleet.outside.sleep(Duration::from_secs(70)).await;
+        assert!(self.billed_bytes().await < 1e5);
+    }
+
     async fn bill_under_a_wrong_clock(self, error_micros: i64) {
         let (fleet, before) = (&*self.fleet, self.usage().await);
         let check = async || {
@@ -127,4 +156,9 @@ fn a_wrong_clock_at_the_directory_s_leader_changes_no_bill() {
     for years in [20, -20] {
         play(0, move |trial| trial.bill_under_a_wrong_clock(years * YEAR_MICROS));
     }
+}
+
+#[test]
+fn rows_that_were_deleted_leave_the_bill_though_the_reading_of_that_is_lost() {
+    (0..4).for_each(|seed| play(seed, Trial::empty_just_before_a_crash));
 }

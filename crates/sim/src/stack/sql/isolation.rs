@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rookery_control::Scope;
 use rookery_history::Failure;
+use rookery_layout::PartitionId;
 
-use super::{SqlSession, SqlStack};
+use super::{SqlSession, SqlStack, name};
 use crate::fleet::Fleet;
 use crate::run;
-use crate::world::{Process, World};
+use crate::world::{Process, Wires, World};
 
 const MACHINES: usize = 6;
 const TENANTS: usize = 6;
@@ -90,4 +92,73 @@ fn a_short_cut_fails_nothing() {
             outcome.unwrap();
         }
     }
+}
+
+/// The story is given a machine that does not lead the directory, and the one that does.
+fn play<F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    story: impl FnOnce(Arc<Fleet>, SqlStack, usize, usize) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(seed), SqlStack::new(1, 3));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, 3, Box::new(stack.clone()));
+    let running = fleet.clone();
+    world.block_on(&outside, async move {
+        run::start(&running).await;
+        running.stack.found(&running).await;
+        let (leader, _) = running.leader_of(PartitionId::ROOT).unwrap();
+        story(running, stack, (leader + 1) % 3, leader).await;
+    });
+    run::end(&fleet);
+}
+
+fn isolate(fleet: &Fleet, machine: usize, change: fn(&Wires, usize, usize)) {
+    for other in fleet.machines().filter(|&other| other != machine) {
+        change(&fleet.wires, machine, other);
+        change(&fleet.wires, other, machine);
+    }
+}
+
+/// The statement is sent after the change was acknowledged, and is there first when the node wakes.
+#[test]
+fn a_node_that_wakes_serves_no_session_whose_right_has_ended_meanwhile() {
+    for seed in 0..6 {
+        play(seed, async move |fleet: Arc<Fleet>, stack: SqlStack, away, leader| {
+            let (listing, process) = (&stack.listing, fleet.node(away).unwrap().process);
+            let session = listing.log_in(&fleet, &listing.credentials(0), away).await.unwrap();
+            session.batch_execute("CREATE TABLE beat AS SELECT 0 AS n").await.unwrap();
+            process.set_paused(true);
+            fleet.outside.sleep(Duration::from_secs(3)).await;
+            let control = listing.nodes.lock()[&leader].control.clone();
+            let end = async move {
+                if seed % 2 == 0 {
+                    return control.set_suspended(&name(0), true).await;
+                }
+                control.add_password(&Scope::Operator, &name(0)).await?;
+                control.retire_passwords(&Scope::Operator, &name(0)).await
+            };
+            fleet.on(leader, |_| end).await.unwrap().unwrap();
+            let wake = async {
+                fleet.outside.sleep(Duration::from_secs(1)).await;
+                process.set_paused(false);
+            };
+            assert!(futures::join!(session.batch_execute(BEAT), wake).0.is_err());
+        });
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_says_so_before_it_speaks_of_forgetting_the_others() {
+    play(0, async |fleet: Arc<Fleet>, stack: SqlStack, away, leader| {
+        fleet.outside.sleep(Duration::from_secs(1)).await;
+        isolate(&fleet, away, Wires::cut);
+        fleet.outside.sleep(Duration::from_secs(4)).await;
+        let replicas = Vec::from_iter(fleet.machines().map(|machine| fleet.id(machine)));
+        let doubts_itself = |machine| {
+            let advice =
+                stack.listing.nodes.lock()[&machine].control.tenants().explain_outage(&replicas);
+            advice.split_once("fleet forget").unwrap().0.contains("forget no node that still runs")
+        };
+        assert_eq!([away, leader].map(doubts_itself), [true, false]);
+    });
 }

@@ -24,6 +24,8 @@ mod panics;
 #[cfg(test)]
 mod pins;
 #[cfg(test)]
+mod recovery;
+#[cfg(test)]
 mod salvage;
 pub mod scale;
 mod schema;
@@ -97,6 +99,20 @@ struct Tenant {
 impl Listing {
     pub fn credentials(&self, tenant: usize) -> Config {
         self.tenants.lock()[tenant].credentials.clone()
+    }
+
+    /// A driver's own connection, for a story that expects errors which no retry would cure.
+    #[cfg(test)]
+    pub async fn log_in(
+        &self,
+        fleet: &Fleet,
+        credentials: &Config,
+        machine: usize,
+    ) -> Result<tokio_postgres::Client, tokio_postgres::Error> {
+        let stream = self.dial(fleet, machine).expect("the node runs");
+        let (client, traffic) = credentials.connect_raw(stream, tokio_postgres::NoTls).await?;
+        fleet.outside.spawn(async { drop(traffic.await) });
+        Ok(client)
     }
 
     pub fn dial(&self, fleet: &Fleet, machine: usize) -> Option<DuplexStream> {

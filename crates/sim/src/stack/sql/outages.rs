@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rookery_cluster::Zones;
 use rookery_control::api::{
-    BackupSchedule, ChangeCell, Cut, OrderBackup, RestoreDatabase, SplitDatabase,
+    BackupSchedule, ChangeCell, Cut, OrderBackup, RestoreDatabase, SetQuota, SplitDatabase,
 };
 use rookery_control::{Control, Scope, directory_of};
 use rookery_layout::PartitionId;
@@ -74,6 +74,15 @@ impl TwoCells {
         let mut session = self.session(tenant);
         session.enter_by(machine);
         session.run_script("INSERT INTO beat VALUES (1)").await.unwrap();
+    }
+
+    async fn at<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        machine: usize,
+        call: impl FnOnce(Arc<Control>) -> F,
+    ) -> T {
+        let control = self.stack.listing.nodes.lock()[&machine].control.clone();
+        self.fleet.on(machine, |_| call(control)).await.unwrap()
     }
 
     async fn rest(&self, seconds: u64) {
@@ -221,5 +230,96 @@ fn a_mirror_that_is_behind_does_not_deny_a_database_that_has_been_restored() {
         fleet.insist("restore it", || async { connect(leader).await.ok() }).await;
         let refusal = connect(laggard).await.unwrap_err();
         assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    });
+}
+
+#[test]
+fn a_suspension_reaches_the_nodes_of_a_cell_whose_directory_is_down() {
+    play(async |it| {
+        let (fleet, listing) = (&*it.fleet, &it.stack.listing);
+        let [root, far] = CELLS.map(|cell| fleet.machines_in(cell));
+        let log_in = async || listing.log_in(fleet, &listing.credentials(0), far[0]).await;
+        far[1..].iter().for_each(|&machine| fleet.crash(machine));
+        it.rest(5).await;
+        let session = log_in().await.unwrap();
+        session.batch_execute("TABLE beat").await.unwrap();
+        it.at(root[0], async |it| it.set_suspended(&name(0), true).await).await.unwrap();
+        it.rest(3).await;
+        assert!(session.batch_execute("TABLE beat").await.is_err());
+        let refusal = log_in().await.unwrap_err();
+        assert_eq!(refusal.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
+
+        it.at(root[0], async |it| it.set_suspended(&name(0), false).await).await.unwrap();
+        log_in().await.unwrap().batch_execute("TABLE beat").await.unwrap();
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_keeps_no_client_of_another_cell_waiting() {
+    play(async |it| {
+        let (fleet, listing) = (&*it.fleet, &it.stack.listing);
+        let machine = fleet.machines_in(CELLS[1])[0];
+        let log_in = async || listing.log_in(fleet, &listing.credentials(0), machine).await;
+        let session = log_in().await.unwrap();
+        session.batch_execute("TABLE beat").await.unwrap();
+        for other in fleet.machines().filter(|&other| other != machine) {
+            fleet.wires.cut(machine, other);
+            fleet.wires.cut(other, machine);
+        }
+        it.rest(5).await;
+        let began = fleet.outside.now();
+        let refusal = session.batch_execute("TABLE beat").await.unwrap_err();
+        assert_eq!(refusal.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+        assert!(fleet.outside.now() - began < Duration::from_secs(1));
+        assert_eq!(log_in().await.unwrap_err().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+        assert!(fleet.outside.now() - began < Duration::from_secs(2));
+    });
+}
+
+#[test]
+fn a_call_that_fails_for_want_of_a_cell_changes_nothing() {
+    play(async |it| {
+        let root = it.fleet.machines_in(CellId::FIRST)[0];
+        let change_all = |count: u32| {
+            it.at(root, async move |it: Arc<Control>| {
+                let (to, customer) = (Some("/vault".into()), Some("acme".into()));
+                let schedule = BackupSchedule { to, every_seconds: Some(0), keep: Some(count) };
+                let quota = SetQuota {
+                    customer,
+                    databases: None,
+                    size_bytes: None,
+                    tps: Some(count.into()),
+                };
+                let schedule = it.schedule_backups(schedule).await.is_ok();
+                [
+                    schedule,
+                    it.set_quota(quota).await.is_ok(),
+                    it.autopilot(Some(count == 1)).await.is_ok(),
+                ]
+            })
+        };
+        assert_eq!(change_all(5).await, [true; 3]);
+        it.crash(CELLS[1]);
+        assert_eq!(change_all(1).await, [false; 3]);
+        run::start(&it.fleet).await;
+        it.rest(10).await;
+        let state = it.at(root, async |it: Arc<Control>| {
+            let backups = it.schedule_backups(BackupSchedule::default()).await.unwrap();
+            let quota = it.show_quota(&Scope::Operator, Some("acme".into())).await.unwrap();
+            (backups.schedule.keep, quota.limit.tps, it.autopilot(None).await.unwrap().on)
+        });
+        assert_eq!(state.await, (Some(5), 5, false));
+    });
+}
+
+#[test]
+fn no_node_of_a_cell_that_does_not_answer_is_said_to_be_empty() {
+    play(async |it| {
+        it.crash(CELLS[1]);
+        let root = it.fleet.machines_in(CellId::FIRST)[0];
+        let status = it.at(root, async |it| it.fleet_status().await).await;
+        let far = Vec::from_iter(status.nodes.iter().filter(|node| node.cell == Some(CELLS[1].0)));
+        assert!(!far.is_empty() && far.iter().all(|node| !node.is_empty));
+        assert!(status.cells_not_heard == [CELLS[1].0] && status.nodes_in_use >= far.len() + 3);
     });
 }

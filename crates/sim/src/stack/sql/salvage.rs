@@ -224,3 +224,29 @@ fn a_forgotten_disk_that_returns_with_commits_that_were_given_up_is_rebuilt() {
         });
     }
 }
+
+/// The third replica's silence has yet to be noticed, so no mirror is flushed at once.
+#[test]
+fn a_salvaged_directory_erases_no_tenant_of_which_no_mirror_knows() {
+    play(6, async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        let mut directory = scene.holders(PartitionId::ROOT).await;
+        fleet.outside.sleep(REST).await;
+        directory.sort_by_key(|&it| it == fleet.leader_of(PartitionId::ROOT).unwrap().0);
+        let control = scene.stack.listing.nodes.lock()[&directory[2]].control.clone();
+        fleet.node(directory[0]).unwrap().process.set_paused(true);
+        let order =
+            CreateDatabase { name: "missed".into(), size_bytes: 1 << 20, tps: 1, customer: None };
+        let create = async move { control.create_database(&Scope::Operator, order, None).await };
+        fleet.on(directory[2], |_| create).await.unwrap().unwrap();
+        fleet.machines().for_each(|machine| fleet.crash(machine));
+        fleet.machines().filter(|it| !directory[1..].contains(it)).for_each(|it| fleet.start(it));
+        fleet.outside.sleep(REST).await;
+        let before = scene.hosted().await;
+        for &machine in &directory[1..] {
+            scene.forget(machine).await;
+        }
+        fleet.outside.sleep(REST * 10).await;
+        assert!(scene.hosted().await.is_superset(&before));
+    });
+}

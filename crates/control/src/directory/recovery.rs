@@ -1,0 +1,192 @@
+//! Making good the changes that a directory lost when it went on without some of its replicas.
+//!
+//! Every mirror is the whole directory as of its cursor, and a cursor beyond the last version here proves
+//! a loss. The mirror that has come furthest then has the latest state that anything can tell of.
+//!
+//! RECOVER-1. A leader answers nothing until it has looked, so no cursor is from after the loss.
+//! RECOVER-2. After a salvage it waits for every node that is not forgotten, as the salvage did.
+//! RECOVER-3. It takes over that state in one commit, after which every mirror reads the feed afresh.
+//! RECOVER-4. It disowns no partition. A tenant that the mirror lacks is only no longer listed.
+//!
+//! What does not go down the feed stays lost: usage, profiles, and the scheme of a split, which is called off.
+
+use std::collections::BTreeMap;
+
+use rookery_layout::Scheme;
+use rookery_runtime::{CellId, NodeInfo};
+
+use super::Office;
+use super::rows::{Rows, SHARED, Single};
+use crate::api::Database;
+use crate::cells::Errand;
+use crate::lost_disks::advice;
+use crate::placement::Health;
+use crate::record::{Change, Subject, TenantRecord, Version};
+use crate::upkeep::PATIENCE;
+use crate::{Error, Result, Scope, agent};
+
+const CANCELLATION: &str = "the directory lost the order, with the nodes that were forgotten";
+
+impl Office {
+    /// RECOVER-1. Those that arrive during an attempt share its outcome.
+    pub(super) async fn ensure_recovered(&self) -> Result<()> {
+        let (recovered_in, term) = (&self.directory.recovered_in, self.leader.term());
+        let (mut recovered_in, is_first) = match recovered_in.try_lock() {
+            Ok(guard) => (guard, true),
+            Err(_) => (recovered_in.lock().await, false),
+        };
+        // One that is being founded has lost nothing, and its terms may be another directory's.
+        if *recovered_in >= term || self.agent().cell() != Some(self.cell()) {
+            return Ok(());
+        } else if !is_first {
+            return Err(Error::no_directory());
+        }
+        Box::pin(self.recover()).await.map(|()| *recovered_in = term)
+    }
+
+    async fn recover(&self) -> Result<()> {
+        let state = self.leader.state();
+        let is_salvaged = state.applied.salvages() > 0 && state.members.voters.len() == 1;
+        let mut may_have_lost = is_salvaged;
+        for &voter in &state.members.voters {
+            may_have_lost |= self.cluster().is_barred(voter).await;
+        }
+        if !may_have_lost {
+            return Ok(());
+        }
+        let mut rows = Rows::snapshot(&self.leader)?;
+        let (feed, floor) = (rows.all_changes().await?, rows.floor().await?);
+        let roster = rows.members(SHARED).await?.into_iter().map(|member| member.info);
+        drop(rows);
+        let reached = feed.last().map_or(floor, |(version, _)| floor.max(*version));
+        let awaited = if is_salvaged { roster.collect() } else { Vec::new() };
+        let latest = self.latest_mirror(reached, awaited).await?;
+        if self.cell() == CellId::FIRST && (is_salvaged || latest.is_some()) {
+            self.recover_deeds(latest.as_deref().unwrap_or_default()).await?;
+        }
+        let Some(latest) = latest else { return Ok(()) };
+        self.take_over(feed.into_iter().map(|(_, change)| change), latest).await
+    }
+
+    /// That which has come furthest, if any is `beyond`. Nodes that are `awaited` must answer (RECOVER-2).
+    async fn latest_mirror(
+        &self,
+        mut beyond: Version,
+        mut awaited: Vec<NodeInfo>,
+    ) -> Result<Option<Vec<Change>>> {
+        let (health, mut latest) = (self.agent().health(Default::default()), None);
+        awaited.retain(|node| health(node.id) != Health::Forgotten);
+        for node in self.agent().mates() {
+            let request = agent::Request::Mirror { beyond };
+            let Ok(copy) = agent::ask(self.cluster(), &node, &request, PATIENCE).await else {
+                continue;
+            };
+            awaited.retain(|member| member.name != node.name);
+            if let Some((changes, cursor)) = copy {
+                (latest, beyond) = (Some(changes), cursor);
+            }
+        }
+        *self.agent().awaited_mirrors.lock() = awaited.iter().map(|node| node.id).collect();
+        if awaited.is_empty() {
+            return Ok(latest);
+        }
+        let names = Vec::from_iter(awaited.into_iter().map(|node| node.name));
+        Err(Error::Unavailable(format!(
+            "the directory goes on from one replica, and waits for node {}, which may know of \
+             databases that it missed. {}",
+            names.join(" and node "),
+            advice(&names)
+        )))
+    }
+
+    /// RECOVER-3, RECOVER-4.
+    async fn take_over(
+        &self,
+        own: impl Iterator<Item = Change>,
+        latest: Vec<Change>,
+    ) -> Result<()> {
+        let own = own.filter(|change| !matches!(change, Change::Removed { .. }));
+        let mut own = BTreeMap::from_iter(own.map(|change| (change.subject().key(), change)));
+        let (mut rows, feed) = (Rows::locking(&self.leader).await?, &self.directory.feed);
+        let mut changes = Vec::new();
+        for change in latest {
+            let former = own.remove(&change.subject().key());
+            if former.as_ref() == Some(&change) {
+                continue;
+            }
+            if let Change::Tenant(record) = &change {
+                if let Some(Change::Tenant(former)) = former
+                    && former.id != record.id
+                {
+                    self.close_ledger(&mut rows, &former).await?;
+                }
+                self.relist(&mut rows, record).await?;
+            } else if let Change::Cell(cell) = &change {
+                let highest = |last: Option<u16>| last.unwrap_or_default().max(cell.id.0);
+                rows.replace_single(Single::LastCell, highest).await?;
+            }
+            changes.push(change);
+        }
+        let at = self.cluster().env().wall_clock();
+        for gone in own.into_values() {
+            if let Change::Tenant(record) = &gone {
+                self.close_ledger(&mut rows, record).await?;
+            }
+            // Only the roster shows that a disk was replaced, so the steward strikes it off again.
+            if !matches!(gone.subject(), Subject::Member(_) | Subject::Charter) {
+                changes.push(Change::Removed { subject: gone.subject(), at });
+            }
+        }
+        let count = changes.len();
+        for change in changes {
+            rows.append(feed, change).await?;
+        }
+        let floor = Version(rows.draw()?);
+        rows.trim(&[floor]).await?;
+        let details = format!("the directory had lost {count} changes, and has them from a mirror");
+        tracing::warn!("{details}");
+        self.agent().note_in_audit_log("RECOVER", &self.agent().me().name, details).await;
+        Ok(())
+    }
+
+    /// Writes the rows that go with a record.
+    async fn relist(&self, rows: &mut Rows, record: &TenantRecord) -> Result<()> {
+        for partition in &record.partitions {
+            rows.adopt_partition(partition.id).await?;
+        }
+        let target = rows.target(record.id).await?;
+        if !record.splitting {
+            rows.take_target(record.id).await?;
+        } else if target.is_none_or(|(order, _)| order != record.schemes_ordered) {
+            // The steward never asks for this scheme, and keeps whichever the home has (CANCEL-1).
+            let any = Scheme::hashed(vec![record.home().id]);
+            rows.set_target(record.id, record.schemes_ordered, &any).await?;
+            rows.set_cancellation(record.id, Some(CANCELLATION)).await?;
+        }
+        self.book(rows, record).await
+    }
+
+    /// Deeds are in no mirror, so the root asks each cell for its names. One that two cells list is on
+    /// its way between them, and they hand its deed on themselves.
+    async fn recover_deeds(&self, own: &[Change]) -> Result<()> {
+        let mut holders = BTreeMap::<String, Vec<CellId>>::new();
+        for change in own {
+            if let Change::Tenant(record) = change {
+                holders.entry(record.name.to_string()).or_default().push(self.cell());
+            }
+        }
+        let (agent, list) = (self.agent(), Errand::List(Scope::Operator));
+        for (cell, listed) in
+            agent.ask_cells::<Vec<Database>>(agent.other_cells(), &list, PATIENCE).await
+        {
+            for database in listed.unwrap_or_default() {
+                holders.entry(database.name).or_default().push(cell);
+            }
+        }
+        let mut rows = Rows::locking(&self.leader).await?;
+        for (name, cells) in holders {
+            rows.ensure_deed(&name, &cells).await?;
+        }
+        rows.commit().await
+    }
+}

@@ -1,0 +1,309 @@
+//! A directory that knows less than its nodes or its tenants' homes do.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rookery_control::api::{
+    ChangeCell, CreateDatabase, Cut, Database, IssueToken, ResizeDatabase, SplitDatabase,
+};
+use rookery_control::{Control, Error, Scope};
+use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme};
+use rookery_runtime::CellId;
+use rookery_transaction::Insistence;
+use tokio_postgres::Config;
+
+use super::{SqlSession, SqlStack, name, voters_of};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::world::{Process, World};
+
+/// Long enough for every mirror to be flushed.
+const REST: Duration = Duration::from_secs(6);
+/// Long enough for a retired partition to be erased.
+const RETIREMENT: Duration = Duration::from_secs(200);
+const ROWS: u64 = 100;
+
+struct Scene {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+fn play<F: Future<Output = ()> + Send + 'static>(
+    (machines, cell_nodes): (usize, usize),
+    act: impl FnOnce(Scene) -> F + Send + 'static,
+) {
+    let (world, stack) = (World::new(0), SqlStack::new(1, cell_nodes));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, machines, Box::new(stack.clone()));
+    let scene = Scene { fleet: fleet.clone(), stack };
+    world.block_on(&outside, async move {
+        run::start(&scene.fleet).await;
+        scene.fleet.stack.found(&scene.fleet).await;
+        let table = "CREATE TABLE kept (n int PRIMARY KEY)";
+        let script = format!("{table}; INSERT INTO kept SELECT generate_series(1, {ROWS})");
+        scene.session().run_script(&script).await.unwrap();
+        act(scene).await;
+    });
+    run::end(&fleet);
+}
+
+impl Scene {
+    fn session(&self) -> SqlSession {
+        SqlSession::new(&self.fleet, &self.stack.listing, 0)
+    }
+
+    async fn check_rows(&self) {
+        let count =
+            self.fleet.insist("count the rows", async || self.session().count("kept").await);
+        assert_eq!(count.await, ROWS);
+    }
+
+    /// On any node that runs, until the answer is not to try again.
+    async fn call<T: Send + 'static, F>(&self, call: impl Fn(Arc<Control>) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let is_final = |it: &Result<T, Error>| !matches!(it, Err(Error::Unavailable(_)));
+        let attempt = async || self.stack.control(&self.fleet, &call).await.filter(is_final);
+        self.fleet.insist("make a call", attempt).await
+    }
+
+    async fn create(&self, name: &'static str, key: &'static [u8]) -> Result<Config, Error> {
+        let create = move |it: Arc<Control>| async move {
+            let customer = Some("acme".into());
+            let order = CreateDatabase { name: name.into(), size_bytes: 1 << 20, tps: 1, customer };
+            it.create_database(&Scope::Operator, order, Some(key)).await
+        };
+        Ok(self.call(create).await?.url.parse().unwrap())
+    }
+
+    async fn list(&self) -> Vec<Database> {
+        self.call(async |it| it.list_databases(&Scope::Operator).await).await.unwrap()
+    }
+
+    async fn order_split(&self, partitions: usize) {
+        let split = move |it: Arc<Control>| async move {
+            it.split_database(&name(0), SplitDatabase { partitions, by: Cut::Hash }).await
+        };
+        self.call(split).await.unwrap();
+    }
+
+    async fn split(&self, partitions: usize) -> Vec<PartitionId> {
+        self.order_split(partitions).await;
+        let settled = self.fleet.insist("split", || self.stack.settled(&self.fleet, 0)).await;
+        assert_eq!(settled.len(), partitions);
+        settled.iter().map(|it| PartitionId(it.id)).collect()
+    }
+
+    /// As an order would of which the directory knows nothing.
+    async fn relayout(&self, partitions: &[PartitionId], order: u64) {
+        let relayout = async || {
+            let coordinator = self.stack.listing.nodes.lock()[&0].coordinator.clone();
+            let scheme = Scheme::hashed(partitions.to_vec());
+            let ask =
+                async move { coordinator.relayout(&scheme, order, Insistence::Firm, &[]).await };
+            self.fleet.on(0, |_| ask).await?.ok().filter(|progress| progress.done)
+        };
+        self.fleet.insist("move the rows", relayout).await;
+    }
+
+    /// The machines of the root's replicas, the leader's last.
+    async fn root(&self) -> Vec<usize> {
+        let fleet = &*self.fleet;
+        let voters = fleet.insist("find the root", || voters_of(fleet, PartitionId::ROOT)).await;
+        let mut machines = Vec::from_iter(voters.into_iter().map(Fleet::machine_named_in));
+        machines.sort_by_key(|&it| it == fleet.leader_of(PartitionId::ROOT).unwrap().0);
+        machines
+    }
+
+    /// The first of the root's machines has missed all that `meanwhile` does, and the others are lost.
+    async fn salvage_after(&self, loses_power: bool, meanwhile: impl AsyncFnOnce()) {
+        let (fleet, root) = (&*self.fleet, self.root().await);
+        fleet.outside.sleep(REST).await;
+        fleet.crash(root[0]);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        meanwhile().await;
+        fleet.outside.sleep(Duration::from_secs(1)).await;
+        let crashed = fleet.machines().filter(|it| loses_power || root.contains(it));
+        crashed.for_each(|machine| fleet.crash(machine));
+        fleet.machines().filter(|it| !root[1..].contains(it)).for_each(|it| fleet.start(it));
+        fleet.outside.sleep(REST).await;
+        for &machine in &root[1..] {
+            fleet.redundancy.set_forgotten(fleet.id(machine), true);
+            let forget =
+                move |it: Arc<Control>| async move { it.forget(&machine.to_string()).await };
+            self.call(forget).await.unwrap();
+        }
+    }
+
+    async fn check_login(&self, credentials: &Config) {
+        let (fleet, listing) = (&*self.fleet, &self.stack.listing);
+        for machine in fleet.machines().filter(|&machine| fleet.node(machine).is_some()) {
+            let query = async || {
+                let client = listing.log_in(fleet, credentials, machine).await.ok()?;
+                client.batch_execute("CREATE TABLE IF NOT EXISTS t ()").await.ok()
+            };
+            fleet.insist("use a database that was missed", query).await;
+        }
+    }
+}
+
+#[test]
+fn a_salvaged_directory_takes_what_it_missed_from_the_mirrors() {
+    play((6, 6), async |scene: Scene| {
+        let operator = &Scope::Operator;
+        let order =
+            || IssueToken { customer: None, operator: true, read_only: false, label: "".into() };
+        let token = scene.call(|it| async move { it.issue_token(operator, order()).await }).await;
+        let token = &*token.unwrap().about.id.leak();
+        for name in ["dropped", "replaced"] {
+            scene.create(name, b"first").await.unwrap();
+        }
+        let (mut logins, mut before) = (Vec::new(), Vec::new());
+        let meanwhile = async || {
+            for name in ["dropped", "replaced"] {
+                _ = scene.call(|it| async move { it.drop_database(operator, name).await }).await;
+            }
+            for name in ["missed", "replaced"] {
+                logins.push(scene.create(name, b"second").await.unwrap());
+            }
+            _ = scene.call(|it| async move { it.revoke_token(operator, token).await }).await;
+            let resize = || ResizeDatabase { size_bytes: None, tps: Some(7) };
+            let resize = |it: Arc<Control>| async move {
+                it.resize_database(operator, &name(0), resize()).await
+            };
+            scene.call(resize).await.unwrap();
+            scene.split(2).await;
+            before = scene.list().await;
+        };
+        scene.salvage_after(false, meanwhile).await;
+
+        let facts = |all: &[Database]| {
+            Vec::from_iter(all.iter().map(|it| (it.name.clone(), it.customer.clone(), it.tps)))
+        };
+        assert_eq!(facts(&scene.list().await), facts(&before));
+        let tokens = scene.call(|it| async move { it.list_tokens(operator).await }).await;
+        assert!(tokens.unwrap().is_empty());
+        assert!(matches!(scene.create("missed", b"third").await, Err(Error::Refused(_))));
+        for credentials in &logins {
+            scene.check_login(credentials).await;
+        }
+        scene.split(1).await;
+        scene.fleet.outside.sleep(RETIREMENT).await;
+        scene.check_rows().await;
+    });
+}
+
+#[test]
+fn a_database_that_the_directory_missed_is_listed_again_after_a_power_cut() {
+    play((6, 6), async |scene: Scene| {
+        let mut login = None;
+        let create = async || login = Some(scene.create("missed", b"first").await.unwrap());
+        scene.salvage_after(true, create).await;
+        assert_eq!(scene.list().await.len(), 2);
+        scene.check_login(&login.unwrap()).await;
+    });
+}
+
+#[test]
+fn a_salvaged_root_gives_away_no_name_that_another_cell_has() {
+    play((9, 4), async |scene: Scene| {
+        let fleet = &*scene.fleet;
+        let send = async |cell: CellId| {
+            let send = move |it: Arc<Control>, name: String| async move {
+                it.change_cell(&name, ChangeCell { cell: cell.0 }).await
+            };
+            fleet
+                .insist("leave", async || scene.stack.about(fleet, name(0), send).await?.ok())
+                .await;
+            fleet.insist("arrive", || scene.stack.settled(fleet, 0)).await;
+        };
+        // So that the other cell is the emptier.
+        send(CellId::FIRST).await;
+        let (names, mut cells) = (["a", "b", "c"], BTreeSet::new());
+        let cell_of = async |name: &'static str| {
+            scene.call(move |it| async move { it.cell_of_tenant(name).await }).await.unwrap()
+        };
+        let create = async || {
+            for name in names {
+                scene.create(name, b"first").await.unwrap();
+                cells.insert(cell_of(name).await);
+            }
+        };
+        scene.salvage_after(false, create).await;
+        assert!(cells.contains(&Some(CellId(1))));
+        for name in names.repeat(3) {
+            assert!(matches!(scene.create(name, b"second").await, Err(Error::Refused(_))));
+        }
+    });
+}
+
+#[test]
+fn an_order_whose_number_the_home_has_seen_before_still_moves_the_rows() {
+    for unknown_order in [2, 5] {
+        play((3, 3), move |scene: Scene| async move {
+            let partitions = scene.split(2).await;
+            scene.relayout(&partitions, unknown_order).await;
+            scene.split(1).await;
+            scene.fleet.outside.sleep(RETIREMENT).await;
+            scene.check_rows().await;
+        });
+    }
+}
+
+#[test]
+fn a_retired_partition_is_not_erased_while_the_homes_layout_has_it() {
+    play((3, 3), async |scene: Scene| {
+        let partitions = scene.split(2).await;
+        scene.split(1).await;
+        scene.relayout(&partitions, 3).await;
+        scene.fleet.outside.sleep(RETIREMENT).await;
+        scene.check_rows().await;
+    });
+}
+
+#[test]
+fn a_move_that_an_earlier_build_left_half_done_is_not_recorded_as_done() {
+    play((3, 3), async |scene: Scene| {
+        let (fleet, home) = (&*scene.fleet, scene.fleet.stack.partitions(0)[0]);
+        let (machine, leader) = fleet.leader_of(home).unwrap();
+        let coordinator = scene.stack.listing.nodes.lock()[&machine].coordinator.clone();
+        let half_moved_from = Some(Scheme::hashed(vec![home, PartitionId(home.0 + 1)]));
+        let layout =
+            Layout { version: LayoutVersion(1), order: 1, half_moved_from, ..Layout::whole(home) };
+        let stored = fleet.on(machine, |_| async move { coordinator.unite(&leader, layout).await });
+        stored.await.unwrap().unwrap();
+        scene.order_split(1).await;
+        fleet.outside.sleep(REST).await;
+        assert!(scene.call(async |it| it.split_state(&name(0)).await).await.unwrap().running);
+    });
+}
+
+/// A node is lost between the salvage and the first request.
+#[test]
+fn a_salvaged_directory_waits_for_a_node_that_may_know_more_and_says_so() {
+    play((6, 6), async |scene: Scene| {
+        let (fleet, root) = (&*scene.fleet, scene.root().await);
+        let witness = fleet.machines().find(|machine| !root.contains(machine)).unwrap();
+        let crash_once_salvaged = async {
+            let is_salvaged = async || {
+                let alone =
+                    fleet.on(root[0], |node| async move { node.cluster.held_alone().await });
+                alone.await.is_some_and(|alone| alone.contains(&PartitionId::ROOT))
+            };
+            while !is_salvaged().await {
+                fleet.outside.sleep(Duration::from_millis(1)).await;
+            }
+            fleet.crash(witness);
+        };
+        let create = async || drop(scene.create("missed", b"first").await.unwrap());
+        futures::join!(scene.salvage_after(false, create), crash_once_salvaged);
+        fleet.outside.sleep(REST).await;
+        let status = scene.call(async |it| Ok(it.fleet_status().await)).await.unwrap();
+        assert!(status.advice.unwrap().contains(&format!("fleet forget {witness}")));
+        assert!(status.nodes.iter().filter(|node| node.holds_directory).count() == 1);
+        fleet.start(witness);
+        assert_eq!(scene.list().await.len(), 2);
+    });
+}

@@ -120,6 +120,13 @@ groups:
           summary: "{{ $labels.instance }} keeps restarting."
           action: Read its log. A node stops at once if its disk fails.
 
+      - alert: RookeryReplicaSetAside
+        expr: rookery_replicas_set_aside > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} came back with replicas that may hold commits which `rookery fleet forget` gave up."
+          action: They are in `replicas-set-aside` in its data directory. Move them elsewhere, or delete them.
+
       - alert: RookeryDiskFilling
         expr: predict_linear(rookery_disk_free_bytes[1h], 4 * 3600) < 0
         for: 30m

@@ -1,5 +1,7 @@
 # Going on without a disk
 
+Some of this has since been tightened: see [going-on-by-proof.md](going-on-by-proof.md).
+
 **Problem.** A restarted replica waits to hear from every member ([old-disks.md](old-disks.md)). Two things end that wait for a member that
 cannot answer, and both were wrong. `fleet forget` was kept on each node's disk, so an old copy brought back a forget that the node's return had
 ended, and a commit was lost. And nothing but `fleet forget` ended it, so a power cut that took one disk was an outage until somebody came.
@@ -40,4 +42,3 @@ before is disowned only on a record of its removal (P3). Left out: the missed te
 **A forgotten disk may return with commits that the survivors lost.** Raft takes a follower's committed entries on trust, so it was counted as holding the leader's, and with a
 later term it could win an election. Erasing every forgotten disk that returns is simple, but throws away a good copy nearly every time. Instead the survivors leap 1,024 terms when they
 go on without it (P11), which makes the two histories tell apart, and a replica that a leader contradicts is rebuilt (P12). The leap wakes the partitions concerned at each restart.
-Left out: lost commits that changed the members. The returning disk's list then still looks like the later one.

@@ -46,6 +46,9 @@ member, and a lost answer to a snapshot. [bugs.md](bugs.md) has them. The simula
 
 Each takes up to about ten minutes on eight cores. With an old, an empty and a former disk all at once, the search had not ended after seven.
 
+Six more came with [going-on-by-proof.md](going-on-by-proof.md): a snapshot beside an empty disk, two copies, two snapshots that a peer has seen overtaken, a copy
+that runs beside its original, and two in which the members change across a `forget`. Where several machines lose data at once, the partition may wait, but must lose nothing.
+
 **Wrong guesses.**
 - With no fault at all, the first version had 637 states. They differed in which links had last been up, and in what the log had truncated.
   Every run now begins on new links, and no checkpoint is taken: 16 states.

@@ -27,8 +27,8 @@ node: a node whose identity was made by the running process; a partition created
 ran; and a learner that was added, by a majority without it, after its leader learned of this run.
 The last is what lets a dead node's replicas be rebuilt on a node that has itself restarted once.
 
-**Runs are told apart by a random number,** not a counter, so they have no order. Any change is taken
-for a restart, which only ever costs a probe. Messages name the run that they are for, because a
+**Runs are told apart by a random number,** and [ordered by a counter](going-on-by-proof.md) that peers correct.
+Messages name the run that they are for, because a
 leader's heartbeat says "commit up to what you told me you had", and the new run may not have it.
 
 Who need not be heard from is in [disks-given-up.md](disks-given-up.md).

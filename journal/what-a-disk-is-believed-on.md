@@ -25,11 +25,12 @@ directory, the log's records and every drawer of the shelf. Ask the same of anyt
 | The format in force | It writes the older one for a moment | Every build reads that |
 | Fingerprints of secrets | It refuses to start under a secret that came later | It says so, and changes nothing. The secret itself is not on this disk |
 | Its identity | It is a former disk, back in its successor's place | It recalls like any other, and the successor is barred. `power_cut_takes_a_disk` |
-| `inodes` | A copy made before this run differs from it | That is its purpose. A snapshot of the volume does not: see the limits in the README |
+| `inodes` | A copy made before this run differs from it | That is its purpose. A snapshot of the volume does not, and is found by its [stamp](going-on-by-proof.md) |
 | `damaged` | The mark is gone | So is the damage, or it is found again |
 | Sequences, id blocks, tickets' outcomes, idempotency keys, prepares, layouts, usage | | They are replicated rows, read only by a leader that has applied its own first entry |
 | Transaction, tenant and partition ids, and the feed's versions | | They are drawn from a leader's term, and no term has two leaders |
-| Runs of a node, and gateways' tickets | | They are random. There is no boot counter |
+| Gateways' tickets | | They are random |
+| The number of its run, and those of its peers | It might be taken for a run that was succeeded, or heed one | Peers refuse it until it takes a higher number, and name the others' runs in their reports (RUN-2, RUN-3) |
 | A replica's revision, for skipping a backup | One replica says that nothing has changed | All three must say so, and two hold each commit |
 | Peers' addresses, the disk's lessons | | Hints |
 | Its own certificate | It is an earlier one of this node's | Nothing trusts it but by the proof of a token |
@@ -41,5 +42,4 @@ no revocable token is accepted until this run has heard from the directory, or h
 Waiting for the directory itself would break R12. What is left: if the directory is down and every peer in reach is behind too, the node is as far behind as the
 best of them. `/metrics` is exempt, since it names no tenant and a node that is alone has most to tell. `an_old_disk_brings_back_no_retired_password_and_no_revoked_token`.
 
-**Not covered.** Two processes on copies of one identity at once. And after a `fleet forget` that did lose commits, a forgotten disk that returns before it has
-been replaced may hold other entries than its peers at the same places. Empty it instead.
+Two processes of one node, and a forgotten disk that returns, are in [going-on-by-proof.md](going-on-by-proof.md).

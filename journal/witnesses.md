@@ -11,6 +11,7 @@ That node can look at its replica's term as it forwards the statement, and send 
 **What makes it safe.**
 
 - A replica offers its word only after it has answered a real round, and owes nothing from a recall (R6).
+- Its word names its term and its run, so that of a process which has been succeeded counts for nothing.
 - It takes its word back before any message of a later term leaves, and when it is closed or evicted.
 - The leader takes the word only from a node that makes a majority with it, under the members that Raft
   is using. The applied members were the first choice, and would have been wrong: they can lag two changes behind.

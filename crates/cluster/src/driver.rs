@@ -50,7 +50,11 @@ pub(crate) async fn run(
     while cluster.failure.get().is_none() {
         tokio::select! {
             biased;
-            Some(question) = questions.recv() => question(&host),
+            Some(question) = questions.recv() => {
+                // The process may have been paused, and the host must notice that before it answers.
+                host.step(env.now(), Event::Alarm);
+                question(&host);
+            }
             _ = events.recv_many(&mut batch, BATCH_EVENTS_MAX) => {}
             Some(()) = OptionFuture::from(alarm.as_mut().map(|(_, timer)| timer)) => {
                 alarm = None;
@@ -130,8 +134,8 @@ impl Cluster {
             }
             Effect::Confirmed { partition, round } => self.leading(partition).on_confirmed(round),
             Effect::Partners { partition, nodes } => self.leading(partition).on_partners(nodes),
-            Effect::Witness { partition, term } => match term {
-                Some(term) => drop(self.witnessed.write().insert(partition, term)),
+            Effect::Witness { partition, word } => match word {
+                Some(word) => drop(self.witnessed.write().insert(partition, word)),
                 None => drop(self.witnessed.write().remove(&partition)),
             },
             Effect::Deposed { partition } => {

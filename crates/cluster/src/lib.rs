@@ -31,7 +31,9 @@ use tokio::sync::{Notify, mpsc, oneshot};
 pub use door::LeaderService;
 pub use pace::Pace;
 pub use reshape::{ReshapeError, Shape};
-pub use rookery_partition::{Bar, DiskOrigin, Goal, Members, Refusal, Status, Zones};
+pub use rookery_partition::{
+    Bar, DiskOrigin, Goal, Members, Position, Refusal, Stamp, Status, Zones,
+};
 pub use router::RouteError;
 
 /// How long a node that is stopping waits for its transactions to end before it hands over.
@@ -68,7 +70,6 @@ pub struct Cluster {
     latencies: Arc<LatencyCounter>,
     delays: Arc<Delays>,
     disk: driver::Disk,
-    origin: DiskOrigin,
     format: AtomicU8,
     failure: OnceLock<storage::Error>,
     failing: Notify,
@@ -101,7 +102,6 @@ impl Cluster {
             latencies: Arc::default(),
             delays: Arc::default(),
             disk: disk.clone(),
-            origin,
             format: Format::FIRST.0.into(),
             failure: OnceLock::new(),
             failing: Notify::new(),
@@ -163,6 +163,16 @@ impl Cluster {
         self.tell(Event::Forget { node });
     }
 
+    /// Goes on with the old disk that `node` runs on, likewise on an operator's word.
+    pub fn accept(&self, node: NodeId) {
+        self.tell(Event::Accept { node });
+    }
+
+    /// The partitions here that may lose commits, if the disks of these nodes are given up.
+    pub async fn at_risk_without(&self, nodes: Vec<NodeId>) -> Vec<PartitionId> {
+        self.ask(move |host| host.at_risk_without(&nodes)).await
+    }
+
     /// Bars a disk because another answers to its node's name.
     pub fn note_replaced(&self, node: NodeId) {
         self.tell(Event::Replaced { node });
@@ -177,13 +187,13 @@ impl Cluster {
         self.ask(move |host| host.durable_bar(node)).await
     }
 
-    /// The replicas whose other voters were all forgotten, and the index that made each one's members.
-    pub async fn salvageable(&self) -> Vec<(PartitionId, u64)> {
+    /// The replicas whose other voters were all forgotten, and where each one's members were made.
+    pub async fn salvageable(&self) -> Vec<(PartitionId, Position)> {
         self.ask(|host| host.salvageable()).await
     }
 
-    /// That index, for the latest members that this node knows of each partition.
-    pub async fn members_since(&self, partitions: Vec<PartitionId>) -> Vec<u64> {
+    /// That place, for the latest members that this node knows of each partition.
+    pub async fn members_since(&self, partitions: Vec<PartitionId>) -> Vec<Position> {
         self.ask(|host| partitions.into_iter().map(|it| host.members_since(it)).collect()).await
     }
 
@@ -197,12 +207,12 @@ impl Cluster {
         self.ask(|host| host.held_alone().collect()).await
     }
 
-    /// What the node found when it started.
-    pub fn disk_origin(&self) -> DiskOrigin {
-        self.origin
+    /// Whether the node's disk is known to hold all that it has promised, and could prove that.
+    pub async fn is_current(&self) -> bool {
+        self.ask(|host| host.is_current()).await
     }
 
-    /// Says that the node has all that it should, even if its files began as copies.
+    /// Says that the node has all that it should, whatever its disk began as.
     pub fn note_caught_up(&self) {
         self.tell(Event::CaughtUp);
     }
@@ -223,7 +233,7 @@ impl Cluster {
         leaders
     }
 
-    /// A term after which this node's replica of the partition has so far seen no other.
+    /// The word of this node's replica of the partition that it has so far seen no term after its leader's.
     pub fn witness(&self, partition: PartitionId) -> Option<u64> {
         self.witnessed.read().get(&partition).copied()
     }

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rookery_cluster::{Bar, Cluster, DiskOrigin, Status};
+use rookery_cluster::{Bar, Cluster, Status};
 use rookery_layout::PartitionId;
 use rookery_runtime::format::Format;
 use rookery_runtime::{
@@ -25,6 +25,7 @@ use crate::connections::{ConnectionCounts, Connections};
 use crate::directory::reply;
 use crate::founding::Founder;
 use crate::isolation::Isolation;
+use crate::lost_disks::GivenUp;
 use crate::machine::{Briefing, LastReading, Machine};
 use crate::mirror::Mirror;
 use crate::orders::Calls;
@@ -44,8 +45,10 @@ pub enum Request {
     Room,
     /// `Vec<NodeInfo>`: every node that this one has heard of or waits for.
     Acquaintances,
-    /// `()`, once this node has durably barred those disks.
-    Forget(Vec<NodeId>),
+    /// `Vec<NodeId>`: the nodes that run on old disks, for which a partition here waits.
+    Doubted,
+    /// `Vec<String>`: the databases that may lose commits by it, once this node has durably given those up.
+    Forget(GivenUp),
     /// `()`, once this node's mirror has caught up with the directory.
     CatchUp,
     /// `()`, once it has caught up and destroyed the replicas that the directory disowns.
@@ -66,7 +69,7 @@ pub enum Request {
     Require(Format),
     /// `Vec<(PartitionId, Members)>`, for those of these that this node holds.
     Members(Vec<PartitionId>),
-    /// `Vec<u64>`: for each, the index that made the latest members that this node knows.
+    /// `Vec<Position>`: for each, where the latest members that this node knows were made.
     MembersSince(Vec<PartitionId>),
     /// `UnixMicros`: its wall clock. With the cell's time, if the asker knows it.
     Clock(Option<UnixMicros>),
@@ -116,8 +119,6 @@ pub struct Agent {
     pub probes: Arc<Probes>,
     /// The nodes that the autopilot holds slow, and when it last said so.
     pub slow_nodes: Mutex<(Vec<NodeId>, Moment)>,
-    /// Its files began as copies, and it has not been up since.
-    pub is_on_copy: AtomicBool,
     /// It may have salvaged a partition, in this run or the last, and not told the directory.
     pub may_hold_alone: AtomicBool,
     /// Its former disks that are no partition's members any more, whatever the records say.
@@ -141,7 +142,8 @@ impl Service for Agent {
                 reply(Ok(self.cluster.env().offload(move || machine.room_bytes()).await))
             }
             Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
-            Ok(Request::Forget(nodes)) => reply(self.forget(&nodes).await),
+            Ok(Request::Doubted) => reply(Ok(self.cluster.status().await.doubted)),
+            Ok(Request::Forget(disks)) => reply(self.forget(disks).await),
             Ok(Request::MembersSince(ids)) => reply(Ok(self.cluster.members_since(ids).await)),
             Ok(Request::CatchUp) => reply(self.mirror.catch_up(PATIENCE).await),
             Ok(Request::Sweep) => reply(self.sweep().await),
@@ -173,7 +175,6 @@ impl Agent {
         machine: Arc<dyn Machine>,
     ) -> rookery_storage::Result<Arc<Agent>> {
         let forgotten: BTreeSet<NodeId> = shelf.load(Drawer::Forgotten)?.pop().unwrap_or_default();
-        let is_on_copy = (cluster.disk_origin() == DiskOrigin::Copy).into();
         let founder = Founder::new(&shelf, absent_seeds)?;
         let (forgotten, forgetting) = (Mutex::new(forgotten), Default::default());
         let last_reading =
@@ -192,7 +193,6 @@ impl Agent {
             last_reading,
             probes: Arc::default(),
             slow_nodes: Mutex::default(),
-            is_on_copy,
             may_hold_alone: true.into(),
             rebuilt: Mutex::default(),
             awaited_mirrors: Mutex::default(),
@@ -274,13 +274,12 @@ impl Agent {
 
     pub async fn report(&self) -> Report {
         let status = self.cluster.status().await;
-        let mut waiting_for = match &status.awaited[..] {
-            _ if status.caught_up => self.unmet_duty().await,
-            [] => Some("its replicas to catch up".into()),
-            _ => Some(self.explain_wait(&status)),
+        let mut waiting_for = match self.explain_wait(&status) {
+            None => self.unmet_duty().await,
+            wait => wait,
         };
         if waiting_for.is_none() {
-            waiting_for = self.adopt_files().await.err().map(|error| format!("its disk: {error}"));
+            waiting_for = self.adopt_disk(&status).await;
         }
         let blocked_by = self.blockers(&status);
         let Status { replicas, leaders, holds_directory, .. } = status;
@@ -333,13 +332,16 @@ impl Agent {
         self.cluster.count_stopped_without(alike.map(|node| node.id).collect()).await
     }
 
-    async fn forget(&self, nodes: &[NodeId]) -> Result<()> {
+    async fn forget(&self, disks: GivenUp) -> Result<Vec<String>> {
+        let at_risk = self.databases_at_risk(&disks).await;
+        let GivenUp { gone: nodes, doubted } = &disks;
+        doubted.iter().for_each(|&node| self.cluster.accept(node));
         nodes.iter().for_each(|&node| self.cluster.forget(node));
         for &node in nodes {
             self.await_bar(node, Bar::Forgotten).await?;
         }
         self.change_forgotten(|forgotten| forgotten.extend(nodes)).await?;
-        self.salvage().await
+        self.salvage().await.map(|()| at_risk)
     }
 
     /// A node that is back after all may be given replicas again. It is back once it has lifted its

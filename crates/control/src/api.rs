@@ -456,6 +456,8 @@ pub struct Forgotten {
     /// These go on waiting for the node until they too are told.
     pub not_told: Vec<NodeName>,
     pub risk: String,
+    /// The databases that may have lost commits by this.
+    pub at_risk: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -6,14 +6,16 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rookery_cluster::{Bar, Status};
 use rookery_runtime::{NodeId, NodeInfo};
+use serde::{Deserialize, Serialize};
 
 use crate::agent::{self, Agent, Report, Request};
 use crate::api::AuditEntry;
+use crate::placement::Health;
+use crate::record::PartitionRecord;
 use crate::upkeep::PATIENCE;
 use crate::{Error, Result};
 
@@ -26,6 +28,15 @@ const AUTHOR: &str = "rookery";
 const MAY_BE_CUT_OFF: &str = "This node reaches no majority of its cell, so it may be the one that is \
     cut off: try another, and forget no node that still runs. If the others are really down:";
 
+/// What an operator gives up by forgetting a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// Its disks that do not answer.
+    pub gone: Vec<NodeId>,
+    /// Its disk that does, if partitions wait because that is old: no better one is to be expected.
+    pub doubted: Vec<NodeId>,
+}
+
 pub async fn watch(agent: Arc<Agent>) {
     loop {
         agent.cluster.env().sleep(ROUND_PAUSE).await;
@@ -34,8 +45,8 @@ pub async fn watch(agent: Arc<Agent>) {
                 agent.bar_former_disk(former).await;
             }
         }
-        if agent.is_on_copy.load(Ordering::Relaxed) {
-            // It adopts the files once the node is up, even if nobody asks whether it is.
+        if !agent.cluster.is_current().await {
+            // The disk is adopted once the node is up, even if nobody asks whether it is.
             agent.report().await;
         }
     }
@@ -69,7 +80,7 @@ impl Agent {
         let details = format!(
             "node {name} is back with an empty disk or another, so its former identity {id} is \
              barred. Each of its partitions goes on from the more up-to-date of the other two \
-             logs, in a higher term, unless one of those is lost too or may be old"
+             logs, in a higher term, if both are proved to be current"
         );
         self.note_in_audit_log("BAR", &name, details).await;
         self.cluster.note_replaced(id);
@@ -105,36 +116,87 @@ impl Agent {
         })
     }
 
-    /// For a node that is up. Files that began as copies are then as good as any.
-    pub async fn adopt_files(&self) -> std::io::Result<()> {
-        if self.is_on_copy.load(Ordering::Relaxed) {
-            let machine = self.machine.clone();
-            self.cluster.env().offload(move || machine.adopt_files()).await?;
-            self.cluster.note_caught_up();
-            self.is_on_copy.store(false, Ordering::Relaxed);
+    /// For a node that is otherwise up: whatever its disk began as, it is now as good as any. Returns
+    /// what that still waits for.
+    pub async fn adopt_disk(&self, status: &Status) -> Option<String> {
+        if status.is_current {
+            return None;
         }
-        Ok(())
+        let machine = self.machine.clone();
+        if let Err(error) = self.cluster.env().offload(move || machine.adopt_files()).await {
+            return Some(format!("its disk: {error}"));
+        }
+        self.cluster.note_caught_up();
+        let noted = async {
+            while !self.cluster.is_current().await {
+                self.cluster.env().sleep(POLL_PAUSE).await;
+            }
+        };
+        let noted = self.cluster.env().timeout(PEER_PATIENCE, noted).await;
+        noted.err().map(|_| "its disk, to note that it has caught up".into())
     }
 
-    /// The names of the nodes without which some partition here cannot serve.
+    /// The databases of which this node can tell that they may lose commits with those disks.
+    pub async fn databases_at_risk(&self, GivenUp { gone, doubted }: &GivenUp) -> Vec<String> {
+        let disks = [&gone[..], doubted].concat();
+        let here = BTreeSet::from_iter(self.cluster.at_risk_without(disks).await);
+        // No node is left to speak for a partition that has lost every replica.
+        let health = self.health(BTreeSet::new());
+        let is_lost = |node: &NodeId| gone.contains(node) || health(*node) == Health::Forgotten;
+        let is_at_risk = |it: &PartitionRecord| {
+            here.contains(&it.id)
+                || it.replicas.iter().any(|node| gone.contains(node))
+                    && it.replicas.iter().all(is_lost)
+        };
+        let mut tenants = self.mirror.tenants();
+        tenants.retain(|tenant| tenant.partitions.iter().any(is_at_risk));
+        let listed =
+            BTreeSet::from_iter(tenants.iter().flat_map(|it| &it.partitions).map(|it| it.id));
+        let unlisted = here.difference(&listed).map(|id| match id.is_directory() {
+            true => "(the directory)".to_owned(),
+            false => format!("(partition {})", id.0),
+        });
+        tenants.iter().map(|tenant| tenant.name.to_string()).chain(unlisted).collect()
+    }
+
+    /// The names of the nodes without which, or without whose former disks, some partition here cannot serve.
     pub fn blockers(&self, status: &Status) -> Vec<String> {
         let mirrors = self.awaited_mirrors.lock().clone();
-        self.names(self.absent(&[&status.awaited[..], &status.missed, &mirrors].concat()))
+        let absent = self.absent(&[&status.awaited[..], &status.missed, &mirrors].concat());
+        self.names(absent.into_iter().chain(status.doubted.iter().copied()))
     }
 
-    /// What a node that has not caught up is waiting for.
-    pub fn explain_wait(&self, status: &Status) -> String {
-        let mut text = format!("word from {}", self.describe(&status.awaited));
-        let absent = self.absent(&status.awaited);
+    /// What the node's replicas are waiting for, if anything.
+    pub fn explain_wait(&self, status: &Status) -> Option<String> {
+        let names = |nodes: &[NodeId]| self.names(nodes.iter().copied());
+        if !status.doubted.is_empty() {
+            let doubted = names(&status.doubted);
+            return Some(format!(
+                "the latest disks of node {}, since those that run are copies, and may all lack a commit. {}",
+                doubted.join(" and node "),
+                self.advise(&doubted)
+            ));
+        }
+        // A node that hears no majority cannot know how far behind it is.
+        let awaited = if status.caught_up { &status.missed } else { &status.awaited };
+        if awaited.is_empty() {
+            return (!status.caught_up).then(|| "its replicas to catch up".into());
+        }
+        let mut text = format!("word from {}", self.describe(awaited));
+        let absent = self.absent(awaited);
         if absent.is_empty() {
-            return text;
+            return Some(text);
         }
-        let copies = self.names(status.copies.iter().copied());
-        if !copies.is_empty() {
-            let copies = copies.join(" and node ");
+        if !status.copies.is_empty() {
+            let copies = names(&status.copies).join(" and node ");
             text += &format!(", since the files of node {copies} are copies, and may be old");
+        } else if !status.unproved.is_empty() {
+            let unproved = names(&status.unproved).join(" and node ");
+            text += &format!(
+                ", since nothing proves that node {unproved} restarted on its latest disk"
+            );
         }
-        format!("{text}. {}", self.advise(&self.names(absent)))
+        Some(format!("{text}. {}", self.advise(&self.names(absent))))
     }
 
     /// For a client of a partition that has no leader. Only this cell's nodes are known to be away.

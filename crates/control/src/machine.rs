@@ -48,6 +48,11 @@ pub trait Machine: Send + Sync + 'static {
         Ok(())
     }
 
+    /// How many it has kept in files, since they may hold commits that were given up. It may block.
+    fn replicas_set_aside(&self) -> usize {
+        0
+    }
+
     /// Only for a process that runs many nodes, as the simulator does.
     fn commons(&self) -> Option<&Commons> {
         None

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use rookery_cluster::Position;
 use rookery_layout::PartitionId;
 
 use crate::agent::{Agent, Request};
@@ -62,13 +63,13 @@ impl Agent {
     /// SALVAGE-2.
     async fn without_later_members(
         &self,
-        candidates: Vec<(PartitionId, u64)>,
+        candidates: Vec<(PartitionId, Position)>,
     ) -> Result<BTreeSet<PartitionId>> {
         let mut partitions = BTreeSet::from_iter(candidates.iter().map(|&(id, _)| id));
         let request = Request::MembersSince(candidates.iter().map(|&(id, _)| id).collect());
         let (mut silent, health) = (self.roster(), self.health(BTreeSet::new()));
         silent.retain(|node| health(node.id) != Health::Forgotten);
-        for (node, answer) in self.ask_all::<Vec<u64>>(&request, PATIENCE).await {
+        for (node, answer) in self.ask_all::<Vec<Position>>(&request, PATIENCE).await {
             silent.retain(|member| member.name != node.name);
             for (&(partition, ours), theirs) in candidates.iter().zip(answer?) {
                 if theirs > ours {

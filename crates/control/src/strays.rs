@@ -144,7 +144,7 @@ impl Agent {
 /// The latest list of each partition.
 fn latest(lists: impl Iterator<Item = (PartitionId, Members)>) -> Lists {
     let mut lists = Vec::from_iter(lists);
-    lists.sort_by_key(|(partition, members)| (*partition, std::cmp::Reverse(members.since)));
+    lists.sort_by_key(|(partition, members)| (*partition, std::cmp::Reverse(members.made_at())));
     lists.dedup_by_key(|(partition, _)| *partition);
     lists
 }

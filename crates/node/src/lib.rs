@@ -21,6 +21,7 @@ mod network;
 mod node;
 mod port;
 mod process;
+mod proof;
 mod scheduler;
 mod server;
 mod shared_ports;

@@ -115,6 +115,11 @@ impl Machine for RealMachine {
         self.data_dir.adopt_files()
     }
 
+    fn replicas_set_aside(&self) -> usize {
+        let files = self.data_dir.path().join(rookery_storage::SET_ASIDE_REPLICAS).read_dir();
+        files.map_or(0, Iterator::count)
+    }
+
     fn cpu_time(&self) -> Duration {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }

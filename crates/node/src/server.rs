@@ -83,6 +83,7 @@ impl Server {
             origin,
             storage: Storage { log, store, scrubber, gauge, cache_bytes },
         } = open(&directory, &config, &credentials, cores, memory_bytes)?;
+        let (log, origin) = crate::proof::check(&directory, id, log, origin)?;
         let resources = Resources { cores, memory_bytes, cache_bytes, is_fair: config.fair_shares };
         let (keyring, certificates) =
             (credentials.keyring.clone(), credentials.certificates.clone());

@@ -40,9 +40,9 @@ impl Applier<'_> {
                 let orphans = self.state.staged.iter().filter(|(_, pinned)| !**pinned);
                 self.unstage(&orphans.map(|(&run, _)| run).collect::<Vec<_>>());
             }
-            if entry.get_entry_type() != raft::eraftpb::EntryType::EntryNormal {
-                self.state.members.follow(entry);
-            } else if !entry.data.is_empty() {
+            self.state.members.follow(entry);
+            let is_normal = entry.get_entry_type() == raft::eraftpb::EntryType::EntryNormal;
+            if is_normal && !entry.data.is_empty() {
                 let command = decode(&entry.data, "an entry", self.partition)?;
                 if matches!(&command, Command::Commit(commit) if commit.changes_content()) {
                     self.state.revision = revision_after(entry);

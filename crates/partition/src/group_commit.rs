@@ -11,7 +11,7 @@ use rookery_runtime::Moment;
 use rookery_storage::LogWrite;
 
 use crate::job::Work;
-use crate::{Effect, Job, Part};
+use crate::{Effect, Job, Part, Stamp};
 
 /// On a disk that flushes faster than this, a timer would cost more than a second flush.
 const LINGERING_FLUSHES: std::ops::Range<Duration> =
@@ -46,6 +46,10 @@ pub(crate) struct GroupCommit {
     /// Of the entries in `waiting`, and in the write in flight.
     waiting_bytes: usize,
     writing_bytes: usize,
+    /// Of the next write, of the one in flight, and of the last that is durable.
+    pub stamp: Stamp,
+    writing_stamp: Stamp,
+    pub durable_stamp: Stamp,
 }
 
 impl GroupCommit {
@@ -108,6 +112,9 @@ impl GroupCommit {
     pub fn start(&mut self, now: Moment) -> Option<Effect> {
         self.deadline().filter(|&due| due <= now)?;
         self.started += 1;
+        self.stamp.advance(self.started);
+        self.writing_stamp = self.stamp;
+        self.waiting.push(self.stamp.write());
         (self.writing_since, self.due) = (Some(now), None);
         self.writing_bytes = std::mem::take(&mut self.waiting_bytes);
         self.writing_for = std::mem::take(&mut self.waiting_for);
@@ -117,10 +124,21 @@ impl GroupCommit {
     pub fn finish(&mut self, now: Moment) -> Vec<PartitionId> {
         let took = now - self.writing_since.take().expect("a write was started");
         (self.durable, self.flush) = (self.started, (self.flush * 3 + took) / 4);
-        self.writing_bytes = 0;
+        (self.writing_bytes, self.durable_stamp) = (0, self.writing_stamp);
         self.slow_writes_in_a_row =
             if took >= CRAWLING_WRITE_MIN { self.slow_writes_in_a_row + 1 } else { 0 };
         std::mem::take(&mut self.writing_for)
+    }
+
+    /// Whether the disk has the number of this run (RUN-1). The first needs none.
+    pub fn has_run(&self) -> bool {
+        self.stamp.run.number == self.durable_stamp.run.number
+    }
+
+    /// The latest write that shows this run's disk to be current, or zero.
+    pub fn marked_write(&self) -> u64 {
+        let Stamp { run, is_current, mark, .. } = self.durable_stamp;
+        if is_current && self.stamp.is_current && run == self.stamp.run { mark.write } else { 0 }
     }
 
     pub fn crawls(&self) -> bool {

@@ -6,17 +6,18 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use rookery_layout::PartitionId;
-use rookery_runtime::NodeId;
+use rookery_runtime::{NodeId, format};
 use rookery_storage::{
     self as storage, Entry, GroupId, Log, LogWrite, Order, Reach, Store, StoreBatch, StoreWrite,
 };
+use serde::Serialize;
 use serde_bytes::ByteBuf;
 
 use crate::apply::Applier;
 use crate::message::Chunk;
 use crate::record::Record;
 use crate::state::{Generation, Prefix};
-use crate::{Members, State, View};
+use crate::{Members, Position, State, View};
 
 /// The most that one job reads from the log.
 pub(crate) const READ_BYTES_MAX: usize = 1 << 20;
@@ -44,6 +45,7 @@ pub(crate) enum Work {
     Install(Box<Installation>),
     /// Replicas as they are, and the members that each is to go on with.
     Salvage(Vec<(PartitionId, Record, Members)>),
+    SetAside(PartitionId, Box<Record>),
 }
 
 pub(crate) enum Outcome {
@@ -54,6 +56,8 @@ pub(crate) enum Outcome {
     Loaded(PartitionId, Box<(State, Vec<Entry>)>),
     Erased(PartitionId),
     Salvaged(Vec<(PartitionId, Members)>),
+    /// With the term of the last entry.
+    SetAside(PartitionId, u64),
     EntriesRead(PartitionId, Vec<Entry>),
     ChunkRead {
         partition: PartitionId,
@@ -133,6 +137,7 @@ impl Job {
                 Outcome::ChunkRead { partition: view.partition, chunk, to }
             }
             Work::Salvage(replicas) => salvage(replicas, log, store)?,
+            Work::SetAside(partition, record) => set_aside(partition, &record, log, store)?,
             Work::Install(installation) => install(*installation, store)?,
         }))
     }
@@ -215,6 +220,53 @@ fn salvage(
         lists.push((partition, members));
     }
     store.flush().map(|()| Outcome::Salvaged(lists))
+}
+
+/// What the file of a replica that was set aside consists of, each after its length in eight bytes.
+#[derive(Serialize)]
+enum Remnant<'a> {
+    Record(&'a Record),
+    Entry { at: Position, kind: i32, data: &'a serde_bytes::Bytes },
+    Row { key: &'a serde_bytes::Bytes, value: &'a serde_bytes::Bytes },
+}
+
+/// ASIDE-1. The log is read first, so that whatever is truncated meanwhile is among the rows.
+fn set_aside(
+    partition: PartitionId,
+    record: &Record,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Outcome> {
+    let Position { term, index } = record.last();
+    store.set_aside(&format!("{}-{term}-{index}", partition.0), &mut |file| {
+        let mut keep = |remnant: Remnant| {
+            let bytes = format::encode(&remnant);
+            file.write_all(&(bytes.len() as u64).to_le_bytes())
+                .and_then(|()| file.write_all(&bytes))
+        };
+        keep(Remnant::Record(record))?;
+        let mut next = record.truncated.index + 1;
+        while next <= index {
+            let entries = log.entries(GroupId(partition.0), next..index + 1, READ_BYTES_MAX)?;
+            next += entries.as_ref().map_or(1, |entries| entries.len() as u64);
+            for entry in entries.iter().flatten() {
+                let at = Position { term: entry.term, index: entry.index };
+                keep(Remnant::Entry {
+                    at,
+                    kind: entry.entry_type as i32,
+                    data: entry.data[..].into(),
+                })?;
+            }
+        }
+        let (prefix, mut kept) = (Prefix::partition(partition), Ok(()));
+        let (keys, reach) = (prefix.bytes()..&prefix.end()[..], Reach::DiskInPassing);
+        store.snapshot().scan(keys, Order::Ascending, reach, &mut |key, value| {
+            kept = keep(Remnant::Row { key: key.into(), value: value.into() });
+            if kept.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(kept?)
+    })?;
+    Ok(Outcome::SetAside(partition, term))
 }
 
 fn read_chunk(view: &View, start: ByteBuf) -> storage::Result<Chunk> {

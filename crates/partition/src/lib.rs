@@ -13,7 +13,8 @@
 //! - **Reads are confirmed outside the log** (`replica::confirming`), in messages that share one
 //!   envelope with everything else bound for the same node (`outbox`).
 //! - **A restarted node trusts nothing on its disk** until its peers have told it what it once
-//!   promised (`recall`), or the disks that cannot answer are barred (`bars`).
+//!   promised (`recall`), or the disks that cannot answer are barred (`bars`) and the rest are
+//!   proved to be current (`runs`).
 //!
 //! Members change one at a time, and never so that a partition becomes less safe (`goal`).
 //!
@@ -36,6 +37,7 @@ mod recall;
 mod record;
 mod replica;
 mod round_trip;
+mod runs;
 mod shadow;
 mod state;
 mod survey;
@@ -52,8 +54,9 @@ pub use members::{MemberChange, Members, Swap};
 pub use message::Envelope;
 pub use recall::DiskOrigin;
 pub use record::{Position, RecordSummary};
+pub use runs::Stamp;
 pub use shadow::{ShadowStep, Shadowing};
 pub use state::State;
-pub use survey::{Survey, state_at_rest};
+pub use survey::{Survey, is_partition, state_at_rest};
 pub use view::{Space, View};
 pub use zones::{Refusal, Zones};

@@ -11,6 +11,7 @@ use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::recall::TERM_LEAP;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Members {
@@ -19,7 +20,7 @@ pub struct Members {
     pub learners: Vec<NodeId>,
     /// Both of its nodes are among the voters.
     pub swap: Option<Swap>,
-    /// The log index that made this list. Lists are committed, so a higher one is a later one.
+    /// The index of the committed entry that made this list, or that renewed it after a leap.
     pub since: u64,
     /// The term of that entry.
     pub since_term: u64,
@@ -88,7 +89,8 @@ impl Members {
         self.voters_without(self.swap.map(|swap| swap.leaving)).collect()
     }
 
-    pub(crate) fn made_at(&self) -> Position {
+    /// Of two lists, the later is the one for which this is greater, even if their logs have parted (P14).
+    pub fn made_at(&self) -> Position {
         Position { term: self.since_term, index: self.since }
     }
 
@@ -102,13 +104,28 @@ impl Members {
             && self.swap.is_none_or(|swap| holds_without(Some(swap.joining)))
     }
 
+    /// Whether the voters that pass `test` may have committed something without any of the others.
+    pub(crate) fn may_have_sufficed(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        let absentees = [self.swap.map(|it| it.leaving), self.swap.map(|it| it.joining)];
+        absentees.into_iter().any(|absent| {
+            let voters = self.voters_without(absent);
+            voters.clone().filter(|&voter| test(voter)).count() > voters.count() / 2
+        })
+    }
+
     fn voters_without(&self, absent: Option<NodeId>) -> impl Iterator<Item = NodeId> + Clone {
         self.voters.iter().copied().filter(move |&voter| Some(voter) != absent)
     }
 
     /// Follows a committed entry, and returns its change if it holds one that is new to this list.
     pub(crate) fn follow(&mut self, entry: &Entry) -> Option<MemberChange> {
-        if entry.get_entry_type() != EntryType::EntryConfChangeV2 || entry.index <= self.since {
+        if entry.index <= self.since {
+            return None;
+        }
+        if entry.get_entry_type() != EntryType::EntryConfChangeV2 {
+            if entry.term >= self.since_term + TERM_LEAP {
+                (self.since, self.since_term) = (entry.index, entry.term); // P14
+            }
             return None;
         }
         let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader encoded it");

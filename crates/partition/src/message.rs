@@ -6,19 +6,21 @@ use bytes::Bytes;
 use protobuf::ProtobufEnum;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use rookery_layout::PartitionId;
+use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::bars::{Bars, Digest};
 use crate::peers::Incarnation;
-use crate::recall::Promise;
+use crate::recall::{Disk, Promise};
 use crate::record::Record;
 use crate::round_trip::Timestamps;
+use crate::runs::{Run, Sighting};
 use crate::{Members, Position, State};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
-    pub(crate) from: Incarnation,
+    pub(crate) from: Run,
     /// What was said to an earlier run of a node assumes a disk that it may no longer have.
     pub(crate) to: Incarnation,
     /// The sender's, unless the receiver is known to have the same (BAR-2).
@@ -39,20 +41,29 @@ pub(crate) enum Message {
         bars: Option<Digest>,
         /// The next pulse will be sent by then.
         next_within: Duration,
+        /// Of this run's latest mark, or zero (RUN-6).
+        write: u64,
+    },
+    /// The sender knows another run of the receiver's node, with this number (RUN-2).
+    Succeeded {
+        by: u64,
     },
     /// Asks for the receiver's promises for `partitions`, and with `inventory`, for all others of
     /// which the sender is a member.
     Recall {
         partitions: Vec<PartitionId>,
         inventory: bool,
+        /// Of the sender's disk. If so, no earlier run that could still be heeded is alive (RUN-2).
+        is_current: bool,
     },
     Recalled {
         promises: Vec<(PartitionId, Promise)>,
         inventory: bool,
         /// Of the bars on the sender's disk.
         bars: Digest,
-        /// Whether that disk is known to be a copy.
-        is_copy: bool,
+        disk: Disk,
+        /// Of the receiver, and of the members that the promises name.
+        sightings: Vec<(NodeId, Sighting)>,
     },
     /// From the first voter of a new partition to the others.
     Create {
@@ -142,13 +153,24 @@ impl RaftMessage {
             .contains(&self.kind)
     }
 
-    /// Whether it shows that the leader's log lacks something that `record` has as committed (P12).
-    pub fn contradicts(&self, record: &Record) -> bool {
+    /// The places that an append shows the leader's log to have.
+    fn appended(&self) -> impl Iterator<Item = Position> {
         let is_append = self.kind == MessageType::MsgAppend.value();
         let entries = self.entries.iter().zip(self.log.index.saturating_add(1)..=u64::MAX);
         let entries = entries.map(|(&(term, ..), index)| Position { term, index });
-        let appended = is_append.then_some(self.log).into_iter().chain(entries);
-        let mut positions = appended.chain(self.snapshot.as_ref().map(|it| it.0));
+        is_append.then_some(self.log).into_iter().chain(entries)
+    }
+
+    /// Whether it would cost the replica of `record` what may be the last copy of a commit (ASIDE-1).
+    pub fn displaces(&self, record: &Record) -> bool {
+        let overwritten = self.appended().filter(|it| it.index <= record.last_index);
+        let mut positions = overwritten.chain(self.snapshot.as_ref().map(|it| it.0));
+        self.term >= record.term && positions.any(|it| record.may_hold_more_than(it))
+    }
+
+    /// Whether it shows that the leader's log lacks something that `record` has as committed (P12).
+    pub fn contradicts(&self, record: &Record) -> bool {
+        let mut positions = self.appended().chain(self.snapshot.as_ref().map(|it| it.0));
         self.term >= record.term && positions.any(|it| record.has_committed_other_than(it))
     }
 

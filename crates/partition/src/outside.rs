@@ -92,21 +92,42 @@ impl Outside {
 
     fn post(&mut self, to: NodeId) {
         let (messages, timestamps) = (self.outbox.take(to), self.peers.stamp(to, self.now));
+        if !self.log.has_run() {
+            return;
+        }
         let bars = (self.peers.bars(to) != self.bars_digest).then(|| self.bars.clone());
-        let (from, receiver) = (self.incarnation, self.peers.incarnation(to));
+        let (from, receiver) = (self.log.stamp.run, self.peers.incarnation(to));
         let envelope = Envelope { from, to: receiver, bars, timestamps, messages };
         self.effects.push(Effect::Send { to, envelope });
+    }
+
+    /// Tells a run of `node` that it has been succeeded. The outbox holds what is for its successor.
+    pub fn refuse(&mut self, node: NodeId, run: Incarnation, by: u64) {
+        let (from, messages) = (self.log.stamp.run, vec![Message::Succeeded { by }]);
+        let envelope =
+            Envelope { from, to: run, bars: None, timestamps: Default::default(), messages };
+        self.effects.push(Effect::Send { to: node, envelope });
+    }
+
+    /// Becomes a run that has yet to meet any peer.
+    pub fn reincarnate(&mut self) {
+        self.incarnation = Incarnation(self.draw() | 1);
+        (self.peers, self.outbox) = Default::default();
     }
 
     pub fn run(&mut self, work: Work) {
         self.effects.push(Effect::Run(Job(work)));
     }
 
-    /// Between `duration` and twice that.
-    pub fn jitter(&mut self, duration: Duration) -> Duration {
+    fn draw(&mut self) -> u64 {
         self.random ^= self.random << 13;
         self.random ^= self.random >> 7;
         self.random ^= self.random << 17;
-        duration + duration * (self.random % 1024) as u32 / 1024
+        self.random
+    }
+
+    /// Between `duration` and twice that.
+    pub fn jitter(&mut self, duration: Duration) -> Duration {
+        duration + duration * (self.draw() % 1024) as u32 / 1024
     }
 }

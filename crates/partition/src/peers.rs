@@ -21,10 +21,18 @@ const LATENESS_MAX: Duration = Duration::from_millis(600);
 /// A peer that stays silent for this long is dropped from the table, which bounds it.
 const MEMORY: Duration = Duration::from_secs(300);
 
-/// One run of a node's process, drawn at random. Runs cannot be counted, since the counter would
-/// be on a disk that may be old.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// One run of a node's process, drawn at random. Its number alone would not tell it apart, since that
+/// comes from a disk that may be old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Incarnation(pub u64);
+
+impl Incarnation {
+    /// How this run says that it has seen no term after `term`. A request that carries it may come by
+    /// any process that answers to the node's id, and only the run that the leader heeds must count.
+    pub fn witness(self, term: u64) -> u64 {
+        term ^ (self.0 >> 32)
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Peers(BTreeMap<NodeId, Peer>);
@@ -53,6 +61,13 @@ impl Peers {
         }
         (peer.heard_at, peer.heard) = (now, true);
         restarted
+    }
+
+    /// Nothing is known of the peer's next run until it is heard.
+    pub fn end_run(&mut self, node: NodeId) {
+        if let Some(peer) = self.0.get_mut(&node) {
+            *peer = Peer { heard_at: peer.heard_at, ..Peer::default() };
+        }
     }
 
     pub fn pulse(&mut self, node: NodeId, hears_us: bool, fit: bool, quick: bool) {

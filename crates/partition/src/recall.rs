@@ -21,16 +21,21 @@
 //! own disk is never enough, since it may have been lifted after that disk was copied.
 //!
 //! P8. An operator has told this very run to forget the member.
-//! P9. The member was forgotten earlier, and another member has reported with the same bar.
-//! P10. Another disk has taken the member's name, a majority of the voters remain and have reported
-//!     with the same bar, and none of them runs on files that are known to be copies. An old disk
-//!     that shows no sign of it, beside an empty one, makes two losses.
+//! P9. The member was forgotten earlier, another member has reported with the same bar, and one of
+//!     the two had that from the operator. Any node passes bars on, even to two replicas whose list
+//!     was left long ago, and the barred disk may have been their only link to the later ones.
+//! P10. Another disk has taken the member's name, or it was forgotten. A majority of the voters remain
+//!     and have reported with the same bar, and each of them is known to be current (see `runs`).
 //!
 //! A forgotten disk may hold commits that the others have lost, and may turn up again:
 //!
-//! P11. A voter that goes on without word from a forgotten voter leaps beyond any term that the other
-//!     can have reached. So its new entries are not mistaken for the lost ones, and beat them in elections.
-//! P12. A replica whose commits a leader contradicts is erased, and then rebuilt like a new one.
+//! P11. A voter that goes on without proof, on an operator's word, leaps beyond any term that the lost
+//!     disks can have reached. So its new entries are not mistaken for the lost ones, and beat them in elections.
+//! P12. A replica whose commits a leader contradicts is set aside, and then rebuilt like a new one.
+//! P13. Where the voters whose disks are known to be old make a majority, each waits until that is no
+//!     longer so, or an operator has accepted those disks.
+//! P14. The first commit after a leap renews the list of members, and lists are ordered by term first.
+//!     So a list that only the lost disks had is the earlier, and its holders give way.
 //!
 //! The questions for all partitions go to each peer in one message, and are answered from records
 //! without loading a replica. One that turns out to be up to date is never woken.
@@ -47,21 +52,43 @@ use serde::{Deserialize, Serialize};
 
 use crate::bars::{Bar, Bars};
 use crate::record::{Record, Standing};
+use crate::runs::{Mark, Sightings};
 use crate::{Members, Position};
 
-/// P11. Terms have 25 bits, and one leap is taken at each restart until the voter is back or replaced.
+/// P11. Terms have 25 bits, and about one leap is taken for each word of an operator.
 pub(crate) const TERM_LEAP: u64 = 1 << 10;
 
 /// What a node can tell about its disk when it starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DiskOrigin {
     /// This very process made the node's identity, so it has no earlier promises to recall.
     New,
+    /// It is the one that the node last ran on, by the word of something that is not on its volume.
+    Proved,
     /// It seems to be the one that the node last ran on. It may be old all the same.
     LastUsed,
-    /// Its files are copies, and the node has not caught up since they were made.
+    /// Its files are copies or were put back, and the node has not caught up since.
     Copy,
 }
+
+/// What a run has found on its disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Disk {
+    pub origin: DiskOrigin,
+    pub began: Mark,
+}
+
+/// Whether a disk, or one replica on it, holds all that it has promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trust {
+    Current,
+    Unproved,
+    Old,
+}
+
+/// The nodes that an operator has told this disk to forget, each with the highest term that it then
+/// shared with them (P9, P11).
+pub(crate) type Told = BTreeMap<NodeId, u64>;
 
 /// What one replica remembers. The default is the answer of a node that never had one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,6 +98,10 @@ pub(crate) struct Promise {
     pub last: Position,
     pub members: Members,
     pub vouches: bool,
+    /// The replica has recalled and owes nothing, whatever the rest of its disk is.
+    pub is_current: bool,
+    /// Of those members.
+    pub told: Told,
 }
 
 impl From<&Record> for Promise {
@@ -80,7 +111,7 @@ impl From<&Record> for Promise {
             term: record.term,
             last: record.last(),
             members: record.members.clone(),
-            vouches: false,
+            ..Promise::default()
         }
     }
 }
@@ -93,19 +124,14 @@ pub(crate) struct Recollection {
     /// The end of each log that was reported.
     pub logs: Vec<(NodeId, Position)>,
     vouched: bool,
+    /// The reporters whose replicas are current.
+    current: BTreeSet<NodeId>,
+    told: Told,
 }
 
 impl Recollection {
     pub fn has_heard(&self, node: NodeId) -> bool {
         self.logs.iter().any(|&(reporter, _)| reporter == node)
-    }
-
-    /// P11.
-    pub fn passes_over_forgotten(&self, me: NodeId, bars: &Bars) -> bool {
-        let is_passed_over =
-            |&it: &NodeId| bars.on(it) == Some(Bar::Forgotten) && !self.has_heard(it);
-        let voters = &self.members.voters;
-        !self.vouched && voters.contains(&me) && voters.iter().any(is_passed_over)
     }
 }
 
@@ -115,8 +141,12 @@ pub(crate) struct Recall {
     open: BTreeMap<PartitionId, Recollection>,
     /// Nodes that an operator has told this run to forget (P8).
     pub forgotten: BTreeSet<NodeId>,
-    /// The nodes, this one too, whose origin was [`DiskOrigin::Copy`] when they last reported (P10).
-    pub copies: BTreeSet<NodeId>,
+    /// Nodes whose present runs an operator has told this one to go on with, on old disks (P13).
+    pub accepted: BTreeSet<NodeId>,
+    pub told: Told,
+    /// Of this node, and of each other as it last reported.
+    disks: BTreeMap<NodeId, Disk>,
+    pub sightings: Sightings,
     /// Peers that have yet to list the partitions that they share with us. That finds replicas
     /// which an old disk never held, and those that fell behind while we were cut off.
     pub inventories: BTreeSet<NodeId>,
@@ -127,13 +157,123 @@ pub(crate) struct Recall {
 }
 
 impl Recall {
-    pub fn new(me: NodeId) -> Recall {
-        let (open, forgotten, copies, inventories, referrals) = Default::default();
-        Recall { me, open, forgotten, copies, inventories, referrals, last_canvassed: me }
+    pub fn new(me: NodeId, sightings: Sightings, told: Told) -> Recall {
+        let (open, forgotten, accepted, disks, inventories, referrals) = Default::default();
+        let last_canvassed = me;
+        Recall {
+            me,
+            open,
+            forgotten,
+            accepted,
+            told,
+            disks,
+            sightings,
+            inventories,
+            referrals,
+            last_canvassed,
+        }
     }
 
-    pub fn note_origin(&mut self, node: NodeId, is_copy: bool) {
-        _ = if is_copy { self.copies.insert(node) } else { self.copies.remove(&node) };
+    pub fn note_disk(&mut self, node: NodeId, disk: Disk) {
+        self.disks.insert(node, disk);
+    }
+
+    /// This node's own.
+    pub fn disk(&self) -> Disk {
+        self.disks[&self.me]
+    }
+
+    /// RUN-6.
+    pub fn trust(&self, node: NodeId) -> Trust {
+        let Some(&Disk { origin, began }) = self.disks.get(&node) else { return Trust::Unproved };
+        match origin {
+            _ if self.sightings.get(node).is_some_and(|it| began < it.earlier) => Trust::Old,
+            DiskOrigin::New | DiskOrigin::Proved => Trust::Current,
+            DiskOrigin::LastUsed => Trust::Unproved,
+            DiskOrigin::Copy => Trust::Old,
+        }
+    }
+
+    /// In the replica of a member, unless that has yet to report.
+    fn trust_in(&self, node: NodeId, recollection: &Recollection) -> Option<Trust> {
+        let has_spoken = node == self.me || recollection.has_heard(node);
+        let is_current = recollection.current.contains(&node);
+        has_spoken.then(|| if is_current { Trust::Current } else { self.trust(node) })
+    }
+
+    /// Whether those that have spoken are sure to hold every commit between them (P10).
+    fn has_proof(&self, recollection: &Recollection) -> bool {
+        let (members, trust) = (&recollection.members, |it| self.trust_in(it, recollection));
+        members.majority(|voter| trust(voter).is_some())
+            && members.all().filter_map(trust).all(|it| it == Trust::Current)
+    }
+
+    fn is_old(&self, node: NodeId, recollection: &Recollection) -> bool {
+        self.trust_in(node, recollection) == Some(Trust::Old)
+    }
+
+    /// The voters whose old disks keep a replica waiting (P13).
+    fn doubted(&self, recollection: &Recollection) -> impl Iterator<Item = NodeId> {
+        let members = &recollection.members;
+        let is_doubted = move |it| self.is_old(it, recollection) && !self.accepted.contains(&it);
+        let waits = !recollection.vouched
+            && members.contains(self.me)
+            && members.may_have_sufficed(is_doubted);
+        members.voters.iter().copied().filter(move |&voter| waits && is_doubted(voter))
+    }
+
+    pub fn all_doubted(&self) -> BTreeSet<NodeId> {
+        self.open.values().flat_map(|it| self.doubted(it)).collect()
+    }
+
+    /// The members with this `trust` of the partitions that wait for a barred disk.
+    pub fn beside_barred(&self, trust: Trust, bars: &Bars) -> BTreeSet<NodeId> {
+        let mut nodes = BTreeSet::new();
+        for it in self.open.values() {
+            if self.awaited(it, bars).any(|node| bars.on(node).is_some()) {
+                nodes.extend(
+                    it.members.all().filter(|&node| self.trust_in(node, it) == Some(trust)),
+                );
+            }
+        }
+        nodes
+    }
+
+    /// Whether the replica here may have lost something, and has yet to find out.
+    pub fn is_unsure_of(&self, partition: PartitionId) -> bool {
+        self.is_open(partition) && self.trust(self.me) != Trust::Current
+    }
+
+    /// The term that a replica which is at `term` must leap to, or zero (P11).
+    pub fn leap(&self, recollection: &Recollection, term: u64, bars: &Bars) -> u64 {
+        let (members, beyond) = (&recollection.members, term.max(recollection.term) + TERM_LEAP);
+        if recollection.vouched
+            || !members.voters.contains(&self.me)
+            || self.has_proof(recollection)
+        {
+            return 0;
+        }
+        if members.may_have_sufficed(|voter| self.is_old(voter, recollection)) {
+            return beyond;
+        }
+        let is_passed_over =
+            |&it: &NodeId| bars.on(it) == Some(Bar::Forgotten) && !recollection.has_heard(it);
+        // An earlier word fixes where the leap ends, so that no number of restarts uses up the terms.
+        let end = |node| match self.told_term(node, recollection) {
+            Some(told) if !self.forgotten.contains(&node) => told + TERM_LEAP,
+            _ => beyond,
+        };
+        members.voters.iter().copied().filter(is_passed_over).map(end).max().unwrap_or(0)
+    }
+
+    fn told_term(&self, node: NodeId, recollection: &Recollection) -> Option<u64> {
+        self.told.get(&node).max(recollection.told.get(&node)).copied()
+    }
+
+    /// The highest term that was reported of the partitions of `node`.
+    pub fn term_shared_with(&self, node: NodeId) -> u64 {
+        let shared = self.open.values().filter(|it| it.members.contains(node));
+        shared.map(|it| it.term).max().unwrap_or(0)
     }
 
     /// The members that a replica must still hear from (P1).
@@ -150,14 +290,11 @@ impl Recall {
     /// P8 to P10. Every report in `recollection` came with the same bar on `node` (BAR-3).
     fn is_excused(&self, node: NodeId, recollection: &Recollection, bars: &Bars) -> bool {
         let members = &recollection.members;
-        let has_spoken = |member| member == self.me || recollection.has_heard(member);
+        let is_told = self.told_term(node, recollection).is_some();
         match bars.on(node) {
             _ if self.forgotten.contains(&node) => true,
-            Some(Bar::Forgotten) => members.all().any(|member| recollection.has_heard(member)),
-            Some(Bar::Replaced) => {
-                members.majority(has_spoken)
-                    && !members.all().any(|it| has_spoken(it) && self.copies.contains(&it))
-            }
+            Some(Bar::Forgotten) if is_told => members.all().any(|it| recollection.has_heard(it)),
+            Some(Bar::Forgotten | Bar::Replaced) => self.has_proof(recollection),
             Some(Bar::Lifted) | None => false,
         }
     }
@@ -190,7 +327,9 @@ impl Recall {
     /// and lack what only that one held, so they are asked for again.
     pub fn adopt(&mut self, partition: PartitionId, members: Members) {
         let recollection = self.open.get_mut(&partition);
-        if let Some(recollection) = recollection.filter(|it| it.members.since < members.since) {
+        if let Some(recollection) =
+            recollection.filter(|it| it.members.made_at() < members.made_at())
+        {
             *recollection =
                 Recollection { members, term: recollection.term, ..Recollection::default() };
         }
@@ -205,9 +344,9 @@ impl Recall {
         self.open.contains_key(&partition)
     }
 
-    /// The index that made the latest list of members that has been reported, or zero.
-    pub fn members_since(&self, partition: PartitionId) -> u64 {
-        self.open.get(&partition).map_or(0, |recollection| recollection.members.since)
+    /// Where the latest list of members that has been reported was made, or zero.
+    pub fn members_since(&self, partition: PartitionId) -> Position {
+        self.open.get(&partition).map(|it| it.members.made_at()).unwrap_or_default()
     }
 
     pub fn is_done(&self) -> bool {
@@ -219,11 +358,17 @@ impl Recall {
         if promise.members.since == 0 && !recollection.members.contains(from) {
             return;
         }
-        if promise.members.since > recollection.members.since {
+        if promise.members.made_at() > recollection.members.made_at() {
             recollection.members = promise.members;
         }
         recollection.term = recollection.term.max(promise.term);
         recollection.vouched |= promise.vouches;
+        let current = &mut recollection.current;
+        _ = if promise.is_current { current.insert(from) } else { current.remove(&from) };
+        for (node, term) in promise.told {
+            let known = recollection.told.entry(node).or_default();
+            *known = term.max(*known);
+        }
         // A later list may excuse a member, and the reporter's later log stands in for that one's.
         recollection.logs.retain(|&(reporter, log)| reporter != from || log > promise.last);
         if !recollection.has_heard(from) {
@@ -241,13 +386,26 @@ impl Recall {
     /// Forgets the reports on the partitions of `node`, which were made before it was barred (BAR-3).
     pub fn void_reports_about(&mut self, node: NodeId) {
         let shared = self.open.values_mut().filter(|it| it.members.contains(node));
-        shared.for_each(|recollection| recollection.logs.clear());
+        for recollection in shared {
+            recollection.logs.clear();
+            recollection.told.remove(&node);
+        }
+    }
+
+    /// Forgets the reports that were made to a run which has been succeeded (RUN-3).
+    pub fn void_all_reports(&mut self) {
+        for recollection in self.open.values_mut() {
+            recollection.logs.clear();
+            recollection.vouched = false;
+        }
     }
 
     /// Takes the partitions that wait for nobody.
     pub fn take_finished(&mut self, bars: &Bars) -> Vec<(PartitionId, Recollection)> {
         let mut open = std::mem::take(&mut self.open);
-        let finished = open.extract_if(.., |_, it| self.awaited(it, bars).next().is_none());
+        let finished = open.extract_if(.., |_, it| {
+            self.awaited(it, bars).chain(self.doubted(it)).next().is_none()
+        });
         let finished = finished.collect();
         self.open = open;
         finished
@@ -272,7 +430,9 @@ impl Recall {
     /// What the model tells nodes apart by.
     #[cfg(test)]
     pub fn describe(&self) -> String {
-        format!("{:?}", (&self.open, &self.forgotten, &self.copies))
+        let trust = Vec::from_iter(self.disks.keys().map(|&node| (node, self.trust(node))));
+        let trust = if self.open.is_empty() { vec![(self.me, self.trust(self.me))] } else { trust };
+        format!("{:?}", (&self.open, &self.forgotten, &self.accepted, &self.told, trust))
     }
 
     /// What is still to be asked of each node.

@@ -7,6 +7,7 @@ use rookery_storage::{GroupId, LogWrite};
 use serde::{Deserialize, Serialize};
 
 use crate::Members;
+use crate::recall::TERM_LEAP;
 
 /// A place in a log. The order is the one in which Raft compares logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -124,6 +125,20 @@ impl Record {
                 Some(own) => own != entry,
                 None => entry.index < self.truncated.index && entry.term > self.truncated.term,
             }
+    }
+
+    /// Whether a log that has `entry` may lack commits that this one holds. The leap began from the
+    /// terms of other replicas, which may have been behind this one's, so half of it is enough.
+    pub fn may_hold_more_than(&self, entry: Position) -> bool {
+        let has_leapt = entry.term >= self.last().term + TERM_LEAP / 2;
+        self.has_committed_other_than(entry) || has_leapt && self.last() > Position::BIRTH
+    }
+
+    /// Whether `list` is later than this one's, from a log that has gone another way (P14).
+    pub fn is_superseded_by(&self, list: &Members) -> bool {
+        list.made_at() > self.members.made_at()
+            && (self.has_committed_other_than(list.made_at())
+                || list.voters != self.members.voters && self.may_hold_more_than(list.made_at()))
     }
 
     /// Notes an entry, which replaces any from its index on.

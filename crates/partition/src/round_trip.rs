@@ -14,7 +14,7 @@ const PATIENCE_MIN: Duration = Duration::from_millis(4);
 /// One pause of a process must not count against it for long.
 const SAMPLE_MAX: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timestamps {
     sent_micros: u64,
     echo_micros: Option<u64>,

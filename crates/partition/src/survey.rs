@@ -13,28 +13,41 @@ use rookery_storage::{self as storage, Log, Order, Reach, Snapshot, Store, Store
 use crate::State;
 use crate::bars::Bars;
 use crate::job::erase_if_used;
+use crate::recall::Told;
 use crate::record::{Record, Standing};
+use crate::runs::{Sightings, Stamp};
 use crate::state::{Prefix, decode};
 
-/// No partition has this id. Its record in the log is the node's [`Bars`].
+/// No partition has these ids. Their records in the log are about the node as a whole.
 pub(crate) const BARS: PartitionId = PartitionId(u64::MAX);
+pub(crate) const STAMP: PartitionId = PartitionId(u64::MAX - 1);
+pub(crate) const SIGHTINGS: PartitionId = PartitionId(u64::MAX - 2);
+pub(crate) const TOLD: PartitionId = PartitionId(u64::MAX - 3);
+
+/// Whether a group of the log is a replica's.
+pub fn is_partition(group: storage::GroupId) -> bool {
+    group.0 < TOLD.0
+}
 
 #[derive(Default)]
 pub struct Survey {
     pub(crate) records: Vec<(PartitionId, Record)>,
     pub(crate) bars: Bars,
+    pub(crate) stamp: Stamp,
+    pub(crate) sightings: Sightings,
+    pub(crate) told: Told,
 }
 
 impl Survey {
     pub fn take(log: &dyn Log, store: &dyn Store) -> storage::Result<Survey> {
         let snapshot = store.snapshot();
         let (mut records, mut repairs, mut leftovers) = (vec![], vec![], StoreBatch::default());
-        let mut bars = Bars::default();
+        let mut survey = Survey::default();
         for group in log.groups() {
             let partition = PartitionId(group.0);
             let bytes = log.record(group).unwrap_or_default();
-            if partition == BARS {
-                bars = decode(&bytes, "the bars", partition)?;
+            if !is_partition(group) {
+                survey.read_own(partition, &bytes)?;
                 continue;
             }
             let mut record: Record = decode(&bytes, "the record", partition)?;
@@ -68,7 +81,17 @@ impl Survey {
         if !leftovers.is_empty() {
             store.write(leftovers)?;
         }
-        Ok(Survey { records, bars })
+        Ok(Survey { records, ..survey })
+    }
+
+    fn read_own(&mut self, id: PartitionId, bytes: &[u8]) -> storage::Result<()> {
+        match id {
+            BARS => self.bars = decode(bytes, "the bars", id)?,
+            STAMP => self.stamp = decode(bytes, "the stamp", id)?,
+            SIGHTINGS => self.sightings = decode(bytes, "the runs of peers", id)?,
+            _ => self.told = decode(bytes, "the forgotten nodes", id)?,
+        }
+        Ok(())
     }
 }
 
@@ -100,7 +123,7 @@ fn next_stored(store: &dyn Snapshot, from: PartitionId) -> storage::Result<Optio
 /// Returns a record to replace the whole log, if the log does not continue from the store.
 fn reconcile(record: &mut Record, state: Option<State>) -> Option<Record> {
     let State { applied, members, .. } = state.unwrap_or_else(|| State::initial(record));
-    if members.since > record.members.since {
+    if members.made_at() > record.members.made_at() {
         record.members = members;
     }
     if applied.index < record.truncated.index {

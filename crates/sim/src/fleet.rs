@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rookery_cluster::{Cluster, DiskOrigin, Shape};
+use rookery_cluster::{Cluster, DiskOrigin, Shape, Stamp};
 use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_partition::View;
@@ -37,8 +37,10 @@ pub struct Fleet {
 
 struct Machine {
     disk: Disk,
-    /// What the next node to start will make of the disk.
+    /// What the disk's files will show the next node to start.
     origin: DiskOrigin,
+    /// What the machine keeps off the disk, for as long as it has power.
+    kept: Stamp,
     clock_error_micros: i64,
     node: Option<Node>,
 }
@@ -81,7 +83,8 @@ impl Fleet {
         let world = outside.world.clone();
         let machine = |index| {
             let disk = Disk::empty(index, &world.dice);
-            Mutex::new(Machine { disk, origin: DiskOrigin::New, clock_error_micros: 0, node: None })
+            let (origin, kept) = (DiskOrigin::New, Stamp::default());
+            Mutex::new(Machine { disk, origin, kept, clock_error_micros: 0, node: None })
         };
         let machines = (0..machines).map(machine).collect();
         Arc::new(Fleet {
@@ -230,7 +233,8 @@ impl Fleet {
         };
         let log = self.redundancy.watch(id, info.zone.clone(), log);
         let network = self.wires.plug_in(index, info, process.clone());
-        let origin = std::mem::replace(&mut machine.origin, DiskOrigin::LastUsed);
+        let files = std::mem::replace(&mut machine.origin, DiskOrigin::LastUsed);
+        let origin = Stamp::read(&*log).judge(machine.kept).unwrap_or(files);
         let hardware =
             Hardware { env: process.clone(), network, log, store: store.clone(), origin };
         let cluster = self.stack.assemble(index, hardware);
@@ -240,12 +244,19 @@ impl Fleet {
         machine.node = Some(Node { process, cluster, store });
     }
 
-    /// Cuts the power. Half the time its peers are told at once, as when only the process dies.
+    /// The same as a crash, but nothing is left to prove that the disk is current.
+    pub fn cut_power(&self, index: usize) {
+        self.crash(index);
+        self.machines[index].lock().kept = Stamp::default();
+    }
+
+    /// Ends the node, and loses what it has not flushed. Half the time its peers are told at once.
     pub fn crash(&self, index: usize) {
         let mut machine = self.machines[index].lock();
         let Some(node) = machine.node.take() else { return };
         info!(machine = index, "a node crashes");
         machine.disk = machine.disk.image(self.dice());
+        machine.kept = Stamp::read(&*machine.disk.log).keep_after(machine.kept);
         drop(machine);
         node.process.kill();
         if self.dice().one_in(2) {
@@ -265,7 +276,7 @@ impl Fleet {
     }
 
     pub fn put_in(&self, machine: usize, disk: &Disk, origin: DiskOrigin) {
-        self.crash(machine);
+        self.cut_power(machine);
         info!(machine, "a disk is replaced by an old copy");
         let mut machine = self.machines[machine].lock();
         (machine.disk, machine.origin) = (disk.image(self.dice()), origin);
@@ -273,7 +284,7 @@ impl Fleet {
 
     /// Crashes the node, and leaves it an empty disk. Returns the identity that is gone.
     pub fn wipe(&self, index: usize) -> NodeId {
-        self.crash(index);
+        self.cut_power(index);
         info!(machine = index, "a disk is replaced by an empty one");
         let mut machine = self.machines[index].lock();
         machine.origin = DiskOrigin::New;

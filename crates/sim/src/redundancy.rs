@@ -138,6 +138,7 @@ impl Log for WatchedLog {
     fn write(&self, writes: Vec<LogWrite>) -> Result<()> {
         for write in &writes {
             if let LogWrite::Record { group, record } = write
+                && rookery_partition::is_partition(*group)
                 && let Some(record) = RecordSummary::decode(record)
             {
                 self.redundancy.0.lock().note(self.node, *group, record);

@@ -9,6 +9,7 @@
 //!
 //! A pair that breaks either is damaged. A pair that is merely old passes, and is for R6 to catch.
 
+mod aside;
 pub(crate) mod files;
 pub(crate) mod log;
 mod reclaim;
@@ -26,6 +27,7 @@ use std::sync::atomic::AtomicU64;
 
 use raft_engine::env::DefaultFileSystem;
 
+pub use self::aside::SET_ASIDE_REPLICAS;
 use self::log::{DurableLog, LogOptions};
 pub use self::scrub::Scrubber;
 use self::store::DurableStore;

@@ -15,6 +15,9 @@ pub type Merge = fn(base: &[u8], patch: &[u8]) -> Vec<u8>;
 /// Takes a key and its value, and says whether the scan goes on.
 pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
+/// Writes the contents of a file.
+pub type Fill<'a> = dyn FnMut(&mut dyn std::io::Write) -> Result<()> + 'a;
+
 pub trait Store: Send + Sync + 'static {
     /// Applies a batch atomically. Several threads may write at once.
     fn write(&self, batch: StoreBatch) -> Result<()>;
@@ -30,6 +33,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// A file on the same disk, which is no part of the store. It blocks.
     fn temporary_file(&self) -> Result<Box<dyn TemporaryFile>>;
+
+    /// Durably keeps what `fill` writes in a file beside the store, which only a person deletes.
+    fn set_aside(&self, name: &str, fill: &mut Fill<'_>) -> Result<()>;
 
     /// Whether a bulk write should wait. If it went on, every writer would soon have to.
     fn is_behind(&self) -> bool {

@@ -93,8 +93,8 @@ pub(crate) struct Shared {
     pub serial_lock: SoftLocks,
     /// In the order of the log.
     pub lenders: VecDeque<Lender>,
-    /// The nodes that make a majority together with this one.
-    pub partners: Vec<NodeId>,
+    /// The nodes that make a majority together with this one, each with its word for this term.
+    pub partners: Vec<(NodeId, u64)>,
     pub waiting: BTreeMap<Owner, (Moment, oneshot::Sender<kv::Result<()>>)>,
     pub gave_way: BTreeMap<Owner, Kept>,
     /// The transactions that read one view, and so outlast this leadership.
@@ -629,7 +629,7 @@ impl Leader {
         self.changed();
     }
 
-    pub fn on_partners(&self, partners: Vec<NodeId>) {
+    pub fn on_partners(&self, partners: Vec<(NodeId, u64)>) {
         self.shared().partners = partners;
     }
 

@@ -284,10 +284,10 @@ impl LocalTransaction {
         self.repay_unvouched().await
     }
 
-    /// Takes the word of `node`, which saw no term after `term` when the transaction had begun. If
-    /// it and this leader make a majority, that is all that a round of confirmation would show.
-    pub fn hear_witness(&mut self, node: NodeId, term: u64) {
-        self.confirmed |= self.is_witnessed(node, term);
+    /// Takes the `word` of `node` that it saw no term after this leader's when the transaction had begun.
+    /// If the two make a majority, that is all that a round of confirmation would show.
+    pub fn hear_witness(&mut self, node: NodeId, word: u64) {
+        self.confirmed |= self.is_witnessed(node, word);
     }
 
     /// Sequences are outside the transaction, so one confirmation at its start is not enough for
@@ -301,11 +301,12 @@ impl LocalTransaction {
         }
     }
 
-    /// Whether its locks stand, and did when `node` had seen no term after `term`.
-    pub fn is_witnessed(&self, node: NodeId, term: u64) -> bool {
-        let stands =
-            |it: &Shared| it.partners.contains(&node) && it.check_unwounded(self.owner).is_ok();
-        term <= self.leader.term() && self.leader.lock().is_ok_and(|shared| stands(&shared))
+    /// Whether its locks stand, and did when `node` gave its `word`.
+    pub fn is_witnessed(&self, node: NodeId, word: u64) -> bool {
+        let stands = |it: &Shared| {
+            it.partners.contains(&(node, word)) && it.check_unwounded(self.owner).is_ok()
+        };
+        self.leader.lock().is_ok_and(|shared| stands(&shared))
     }
 
     /// Shows that the transaction's locks still stand (hazard H2).

@@ -34,6 +34,7 @@ pub enum Command {
     /// A node that restarts cannot tell whether its disk is an old copy, so it waits to hear from
     /// all its peers. This ends the wait. If a disk was indeed old, commits that only the forgotten
     /// node still had are lost. A partition that is left with one replica goes on from that alone.
+    /// Where partitions wait because the node runs on an old disk, they go on with that one.
     Forget { node: String },
     /// Switch splitting and packing by measured load on or off, or show its latest decisions
     Autopilot { switch: Option<Switch> },
@@ -95,6 +96,9 @@ impl Command {
                 let done: Forgotten =
                     client.call(Method::POST, &["fleet", &node, "forget"], &())?;
                 let mut text = format!("forgot node {node}. The risk: {}.", done.risk);
+                if !done.at_risk.is_empty() {
+                    text += &format!("\nThese may have lost commits: {}", done.at_risk.join(", "));
+                }
                 if !done.not_told.is_empty() {
                     let away = list(&done.not_told);
                     text += &format!("\nRun this again when these nodes answer: {away}");

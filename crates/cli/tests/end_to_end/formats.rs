@@ -133,7 +133,7 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
         shape["port"] = ports.first.into();
         fs::write(dir.path().join("cluster.json"), shape.to_string()).unwrap();
 
-        let cluster = Cluster::start_in(dir, ports, "");
+        let cluster = Cluster::start_on_copies(dir, ports);
         let address = text(&cluster.json("local status")["address"]);
         let copy = cluster.run(&format!(
             "db restore again --from {}/backups/split",

@@ -44,6 +44,26 @@ impl Cluster {
         cluster
     }
 
+    /// In a directory that holds copies of a cluster's disks. Unless this machine proves that they are its
+    /// latest, it waits until an operator has accepted a majority of them.
+    pub fn start_on_copies(dir: TempDir, ports: Ports) -> Cluster {
+        let mut cluster = Cluster { dir, ports, api: String::new(), token: String::new() };
+        (0..3).for_each(|node| cluster.restart(node));
+        let status = cluster.json("local status");
+        (cluster.api, cluster.token) = (text(&status["api"]), text(&status["token"]));
+        eventually("every node up", || {
+            let nodes = [0, 1, 2].map(|node| cluster.node(node));
+            for (index, node) in nodes.iter().enumerate() {
+                if node["waiting_for"].as_str().is_some_and(|it| it.contains("the latest disks")) {
+                    let words = format!("fleet forget {index} --api {}", text(&node["api"]));
+                    finish(&mut cluster.command(&words));
+                }
+            }
+            nodes.iter().all(|node| node["up"] == true).then_some(())
+        });
+        cluster
+    }
+
     /// `rookery` with these words, aimed at this cluster.
     pub fn command(&self, words: &str) -> Command {
         let mut command = rookery(words);

@@ -1,6 +1,7 @@
 //! When a partition goes on without a disk, when it waits for a person, and what that person is told.
 
 use std::fs;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use crate::faults::{rows, shop};
 use crate::harness::{Cluster, connect, copy_dir, eventually, sql, text, try_sql};
 
 fn copy_disk(cluster: &Cluster, node: usize) -> std::path::PathBuf {
-    let (disk, copy) = (cluster.data_dir(node), cluster.dir.path().join("copy"));
+    let (disk, copy) = (cluster.data_dir(node), cluster.dir.path().join(format!("copy-{node}")));
     cluster.signal(node, Signal::STOP);
     copy_dir(&disk, &copy);
     cluster.signal(node, Signal::CONT);
@@ -23,6 +24,44 @@ fn refusal(cluster: &Cluster, url: &str, node: usize) -> String {
     let error = error.as_db_error().unwrap_or_else(|| panic!("{error:?}"));
     assert_eq!(error.code().code(), "40001", "{error}");
     error.message().to_owned()
+}
+
+/// A copy of a disk that has not been written to since is proved to be as good as the disk.
+fn overtake_copies(cluster: &Cluster, url: &str) {
+    for through in 0..3 {
+        sql(&cluster.url_at(url, through), "INSERT INTO t VALUES (9); DELETE FROM t WHERE id = 9");
+    }
+}
+
+/// Puts a dead node back to `copy` as a snapshot of its volume does: its directories keep their inodes.
+fn roll_back(cluster: &Cluster, node: usize, copy: &Path) {
+    for part in ["log", "store"] {
+        let (from, to) = (copy.join(part), cluster.data_dir(node).join(part));
+        let files = |directory: &Path| directory.read_dir().unwrap().map(Result::unwrap);
+        files(&to).for_each(|file| fs::remove_file(file.path()).unwrap());
+        files(&from).for_each(|file| _ = fs::copy(file.path(), to.join(file.file_name())).unwrap());
+    }
+}
+
+/// Takes from a running node what its machine keeps in memory, and kills it.
+fn cut_power(cluster: &Cluster, node: usize) {
+    let pid = cluster.node(node)["pid"].to_string();
+    let open = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    let mut open = open.filter_map(|it| fs::read_link(it.path()).ok());
+    let kept = open.find(|it| it.parent().unwrap_or(it).parent() == Some(Path::new("/dev/shm")));
+    cluster.kill(node);
+    fs::remove_file(kept.expect("it keeps its stamp")).unwrap();
+}
+
+/// Waits until `fleet status` gives the `reason` and the `command`, and sees that nothing is served meanwhile.
+/// Mirrors are flushed lazily, so after a kill it may be the login that is refused.
+fn await_advice(cluster: &Cluster, url: &str, reason: &str, command: &str) {
+    eventually(reason, || {
+        let status = cluster.run("fleet status");
+        (status.contains(reason) && status.ends_with(&format!("run {command}."))).then_some(())
+    });
+    let error = try_sql(url, "SELECT id FROM t").expect_err("it answered");
+    assert!(matches!(error.code().map(|it| it.code()), Some("40001" | "57P03")), "{error:?}");
 }
 
 fn await_all_up(cluster: &Cluster) {
@@ -81,6 +120,7 @@ fn an_empty_disk_beside_a_copy_waits_for_a_person_who_is_told_what_to_run() {
     let cluster = Cluster::start();
     let url = shop(&cluster, "shop");
     let copy = copy_disk(&cluster, 0);
+    overtake_copies(&cluster, &url);
     cluster.run("local down");
     copy_dir(&copy, &cluster.data_dir(0));
     fs::remove_dir_all(cluster.data_dir(2)).unwrap();
@@ -108,6 +148,73 @@ fn an_empty_disk_beside_a_copy_waits_for_a_person_who_is_told_what_to_run() {
 }
 
 #[test]
+fn an_empty_disk_after_a_power_cut_waits_until_it_is_forgotten_and_then_has_every_commit() {
+    let cluster = Cluster::start();
+    let url = shop(&cluster, "shop");
+    cut_power(&cluster, 1);
+    sql(&url, "INSERT INTO t VALUES (2)");
+    [0, 2].into_iter().for_each(|node| cut_power(&cluster, node));
+    fs::remove_dir_all(cluster.data_dir(2)).unwrap();
+    (0..3).for_each(|node| cluster.restart(node));
+
+    let reason = "nothing proves that node 0 and node 1 restarted";
+    await_advice(&cluster, &url, reason, "`rookery fleet forget 2`");
+    let told = cluster.run("fleet forget 2");
+    assert!(told.contains("may have lost commits: (the directory)"), "{told}");
+    await_all_up(&cluster);
+    assert_eq!(rows(&url), "1 2");
+}
+
+/// Nodes 0 and 1 commit a row while 2 is down. Then they are killed, and these are put back to snapshots.
+fn lose_a_commit_from(cluster: &Cluster, nodes: &[usize]) -> String {
+    let url = shop(cluster, "shop");
+    overtake_copies(cluster, &url);
+    let copies = Vec::from_iter(nodes.iter().map(|&node| copy_disk(cluster, node)));
+    cluster.kill(2);
+    sql(&cluster.url_at(&url, 0), "INSERT INTO t VALUES (2)");
+    (0..2).for_each(|node| cluster.kill(node));
+    nodes.iter().zip(copies).for_each(|(&node, copy)| roll_back(cluster, node, &copy));
+    url
+}
+
+#[test]
+fn an_empty_disk_beside_a_snapshot_waits_and_the_disk_that_was_given_up_is_set_aside() {
+    let cluster = Cluster::start();
+    let url = lose_a_commit_from(&cluster, &[0]);
+    let (disk, former) = (cluster.data_dir(1), cluster.dir.path().join("former"));
+    fs::rename(&disk, &former).unwrap();
+    (0..3).for_each(|node| cluster.restart(node));
+    await_advice(&cluster, &url, "the files of node 0 are copies", "`rookery fleet forget 1`");
+
+    cluster.run("fleet forget 1");
+    await_all_up(&cluster);
+    sql(&url, "INSERT INTO t VALUES (3)");
+    cluster.kill(1);
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(&former, &disk).unwrap();
+    cluster.restart(1);
+    await_all_up(&cluster);
+    assert_eq!(rows(&url), "1 3");
+    let (_, metrics) = cluster.get(1, "/metrics", Some(&cluster.token));
+    assert!(metrics.contains("\nrookery_replicas_set_aside 2"), "{metrics}");
+}
+
+#[test]
+fn two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits() {
+    let cluster = Cluster::start();
+    let url = lose_a_commit_from(&cluster, &[0, 1]);
+    (0..3).for_each(|node| cluster.restart(node));
+    let command = "`rookery fleet forget 0` and `rookery fleet forget 1`";
+    await_advice(&cluster, &url, "the latest disks of node 0 and node 1", command);
+
+    cluster.refuses("fleet forget 2", "node 2 is running");
+    let told = cluster.run("fleet forget 0");
+    assert!(told.contains("may have lost commits: (the directory)"), "{told}");
+    await_all_up(&cluster);
+    assert_eq!(rows(&url), "1");
+}
+
+#[test]
 fn two_empty_disks_wait_until_both_are_forgotten_and_then_the_third_is_enough() {
     let cluster = Cluster::start();
     let url = shop(&cluster, "shop");
@@ -120,7 +227,9 @@ fn two_empty_disks_wait_until_both_are_forgotten_and_then_the_third_is_enough() 
     assert!(told.ends_with("run `rookery fleet forget 1` and `rookery fleet forget 2`"), "{told}");
 
     cluster.run("fleet forget 1");
-    cluster.run("fleet forget 2");
+    assert!(
+        cluster.run("fleet forget 2").ends_with("may have lost commits: (the directory), shop")
+    );
     sql(&url, "INSERT INTO t VALUES (2)");
     assert!(cluster.run("fleet audit SALVAGE").contains("2 partitions have lost all their other"));
     eventually("repair", || (cluster.loads() == [2; 3]).then_some(()));

@@ -13,6 +13,7 @@ use crate::api::{
     Autopilot, DatabaseProfile, FleetPlan, FleetStatus, Forgotten, NodeLoad, NodeName, NodeStatus,
 };
 use crate::cells::Errand;
+use crate::lost_disks::GivenUp;
 use crate::{Control, Error, Result, directory};
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
@@ -38,6 +39,8 @@ pub struct NodeReport {
 pub struct Disks {
     known: Vec<NodeInfo>,
     running: BTreeSet<NodeId>,
+    /// Those of them that are old, and keep partitions waiting.
+    doubted: BTreeSet<NodeId>,
 }
 
 impl Control {
@@ -145,7 +148,7 @@ impl Control {
 
     /// Tells every node that answers to stop waiting for the disks of `node` that do not.
     pub async fn forget(&self, node: &str) -> Result<Forgotten> {
-        let Disks { known: mut roster, mut running } = self.disks_here().await;
+        let Disks { known: mut roster, mut running, mut doubted } = self.disks_here().await;
         for (cell, theirs) in
             self.agent.ask_cells(self.agent.other_cells(), &Errand::Disks, CELL_PATIENCE).await
         {
@@ -153,13 +156,15 @@ impl Control {
                 theirs.unwrap_or(Disks { known: self.agent.contacts(cell), ..Disks::default() });
             roster.extend(theirs.known);
             running.extend(theirs.running);
+            doubted.extend(theirs.doubted);
         }
         let is_meant = |info: &&NodeInfo| info.name == node;
         let disks: BTreeSet<NodeId> = roster.iter().filter(is_meant).map(|info| info.id).collect();
         let gone: Vec<NodeId> = disks.difference(&running).copied().collect();
+        let doubted = Vec::from_iter(&disks & &doubted);
         if disks.is_empty() {
             return Err(Error::no_node(node));
-        } else if gone.is_empty() {
+        } else if gone.is_empty() && doubted.is_empty() {
             return Err(Error::Refused(format!(
                 "node {node} is running; `rookery fleet drain` empties a node that still answers"
             )));
@@ -167,9 +172,9 @@ impl Control {
         self.confirm_call().await?;
         let answers = self
             .agent
-            .ask_cells::<Vec<String>>(
+            .ask_cells::<Vec<(String, Vec<String>)>>(
                 self.agent.cells(),
-                &Errand::Forget(gone),
+                &Errand::Forget(GivenUp { gone, doubted }),
                 CHANGE_PATIENCE * 2,
             )
             .await;
@@ -178,7 +183,8 @@ impl Control {
         let unreached = answers.iter().filter(|(_, told)| told.is_err());
         let unreached = Vec::from_iter(unreached.map(|(cell, _)| format!("all of cell {cell}")));
         let told = answers.into_iter().flat_map(|(_, told)| told.unwrap_or_default());
-        let told: BTreeSet<NodeName> = told.map(|name| name.as_str().into()).collect();
+        let (told, at_risk): (BTreeSet<NodeName>, Vec<_>) =
+            told.map(|(name, at_risk)| (name.as_str().into(), at_risk)).unzip();
         let others: BTreeSet<NodeName> =
             roster.iter().filter(|it| !is_meant(it)).map(name).collect();
         Ok(Forgotten {
@@ -188,6 +194,7 @@ impl Control {
                 .collect(),
             told: told.into_iter().collect(),
             risk: RISK.into(),
+            at_risk: Vec::from_iter(BTreeSet::from_iter(at_risk.into_iter().flatten())),
         })
     }
 
@@ -195,22 +202,21 @@ impl Control {
         let mut known = BTreeMap::new();
         let mut note = |node: NodeInfo| known.insert((node.id, node.name.clone()), node);
         self.cluster.network().linked().into_iter().for_each(|node| _ = note(node));
-        for (_, theirs) in
-            self.agent.ask_all::<Vec<_>>(&Request::Acquaintances, STATUS_PATIENCE).await
-        {
+        let (acquaintances, doubted) = futures::join!(
+            self.agent.ask_all::<Vec<_>>(&Request::Acquaintances, STATUS_PATIENCE),
+            self.agent.ask_all::<Vec<NodeId>>(&Request::Doubted, STATUS_PATIENCE),
+        );
+        for (_, theirs) in acquaintances {
             theirs.into_iter().flatten().for_each(|node| _ = note(node));
         }
-        Disks { known: known.into_values().collect(), running: self.agent.linked() }
+        let doubted = doubted.into_iter().flat_map(|(_, theirs)| theirs).flatten().collect();
+        Disks { known: known.into_values().collect(), running: self.agent.linked(), doubted }
     }
 
-    /// Returns the names of the nodes that were told.
-    pub(crate) async fn forget_here(&self, disks: Vec<NodeId>) -> Vec<String> {
-        let answers = self.agent.ask_all::<()>(&Request::Forget(disks), CHANGE_PATIENCE).await;
-        answers
-            .into_iter()
-            .filter(|(_, answer)| answer.is_ok())
-            .map(|(node, _)| node.name)
-            .collect()
+    /// Returns the names of the nodes that were told, each with the databases that it knows to be at risk.
+    pub(crate) async fn forget_here(&self, disks: GivenUp) -> Vec<(String, Vec<String>)> {
+        let answers = self.agent.ask_all(&Request::Forget(disks), CHANGE_PATIENCE).await;
+        answers.into_iter().filter_map(|(node, at_risk)| Some((node.name, at_risk.ok()?))).collect()
     }
 
     fn report_on(&self, node: NodeInfo, report: Option<Report>) -> NodeReport {

@@ -54,8 +54,8 @@ pub enum Errand {
     Status,
     /// `Disks`
     Disks,
-    /// `Vec<String>`: the nodes that will never again wait for those.
-    Forget(Vec<NodeId>),
+    /// The nodes that will never again wait for those, each with the databases that it knows to be at risk.
+    Forget(crate::lost_disks::GivenUp),
     /// `Vec<(String, Result<Formats>)>`: where each node stands, once it requires that format.
     Require(Format),
     /// `Fates`: what became of those partitions.

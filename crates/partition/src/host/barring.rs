@@ -7,7 +7,7 @@ use rookery_storage::{GroupId, LogWrite};
 use super::Host;
 use crate::bars::{Bar, Bars, Digest};
 use crate::record::Standing;
-use crate::survey::BARS;
+use crate::survey::{BARS, TOLD};
 
 impl Host {
     pub fn is_barred(&self, node: NodeId) -> bool {
@@ -28,6 +28,22 @@ impl Host {
         self.merge_bars(&self.out.bars.against(node, bar));
     }
 
+    /// P8.
+    pub(super) fn forget(&mut self, node: NodeId) {
+        self.bar(node, Bar::Forgotten);
+        self.recall.forgotten.insert(node);
+        let records = self.slots.values().map(|slot| slot.record());
+        let terms = records.filter(|it| it.members.contains(node)).map(|it| it.term);
+        self.recall.told.insert(node, terms.fold(self.recall.term_shared_with(node), u64::max));
+        self.write_told();
+        self.finish_recalls();
+    }
+
+    fn write_told(&mut self) {
+        let (group, record) = (GroupId(TOLD.0), format::encode(&self.recall.told));
+        self.bars_write = self.out.log.push(TOLD, [LogWrite::Record { group, record }]);
+    }
+
     pub(super) fn merge_bars(&mut self, bars: &Bars) {
         let changes = self.out.bars.merge(bars, self.out.me);
         if changes.is_empty() {
@@ -37,6 +53,9 @@ impl Host {
         let (group, record) = (GroupId(BARS.0), format::encode(&self.out.bars));
         self.bars_write = self.out.log.push(BARS, [LogWrite::Record { group, record }]);
         for (node, was_barred) in changes {
+            if self.recall.told.remove(&node).is_some() {
+                self.write_told();
+            }
             if let Some(bar) = self.out.bars.on(node) {
                 tracing::debug!(%node, ?bar, "a disk is barred");
                 self.recall_again_from(node);

@@ -1,7 +1,7 @@
 //! Messages from other nodes: those about the nodes themselves end here, and the rest go on to
 //! their replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rookery_layout::PartitionId;
@@ -9,30 +9,44 @@ use rookery_runtime::{NodeId, heartbeat_interval};
 
 use super::slots::{Input, Slot};
 use super::{Host, RECALL_AGAIN_INTERVAL, RECALL_INTERVAL, TICK, is_due};
-use crate::Envelope;
 use crate::message::{Message, ReplicaMessage};
-use crate::recall::{Promise, TERM_LEAP};
+use crate::recall::Promise;
 use crate::record::Standing;
+use crate::runs::Sighting;
+use crate::{Envelope, Position};
 
 /// A pulse may be lost.
 const NEWS_REPEATED_FOR: Duration = Duration::from_secs(1);
 const CANVASSED_AT_ONCE_MAX: usize = 4;
+/// A voter that has been in touch all along counts as caught up, unless it lacks more than this.
+const LAG_ENTRIES_MAX: u64 = 1024;
+
+/// What a peer has asked, and the log write that the answer waits for.
+#[derive(Default)]
+pub(super) struct Question {
+    partitions: BTreeSet<PartitionId>,
+    inventory: bool,
+    log_write: u64,
+}
 
 impl Host {
     pub(super) fn receive(&mut self, from: NodeId, envelope: Envelope) {
+        if !self.admits_run(from, &envelope) {
+            return;
+        }
         let (was_heard, was_alive) = (self.out.peers.is_heard(from), self.out.peers.is_alive(from));
-        let restarted = self.out.peers.hear(from, envelope.from, self.out.now);
+        let restarted = self.out.peers.hear(from, envelope.from.incarnation, self.out.now);
         if restarted {
-            self.out.unsend(from);
-            self.replicas().for_each(|(_, replica, _)| replica.peer_restarted(from));
-            self.recall_again_from(from);
+            self.end_run_of(from);
         }
         envelope.bars.inspect(|bars| self.merge_bars(bars));
         if envelope.to == self.out.incarnation {
             self.out.peers.note_timestamps(from, envelope.timestamps, self.out.now);
             let is_barred = self.is_barred(from);
             for message in envelope.messages {
-                if !is_barred || matches!(message, Message::Pulse { .. }) {
+                // A message may make this a new run (RUN-3).
+                let is_heeded = !is_barred || matches!(message, Message::Pulse { .. });
+                if is_heeded && envelope.to == self.out.incarnation {
                     self.receive_message(from, message);
                 }
             }
@@ -50,6 +64,7 @@ impl Host {
     /// P5.
     pub(super) fn recall_again_from(&mut self, node: NodeId) {
         self.recall.void_reports_of(node);
+        self.lags.retain(|_, (holder, _)| *holder != node);
         for (&partition, slot) in &self.slots {
             if let Some(debt) = slot.debt().filter(|debt| debt.has_heard(node)) {
                 self.recall.begin(partition, debt.members.clone());
@@ -77,13 +92,17 @@ impl Host {
     pub(super) fn pulse(&mut self, to: NodeId) {
         let (fit, quick) = (self.out.fit, self.out.log.is_quick(self.out.now));
         let (hears_you, bars) = (self.out.peers.is_heard(to), self.durable_digest());
-        let next_within = self.due.pulse_to_all - self.out.now;
-        self.out.send(to, Message::Pulse { hears_you, fit, quick, bars, next_within });
+        let (next_within, write) =
+            (self.due.pulse_to_all - self.out.now, self.out.log.marked_write());
+        self.out.send(to, Message::Pulse { hears_you, fit, quick, bars, next_within, write });
     }
 
     fn receive_message(&mut self, from: NodeId, message: Message) {
         match message {
-            Message::Pulse { hears_you, fit, quick, bars, next_within } => {
+            Message::Pulse { hears_you, fit, quick, bars, next_within, write } => {
+                if let Some(known) = self.recall.sightings.get(from) {
+                    self.recall.sightings.merge(from, Sighting { write, ..known });
+                }
                 self.out.peers.expect_pulse(from, next_within);
                 self.out.peers.pulse(from, hears_you, fit, quick);
                 bars.inspect(|&bars| self.out.peers.note_bars(from, bars));
@@ -91,15 +110,28 @@ impl Host {
                     self.returns.confirm(from);
                 }
             }
-            Message::Recall { partitions, inventory } => {
-                self.answer_recall(from, partitions, inventory)
+            Message::Recall { partitions, inventory, is_current } => {
+                let log_write = if is_current { 0 } else { self.sightings_write };
+                let new = Question { log_write, ..Question::default() };
+                let question = self.questions.entry(from).or_insert(new);
+                question.partitions.extend(partitions);
+                question.inventory |= inventory;
+                self.answer_questions();
             }
+            // Only by itself, and that ends before any message is looked at.
+            Message::Succeeded { .. } => {}
             // BAR-3. The question is asked again.
             Message::Recalled { bars, .. } if Some(bars) != self.durable_digest() => {}
-            Message::Recalled { promises, inventory, is_copy, .. } => {
-                self.recall.note_origin(from, is_copy);
+            Message::Recalled { promises, inventory, disk, sightings, .. } => {
+                let asker = self.out.incarnation;
+                sightings.into_iter().for_each(|(node, seen)| self.note_sighting(node, seen));
+                if self.out.incarnation != asker {
+                    return;
+                }
+                self.recall.note_disk(from, disk);
                 let mut began = false;
                 for (partition, promise) in promises {
+                    self.note_lag(partition, from, &promise, inventory);
                     began |= self.hear_promise(partition, from, promise);
                 }
                 if inventory {
@@ -124,6 +156,7 @@ impl Host {
 
     pub(super) fn ask_recall(&mut self) {
         self.due.recall = self.out.now + RECALL_INTERVAL;
+        self.pursue_lags();
         let mut questions = self.recall.questions(&self.out.bars);
         if is_due(&mut self.due.recall_again, self.out.now, RECALL_AGAIN_INTERVAL) {
             for (node, partition) in self.recall.reporters() {
@@ -145,9 +178,14 @@ impl Host {
             tracing::trace!(%node, ?partitions, "a question is open");
             if self.out.peers.is_alive(node) {
                 let inventory = self.recall.inventories.contains(&node);
-                self.out.send(node, Message::Recall { partitions, inventory });
+                self.ask(node, partitions, inventory);
             }
         }
+    }
+
+    fn ask(&mut self, node: NodeId, partitions: Vec<PartitionId>, inventory: bool) {
+        let is_current = self.out.log.stamp.is_current;
+        self.out.send(node, Message::Recall { partitions, inventory, is_current });
     }
 
     /// Asks every peer about the partitions that we think it shares with us. It finds replicas that
@@ -161,30 +199,75 @@ impl Host {
         }
         for (node, partitions) in shared {
             if self.out.peers.is_alive(node) {
-                self.out.send(node, Message::Recall { partitions, inventory: false });
+                self.ask(node, partitions, false);
             }
         }
     }
 
-    fn answer_recall(&mut self, to: NodeId, mut partitions: Vec<PartitionId>, inventory: bool) {
+    /// A node that was out of touch has no debt, but the next must not go until it has caught up.
+    fn note_lag(
+        &mut self,
+        partition: PartitionId,
+        from: NodeId,
+        promise: &Promise,
+        was_away: bool,
+    ) {
+        let Some(record) = self.slots.get(&partition).map(Slot::record) else { return };
+        let is_far = promise.last.index.saturating_sub(record.last_index) > LAG_ENTRIES_MAX;
+        if (was_away || is_far)
+            && [from, self.out.me].iter().all(|it| promise.members.voters.contains(it))
+            && self.lags_behind(partition, promise.last)
+        {
+            let lag = self.lags.entry(partition).or_insert((from, promise.last));
+            *lag = std::cmp::max_by_key(*lag, (from, promise.last), |it| it.1);
+        }
+    }
+
+    fn pursue_lags(&mut self) {
+        for (partition, (holder, log)) in std::mem::take(&mut self.lags) {
+            let is_voter = self.slots[&partition].record().members.voters.contains(&holder);
+            if is_voter && self.lags_behind(partition, log) && self.out.is_alive(holder) {
+                self.out.send(holder, Message::Replica(partition, ReplicaMessage::Wake));
+                self.lags.insert(partition, (holder, log));
+            }
+        }
+    }
+
+    pub(super) fn answer_questions(&mut self) {
+        let durable = self.out.log.durable;
+        let due = self.questions.extract_if(.., |_, question| question.log_write <= durable);
+        for (node, question) in Vec::from_iter(due) {
+            self.answer_recall(node, question);
+        }
+    }
+
+    fn answer_recall(&mut self, to: NodeId, Question { mut partitions, inventory, .. }: Question) {
         let Some(bars) = self.durable_digest() else { return }; // BAR-3
         if inventory {
             let shared = self.slots.iter().filter(|(_, slot)| slot.record().members.contains(to));
             partitions.extend(shared.map(|(&partition, _)| partition));
-            partitions.sort_unstable();
-            partitions.dedup();
         }
-        let promises = partitions.into_iter().map(|it| (it, self.promise(it, to))).collect();
-        let is_copy = self.recall.copies.contains(&self.out.me);
-        self.out.send(to, Message::Recalled { promises, inventory, bars, is_copy });
+        let promises = Vec::from_iter(partitions.into_iter().map(|it| (it, self.promise(it, to))));
+        let mut named = BTreeSet::from([to]);
+        named.extend(promises.iter().flat_map(|(_, promise)| promise.members.all()));
+        let sighting = |node| Some((node, self.recall.sightings.get(node)?));
+        let (disk, sightings) =
+            (self.recall.disk(), named.into_iter().filter_map(sighting).collect());
+        self.out.send(to, Message::Recalled { promises, inventory, bars, disk, sightings });
     }
 
     fn promise(&self, partition: PartitionId, to: NodeId) -> Promise {
-        match self.slots.get(&partition) {
-            Some(Slot::Loaded(replica)) => replica.promise(to, &self.out),
-            Some(slot) => Promise::from(slot.record()),
-            None => Promise::default(),
-        }
+        let Some(slot) = self.slots.get(&partition) else { return Promise::default() };
+        let mut promise = match slot {
+            Slot::Loaded(replica) => replica.promise(to, &self.out),
+            _ => Promise::from(slot.record()),
+        };
+        promise.is_current = slot.record().standing == Standing::Member
+            && !self.recall.is_open(partition)
+            && slot.debt().is_none();
+        let told = |node| Some((node, *self.recall.told.get(&node)?));
+        promise.told = promise.members.all().filter_map(told).collect();
+        promise
     }
 
     /// Returns whether the promise raised new questions.
@@ -203,14 +286,20 @@ impl Host {
             return false;
         }
         let held = record.is_some_and(|record| record.standing == Standing::Member);
-        let known_since = record.map_or(0, |record| record.members.since);
-        let (since, listed) = (promise.members.since, promise.members.contains(self.out.me));
+        // P14. It must not take the reporter's term, and pass that on to those who share its list.
+        if held && record.is_some_and(|record| record.is_superseded_by(&promise.members)) {
+            self.deliver(partition, Input::Members(promise.members));
+            return true;
+        }
+        let known_since = record.map(|record| record.members.made_at()).unwrap_or_default();
+        let (since, listed) = (promise.members.made_at(), promise.members.contains(self.out.me));
         let behind = record.is_none_or(|record| record.last() < promise.last);
         if !held && listed && since >= known_since && !self.newborn {
             self.recall.begin(partition, promise.members.clone());
         }
         // There is nothing to recall for a node that holds nothing and is not in the latest list.
-        let latest_since = known_since.max(self.recall.members_since(partition)).max(1);
+        let latest_since = known_since.max(self.recall.members_since(partition));
+        let latest_since = latest_since.max(Position { term: 0, index: 1 });
         if !held && !listed && since >= latest_since {
             self.recall.cancel(partition);
         }
@@ -234,13 +323,12 @@ impl Host {
     pub(super) fn finish_recalls(&mut self) {
         for (partition, mut recollection) in self.recall.take_finished(&self.out.bars) {
             let (term, last, known_since) = match self.slots.get(&partition).map(Slot::record) {
-                Some(record) => (record.term, record.last(), record.members.since),
+                Some(record) => (record.term, record.last(), record.members.made_at()),
                 None => Default::default(),
             };
             tracing::debug!(%partition, term, ?last, ?recollection, "a replica has recalled");
-            if recollection.passes_over_forgotten(self.out.me, &self.out.bars) {
-                recollection.term = recollection.term.max(term) + TERM_LEAP;
-            }
+            let leap = self.recall.leap(&recollection, term, &self.out.bars);
+            recollection.term = recollection.term.max(leap);
             let in_debt = self.slots.get(&partition).and_then(Slot::debt).is_some();
             let members = recollection.members.clone();
             recollection
@@ -248,7 +336,7 @@ impl Host {
                 .retain(|&(holder, log)| log > last && members.voters.contains(&holder));
             let news = recollection.term > term || !recollection.logs.is_empty() || in_debt;
             // A list from before our removal comes with logs that may lack what we acknowledged.
-            if news && members.contains(self.out.me) && members.since >= known_since {
+            if news && members.contains(self.out.me) && members.made_at() >= known_since {
                 self.deliver(partition, Input::Recalled(recollection));
             }
             self.deliver(partition, Input::Members(members));
@@ -264,11 +352,14 @@ mod tests {
 
     use super::*;
     use crate::message::RaftMessage;
+    use crate::recall::Disk;
     use crate::record::Record;
     use crate::{DiskOrigin, Effect, Event, Members, Position, Survey, TICK};
 
     fn recalled(promises: Vec<(PartitionId, Promise)>) -> Message {
-        Message::Recalled { promises, inventory: false, bars: Default::default(), is_copy: false }
+        let disk = Disk { origin: DiskOrigin::LastUsed, began: Default::default() };
+        let (bars, sightings) = Default::default();
+        Message::Recalled { promises, inventory: false, bars, disk, sightings }
     }
 
     #[test]
@@ -291,7 +382,7 @@ mod tests {
     #[test]
     fn a_node_that_waits_for_a_dead_member_learns_that_it_was_replaced() {
         let (partition, [me, leader, dead]) = (PartitionId(7), [1, 2, 3].map(NodeId));
-        let mut host = Host::new(me, DiskOrigin::LastUsed, Survey::default(), 0, Moment::default());
+        let mut host = restarted(me);
         let report = |host: &mut Host, since, voters, learners| {
             let members = Members { voters, learners, since, ..Members::default() };
             let promises = vec![(partition, Promise { members, ..Promise::default() })];
@@ -316,6 +407,13 @@ mod tests {
 
     fn newborn() -> Host {
         Host::new(VOTERS[0], DiskOrigin::New, Survey::default(), 0, Moment::default())
+    }
+
+    /// It holds nothing, and has written the number of its run.
+    fn restarted(me: NodeId) -> Host {
+        let mut host = Host::new(me, DiskOrigin::LastUsed, Survey::default(), 0, Moment::default());
+        settle(&mut host);
+        host
     }
 
     /// Does the host's jobs until it has no more, and returns what its replica has sent.
@@ -362,6 +460,36 @@ mod tests {
         host.create(PARTITION, Members { voters: VOTERS.into(), ..Members::default() });
         host.receive_message(VOTERS[1], heartbeat(100));
         assert!(matches!(settle(&mut host)[..], [ReplicaMessage::Overrated]));
+    }
+
+    #[test]
+    fn a_node_that_was_out_of_touch_has_not_caught_up_while_a_voter_has_a_longer_log() {
+        let (mut host, holder) = (newborn(), VOTERS[1]);
+        let members = Members { voters: VOTERS.into(), since: 1, ..Members::default() };
+        host.create(PARTITION, members.clone());
+        host.out.peers.hear(holder, Default::default(), Moment::default());
+        host.out.peers.pulse(holder, true, true, true);
+        assert!(host.status().caught_up);
+        host.step(Moment(Duration::from_secs(60)), Event::Alarm);
+        assert!(!host.status().caught_up, "it has been paused, and has yet to ask");
+
+        let promise =
+            Promise { members, last: Position { term: 1, index: 2 }, ..Promise::default() };
+        let mut answer = recalled(vec![(PARTITION, promise)]);
+        if let Message::Recalled { inventory, .. } = &mut answer {
+            *inventory = true;
+        }
+        host.receive_message(holder, answer);
+        assert!(!host.status().caught_up);
+
+        let entries = vec![eraftpb::Entry { term: 2, index: 2, ..Default::default() }].into();
+        let (msg_type, term, log_term, index) = (MessageType::MsgAppend, 2, 1, 1);
+        let append =
+            eraftpb::Message { msg_type, term, log_term, index, entries, ..Default::default() };
+        let append = ReplicaMessage::Raft(RaftMessage::new(append));
+        host.receive_message(holder, Message::Replica(PARTITION, append));
+        settle(&mut host);
+        assert!(host.status().caught_up);
     }
 
     #[test]
@@ -459,7 +587,7 @@ mod tests {
     #[test]
     fn the_holder_of_a_log_that_is_owed_is_told_that_it_is_a_voter() {
         let [me, lost, holder] = VOTERS;
-        let mut host = Host::new(me, DiskOrigin::LastUsed, Survey::default(), 0, Moment::default());
+        let mut host = restarted(me);
         host.out.peers.hear(holder, Default::default(), Moment::default());
         host.out.peers.pulse(holder, true, true, true);
         let (voters, learners) = (vec![me, lost], vec![holder]);

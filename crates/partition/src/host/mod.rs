@@ -1,15 +1,17 @@
 //! All the replicas of one node, and the events and effects that connect them to the world.
 
+mod aside;
 mod barring;
 mod inbox;
 #[cfg(test)]
 mod model;
 mod salvage;
 mod slots;
+mod succession;
 #[cfg(test)]
 mod trio;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,10 +26,12 @@ use crate::job::{Application, Outcome, Work};
 use crate::message::{Message, ReplicaMessage};
 use crate::outside::Outside;
 use crate::peers::PULSE_INTERVAL;
-use crate::recall::{DiskOrigin, Recall};
+use crate::recall::{DiskOrigin, Recall, Trust};
 use crate::record::{Record, Standing};
 use crate::replica::{DOZE, Replica};
-use crate::{Done, Envelope, Goal, Job, Members, State, Survey, View};
+use crate::{Done, Envelope, Goal, Job, Members, Position, State, Survey, View};
+use aside::Aside;
+use inbox::Question;
 use slots::{Founding, Input, Slot};
 
 /// How often the shell sends [`Event::Tick`].
@@ -39,6 +43,8 @@ const RECALL_INTERVAL: Duration = Duration::from_millis(500);
 const RECALL_AGAIN_INTERVAL: Duration = Duration::from_secs(3);
 /// A node whose log takes this long over one write gives up leading.
 const LOG_STALL_MAX: Duration = Duration::from_secs(4);
+/// A host that has had no event for this long was paused, and may have missed much.
+const PAUSE_MIN: Duration = Duration::from_secs(2);
 /// Chunks of snapshots that this node has asked for and not yet written.
 const CHUNKS_IN_FLIGHT_MAX: usize = 16;
 /// An application with an entry this large runs alone, so that it holds up no other tenant.
@@ -98,6 +104,10 @@ pub enum Event {
     Forget {
         node: NodeId,
     },
+    /// An operator says, now, that this node has no better disk than the old one that it runs on.
+    Accept {
+        node: NodeId,
+    },
     /// Another disk answers to the name of this one's node.
     Replaced {
         node: NodeId,
@@ -106,7 +116,7 @@ pub enum Event {
     Salvage {
         partitions: Vec<PartitionId>,
     },
-    /// The node has all that it should, so it no longer matters that its files began as copies.
+    /// The node has all that it should, so its disk is current, whatever it began as.
     CaughtUp,
     /// The node is about to stop, and seeks no more leaderships.
     Retire,
@@ -134,15 +144,15 @@ pub enum Effect {
         partition: PartitionId,
         round: u64,
     },
-    /// Any one of these nodes makes a majority together with this leader.
+    /// Any one of these nodes makes a majority together with this leader, if it gives that word.
     Partners {
         partition: PartitionId,
-        nodes: Vec<NodeId>,
+        nodes: Vec<(NodeId, u64)>,
     },
-    /// Until further notice, this replica has seen no term after `term`, and would confirm its leader.
+    /// Until further notice, this replica would confirm its leader. The word names its term and its run.
     Witness {
         partition: PartitionId,
-        term: Option<u64>,
+        word: Option<u64>,
     },
     /// This node serves the partition no longer. What it had proposed may or may not commit.
     Deposed {
@@ -170,8 +180,14 @@ pub struct Status {
     pub awaited: Vec<NodeId>,
     /// The nodes that are away, and without which some partition here has no majority.
     pub missed: Vec<NodeId>,
-    /// This node and those that have reported to it, if their files are known to be copies.
+    /// See [`Host::is_current`].
+    pub is_current: bool,
+    /// The nodes on old disks that keep a partition here from going on without a lost one (P10).
     pub copies: Vec<NodeId>,
+    /// The same, of those whose disks may or may not be old.
+    pub unproved: Vec<NodeId>,
+    /// The nodes on old disks that are a majority of some partition here (P13).
+    pub doubted: Vec<NodeId>,
 }
 
 pub struct Host {
@@ -182,6 +198,14 @@ pub struct Host {
     newborn: bool,
     /// The number of the log write that holds the latest bars.
     bars_write: u64,
+    /// The same, of the runs of peers.
+    sightings_write: u64,
+    are_sightings_changed: bool,
+    /// From peers whose runs are not yet on the disk (RUN-2).
+    questions: BTreeMap<NodeId, Question>,
+    /// Voters here that were found to be behind, though they have lost nothing, and behind whom.
+    lags: BTreeMap<PartitionId, (NodeId, Position)>,
+    asides: BTreeMap<PartitionId, Aside>,
     returns: Returns,
     retiring: bool,
     /// What its last pulses said: whether it is fit and quick, and its bars.
@@ -220,9 +244,14 @@ impl Host {
         let mut host = Host {
             out: Outside::new(me, survey.bars, seed, now),
             slots: FxHashMap::default(),
-            recall: Recall::new(me),
+            recall: Recall::new(me, survey.sightings, survey.told),
             newborn: origin == DiskOrigin::New,
             bars_write: 0,
+            sightings_write: 0,
+            are_sightings_changed: false,
+            questions: BTreeMap::new(),
+            lags: BTreeMap::new(),
+            asides: BTreeMap::new(),
             returns: Returns::default(),
             retiring: false,
             pulsed: None,
@@ -237,7 +266,8 @@ impl Host {
             checkpoints: Checkpoints::default(),
             due: Deadlines::default(),
         };
-        host.recall.note_origin(me, origin == DiskOrigin::Copy);
+        host.out.log.stamp = survey.stamp;
+        host.begin_run(survey.stamp.run.number + u64::from(origin != DiskOrigin::New), origin);
         for (partition, mut record) in survey.records {
             if record.standing == Standing::Member && record.is_blank() {
                 // It may not know whom to ask, so it waits to be invited again.
@@ -252,6 +282,9 @@ impl Host {
     }
 
     pub fn step(&mut self, now: Moment, event: Event) {
+        if now - self.out.now >= PAUSE_MIN {
+            self.recall.inventories.extend(self.out.peers.alive());
+        }
         self.out.now = now;
         match event {
             Event::Tick { linked } => self.tick(&linked),
@@ -276,14 +309,14 @@ impl Host {
                 self.deliver(partition, Input::Members(*members))
             }
             Event::Destroy { partition } => self.deliver(partition, Input::Drop),
-            Event::Forget { node } => {
-                self.bar(node, Bar::Forgotten);
-                self.recall.forgotten.insert(node);
+            Event::Forget { node } => self.forget(node),
+            Event::Accept { node } => {
+                self.recall.accepted.insert(node);
                 self.finish_recalls();
             }
             Event::Replaced { node } => self.bar(node, Bar::Replaced),
             Event::Salvage { partitions } => self.salvage(partitions),
-            Event::CaughtUp => self.recall.note_origin(self.out.me, false),
+            Event::CaughtUp => self.note_caught_up(),
             Event::Retire => self.retiring = true,
         }
     }
@@ -302,6 +335,7 @@ impl Host {
         }
         self.start_fetches();
         self.out.post_due();
+        self.write_sightings();
         self.out.effects.extend(self.out.log.start(self.out.now));
         self.start_applications();
         std::mem::take(&mut self.out.effects)
@@ -334,19 +368,50 @@ impl Host {
     pub fn status(&self) -> Status {
         let serving = |slot: &&Slot| matches!(slot, Slot::Loaded(replica) if replica.is_serving());
         let alive: BTreeSet<NodeId> = self.out.peers.alive().chain([self.out.me]).collect();
-        // No majority counts on a learner, and it is filled at the pace of a move.
-        let is_owing =
-            |slot: &Slot| slot.debt().is_some_and(|it| !it.members.learners.contains(&self.out.me));
+        let beside_barred =
+            |trust| Vec::from_iter(self.recall.beside_barred(trust, &self.out.bars));
         Status {
-            caught_up: self.recall.is_done() && !self.slots.values().any(is_owing),
+            caught_up: self.is_caught_up(),
             replicas: self.hosted().count(),
             leaders: self.slots.values().filter(serving).count(),
             holds_directory: self.hosted().any(PartitionId::is_directory),
             alive: alive.into_iter().collect(),
             awaited: self.recall.questions(&self.out.bars).into_keys().collect(),
             missed: self.missed().into_iter().collect(),
-            copies: self.recall.copies.iter().copied().collect(),
+            is_current: self.is_current(),
+            copies: beside_barred(Trust::Old),
+            unproved: beside_barred(Trust::Unproved),
+            doubted: self.recall.all_doubted().into_iter().collect(),
         }
+    }
+
+    /// Whether its disk is known to be current, and could prove that after a restart.
+    pub fn is_current(&self) -> bool {
+        self.newborn || self.out.log.marked_write() > 0
+    }
+
+    fn is_caught_up(&self) -> bool {
+        // No majority counts on a learner, and it is filled at the pace of a move.
+        let is_owing =
+            |slot: &Slot| slot.debt().is_some_and(|it| !it.members.learners.contains(&self.out.me));
+        self.recall.is_done()
+            && !self.slots.values().any(is_owing)
+            && !self.lags.iter().any(|(&partition, &(_, log))| self.lags_behind(partition, log))
+    }
+
+    fn lags_behind(&self, partition: PartitionId, log: Position) -> bool {
+        let record = self.slots[&partition].record();
+        record.standing == Standing::Member && record.last() < log
+    }
+
+    /// The partitions here that may lose commits, if an operator gives up the disks of these nodes.
+    pub fn at_risk_without(&self, nodes: &[NodeId]) -> Vec<PartitionId> {
+        let is_lost = |voter| nodes.contains(&voter) || self.is_barred(voter);
+        let lists = self.known_members().filter(|(partition, members)| {
+            members.voters.iter().any(|voter| nodes.contains(voter))
+                && (self.recall.is_unsure_of(*partition) || members.may_have_sufficed(is_lost))
+        });
+        lists.map(|(partition, _)| partition).collect()
     }
 
     fn missed(&self) -> BTreeSet<NodeId> {
@@ -436,6 +501,7 @@ impl Host {
                 while let Some((_, partition)) = self.erasing.pop_front_if(|it| it.0 <= durable) {
                     self.out.run(Work::Erase(partition));
                 }
+                self.answer_questions();
             }
             Outcome::StoreFlushed => {
                 self.flushing_store = false;
@@ -455,6 +521,7 @@ impl Host {
             Outcome::Salvaged(lists) => {
                 lists.into_iter().for_each(|(partition, members)| self.salvaged(partition, members))
             }
+            Outcome::SetAside(partition, term) => self.was_set_aside(partition, term),
             Outcome::Erased(partition) => self.erased(partition),
             Outcome::EntriesRead(partition, entries) => {
                 self.with(partition, |replica, _| replica.entries_read(entries));

@@ -17,20 +17,22 @@ use crate::record::{Record, Standing};
 use crate::{Members, Position};
 
 impl Host {
-    /// The replicas that meet SALVAGE-1, each with the index that made its list of members.
-    pub fn salvageable(&self) -> Vec<(PartitionId, u64)> {
+    /// The replicas that meet SALVAGE-1, each with where its list of members was made.
+    pub fn salvageable(&self) -> Vec<(PartitionId, Position)> {
         let slots = self.slots.iter().filter(|(_, slot)| self.is_salvageable(slot.record()));
-        slots.map(|(&partition, slot)| (partition, slot.record().members.since)).collect()
+        slots.map(|(&partition, slot)| (partition, slot.record().members.made_at())).collect()
     }
 
-    /// The index that made the latest list of members that this node knows (SALVAGE-2).
-    pub fn members_since(&self, partition: PartitionId) -> u64 {
+    /// Where the latest list of members that this node knows was made (SALVAGE-2).
+    pub fn members_since(&self, partition: PartitionId) -> Position {
         let recalled = self.recall.members_since(partition);
         match self.slots.get(&partition) {
-            Some(slot) if slot.record().standing == Standing::Dropped => u64::MAX,
+            Some(slot) if slot.record().standing == Standing::Dropped => {
+                Position { term: u64::MAX, index: u64::MAX }
+            }
             Some(slot) => {
-                let owed = slot.debt().map_or(0, |debt| debt.members.since);
-                slot.record().members.since.max(recalled).max(owed)
+                let owed = slot.debt().map(|debt| debt.members.made_at()).unwrap_or_default();
+                slot.record().members.made_at().max(recalled).max(owed)
             }
             None => recalled,
         }

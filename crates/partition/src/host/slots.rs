@@ -18,7 +18,7 @@ use crate::job::Work;
 use crate::message::{Message, ReplicaMessage};
 use crate::outside::Outside;
 use crate::peers::Incarnation;
-use crate::recall::Recollection;
+use crate::recall::{Recollection, TERM_LEAP};
 use crate::record::{Record, Standing};
 use crate::replica::Replica;
 use crate::tail::Tail;
@@ -165,6 +165,14 @@ impl Host {
                 self.turn_away(partition, Input::Message(from, ReplicaMessage::Raft(message)));
             }
             (input, _) if self.recall.is_open(partition) => self.turn_away(partition, input),
+            (input @ (Input::Message(..) | Input::Want), _)
+                if self.is_being_set_aside(partition) =>
+            {
+                self.turn_away(partition, input)
+            }
+            (Input::Message(_, ReplicaMessage::Raft(message)), Some(Standing::Member))
+                if message.displaces(self.slots[&partition].record())
+                    && !self.set_aside(partition, None) => {}
             // P12. Its list of members may be among what was lost, so it keeps none.
             (Input::Message(from, ReplicaMessage::Raft(message)), Some(Standing::Member))
                 if message.contradicts(self.slots[&partition].record()) =>
@@ -225,15 +233,25 @@ impl Host {
     }
 
     fn hear_members(&mut self, partition: PartitionId, members: Members) {
-        let slot = &self.slots[&partition];
-        let recalled_since = slot.debt().map_or(0, |debt| debt.members.since);
-        let known_since = slot.record().members.since.max(recalled_since);
-        if members.since >= known_since && members.since > 0 && !members.contains(self.out.me) {
-            self.close(partition, Standing::Removed, Some(members));
+        let (slot, made_at) = (&self.slots[&partition], members.made_at());
+        let (record, is_listed) = (slot.record(), members.contains(self.out.me));
+        let recalled_since = slot.debt().map(|debt| debt.members.made_at()).unwrap_or_default();
+        let is_latest =
+            members.since > 0 && made_at >= record.members.made_at().max(recalled_since);
+        // P14. An entry from after a leap may be committed, though that is not known here yet.
+        let is_given_up = record.last().term >= made_at.term + TERM_LEAP;
+        if is_latest && !is_given_up && (!is_listed || record.is_superseded_by(&members)) {
+            if record.may_hold_more_than(made_at) && !self.set_aside(partition, Some(&members)) {
+                return;
+            }
+            self.close(partition, Standing::Removed, Some(members.clone()));
+            if is_listed {
+                self.recall.begin(partition, members);
+            }
         } else if self.recall.is_open(partition) {
             self.recall.adopt(partition, members);
-        } else if members.since > slot.record().members.since
-            && slot.record().position(members.since) == Some(members.made_at())
+        } else if made_at > record.members.made_at()
+            && record.position(members.since) == Some(made_at)
         {
             self.deliver_to_member(partition, Input::Members(members));
         }
@@ -242,8 +260,8 @@ impl Host {
     /// There is nothing to recall for a node that holds nothing and is not in the latest list.
     fn hear_members_without_replica(&mut self, partition: PartitionId, members: Members) {
         // A recall that has no list yet ends with the answer of whoever began it.
-        let is_latest = (1..=members.since).contains(&self.recall.members_since(partition))
-            && members.since >= self.members_since(partition);
+        let is_latest = self.recall.members_since(partition).index > 0
+            && members.made_at() >= self.members_since(partition);
         if members.contains(self.out.me) {
             self.recall.adopt(partition, members);
         } else if is_latest {
@@ -252,7 +270,12 @@ impl Host {
     }
 
     /// A recall leaves a tombstone too, or the stale list that began it would begin it again.
-    fn close(&mut self, partition: PartitionId, standing: Standing, members: Option<Members>) {
+    pub(super) fn close(
+        &mut self,
+        partition: PartitionId,
+        standing: Standing,
+        members: Option<Members>,
+    ) {
         let was_recalling = self.recall.cancel(partition);
         let held = self.slots.get(&partition).map(Slot::record);
         if was_recalling && held.is_none_or(|it| it.standing != Standing::Member) {

@@ -55,6 +55,11 @@ impl Replica {
         self.election.doubt_until = None;
     }
 
+    pub(super) fn forget_campaign(&mut self) {
+        self.forget_leader();
+        self.election.wanted_until = Moment::default();
+    }
+
     pub fn want_leader(&mut self, out: &mut Outside) {
         self.election.wanted_until = out.now + WANTED_FOR;
         self.doubt_leader(out);

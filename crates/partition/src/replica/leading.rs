@@ -69,15 +69,17 @@ impl Replica {
     /// A request that comes from a follower's own node can carry that follower's confirmation.
     pub fn bear_witness(&mut self, term: Option<u64>, out: &mut Outside) {
         if std::mem::replace(&mut self.witness, term) != term {
-            out.effects.push(Effect::Witness { partition: self.partition, term });
+            let word = term.map(|term| out.incarnation.witness(term));
+            out.effects.push(Effect::Witness { partition: self.partition, word });
         }
     }
 
-    pub(super) fn name_partners(&self, out: &mut Outside) {
+    pub fn name_partners(&self, out: &mut Outside) {
         if self.is_serving() {
             let (members, me) = (self.members(), out.me);
             let suffices = |&node: &NodeId| members.majority(|voter| voter == me || voter == node);
-            let nodes = members.voters.iter().copied().filter(suffices).collect();
+            let word = |node| (node, out.peers.incarnation(node).witness(self.term()));
+            let nodes = members.voters.iter().copied().filter(suffices).map(word).collect();
             out.effects.push(Effect::Partners { partition: self.partition, nodes });
         }
     }

@@ -182,7 +182,7 @@ impl Replica {
             }
             ReplicaMessage::Confirm { term, round } if self.term() <= term => {
                 self.send(from, ReplicaMessage::Confirmed { term, round }, out);
-                let sound = !self.owes() && self.tombstone.is_none();
+                let sound = !self.owes() && self.tombstone.is_none() && self.term() == term;
                 self.bear_witness(sound.then(|| self.term()), out);
             }
             ReplicaMessage::Confirm { .. } => {}
@@ -496,6 +496,19 @@ impl Replica {
 
     pub fn is_evictable(&self, now: Moment) -> bool {
         now - self.used_at >= IDLE_MAX && !self.has_jobs() && !self.owes()
+    }
+
+    /// Takes back all that this run has yet to say, since another may have said otherwise (RUN-3).
+    pub fn renounce(&mut self, out: &mut Outside) {
+        self.step_down(out);
+        self.forget_campaign();
+        self.bear_witness(None, out);
+        self.raft.raft.msgs.clear();
+        self.early_votes.clear();
+        self.unwritten.iter_mut().for_each(|it| it.messages.clear());
+        if self.raft.raft.vote == 0 {
+            self.raft.raft.vote = out.me.0; // P3
+        }
     }
 
     /// Ends the replica's work. The host erases it once it [`Replica::is_closed`].

@@ -7,11 +7,12 @@ mod interruption;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, join, join_all};
+use futures::future::{OptionFuture, join, join_all, select};
 use parking_lot::Mutex;
 use rookery_layout::PartitionId;
 use rookery_runtime::NodeId;
@@ -30,6 +31,7 @@ const LULL: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(120);
 /// A silent peer's log is kept for five minutes.
 const LONG_OUTAGE: Duration = Duration::from_secs(320);
 const SLOW_JOB: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(10);
+const ADVICE_PAUSE: Duration = Duration::from_secs(2);
 const BACKUPS_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +55,8 @@ pub enum Fault {
     /// H1: a replica returns on an old disk and finds only one that lags.
     OldDiskMeetsLaggard,
     EmptyDisk,
-    /// All lose power and one loses its disk, and nobody runs `fleet forget`. Often the disk turns up.
+    /// All are killed or lose power, and one loses its disk. Nobody runs `fleet forget` unless a node says
+    /// that it has no proof without. Often the disk turns up.
     PowerCutTakesDisk,
     Move,
     Handover,
@@ -162,6 +165,27 @@ impl Nemesis {
     /// Does what an operator would, and waits until every node has caught up.
     pub async fn recover(&self) {
         info!("the faults are over");
+        select(pin!(self.await_recovery()), pin!(self.forget_when_told())).await;
+    }
+
+    /// A disk is forgotten only where a node says that it, or another, cannot prove itself current.
+    async fn forget_when_told(&self) {
+        let fleet = &*self.fleet;
+        loop {
+            fleet.outside.sleep(ADVICE_PAUSE).await;
+            for machine in fleet.machines() {
+                let status = fleet.on(machine, |node| async move { node.cluster.status().await });
+                let status = status.await.filter(|it| it.unproved.len() + it.copies.len() > 0);
+                for disk in status.into_iter().flat_map(|it| it.awaited) {
+                    if fleet.machine_of(disk).is_none() {
+                        fleet.stack.forget(fleet, disk).await;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn await_recovery(&self) {
         let fleet = &*self.fleet;
         let unforgotten = std::mem::take(&mut self.state.lock().unforgotten);
         for node in unforgotten {
@@ -183,7 +207,9 @@ impl Nemesis {
                 let status =
                     fleet.on(machine, |node| async move { node.cluster.status().await }).await?;
                 trace!(machine, ?status, "a node is asked whether it has caught up");
-                (status.caught_up && fleet.has_mates(machine, status.alive)).then_some(())
+                (status.caught_up && fleet.has_mates(machine, status.alive)).then_some(())?;
+                fleet.node(machine)?.cluster.note_caught_up();
+                status.is_current.then_some(())
             };
             fleet.insist(&format!("catch up on machine {machine}"), ready).await;
         }
@@ -364,7 +390,7 @@ impl Nemesis {
         let nodes = others().filter_map(|machine| fleet.node(machine));
         nodes.for_each(|node| node.process.set_job_time_max(slowness));
         self.wait(MOMENT).await;
-        others().for_each(|machine| fleet.crash(machine));
+        others().for_each(|machine| fleet.cut_power(machine));
         let restarts = join_all(others().map(|machine| self.restart_later(machine)));
         join(self.empty_disk(leader), restarts).await;
     }
@@ -477,7 +503,7 @@ impl Nemesis {
     }
 
     async fn crash_at_once(&self, victims: Vec<usize>) {
-        victims.iter().for_each(|&victim| self.fleet.crash(victim));
+        victims.iter().for_each(|&victim| self.fleet.cut_power(victim));
         join_all(victims.iter().map(|&victim| self.restart_later(victim))).await;
     }
 
@@ -551,7 +577,8 @@ impl Nemesis {
             return;
         }
         let fleet = &self.fleet;
-        fleet.machines().for_each(|machine| fleet.crash(machine));
+        let end = if self.dice().one_in(2) { Fleet::crash } else { Fleet::cut_power };
+        fleet.machines().for_each(|machine| end(fleet, machine));
         let former = fleet.back_up(machine);
         fleet.wipe(machine);
         let successor = fleet.id(machine);

@@ -128,16 +128,23 @@ fn only_a_voter_that_has_seen_no_later_term_is_a_witness() {
     on_stage(async |fleet| {
         let leader = leader(&fleet).await;
         let sworn = |machine| fleet.node(machine).unwrap().cluster.witness(HOME);
-        let term = leader.term();
         fleet.outside.sleep(Duration::from_millis(200)).await;
-        assert_eq!([sworn(1), sworn(3)], [Some(term), None]);
+        let (word, term) = (sworn(1).unwrap(), leader.term());
+        assert_eq!(sworn(3), None);
         mute(&fleet, 0);
-        let cases = [(1, term, true), (1, term + 1, false), (0, term, false), (3, term, false)];
-        for (machine, term, suffices) in cases {
+        let (of_next_term, of_other_run) = (word ^ term ^ (term + 1), sworn(2).unwrap());
+        let cases = [
+            (1, word, true),
+            (1, of_next_term, false),
+            (1, of_other_run, false),
+            (0, word, false),
+            (3, word, false),
+        ];
+        for (machine, word, suffices) in cases {
             let mut reader = leader.begin(None).unwrap();
-            reader.hear_witness(fleet.id(machine), term);
+            reader.hear_witness(fleet.id(machine), word);
             let confirmed = fleet.outside.timeout(Duration::from_millis(50), reader.confirm());
-            assert_eq!(confirmed.await.is_ok(), suffices, "machine {machine} in term {term}");
+            assert_eq!(confirmed.await.is_ok(), suffices, "machine {machine} with {word}");
         }
 
         // A follower that restarts swears nothing until it knows what it has voted for.

@@ -74,6 +74,8 @@ enum Command {
     Answered(String),
     Outcome(String),
     Crash(Vec<usize>),
+    /// The same, but they lose the proof that their disks are current.
+    CutPower(Vec<usize>),
     Start(Vec<usize>),
     Pause(usize),
     Resume(usize),
@@ -289,6 +291,7 @@ impl Stage {
             Command::Crash(machines) => {
                 machines.into_iter().for_each(|machine| fleet.crash(machine))
             }
+            Command::CutPower(machines) => machines.into_iter().for_each(|it| fleet.cut_power(it)),
             Command::Start(machines) => {
                 machines.into_iter().for_each(|machine| fleet.start(machine))
             }
@@ -475,6 +478,8 @@ stories! {
     forget_outlives_restarts
     power_cut_takes_a_disk
     empty_disk_beside_a_copy
+    empty_disk_after_a_power_cut
+    empty_disk_beside_a_snapshot
     sleeping_tenant
     leader_needs_snapshot
     heir_lags

@@ -327,6 +327,10 @@ impl Store for DurableStore {
         self.temporary_files.create()
     }
 
+    fn set_aside(&self, name: &str, fill: &mut crate::Fill<'_>) -> Result<()> {
+        super::aside::keep(self.shared.db.path(), name, fill)
+    }
+
     fn is_behind(&self) -> bool {
         let count = |name| self.shared.db.property_int_value(name).ok().flatten().unwrap_or(0);
         count(c"rocksdb.num-files-at-level0") >= 2 * FLUSHED_FILES

@@ -25,11 +25,17 @@ struct State {
     unflushed: Vec<StoreBatch>,
     cold: bool,
     written_bytes: u64,
+    set_aside: Vec<Vec<u8>>,
 }
 
 impl MemoryStore {
     pub fn new(merge: Merge) -> MemoryStore {
         MemoryStore { merge, state: Mutex::default() }
+    }
+
+    /// The contents of the files that were set aside.
+    pub fn files_set_aside(&self) -> Vec<Vec<u8>> {
+        self.state.lock().set_aside.clone()
     }
 
     /// How many batches a power loss could take away.
@@ -44,7 +50,8 @@ impl MemoryStore {
         for batch in state.unflushed.iter().take(batches_kept) {
             apply(&mut rows, batch, self.merge);
         }
-        let state = State { current: rows.clone(), flushed: rows, ..State::default() };
+        let set_aside = state.set_aside.clone();
+        let state = State { current: rows.clone(), flushed: rows, set_aside, ..State::default() };
         MemoryStore { merge: self.merge, state: Mutex::new(state) }
     }
 
@@ -112,6 +119,13 @@ impl Store for MemoryStore {
 
     fn temporary_file(&self) -> Result<Box<dyn TemporaryFile>> {
         Ok(Box::<MemoryFile>::default())
+    }
+
+    fn set_aside(&self, _: &str, fill: &mut crate::Fill<'_>) -> Result<()> {
+        let mut file = Vec::new();
+        fill(&mut file)?;
+        self.state.lock().set_aside.push(file);
+        Ok(())
     }
 }
 

@@ -9,14 +9,17 @@ use rookery_storage::{GroupId, Log, MemoryLog, MemoryStore, Store};
 use super::MachineId;
 use crate::host::slots::Slot;
 use crate::job::Work;
-use crate::survey::BARS;
-use crate::{DiskOrigin, Effect, Envelope, Event, Host, Survey, View};
+use crate::survey::{BARS, TOLD};
+use crate::{DiskOrigin, Effect, Envelope, Event, Host, Stamp, Survey, View};
 
 pub const PARTITION: PartitionId = PartitionId(7);
 
 pub struct Disk {
     pub node: NodeId,
+    /// What its files show.
     pub origin: DiskOrigin,
+    /// Whether its machine has kept the stamp of its last write.
+    pub has_proof: bool,
     log: MemoryLog,
     store: MemoryStore,
 }
@@ -24,7 +27,19 @@ pub struct Disk {
 impl Disk {
     pub fn empty(node: NodeId) -> Disk {
         let (log, store) = (MemoryLog::default(), MemoryStore::new(rookery_kv::cells::merge));
-        Disk { node, origin: DiskOrigin::New, log, store }
+        Disk { node, origin: DiskOrigin::New, has_proof: false, log, store }
+    }
+
+    pub fn after_kill(&self) -> Disk {
+        Disk { has_proof: true, ..self.after_power_loss() }
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp::read(&self.log)
+    }
+
+    pub fn files_set_aside(&self) -> usize {
+        self.store.files_set_aside().len()
     }
 
     pub fn after_power_loss(&self) -> Disk {
@@ -33,6 +48,7 @@ impl Disk {
         Disk {
             node: self.node,
             origin,
+            has_proof: false,
             log: self.log.copy(),
             store: self.store.after_power_loss(0),
         }
@@ -42,8 +58,8 @@ impl Disk {
 /// Entries are left out: in Raft, a position names one.
 impl Hash for Disk {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let records = [PARTITION, BARS].map(|it| self.log.record(GroupId(it.0)));
-        (self.node, self.origin, records).hash(hasher);
+        let records = [PARTITION, BARS, TOLD].map(|it| self.log.record(GroupId(it.0)));
+        (self.node, self.origin, self.stamp().is_current, records).hash(hasher);
     }
 }
 
@@ -70,7 +86,12 @@ pub struct Machine {
 impl Machine {
     pub fn start(disk: Disk, seed: u64, now: Moment) -> Machine {
         let survey = Survey::take(&disk.log, &disk.store).unwrap();
-        Machine { host: Host::new(disk.node, disk.origin, survey, seed, now), disk, leader: None }
+        let kept = if disk.has_proof { disk.stamp() } else { Stamp::default() };
+        let origin = disk.stamp().judge(kept).unwrap_or(disk.origin);
+        let host = Host::new(disk.node, origin, survey, seed, now);
+        let mut machine = Machine { host, disk, leader: None };
+        machine.handle(now, Event::Alarm);
+        machine
     }
 
     pub fn node(&self) -> NodeId {
@@ -112,7 +133,7 @@ impl Machine {
         };
         let former = roster.iter().copied().filter(|&node| is_former(node));
         let mut news = Vec::from_iter(former.map(|node| Event::Replaced { node }));
-        if self.disk.origin == DiskOrigin::Copy && self.host.status().caught_up {
+        if !self.host.is_current() && self.host.status().caught_up {
             self.disk.origin = DiskOrigin::LastUsed;
             news.push(Event::CaughtUp);
         }
@@ -144,6 +165,13 @@ impl Machine {
         None
     }
 
+    /// Whether it would refuse the next run on `disk`, and whether it would know that disk for old.
+    pub fn knows_more_than(&self, disk: &Disk) -> (bool, bool) {
+        let (seen, stamp) =
+            (self.host.recall.sightings.get(disk.node).unwrap_or_default(), disk.stamp());
+        (seen.run.number > stamp.run.number, seen.mark() > stamp.mark)
+    }
+
     /// All that the machine knows, but for its timers. Of each peer it matters only whether its
     /// present run is known, and not which that is.
     pub fn fingerprint(&self, peers: &[Machine], hasher: &mut impl Hasher) {
@@ -152,6 +180,7 @@ impl Machine {
         for peer in peers {
             let knows_run = out.peers.incarnation(peer.node()) == peer.host.out.incarnation;
             knows_run.hash(hasher);
+            self.knows_more_than(&peer.disk).hash(hasher);
         }
         if let Some(Slot::Loaded(replica)) = slots.get(&PARTITION) {
             replica.describe(out).hash(hasher);

@@ -12,7 +12,8 @@
 //! MODEL-4. No host panics.
 //!
 //! One machine at a time may lose data (R2): by an old disk, an empty one, its former one, or by
-//! being forgotten. Another may once all have met and caught up.
+//! being forgotten. Another may once all have met and caught up. Where a scenario allows several at
+//! once, the partition need not serve, but MODEL-1 still holds.
 //!
 //! Left out, for the simulator: late and reordered messages, several partitions, and transactions.
 
@@ -48,8 +49,12 @@ enum Step {
         client: Option<MachineId>,
         interrupted_after: Option<u8>,
     },
-    /// After a loss of power.
+    /// Its process is killed, and what it had not flushed is lost. The machine stays on.
     Restart(MachineId),
+    /// Its process stands still, and another starts on a copy of its disk.
+    StartBesideFrozen(MachineId),
+    /// Those two change places.
+    Thaw,
     CopyDisk(MachineId),
     RestartOnCopy(MachineId),
     RestartOnEmptyDisk(MachineId),
@@ -76,8 +81,10 @@ struct Bounds {
     /// Of elections after the first.
     terms: u64,
     paused_at_once: usize,
-    /// Whether an old disk can be told from its files. Several machines may then lose data at once.
+    /// Whether an old disk can be told from its files.
     copies_are_detected: bool,
+    /// Whether several machines may lose data at once.
+    has_losses_at_once: bool,
     budget: Budget,
 }
 
@@ -91,6 +98,8 @@ struct Budget {
     empty_disks: u8,
     former_disks: u8,
     forgets: u8,
+    twins: u8,
+    thaws: u8,
     orders: u8,
 }
 
@@ -192,6 +201,7 @@ const THREE: Bounds = Bounds {
     terms: 1,
     paused_at_once: 1,
     copies_are_detected: false,
+    has_losses_at_once: false,
     budget: NONE,
 };
 const NONE: Budget = Budget {
@@ -202,6 +212,8 @@ const NONE: Budget = Budget {
     empty_disks: 0,
     former_disks: 0,
     forgets: 0,
+    twins: 0,
+    thaws: 0,
     orders: 0,
 };
 
@@ -240,8 +252,116 @@ fn model_of_an_empty_disk_that_is_refilled() {
 fn model_of_an_empty_disk_beside_one_that_is_seen_to_be_old() {
     const OPENING: &[Step] = &[Step::CopyDisk(MachineId(0))];
     let budget = Budget { old_disks: 1, empty_disks: 1, ..NONE };
-    let large = Bounds { copies_are_detected: true, budget, ..THREE };
+    let large = Bounds { copies_are_detected: true, has_losses_at_once: true, budget, ..THREE };
     check(Bounds { opening: OPENING, terms: 0, ..large }, large);
+}
+
+const fn run(among: &str, client: u8) -> Step {
+    Step::Run {
+        among: Machines::parse(among),
+        client: Some(MachineId(client)),
+        interrupted_after: None,
+    }
+}
+
+#[test]
+fn model_of_an_empty_disk_beside_a_snapshot() {
+    const OPENING: &[Step] = &[Step::CopyDisk(MachineId(0)), run("02", 0)];
+    let budget = Budget { old_disks: 1, empty_disks: 1, ..NONE };
+    let large = Bounds { has_losses_at_once: true, budget, ..THREE };
+    check(Bounds { opening: OPENING, ..large }, large);
+}
+
+#[test]
+fn model_of_two_disks_that_are_seen_to_be_old() {
+    const OPENING: &[Step] =
+        &[Step::CopyDisk(MachineId(0)), Step::CopyDisk(MachineId(1)), run("01", 0)];
+    let budget = Budget { old_disks: 2, ..NONE };
+    let large = Bounds { copies_are_detected: true, has_losses_at_once: true, budget, ..THREE };
+    check(Bounds { opening: OPENING, ..large }, large);
+}
+
+/// Nothing but the third node's memory shows that they are old.
+#[test]
+fn model_of_two_snapshots_that_a_peer_has_seen_overtaken() {
+    const OPENING: &[Step] = &[
+        Step::CopyDisk(MachineId(0)),
+        Step::CopyDisk(MachineId(1)),
+        run("012", 0),
+        run("01", 0),
+        Step::RestartOnCopy(MachineId(0)),
+        Step::RestartOnCopy(MachineId(1)),
+    ];
+    let budget = Budget { writes: 2, old_disks: 2, ..NONE };
+    let small = Bounds { opening: OPENING, has_losses_at_once: true, budget, ..THREE };
+    check(small, Bounds { budget: Budget { restarts: 2, ..budget }, ..small });
+}
+
+#[test]
+fn model_of_a_copy_that_runs_beside_its_original() {
+    const OPENING: &[Step] = &[
+        Step::StartBesideFrozen(MachineId(0)),
+        Step::Run { among: Machines::parse("012"), client: None, interrupted_after: None },
+        run("02", 2),
+    ];
+    let large = Bounds { budget: Budget { twins: 1, thaws: 2, restarts: 1, ..NONE }, ..THREE };
+    let budget = Budget { thaws: 1, restarts: 1, ..large.budget };
+    check(Bounds { opening: OPENING, budget, ..large }, large);
+}
+
+/// Machine 2 is away all along, and machine 5 tells it and the snapshot of the bar on machine 1.
+#[test]
+fn model_of_an_old_disk_and_an_absent_node_whose_members_were_left() {
+    const OPENING: &[Step] = &[
+        Step::CopyDisk(MachineId(0)),
+        Step::Order(Machines::parse("013")),
+        run("01345", 0),
+        Step::Forget { gone: MachineId(1), told: Machines::parse("0345") },
+        Step::Order(Machines::parse("034")),
+        run("0345", 0),
+        Step::RestartOnCopy(MachineId(0)),
+        run("025", 0),
+    ];
+    let budget = Budget { old_disks: 1, forgets: 1, orders: 2, ..NONE };
+    let small = Bounds { zones: "abccba", opening: OPENING, paused_at_once: 0, budget, ..THREE };
+    check(small, Bounds { paused_at_once: 2, ..small });
+}
+
+/// The partition moves to 1, 3 and 4. Then 0, on a snapshot, and 2 go on without them, and commit.
+#[test]
+fn model_of_a_forgotten_disk_that_returns_with_other_members() {
+    const OPENING: &[Step] = &[
+        Step::CopyDisk(MachineId(0)),
+        Step::Order(Machines::parse("134")),
+        run("0134", 0),
+        run("134", 1),
+        Step::RestartOnCopy(MachineId(0)),
+        Step::Order(Machines::parse("012")),
+        Step::Forget { gone: MachineId(1), told: Machines::parse("02") },
+        Step::Run { among: Machines::parse("02"), client: None, interrupted_after: None },
+        run("02", 0),
+        Step::Restart(MachineId(1)),
+        Step::Restart(MachineId(3)),
+        Step::Restart(MachineId(4)),
+    ];
+    let budget = Budget { writes: 3, old_disks: 1, forgets: 1, orders: 2, restarts: 3, ..NONE };
+    let small =
+        Bounds { zones: "abcca", opening: OPENING, terms: 3, paused_at_once: 0, budget, ..THREE };
+    check(small, Bounds { terms: 4, ..small });
+    let met = small.replay(&[OPENING, &[run("01234", 0)]].concat());
+    assert_eq!(met.files_set_aside(), [0, 1, 0, 1, 1]);
+}
+
+#[test]
+fn restarts_beside_a_forgotten_voter_do_not_use_up_the_terms() {
+    let (me, budget) = (MachineId(0), Budget { forgets: 1, old_disks: 5, restarts: 5, ..NONE });
+    let forget = [Step::Forget { gone: MachineId(2), told: Machines::parse("01") }];
+    let with_proof = [Step::Restart(me), run("01", 0)].repeat(5);
+    let without = [Step::CopyDisk(me), Step::RestartOnCopy(me), run("01", 0)].repeat(5);
+    for (restarts, leaps) in [(with_proof, 0), (without, 1)] {
+        let world = Bounds { budget, ..THREE }.replay(&[&forget[..], &restarts].concat());
+        assert_eq!((world.term() / crate::recall::TERM_LEAP, world.violation), (leaps, None));
+    }
 }
 
 #[test]

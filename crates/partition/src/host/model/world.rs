@@ -76,7 +76,9 @@ impl fmt::Debug for Machines {
 pub struct World {
     bounds: Bounds,
     machines: Vec<Machine>,
-    copy: Option<(MachineId, Disk)>,
+    copies: Vec<(MachineId, Disk)>,
+    /// A process that stands still, while another runs as its node.
+    frozen: Option<(MachineId, Machine)>,
     former_disk: Option<(MachineId, Disk)>,
     goal: Option<Machines>,
     /// Every disk that has ever run.
@@ -108,7 +110,8 @@ impl World {
         let mut world = World {
             bounds,
             machines: Vec::new(),
-            copy: None,
+            copies: Vec::new(),
+            frozen: None,
             former_disk: None,
             goal: None,
             roster: Vec::new(),
@@ -167,7 +170,11 @@ impl World {
     pub fn fingerprint(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
         self.machines.iter().for_each(|machine| machine.fingerprint(&self.machines, &mut hasher));
-        (&self.copy, &self.former_disk, self.goal, self.faulty).hash(&mut hasher);
+        self.frozen.iter().for_each(|(_, frozen)| frozen.fingerprint(&self.machines, &mut hasher));
+        for (_, copy) in &self.copies {
+            self.machines.iter().for_each(|it| it.knows_more_than(copy).hash(&mut hasher));
+        }
+        (&self.copies, &self.former_disk, self.goal, self.faulty).hash(&mut hasher);
         (self.committed, self.budget).hash(&mut hasher);
         hasher.finish()
     }
@@ -195,15 +202,22 @@ impl World {
     }
 
     fn possible_faults(&self, machine: MachineId) -> Vec<Step> {
-        let Budget { restarts, old_disks, empty_disks, former_disks, forgets, .. } = self.budget;
-        let may_lose =
-            self.bounds.copies_are_detected || self.faulty.iter().all(|it| it == machine);
+        let Budget {
+            restarts, old_disks, empty_disks, former_disks, forgets, twins, thaws, ..
+        } = self.budget;
+        let has_copy = self.copies.iter().any(|it| it.0 == machine);
+        let may_lose = self.bounds.has_losses_at_once || self.faulty.iter().all(|it| it == machine);
         let is_own =
             |disk: &Option<(MachineId, Disk)>| disk.as_ref().is_some_and(|it| it.0 == machine);
         let faults = [
             (restarts > 0, Step::Restart(machine)),
-            (old_disks > 0 && self.copy.is_none(), Step::CopyDisk(machine)),
-            (may_lose && is_own(&self.copy), Step::RestartOnCopy(machine)),
+            (old_disks > 0 && !has_copy, Step::CopyDisk(machine)),
+            (may_lose && has_copy, Step::RestartOnCopy(machine)),
+            (may_lose && twins > 0, Step::StartBesideFrozen(machine)),
+            (
+                may_lose && thaws > 0 && self.frozen.as_ref().is_some_and(|it| it.0 == machine),
+                Step::Thaw,
+            ),
             (may_lose && empty_disks > 0, Step::RestartOnEmptyDisk(machine)),
             (
                 may_lose && former_disks > 0 && is_own(&self.former_disk),
@@ -228,7 +242,17 @@ impl World {
             }
             Step::Restart(machine) => {
                 self.budget.restarts -= 1;
-                self.restart(machine, self.machine(machine).disk.after_power_loss());
+                self.restart(machine, self.machine(machine).disk.after_kill());
+            }
+            Step::StartBesideFrozen(machine) => {
+                self.budget.twins -= 1;
+                let twin = self.start(self.machine(machine).disk.after_power_loss());
+                self.frozen = Some((machine, twin));
+                self.thaw();
+            }
+            Step::Thaw => {
+                self.budget.thaws -= 1;
+                self.thaw();
             }
             Step::CopyDisk(machine) => {
                 self.budget.old_disks -= 1;
@@ -236,10 +260,11 @@ impl World {
                 if self.bounds.copies_are_detected {
                     copy.origin = DiskOrigin::Copy;
                 }
-                self.copy = Some((machine, copy));
+                self.copies.push((machine, copy));
+                self.copies.sort_by_key(|it| it.0.0);
             }
             Step::RestartOnCopy(machine) => {
-                let (_, copy) = self.copy.take().unwrap();
+                let (_, copy) = self.copies.extract_if(.., |it| it.0 == machine).next().unwrap();
                 self.change_disk(machine, copy);
             }
             Step::RestartOnEmptyDisk(machine) => {
@@ -273,7 +298,21 @@ impl World {
     fn restart(&mut self, machine: MachineId, disk: Disk) -> Disk {
         let started = self.start(disk);
         let ended = std::mem::replace(&mut self.machines[usize::from(machine.0)], started);
-        ended.disk.after_power_loss()
+        ended.disk.after_kill()
+    }
+
+    fn thaw(&mut self) {
+        let (machine, frozen) = self.frozen.as_mut().unwrap();
+        std::mem::swap(&mut self.machines[usize::from(machine.0)], frozen);
+        self.faulty = self.faulty.iter().chain([*machine]).collect();
+    }
+
+    pub fn term(&self) -> u64 {
+        self.machines.iter().map(Machine::term).max().unwrap_or(0)
+    }
+
+    pub fn files_set_aside(&self) -> Vec<usize> {
+        self.machines.iter().map(|machine| machine.disk.files_set_aside()).collect()
     }
 
     fn change_disk(&mut self, machine: MachineId, disk: Disk) -> Disk {
@@ -283,6 +322,10 @@ impl World {
 
     fn forget(&mut self, gone: MachineId, told: Machines) {
         self.budget.forgets -= 1;
+        if self.faulty.iter().any(|machine| machine != gone) {
+            // Beside another loss, the operator gives up what has been committed so far.
+            self.committed = 0;
+        }
         self.faulty = self.faulty.iter().chain([gone]).collect();
         let (node, mut run) = (self.machine(gone).node(), Run::among(told, None));
         told.iter().for_each(|machine| self.tell(machine, Event::Forget { node }, &mut run));

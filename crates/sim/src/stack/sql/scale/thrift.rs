@@ -72,6 +72,10 @@ impl Store for Thrifty<Arc<dyn Store>> {
         self.own.written_bytes()
     }
 
+    fn set_aside(&self, name: &str, fill: &mut rookery_storage::Fill<'_>) -> Result<()> {
+        self.own.set_aside(name, fill)
+    }
+
     fn temporary_file(&self) -> Result<Box<dyn rookery_storage::TemporaryFile>> {
         self.own.temporary_file()
     }

@@ -1,0 +1,59 @@
+# Going on by proof
+
+**Problem.** A restarted replica asks the others what it promised ([old-disks.md](old-disks.md)), and may pass over a disk that is gone
+([disks-given-up.md](disks-given-up.md)). That was safe for one loss. But it went on wherever nothing *showed* a second, and a snapshot of a
+volume shows nothing. Commits were lost in silence, and their last copies erased.
+
+**The rule.** Where a node cannot prove that it is safe to go on, it waits and says for what. It never erases what may be the last copy of anything.
+Which cluster a disk belongs to is in [cluster-identity.md](cluster-identity.md).
+
+## The design
+The code has the rules in full: RUN-1 to 6 in `partition/src/runs.rs`, P9 to P14 in `recall.rs`, and ASIDE-1 to 3 in `host/aside.rs`.
+
+1. **A disk is current, unproved or old.** It is current if this run made it, has caught up on it, or was given proof. A single replica is also
+   current once it has recalled and owes nothing.
+2. **The proof is kept off the volume.** Each write to the log carries a stamp, which the node then copies to a file in `/dev/shm`. A killed
+   process finds it again. A machine that restarts does not, and no snapshot of a volume holds it. A run without proof voids it.
+3. **A disk is old** if its files are copies, if it is behind that file, or if it is behind a stamp that a peer has heard in a pulse.
+4. **Beside a disk that was replaced, all the others must be current** (P10). Otherwise the partition waits for `fleet forget`.
+5. **Old disks that make a majority wait** (P13). `fleet forget` of such a node, though it runs, says that no better disk will come.
+6. **A forget counts only at first hand** (P9). Bars spread by hearsay, even to replicas whose list of members was left long ago.
+7. **Runs are numbered, and a node heeds only the highest of each peer.** A run without proof is answered only once its number is on the
+   peer's disk. One that is refused takes a higher number and recalls like any old disk. A witness's word names its run.
+8. **Going on without proof leaps in term, and the first commit then renews the list of members** (P11, P14). Lists are ordered by term, so
+   whatever only the lost disks knew is earlier. With proof there is no leap, and one forget causes about one.
+9. **A replica that meets a log from after a leap is copied to a file before it is erased or overwritten,** and an alert fires until a person
+   removes that file.
+10. **A node is not `up` while it hears no majority, or lacks what a voter had when it came back in touch.**
+11. **`fleet forget` names the databases that may lose commits by it.**
+
+**Options that we left.** A refused run could exit. But a new run on an old disk is refused just the same, and cannot always be told from one that
+woke up, so both do the safe thing. Setting the whole disk aside would have needed no new code, but takes every sound replica on it away too.
+
+## Two cases that have no fix
+**Two of five nodes.** Suppose a commit is acknowledged when *k* nodes of *n* have it. Destroy those *k* at once, before any more is sent: nothing
+that remains has the commit. So to survive every minority, *k* must exceed every minority, and each commit must be flushed on a majority of the
+whole fleet. Erasure codes shrink the copies and not their number: if the nodes outside every minority can rebuild a commit, more than a minority
+took part in it. We found no way round that. What holds is that the partition waits, and that `fleet forget` names it.
+
+**Two snapshots and no trace.** Take a history in which A and B are copied, and all three machines then lose power. Take another in which C is
+cut off at the same moment, A and B commit, all lose power, and A and B are put back to those copies. Every bit that any node can read is the same in both.
+The first must serve without a person, or no power cut could be survived, so the second does too. Only a record outside all three machines could tell them apart,
+and it would have to be written before each commit is acknowledged: a fourth replica. The argument needs *no* trace, so it now covers much less: a machine
+that stayed on, a copied file, or a pulse that C heard after the copy each make the partition wait. If the sound disk turns up after such a loss, its entries may have
+the same terms as their successors, and the replicas then differ unnoticed. Empty it instead.
+
+## Not built
+- Nothing reads a replica that was set aside back into a database. The file holds its record, entries and rows (`Remnant`, in `partition/src/job.rs`).
+- If `fleet forget` is wrong, and a majority of *later* members returns where it cannot reach the survivors, it serves until they meet. What it commits
+  meanwhile is set aside.
+- A proof can be stale: if the node ran on another machine meanwhile, and comes back to the first on a snapshot from the moment that it left. Only its
+  peers' memory shows that. A snapshot of a machine's memory is a run that was frozen, and is refused as one.
+- Two processes of one node that both stay linked take turns, and neither is `up` for long. Their logs say so, and no alert does.
+- A partition's log is kept for a follower only up to the partition's size, and to 4 GiB. If more is logged while a snapshot is copied, it starts again.
+
+## What it costs
+- **Availability.** A power cut that takes one disk now needs `fleet forget`, as does an empty disk while another holder's machine restarts, or its
+  container if that loses `/dev/shm`. So does a cluster that is started on copies of its disks. A node that restarts without proof also waits for one flush of each peer.
+- **Speed.** About 60 bytes more in each write to the log, and one write to memory by a system call. Not measured.
+- **Formats.** Three new records in the log: the stamp, the runs of peers, and the nodes that an operator forgot. Envelopes, pulses and reports have new fields.

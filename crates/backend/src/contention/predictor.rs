@@ -4,6 +4,7 @@
 //! changed. So it outlasts a rest, a failover and a move, and one partition learns from another.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -87,7 +88,9 @@ impl Predictor {
             && self.model.read().knowledge.is_worth_storing()
             && let Some(delay) = self.store_delay.lock().take()
         {
-            surroundings.env.spawn(self.clone().store(delay, surroundings.clone()));
+            let (env, store) =
+                (surroundings.env.clone(), self.clone().store(delay, surroundings.clone()));
+            surroundings.env.spawn(async move { _ = env.contain(pin!(store)).await });
         }
     }
 

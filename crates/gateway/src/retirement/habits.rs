@@ -1,14 +1,17 @@
 //! What a session's traffic shows of its driver and its pool.
 
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use rookery_syntax::{Class, TransactionControl};
 use rustc_hash::FxBuildHasher;
 
 use crate::command::is_remote;
 
-/// `SELECT 1` is taken for a pool's check once it has alternated with other work this often.
+/// `SELECT 1` is taken for a pool's check once it has come like one this often in a row, with work between.
 const ALTERNATIONS_MIN: u32 = 3;
+/// More than this without a check is taken for one checkout only if it came with less pause than the check.
+const TRANSACTIONS_PER_CHECKOUT_MAX: u32 = 4;
 const STATEMENTS_PER_CHECK_MAX: u32 = 1000;
 const ENDINGS_MAX: usize = 32;
 
@@ -30,7 +33,15 @@ pub struct Habits {
     latest: Latest,
     /// How often work has followed a check.
     alternations: u32,
+    /// How often in a row such a check had come where a checkout could begin.
+    timely_alternations: u32,
     statements_since_check: u32,
+    transactions_since_check: u32,
+    /// How long the client was silent before this statement, if that was between transactions,
+    silence: Option<Duration>,
+    /// and the longest before any other since the last check.
+    longest_silence: Duration,
+    was_check_timely: bool,
     /// The first and the last statement of the block that is open, or has just been committed.
     block: Option<(TextId, TextId)>,
     /// For each last statement of a block, what has always come next, if it has always been the same.
@@ -61,6 +72,17 @@ impl Habits {
         }
     }
 
+    pub fn note_silence(&mut self, silence: Duration) {
+        self.silence = self.silence.max(Some(silence));
+    }
+
+    /// A pool checks at every checkout, or at each that follows an idle spell. An application's own
+    /// probe comes amid its other work.
+    fn could_begin_checkout(&self) -> bool {
+        self.transactions_since_check <= TRANSACTIONS_PER_CHECKOUT_MAX
+            || self.silence > Some(self.longest_silence)
+    }
+
     /// For a statement that has succeeded.
     pub fn note_statement(&mut self, class: &Class, text: &str) {
         let latest = match class {
@@ -70,7 +92,17 @@ impl Habits {
         };
         if (self.latest, latest) == (Latest::Check, Latest::Other) {
             self.alternations = self.alternations.saturating_add(1);
+            self.timely_alternations =
+                if self.was_check_timely { self.timely_alternations.saturating_add(1) } else { 0 };
         }
+        if latest == Latest::Check {
+            self.was_check_timely = self.could_begin_checkout();
+            (self.transactions_since_check, self.longest_silence) = Default::default();
+        } else if let Some(silence) = self.silence {
+            self.transactions_since_check = self.transactions_since_check.saturating_add(1);
+            self.longest_silence = self.longest_silence.max(silence);
+        }
+        self.silence = None;
         self.statements_since_check = match latest {
             Latest::Check => 0,
             _ => self.statements_since_check.saturating_add(1),
@@ -136,6 +168,35 @@ impl Habits {
 
     /// An application may well send `SELECT 1` itself, but hardly an empty query.
     pub fn is_pools_check(&self, class: &Class, text: &str) -> bool {
-        is_check(class, text) && (*class == Class::Empty || self.alternations >= ALTERNATIONS_MIN)
+        let is_habit =
+            || self.timely_alternations >= ALTERNATIONS_MIN && self.could_begin_checkout();
+        is_check(class, text) && (*class == Class::Empty || is_habit())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For a client that sends `SELECT 1` after `idle_ms`, and then so many queries 10 ms apart.
+    fn is_taken_for_a_pool(idle_ms: u64, queries: u32) -> bool {
+        let (mut habits, idle) = (Habits::default(), Duration::from_millis(idle_ms));
+        for _ in 0..10 {
+            habits.note_silence(idle);
+            habits.note_statement(&Class::Run, "SELECT 1");
+            for _ in 0..queries {
+                habits.note_silence(Duration::from_millis(10));
+                habits.note_statement(&Class::Run, "TABLE t");
+            }
+        }
+        habits.note_silence(idle);
+        habits.is_pools_check(&Class::Run, "SELECT 1")
+    }
+
+    #[test]
+    fn select_1_is_a_pools_check_only_where_a_checkout_could_begin() {
+        assert!(is_taken_for_a_pool(1, 2), "a busy pool");
+        assert!(is_taken_for_a_pool(500, 40), "long checkouts with pauses between");
+        assert!(!is_taken_for_a_pool(10, 40), "a probe amid other work");
     }
 }

@@ -80,8 +80,9 @@ impl Retirement {
     }
 
     pub fn note_message(&mut self, env: &dyn Env) {
-        if self.idle_since.take().is_some() {
+        if let Some(since) = self.idle_since.take() {
             self.busy_since = env.now();
+            self.habits.note_silence(self.busy_since - since);
         }
     }
 

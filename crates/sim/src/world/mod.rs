@@ -21,6 +21,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::task::ArcWake;
 use parking_lot::Mutex;
+use rookery_budget::Budget;
 
 pub use dice::Dice;
 pub use network::{SEEDS, Weather, Wires};
@@ -45,8 +46,9 @@ pub struct World {
     schedule: Mutex<Schedule>,
     /// Otherwise the nodes contain none.
     expects_panics: AtomicBool,
-    /// Counts down to that panic, unless it is zero.
-    readings_to_panic: AtomicU64,
+    fault: Mutex<fn(&Budget)>,
+    /// Counts down to that fault, unless it is zero.
+    readings_to_fault: AtomicU64,
 }
 
 /// When it is due, and its serial number.
@@ -109,7 +111,8 @@ impl World {
             serial,
             schedule,
             expects_panics: AtomicBool::new(false),
-            readings_to_panic: AtomicU64::new(0),
+            fault: Mutex::new(|_| {}),
+            readings_to_fault: AtomicU64::new(0),
         })
     }
 
@@ -118,25 +121,28 @@ impl World {
         self.expects_panics.store(true, Relaxed);
     }
 
-    /// Has a tenant's work panic when it reads a clock for this time, not counting where that
-    /// would have to end its node.
+    /// Has `fault` befall a tenant's work when it reads a clock for this time, not counting where a
+    /// panic would have to end its node.
     #[cfg(test)]
-    pub fn panic_at(&self, reading: u64) {
-        self.readings_to_panic.store(reading, Relaxed);
+    pub fn strike_at(&self, reading: u64, fault: fn(&Budget)) {
+        *self.fault.lock() = fault;
+        self.readings_to_fault.store(reading, Relaxed);
     }
 
     /// Says whether it was still to come.
     #[cfg(test)]
-    pub fn cancel_panic(&self) -> bool {
-        self.readings_to_panic.swap(0, Relaxed) > 0
+    pub fn cancel_strike(&self) -> bool {
+        self.readings_to_fault.swap(0, Relaxed) > 0
     }
 
     fn note_reading(&self) {
-        if self.readings_to_panic.load(Relaxed) > 0
-            && rookery_budget::Budget::current().is_some()
+        if self.readings_to_fault.load(Relaxed) > 0
+            && let Some(budget) = Budget::current()
             && !rookery_runtime::panic::is_changing_shared_state()
+            && self.readings_to_fault.fetch_sub(1, Relaxed) == 1
         {
-            assert!(self.readings_to_panic.fetch_sub(1, Relaxed) > 1, "a planted panic");
+            let fault = *self.fault.lock();
+            fault(&budget);
         }
     }
 

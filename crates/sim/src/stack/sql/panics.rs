@@ -1,8 +1,9 @@
-//! A panic at each point of a tenant's work at which it reads a clock (R10, R14).
+//! A panic or an eviction at each point of a tenant's work at which it reads a clock (R10, R14).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rookery_budget::Budget;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -15,6 +16,11 @@ use crate::world::{Process, World};
 const ROWS: &str =
     "INSERT INTO items (id, birth, twin, family) SELECT n, 0, n, 0 FROM generate_series(0, 2) n";
 const ADD: &str = "UPDATE items SET birth = birth + 1";
+
+/// With the error that it leads to.
+type Fault = (fn(&Budget), SqlState);
+
+const PANIC: Fault = (|_| panic!("a planted panic"), SqlState::INTERNAL_ERROR);
 
 async fn connect(fleet: &Fleet, stack: &SqlStack, machine: usize) -> Client {
     let stream = stack.listing.dial(fleet, machine).unwrap();
@@ -36,14 +42,20 @@ async fn count(observer: &Client) -> u64 {
     counts.into_iter().sum()
 }
 
-async fn panic_everywhere(world: &World, fleet: &Fleet, stack: &SqlStack, script: &[&str]) {
+async fn strike_everywhere(
+    world: &World,
+    fleet: &Fleet,
+    stack: &SqlStack,
+    script: &[&str],
+    fault: &Fault,
+) {
     let home = fleet.leader_of(stack.partitions(0)[0]).unwrap().0;
     let gateway = fleet.machines().find(|&it| it != home).unwrap();
     let observer = connect(fleet, stack, home).await;
     let (mut client, mut has_heard_leader) = (connect(fleet, stack, gateway).await, false);
     for reading in 1.. {
         let before = count(&observer).await;
-        world.panic_at(reading);
+        world.strike_at(reading, fault.0);
         let mut outcome = Ok(());
         for query in script {
             outcome = match outcome {
@@ -51,7 +63,7 @@ async fn panic_everywhere(world: &World, fleet: &Fleet, stack: &SqlStack, script
                 failed => failed,
             };
         }
-        if world.cancel_panic() {
+        if world.cancel_strike() {
             outcome.unwrap();
             break;
         }
@@ -60,7 +72,7 @@ async fn panic_everywhere(world: &World, fleet: &Fleet, stack: &SqlStack, script
         let added = count(&observer).await - before;
         match error.map(|it| it.code()) {
             None => assert_eq!(added, 1, "at {reading}"),
-            Some(&SqlState::INTERNAL_ERROR) => assert_eq!(added, 0, "at {reading}"),
+            Some(code) if *code == fault.1 => assert_eq!(added, 0, "at {reading}"),
             Some(&SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN) => assert!(added <= 1),
             _ => panic!("at {reading}: {error:?}"),
         }
@@ -68,7 +80,7 @@ async fn panic_everywhere(world: &World, fleet: &Fleet, stack: &SqlStack, script
             client = connect(fleet, stack, gateway).await;
         }
     }
-    assert!(has_heard_leader, "a step that panicked was sent again");
+    assert!(has_heard_leader, "a step that was struck was sent again");
 }
 
 /// The gateway then hears of the commit only from its receipt, as when another partition is lost.
@@ -88,10 +100,10 @@ fn a_session_has_the_advisory_lock_that_it_is_told_of_after_a_commit_that_was_re
         for key in 1.. {
             let client = connect(fleet, &stack, 1).await;
             client.batch_execute("SELECT pg_advisory_lock_shared(0)").await.unwrap();
-            faulty.panic_at(key);
+            faulty.strike_at(key, PANIC.0);
             let statement = format!("{ADD} WHERE id = 0 RETURNING pg_advisory_lock({key})");
             let outcome = client.batch_execute(&statement).await;
-            if faulty.cancel_panic() {
+            if faulty.cancel_strike() {
                 break;
             }
             let attempt = format!("SELECT pg_try_advisory_xact_lock({key})");
@@ -104,6 +116,15 @@ fn a_session_has_the_advisory_lock_that_it_is_told_of_after_a_commit_that_was_re
 
 #[test]
 fn a_panic_anywhere_in_a_tenants_work_ends_only_its_transaction_and_the_outcome_is_true() {
+    strike_whole_and_split(PANIC);
+}
+
+#[test]
+fn an_eviction_anywhere_in_a_tenants_work_leaves_no_lock_and_the_outcome_is_true() {
+    strike_whole_and_split((Budget::evict, SqlState::OUT_OF_MEMORY));
+}
+
+fn strike_whole_and_split(fault: Fault) {
     let (world, stack) = (World::new(0), SqlStack::new(1, 3));
     world.expect_panics();
     let outside = Process::new(&world, String::new());
@@ -117,7 +138,7 @@ fn a_panic_anywhere_in_a_tenants_work_ends_only_its_transaction_and_the_outcome_
         let last = format!("ROLLBACK TO s; {ADD}; COMMIT");
         let block = ["BEGIN; SELECT FROM families; SAVEPOINT s", ADD, &last];
         for script in [&[ADD][..], &block] {
-            panic_everywhere(&faulty, fleet, &stack, script).await;
+            strike_everywhere(&faulty, fleet, &stack, script, &fault).await;
         }
         stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
         fleet.insist("split", || stack.pursue_split(fleet, 0)).await;
@@ -127,7 +148,7 @@ fn a_panic_anywhere_in_a_tenants_work_ends_only_its_transaction_and_the_outcome_
         }
         fleet.outside.sleep(Duration::from_secs(1)).await;
         for script in [&[ADD][..], &block] {
-            panic_everywhere(&faulty, fleet, &stack, script).await;
+            strike_everywhere(&faulty, fleet, &stack, script, &fault).await;
         }
     });
     run::end(&fleet);

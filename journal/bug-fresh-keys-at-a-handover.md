@@ -28,6 +28,6 @@ All that reads a partition without a lock on the rows, and what it sees at a han
 | The move's own reads | Are for one round (COPY-2, MOVE-2) |
 
 **Test.** In `sim/src/story/handovers.rs`: `an_id_in_use_is_not_taken_for_fresh_at_a_handover`, `an_insert_that_was_taken_for_fresh_replaces_no_row`, `a_move_does_not_keep_one_of_two_rows_with_one_key` and
-`a_part_of_a_transaction_reads_nothing_without_locks_once_the_layout_has_changed`. A third of the simulator's moves now have clients that insert through the handover, and `survey_ignores_the_layout` is a planted bug.
+`a_part_of_a_transaction_reads_nothing_without_locks_once_the_layout_has_changed`. The simulator's moves to a floating table now have clients that insert through the handover, on uneven disks, and `survey_ignores_the_layout` is a planted bug.
 
 **Cost.** One more read by key for each fresh insert, and no further round trip; not measured. A tenant that already has two rows with one key cannot be split or merged until it deletes one. Two messages have a new field. Nothing stored changes its shape.

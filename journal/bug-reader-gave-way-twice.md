@@ -11,7 +11,7 @@ nobody gives way twice, that no writer is evicted, that no write goes without it
 Reading the path found one more gap. A transaction of a split tenant is opened first and tethered a moment later. If its thread was held up in between, a fence or a drain could have it give way alone. It would then have
 read an old view at that partition and the present at the others. It now fails with 40001 before it has read anything.
 
-**Test.** `a_reader_that_a_fence_finds_to_have_given_way_still_knows_what_it_has_read` and `a_transaction_that_has_given_way_alone_does_not_become_a_part_of_a_larger_one`. One in six of the simulator's moves now has
+**Test.** `a_reader_that_a_fence_finds_to_have_given_way_still_knows_what_it_has_read` and `a_transaction_that_has_given_way_alone_does_not_become_a_part_of_a_larger_one`. About one in five of the simulator's moves now has
 readers and a writer that contend at its fence, and `reader_gives_way_twice` is a planted bug, with its assertion taken out too.
 
 **Cost.** None that is known; not measured.

@@ -117,6 +117,8 @@ pub struct Reading {
     /// Since the partition was made.
     pub tally: Tally,
     pub stored_bytes: u64,
+    /// Those of them that count against the tenant's size, and are billed.
+    pub counted_bytes: u64,
     pub working_set_bytes: Option<u64>,
     pub is_staging: bool,
     /// How long it asks to be left where it is, for the sake of sessions' advisory locks.
@@ -175,6 +177,7 @@ impl Agent {
                 crossed: leader.meter().take_crossings(),
                 tally: leader.tally(),
                 stored_bytes: state.used_bytes(),
+                counted_bytes: leader.counted_bytes(),
                 is_staging: state.is_staging(),
                 reprieve: leader.reprieve(),
                 working_set_bytes: leader.meter().working_set_bytes(),

@@ -7,6 +7,8 @@
 //! BULK-1. A row that has not changed gets the same destination at every attempt, or it could be
 //!         sent to two targets or to none. So an index is begun only when all of a lower rank are
 //!         complete, and a parent that several targets have counts as being at the first.
+//! BULK-2. A batch has at least one row, and a row may have 120 MiB. A node therefore has one *large*
+//!         batch at a time, from before it is read until it is delivered, to one target after another.
 //!
 //! A row that has changed may end up anywhere, or twice. The next round's catch-up mends that.
 
@@ -15,16 +17,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt};
 use rookery_kv::{self as kv, IndexId, KeyRange, PackedRows, Pair};
 use rookery_layout::{Destination, PartitionId, Transition};
 use rookery_runtime::panic::Mutex;
 use rookery_transaction::{CopyBatch, CopyStream, IndexKey, Shadowing};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{SemaphorePermit, mpsc};
 
 use crate::participant::Request;
 use crate::site::Site;
@@ -34,6 +36,8 @@ use crate::{Coordinator, Progress};
 pub(crate) const STREAMS_PER_NODE_MAX: usize = 4;
 /// Batches of one stream that are on their way to being sent.
 const BATCHES_AHEAD_MAX: usize = 3;
+/// More than a batch of ordinary rows has.
+pub(crate) const LARGE_BYTES: usize = 4 << 20;
 const HOLDERS_BYTES_MAX: usize = 16 << 20;
 const HOLDER_OVERHEAD_BYTES: usize = 80;
 /// A source reports after this long, and is then told to go on.
@@ -51,9 +55,14 @@ struct Shares {
     range: KeyRange,
     /// In the order of the index's targets.
     rows: Vec<PackedRows>,
+    /// Instead of those, if the index is copied to every target.
+    common: Option<PackedRows>,
     rows_read: u64,
     cost_bytes: usize,
 }
+
+/// Comes with a batch that is large (BULK-2).
+type LargeTurn<'a> = Option<SemaphorePermit<'a>>;
 
 /// Where a stream has lately found parents. That does not change while it lasts (BULK-1).
 #[derive(Default)]
@@ -146,14 +155,22 @@ impl Coordinator {
             let limits =
                 (self.batch_rows_max.load(Ordering::Relaxed), self.cluster.pace().burst_bytes());
             let start = rest.start.clone();
+            let mut turn = match site.leader.has_large_rows(stream.index) {
+                true => self.large_batch.acquire().await.ok(),
+                false => None,
+            };
             let rows = site.leader.read_for_copy(stream, &mut rest, limits).await?;
+            turn.take_if(|_| rows.iter().all(|(_, row)| row.len() < LARGE_BYTES));
             let range = KeyRange { start, end: (!rest.is_empty()).then(|| rest.start.clone()) };
             let is_due = self.env.now() >= report_at;
-            Ok(Some(((range, rows), if is_due { KeyRange::EMPTY } else { rest })))
+            Ok(Some(((range, rows, turn), if is_due { KeyRange::EMPTY } else { rest })))
         };
         let ((ready, batches), known) = (mpsc::channel(1), Arc::default());
         let prepare = stream::try_unfold(KeyRange { start, end: None }, read)
-            .map_ok(|(range, rows)| self.deal(stream, transition.clone(), &known, range, rows))
+            .map_ok(|(range, rows, turn)| {
+                let dealt = self.deal(stream, transition.clone(), &known, range, rows);
+                dealt.map_ok(|shares| (shares, turn))
+            })
             .try_buffered(BATCHES_AHEAD_MAX)
             .try_for_each(move |shares| {
                 let ready = ready.clone();
@@ -196,18 +213,22 @@ impl Coordinator {
         &self,
         stream: CopyStream,
         transition: &Transition,
-        mut batches: mpsc::Receiver<Shares>,
+        mut batches: mpsc::Receiver<(Shares, LargeTurn<'_>)>,
     ) -> kv::Result<Copied> {
         let (targets, mut copied) =
             (transition.targets(stream.index), Copied { rows: 0, is_complete: false });
         let may_repeat_keys = transition.may_repeat_keys(stream.index);
-        while let Some(Shares { range, rows, rows_read, cost_bytes }) = batches.recv().await {
+        while let Some((shares, turn)) = batches.recv().await {
+            let Shares { range, rows, common, rows_read, cost_bytes } = shares;
             let began = self.env.now();
             let send = async |(target, rows): (PartitionId, PackedRows)| {
+                let rows = common.clone().unwrap_or(rows);
                 let batch = CopyBatch { stream, range: range.clone(), rows, may_repeat_keys };
                 self.ask::<()>(target, &Request::AcceptCopy(batch)).await
             };
-            try_join_all(Vec::from_iter(targets.iter().copied().zip(rows).map(send))).await?;
+            let sends = stream::iter(Vec::from_iter(targets.iter().copied().zip(rows).map(send)));
+            let at_once = if turn.is_some() { 1 } else { targets.len().max(1) };
+            sends.buffer_unordered(at_once).try_collect::<()>().await?;
             copied = Copied { rows: copied.rows + rows_read, is_complete: range.end.is_none() };
             self.cluster.rest_after_copying(began, cost_bytes).await;
         }
@@ -278,24 +299,30 @@ impl Unplaced {
     ) -> Shares {
         let (targets, rows_read) = (transition.targets(index), self.rows.len() as u64);
         let rows = vec![PackedRows::default(); targets.len()];
-        let mut shares = Shares { range, rows, rows_read, cost_bytes: 0 };
+        let mut shares = Shares { range, rows, common: None, rows_read, cost_bytes: 0 };
         for ((key, row), destination) in self.rows {
             let only = match destination {
-                Destination::Everywhere => None,
-                Destination::Partition(partition) => Some(partition),
+                Destination::Everywhere => {
+                    shares.common.get_or_insert_default().push(&key, &row);
+                    shares.cost_bytes += targets.len() * CopyBatch::cost_bytes(&key, &row);
+                    continue;
+                }
+                Destination::Partition(partition) => partition,
                 Destination::Beside(parent, parent_key) => {
                     let at = self.parents.binary_search(&(parent.shadow(), parent_key.into()));
                     let holder = holders[at.expect("it was listed")];
-                    Some(holder.unwrap_or_else(|| transition.place_orphan(&key)))
+                    holder.unwrap_or_else(|| transition.place_orphan(&key))
                 }
             };
             for (&target, rows) in targets.iter().zip(&mut shares.rows) {
-                if only.is_none_or(|only| only == target) {
+                if only == target {
                     rows.push(&key, &row);
                     shares.cost_bytes += CopyBatch::cost_bytes(&key, &row);
                 }
             }
         }
+        let is_dealt = |rows: &PackedRows| rows.iter().next().is_some();
+        assert!(shares.common.is_none() || !shares.rows.iter().any(is_dealt));
         shares
     }
 }

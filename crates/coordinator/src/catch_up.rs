@@ -14,6 +14,7 @@
 //! placed less well.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rookery_kv::{self as kv, IndexId};
 use rookery_layout::{Destination, Owners, PartitionId, Transition};
@@ -21,6 +22,7 @@ use rookery_transaction::{Changes, IndexKey, LocalTransaction, ShadowStep, Shado
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::bulk_copy::LARGE_BYTES;
 use crate::op::{Answer, Op};
 use crate::party::Party;
 
@@ -60,11 +62,13 @@ pub(crate) enum Ask {
         start: Vec<u8>,
         keys_max: usize,
     },
-    Rows(Vec<IndexKey>),
+    /// With whether the first of them is the first of the batch. Only that may have a large row, or
+    /// the home would be sent one by each source.
+    Rows(Vec<IndexKey>, bool),
     Has(Vec<IndexKey>),
     /// The same, once the commits that are prepared there have been decided.
     StillHas(Vec<IndexKey>),
-    Assign(Vec<IndexKey>, Vec<Option<ByteBuf>>),
+    Assign(Vec<IndexKey>, Vec<SharedRow>),
     TakePrefixed(Vec<IndexKey>),
 }
 
@@ -85,7 +89,9 @@ pub(crate) enum Reply {
 type Change = (IndexKey, Option<ByteBuf>);
 /// The partitions whose shadows have a floating key.
 type Holders = BTreeMap<IndexKey, Owners>;
-type Assignments = BTreeMap<PartitionId, (Vec<IndexKey>, Vec<Option<ByteBuf>>)>;
+/// A copied row is in memory once, however many partitions it is for.
+type SharedRow = Option<Arc<ByteBuf>>;
+type Assignments = BTreeMap<PartitionId, (Vec<IndexKey>, Vec<SharedRow>)>;
 
 impl Backlog {
     pub fn has_keys(&self) -> bool {
@@ -205,7 +211,9 @@ impl Party {
                 asked.entry(source).or_default().push(at);
             }
         }
-        let ask = |places: &[usize]| Ask::Rows(places.iter().map(|&at| keys[at].clone()).collect());
+        let ask = |places: &[usize]| {
+            Ask::Rows(places.iter().map(|&at| keys[at].clone()).collect(), places[0] == 0)
+        };
         let replies = self.ask_each(asked.iter().map(|it| (*it.0, ask(it.1))).collect()).await?;
         let mut changes = Vec::from_iter(keys.into_iter().map(|key| (key, None)));
         let mut repeated = Vec::new();
@@ -274,7 +282,7 @@ impl Party {
         let mut holders = self.holders(transition, own.chain(parents).collect()).await?;
         let (mut assignments, mut arrivals) = (Assignments::new(), Vec::new());
         for ((change, row), destination) in changes.into_iter().zip(destinations) {
-            let (index, key) = (change.0, &change.1);
+            let (index, key, row) = (change.0, &change.1, row.map(Arc::new));
             let wanted = match destination {
                 None => Owners::new(),
                 Some(Destination::Everywhere) => transition.targets(index),
@@ -347,7 +355,7 @@ impl Party {
                     // No key of a parent starts with another's.
                     let parent =
                         arrivals.range(..=key.clone()).next_back().expect("it has a prefix");
-                    assign(&mut assignments, *parent.1, key, Some(row));
+                    assign(&mut assignments, *parent.1, key, Some(row.into()));
                 }
             }
             self.assign(assignments).await?;
@@ -357,8 +365,15 @@ impl Party {
     }
 
     async fn assign(&mut self, assignments: Assignments) -> kv::Result<()> {
+        let is_large = |row: &Arc<ByteBuf>| row.len() >= LARGE_BYTES;
+        let has_large = assignments.values().flat_map(|it| &it.1).flatten().any(is_large);
         let asks = assignments.into_iter().map(|(it, (keys, rows))| (it, Ask::Assign(keys, rows)));
-        self.ask_each(asks.collect()).await.map(drop)
+        let (mut asks, at_once) =
+            (Vec::from_iter(asks).into_iter(), if has_large { 1 } else { usize::MAX });
+        while asks.len() > 0 {
+            self.ask_each(asks.by_ref().take(at_once).collect()).await?;
+        }
+        Ok(())
     }
 
     async fn ask_all(&mut self, partitions: &[PartitionId], ask: Ask) -> kv::Result<Vec<Reply>> {
@@ -396,8 +411,8 @@ impl Ask {
                 let (keys, is_all) = at.changed_keys(round, indexes, start, keys_max).await?;
                 Reply::Keys(keys, is_all)
             }
-            Ask::Rows(keys) => {
-                let rows = at.read_rows(&keys).await?;
+            Ask::Rows(keys, is_first) => {
+                let rows = at.read_rows(&keys, is_first).await?;
                 Reply::Rows(rows.into_iter().map(|row| row.map(ByteBuf::from)).collect())
             }
             Ask::Has(keys) => Reply::Has(at.has_rows(&keys).await?),
@@ -405,13 +420,16 @@ impl Ask {
                 at.leader().await_rows().await?;
                 Reply::Has(at.has_rows(&keys).await?)
             }
-            Ask::Assign(keys, rows) => at.assign(&keys, rows).await.map(|()| Reply::Done)?,
+            Ask::Assign(keys, rows) => {
+                let rows = rows.into_iter().map(|row| row.map(Arc::unwrap_or_clone));
+                at.assign(&keys, rows.collect()).await.map(|()| Reply::Done)?
+            }
             Ask::TakePrefixed(prefixes) => Reply::Taken(at.take_prefixed(&prefixes).await?),
         })
     }
 }
 
-fn assign(all: &mut Assignments, partition: PartitionId, key: IndexKey, row: Option<ByteBuf>) {
+fn assign(all: &mut Assignments, partition: PartitionId, key: IndexKey, row: SharedRow) {
     let (keys, rows) = all.entry(partition).or_default();
     keys.push(key);
     rows.push(row);

@@ -83,6 +83,8 @@ pub struct Coordinator {
     batch_rows_max: AtomicUsize,
     /// The streams of bulk copies that this node is the source of.
     streams: Semaphore,
+    /// BULK-2.
+    large_batch: Semaphore,
 }
 
 impl Coordinator {
@@ -98,6 +100,7 @@ impl Coordinator {
             shares,
             batch_rows_max: usize::MAX.into(),
             streams: Semaphore::new(bulk_copy::STREAMS_PER_NODE_MAX),
+            large_batch: Semaphore::new(1),
         });
         let service = Arc::new(participant::Services(coordinator.clone()));
         cluster.serve(ServiceId::Participant, service.clone());

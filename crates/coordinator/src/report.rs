@@ -30,6 +30,8 @@ pub struct Report {
 pub struct PartitionReport {
     pub voters: Vec<NodeId>,
     pub used_bytes: u64,
+    /// Those of them that count against the tenant's size.
+    pub counted_bytes: u64,
     /// Sent by the present leader to new replicas.
     pub copied_bytes: u64,
     /// The commits under the present leader whose sessions were at its node, and the others.
@@ -57,6 +59,7 @@ pub(crate) async fn own(site: &Site) -> kv::Result<PartitionReport> {
     Ok(PartitionReport {
         voters: state.members.voters.clone(),
         used_bytes: state.used_bytes(),
+        counted_bytes: leader.counted_bytes(),
         copied_bytes: leader.meter().copied_bytes(),
         entered: leader.meter().entered(),
         sizes: state.index_sizes(),

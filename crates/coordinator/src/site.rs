@@ -106,10 +106,12 @@ impl Site {
         })
     }
 
-    /// The size of the whole tenant, as last heard.
+    /// The size of the whole tenant, as last heard. Of a copied index only the copy here counts.
     pub fn used_bytes(&self) -> i64 {
-        let (state, census) = (self.leader.state(), self.census.lock());
-        let others: i64 = census.values().flat_map(Sizes::values).map(|size| size.bytes).sum();
+        let (state, layout, census) =
+            (self.leader.state(), self.leader.layout(), self.census.lock());
+        let others = census.values().flatten().filter(|(index, _)| !layout.is_copied(**index));
+        let others: i64 = others.map(|(_, size)| size.bytes).sum();
         state.used_bytes() as i64 + others
     }
 

@@ -26,7 +26,7 @@ const BULK: (usize, usize) = (144, 64 << 10);
 /// Clients, and transactions for each.
 const STAMPEDE: (usize, usize) = (6, 4);
 /// Clients that insert through a handover, and the most transactions for each.
-const INSERTERS: (usize, usize) = (3, 24);
+const INSERTERS: (usize, usize) = (3, 60);
 /// Enough rounds of contention to last through a fence or two.
 const CONTENTIONS: usize = 16;
 /// A little less than a fence waits before it has readers give way.
@@ -159,7 +159,7 @@ impl Crowd {
         drop(Client::new(self, tenant).read_around(self.any_key(), overwrite).await);
     }
 
-    /// H8. Clients insert without a pause, so that some wait at a fence and are the first under the new
+    /// H8. Clients keep inserting, so that some wait at a fence and are the first under the new
     /// layout. Some choose ids that the sequence has yet to reach.
     pub async fn insert_until(self: &Arc<Self>, tenant: usize, is_over: impl Fn() -> bool) {
         let clients = (0..INSERTERS.0).map(async |_| {
@@ -170,6 +170,7 @@ impl Crowd {
                 if client.step(Step::Witness { attempt, rows: 1, row_bytes: 8 }).await.is_ok() {
                     drop(client.commit().await);
                 }
+                self.fleet.outside.sleep(self.fleet.dice().spread(GLANCING) * 2).await;
             }
         });
         join_all(clients.collect::<Vec<_>>()).await;

@@ -38,6 +38,9 @@ const DEAR_WAIT_MAX: Duration = Duration::from_millis(100);
 const DEAR_FOR: Duration = Duration::from_secs(2);
 /// How long a fence waits for transactions that have only read, before they must give way.
 const FENCE_READERS_AFTER: Duration = Duration::from_millis(40);
+/// Across partitions that takes several round trips, after the call that is under way. A fence that
+/// aborts writers waits this long for it.
+const GIVING_WAY_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Harbour {
@@ -235,8 +238,8 @@ impl LocalTransaction {
     }
 
     /// Raises the fence, and waits for at most `patience` until nothing else is anchored here.
-    /// With `force`, transactions that still run by then are aborted. The fence stays up until
-    /// it is lowered or this transaction is over.
+    /// With `force`, writers that still run by then are aborted, and readers get time to give way.
+    /// The fence stays up until it is lowered or this transaction is over.
     pub async fn raise_fence(&mut self, patience: Duration, force: bool) -> kv::Result<bool> {
         let (leader, owner, began) = (&self.leader, self.owner(), self.leader.env.now());
         let drained = |shared: &mut Shared| {
@@ -250,13 +253,17 @@ impl LocalTransaction {
                 {
                     leader.ask_to_give_way(shared, running);
                 }
-                if waited >= patience && force && shared.harbour.anchored.contains_key(&running) {
+                let spared =
+                    if shared.locks.is_writer(running) { patience } else { GIVING_WAY_MAX };
+                if waited >= spared && force && shared.harbour.anchored.contains_key(&running) {
                     shared.harbour.leave(running);
                     leader.wound_locked(shared, running, kv::Error::StaleLayout);
                 }
             }
             let drained = shared.harbour.anchored.keys().all(|&it| it == owner);
-            (drained || waited >= patience * (1 + u32::from(force))).then_some(drained)
+            let awaits_readers = force && !shared.harbour.running(owner).is_empty();
+            (drained || !awaits_readers && waited >= patience * (1 + u32::from(force)))
+                .then_some(drained)
         };
         leader.until(drained).await
     }

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
 
 use crate::anchorage::Harbour;
 use crate::bulletin::Bulletin;
+use crate::expiry::Sweeps;
 use crate::loan::Lender;
 use crate::locks::{Claim, LockTable, Verdict};
 use crate::old_views::OldViews;
@@ -117,7 +118,7 @@ pub(crate) struct Shared {
     rests: bool,
     rest_after: Duration,
     remind_at: Moment,
-    sweep_at: Moment,
+    pub sweeps: Sweeps,
 }
 
 /// What a transaction holds until it ends, or if it commits, until its writes are applied.
@@ -174,7 +175,7 @@ impl Leader {
             rests: true,
             rest_after: REST_AFTER.start,
             remind_at: env.now(),
-            sweep_at: env.now() + crate::expiry::FIRST_SWEEP_AFTER,
+            sweeps: Sweeps::new(env.now()),
         });
         let bulletin = Bulletin::default();
         bulletin.post(&shared.lock());
@@ -231,6 +232,14 @@ impl Leader {
 
     pub fn layout(&self) -> Arc<Layout> {
         self.shared().layout.clone()
+    }
+
+    /// What counts against the tenant's size here. A copied index counts once, at the home.
+    pub fn counted_bytes(&self) -> u64 {
+        let (state, layout) = (self.state(), self.layout());
+        let is_copy = |index| layout.is_copied(index) && layout.home() != self.partition;
+        let sizes = state.sizes.range(..kv::IndexId::FIRST_SHADOW).filter(|it| !is_copy(*it.0));
+        sizes.map(|(_, size)| size.bytes.max(0) as u64).sum()
     }
 
     pub fn voters(&self) -> Vec<NodeId> {
@@ -676,8 +685,7 @@ impl Leader {
                 shared.remind_at = now + REMINDER_INTERVAL;
                 self.tell(Event::Want { partition: self.partition });
             }
-            if now >= shared.sweep_at {
-                shared.sweep_at = now + crate::expiry::SWEEP_INTERVAL;
+            if shared.sweeps.is_due(now) {
                 let leader = self.clone();
                 self.env.spawn(async move { drop(leader.sweep().await) });
             }

@@ -15,9 +15,9 @@
 use rookery_kv::{self as kv, ColumnId, IndexId, IndexSize, cells};
 use rookery_partition::State;
 
-use crate::LocalTransaction;
 use crate::buffer::{Layer, Pending};
 use crate::read::{Batch, Reader};
+use crate::{Leader, LocalTransaction};
 
 /// A write that leaves a larger row has its cells put out of line, all but the small ones.
 pub(crate) const INLINE_ROW_BYTES_MAX: usize = 256 << 10;
@@ -34,6 +34,21 @@ fn piece_key(key: &[u8], column: ColumnId, number: usize) -> Vec<u8> {
 fn has_overflow(state: &State, layers: &[Layer], index: IndexId) -> bool {
     let overflow = index.overflow();
     state.sizes.contains_key(&overflow) || layers.iter().any(|layer| layer.writes_to(overflow))
+}
+
+impl Leader {
+    /// Whether a row of `index` may be larger than those that are stored whole.
+    pub fn has_large_rows(&self, index: IndexId) -> bool {
+        has_overflow(&self.state(), &[], index)
+    }
+}
+
+/// About how large a stored row is once it has been assembled.
+pub(crate) fn whole_bytes(row: &[u8]) -> usize {
+    let pairs = cells::iter(row).zip(cells::iter(row).skip(1));
+    let pointers = pairs.filter(|(one, next)| one.0 == next.0).filter_map(|(_, next)| next.1);
+    let lengths = pointers.filter_map(|it| it.try_into().ok()).map(u64::from_le_bytes);
+    row.len() + lengths.sum::<u64>() as usize
 }
 
 impl LocalTransaction {

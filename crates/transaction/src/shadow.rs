@@ -17,6 +17,7 @@ use serde_bytes::ByteBuf;
 use crate::LocalTransaction;
 use crate::buffer::Pending;
 use crate::locks::Claim;
+use crate::overflow::whole_bytes;
 use crate::read::{BATCH_ROWS_MAX, disk_error};
 
 pub(crate) const STEP: &[u8] = b"";
@@ -106,14 +107,23 @@ impl LocalTransaction {
         self.leader.env.offload(list).await.map_err(disk_error)
     }
 
-    /// The rows of the first of `keys`, as many as fit in an answer and at least one.
-    pub async fn read_rows(&mut self, keys: &[IndexKey]) -> kv::Result<Vec<Option<Vec<u8>>>> {
+    /// The rows of the first of `keys`, as many as fit in an answer. One that is larger than an
+    /// answer by itself is read only if it is the first, and that `is_needed`.
+    pub async fn read_rows(
+        &mut self,
+        keys: &[IndexKey],
+        is_needed: bool,
+    ) -> kv::Result<Vec<Option<Vec<u8>>>> {
         let stored = self.look_up(keys, Some, |row| row.as_ref().map_or(0, Vec::len)).await?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
         for ((index, key), row) in keys.iter().zip(stored) {
             let row = match row {
                 Some(row) => row,
-                None => self.get_unlocked(*index, key).await?,
+                None if is_needed && rows.is_empty() => self.get_unlocked(*index, key).await?,
+                None => match self.row_bytes(*index, key).await? {
+                    Some(ANSWER_BYTES_MAX..) => break,
+                    _ => self.get_unlocked(*index, key).await?,
+                },
             };
             bytes += row.as_ref().map_or(0, Vec::len);
             rows.push(row);
@@ -131,7 +141,7 @@ impl LocalTransaction {
         for ((index, key), found) in keys.iter().zip(stored) {
             has.push(match found {
                 Some(found) => found,
-                None => self.get_unlocked(*index, key).await?.is_some(),
+                None => self.row_bytes(*index, key).await?.is_some(),
             });
         }
         Ok(has)
@@ -183,6 +193,14 @@ impl LocalTransaction {
         Ok(all)
     }
 
+    /// It reads none of the row's pieces.
+    async fn row_bytes(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<usize>> {
+        self.staging.await_index(index).await?;
+        let view = self.acquire(Claim::key(index, key, Access::UNLOCKED)).await?;
+        let row = self.reader(&view, Sees::Everything).get_inline(index, key).await?;
+        Ok(row.map(|row| whole_bytes(&row)))
+    }
+
     async fn get_unlocked(&mut self, index: IndexId, key: &[u8]) -> kv::Result<Option<Vec<u8>>> {
         kv::Transaction::get(self, index, key, Access::UNLOCKED, Sees::Everything).await
     }
@@ -195,7 +213,7 @@ impl LocalTransaction {
     ) -> kv::Result<()> {
         let (mut rest, mut rows) = (keys, rows.into_iter());
         while !rest.is_empty() {
-            for old in self.read_rows(rest).await? {
+            for old in self.read_rows(rest, true).await? {
                 let (index, key) = rest.split_off_first().expect("it was asked for");
                 let new = rows.next().expect("each key has one").map(ByteBuf::into_vec);
                 self.replace(*index, key, old, new).await?;

@@ -128,7 +128,7 @@ impl Leader {
     }
 
     pub async fn accept_copy(self: &Arc<Self>, batch: CopyBatch) -> kv::Result<()> {
-        let CopyBatch { stream, range, rows, may_repeat_keys } = batch;
+        let CopyBatch { stream, range, rows: packed, may_repeat_keys } = batch;
         self.await_store().await;
         let mut transaction = self.join_copy(stream.shadowing).await?;
         if may_repeat_keys {
@@ -139,7 +139,7 @@ impl Leader {
             return if cursor < range.start { Err(kv::Error::Interrupted) } else { Ok(()) };
         }
         let shadow = stream.index.shadow();
-        let mut rows = Vec::from_iter(rows.iter().filter(|(key, _)| **key >= *cursor)); // COPY-1
+        let mut rows = Vec::from_iter(packed.iter().filter(|(key, _)| **key >= *cursor)); // COPY-1
         if may_repeat_keys {
             let keys = Vec::from_iter(rows.iter().map(|&(key, _)| (shadow, key.to_vec().into())));
             let mut has = transaction.has_rows(&keys).await?.into_iter();
@@ -154,6 +154,7 @@ impl Leader {
             return transaction.commit_copy(stream, &rows, range.end).await;
         }
         let rows = rows.iter().map(|(key, row)| (key.to_vec(), row.to_vec())).collect();
+        drop(packed);
         transaction.insert_unlocked(shadow, rows).await?;
         transaction.put_record(Shadowing::CURSORS, &stream.cursor_key(), &range.end);
         transaction.commit(None).await

@@ -137,3 +137,21 @@ fn a_move_that_is_cancelled_or_runs_out_of_room_leaves_the_old_layout_serving() 
     cluster.run(&format!("{} --wait", order(&cluster, 3)));
     assert_eq!((partitions(&cluster), sql(&url, COUNTS)), (3, "2000|2000".into()));
 }
+
+#[test]
+fn a_table_that_is_copied_to_every_partition_counts_once_against_the_size() {
+    let cluster = Cluster::start();
+    let url = cluster.run("db create shop --size 10MB --tps 200");
+    sql(&url, "CREATE TABLE product (id int PRIMARY KEY, description text)");
+    let add = |first: u32| {
+        let ids = format!("generate_series({first}, {first} + 3999)");
+        try_sql(&url, &format!("INSERT INTO product SELECT {ids}, repeat('x', 1000)"))
+    };
+    add(0).unwrap();
+    let before = cluster.show("shop")["used_bytes"].clone();
+    let layout = json!({"tables": {"product": "copied"}});
+    cluster.run(&cluster.split_command("shop", &layout));
+    assert_eq!(cluster.show("shop")["used_bytes"], before);
+    add(4000).unwrap();
+    assert_eq!(add(8000).unwrap_err().code().unwrap().code(), "53100");
+}

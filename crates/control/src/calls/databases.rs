@@ -158,7 +158,7 @@ impl Control {
             suspended,
             retire_connections: self.mirror.retire_policy(record.id),
             cell: self.cell().unwrap_or(CellId::FIRST).0,
-            used_bytes: reports.values().map(|it| it.1.used_bytes).sum(),
+            used_bytes: reports.values().map(|it| it.1.counted_bytes).sum(),
             partitions: reports.iter().map(describe).collect(),
             committed: tally.committed,
             committed_cross_partition: tally.cross_partition,

@@ -20,7 +20,7 @@ use tracing::{info, trace};
 
 use crate::client::{Crowd, Mood};
 use crate::fleet::{Disk, Fleet};
-use crate::stack::Cut;
+use crate::stack::{Cut, Place};
 use crate::world::{Dice, Process, Weather};
 
 const SPELL: Range<Duration> = Duration::from_millis(20)..Duration::from_secs(12);
@@ -32,6 +32,7 @@ const LULL: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(120);
 const LONG_OUTAGE: Duration = Duration::from_secs(320);
 const SLOW_JOB: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(10);
 const ADVICE_PAUSE: Duration = Duration::from_secs(2);
+const UNEVEN_JOB: Duration = Duration::from_millis(30);
 const BACKUPS_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -615,10 +616,13 @@ impl Nemesis {
         self.state.lock().moving.remove(&partition);
     }
 
-    /// Half the time, some clients aim at its handover. What is left undone, the next recovery finishes.
+    /// Often some clients aim at its handover. What is left undone, the next recovery finishes.
     pub async fn relayout(&self, tenant: usize) {
         let fleet = &self.fleet;
-        fleet.stack.order_split(tenant, Cut::draw(self.dice()));
+        let cut = Cut::draw(self.dice());
+        let has_fresh_keys =
+            matches!(cut.witnesses, Place::WithParent { .. }) && cut.partitions > 1;
+        fleet.stack.order_split(tenant, cut);
         let pursuit = async {
             while fleet.stack.pursue_split(fleet, tenant).await.is_none() {
                 self.wait(SPELL.start..SPELL.start * 10).await;
@@ -633,13 +637,25 @@ impl Nemesis {
         let moving = fleet.outside.timeout(SPELL.end, join(pursuit, cancellation)).shared();
         let is_over = || moving.peek().is_some();
         let company = async {
-            match self.dice().below(6) {
-                0 | 1 => self.crowd.insert_until(tenant, is_over).await,
-                2 => self.crowd.contend_at_the_fence(tenant).await,
-                _ => {}
+            if has_fresh_keys {
+                self.on_uneven_disks(self.crowd.insert_until(tenant, is_over)).await;
+            } else if self.dice().one_in(4) {
+                self.crowd.contend_at_the_fence(tenant).await;
             }
         };
         let _ = join(moving.clone(), company).await;
+    }
+
+    /// So that partitions apply one commit some round trips apart. Slower disks are left as they are.
+    async fn on_uneven_disks(&self, work: impl Future<Output = ()>) {
+        let change = |from, to| {
+            let nodes = self.fleet.machines().filter_map(|machine| self.fleet.node(machine));
+            let nodes = nodes.filter(|node| node.process.job_time_max() == from);
+            nodes.for_each(|node| node.process.set_job_time_max(to));
+        };
+        change(Process::JOB_TIME_USUAL, UNEVEN_JOB);
+        work.await;
+        change(UNEVEN_JOB, Process::JOB_TIME_USUAL);
     }
 
     pub async fn lull(&self, duration: Duration) {

@@ -1,10 +1,12 @@
-//! Stories of readers that give way, and of what they may do afterwards.
+//! Stories of readers that give way, of what they may do afterwards, and of locks that must not.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join;
 use rookery_history::Failure;
-use rookery_kv::{self as kv, Access, Advice, IndexId, Sees, Transaction, cells};
+use rookery_kv::{self as kv, Access, Advice, IndexId, Sees, Transaction, Wait, cells};
 use rookery_layout::PartitionId;
 use rookery_transaction::{Leader, LocalTransaction};
 
@@ -39,7 +41,7 @@ fn a_reader_that_a_fence_finds_to_have_given_way_still_knows_what_it_has_read() 
         let (mut first, mut second) = (begin(&leader).await, begin(&leader).await);
         let (mut writer, mut mover) = (begin(&leader).await, leader.begin(None).unwrap());
         assert_eq!([read(&mut first, b"k").await, read(&mut second, b"k").await], [None, None]);
-        writer.insert(INDEX, b"j", cells::single(b"row")).await.unwrap();
+        writer.lock(INDEX, b"j", Access::EXCLUSIVE, Wait::Yes).await.unwrap();
         let writing = async {
             writer.insert(INDEX, b"k", cells::single(b"row")).await.unwrap();
             writer.commit(None).await.unwrap();
@@ -104,6 +106,27 @@ fn a_transaction_that_has_given_way_alone_does_not_become_a_part_of_a_larger_one
     });
 }
 
+/// Its partitions are far apart, so it takes longer over its snapshot than any writer is waited for.
+#[test]
+fn a_reader_that_is_slow_to_give_way_outlasts_a_fence_that_aborts_writers() {
+    once((Workload::Kv, 0), async |fleet| {
+        create(&fleet, APART).await;
+        let leader = fleet.leader_of(APART).unwrap().1;
+        let give_way = async |reader: &mut LocalTransaction| {
+            fleet.outside.sleep(5 * FENCE_PATIENCE).await;
+            reader.open_view().and_then(|()| reader.keep_view())
+        };
+        let (mut reader, anchorage) = leader.anchor(None).await.unwrap();
+        reader.tether(Arc::new(|| {})).unwrap();
+        let mut mover = leader.begin(None).unwrap();
+        let leaving = give_way(&mut reader).inspect(|_| anchorage.leave());
+        assert_eq!(
+            join(leaving, mover.raise_fence(FENCE_PATIENCE, true)).await,
+            (Ok(()), Ok(true))
+        );
+    });
+}
+
 /// GIVE-WAY-3. The index has the key before and after, and the columns that were read are unchanged.
 #[test]
 fn a_reader_that_gave_way_notices_that_a_unique_key_has_passed_to_another_row() {
@@ -128,6 +151,43 @@ fn a_reader_that_gave_way_notices_that_a_unique_key_has_passed_to_another_row() 
                 other.run_script(BACK).await.unwrap();
             }
             other.run_script("DROP TABLE cards").await.unwrap();
+        });
+    }
+}
+
+/// PostgreSQL's table of conflicts, but for ACCESS SHARE, whose holder only reads and so gives way.
+#[test]
+fn modes_of_lock_table_conflict_as_in_postgresql() {
+    const MODES: [(&str, &str); 7] = [
+        ("ROW SHARE", ".....XX"),
+        ("ROW EXCLUSIVE", "...XXXX"),
+        ("SHARE UPDATE EXCLUSIVE", "..XXXXX"),
+        ("SHARE", ".XX.XXX"),
+        ("SHARE ROW EXCLUSIVE", ".XXXXXX"),
+        ("EXCLUSIVE", "XXXXXXX"),
+        ("ACCESS EXCLUSIVE", "XXXXXXX"),
+    ];
+    let lock = |mode: &str| format!("BEGIN; LOCK items IN {mode} MODE");
+    for is_split in [false, true] {
+        once((Workload::Sql, 0), async move |fleet| {
+            if is_split {
+                spread(&fleet, Place::ByKey).await;
+            }
+            for (held, expected) in MODES {
+                let mut conflicts = String::new();
+                for (wanted, _) in MODES {
+                    let mut holder = connect(&fleet, 3, &lock(held)).await;
+                    let (mut other, asked) = (connect(&fleet, 3, "SELECT").await, lock(wanted));
+                    let asking = other.query(&asked, false).shared();
+                    let patience = Duration::from_millis(500);
+                    let waits = fleet.outside.timeout(patience, asking.clone()).await.is_err();
+                    conflicts.push(if waits { 'X' } else { '.' });
+                    holder.run_script("ROLLBACK").await.unwrap();
+                    asking.await.unwrap();
+                    other.run_script("ROLLBACK").await.unwrap();
+                }
+                assert_eq!(conflicts, expected, "{held}");
+            }
         });
     }
 }

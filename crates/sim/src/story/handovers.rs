@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Scan, Sees, Transaction};
+use rookery_kv::{
+    self as kv, Access, Direction, IndexId, IndexSize, KeyRange, Scan, Sees, Transaction,
+};
 use rookery_transaction::{Leader, Owner};
 
 use super::inside::once;
@@ -103,7 +105,9 @@ fn an_id_in_use_is_not_taken_for_fresh_at_a_handover() {
 /// F6. The row is hidden from the survey.
 #[test]
 fn an_insert_that_was_taken_for_fresh_replaces_no_row() {
-    const INSERT: &str = "INSERT INTO witnesses (family) VALUES (1)";
+    // The first statement anchors it at the home.
+    const INSERT: &str =
+        "SELECT FROM families WHERE id = 0; INSERT INTO witnesses (family) VALUES (1)";
     once((Workload::Sql, 0), async |fleet| {
         split(&fleet, by_family()).await;
         let (mut session, holder) = (connect(&fleet, 3, SAVE).await, leader(&fleet, 1).await);
@@ -156,5 +160,36 @@ fn a_part_of_a_transaction_reads_nothing_without_locks_once_the_layout_has_chang
         split(&fleet, Cut::by_row(vec![0, 2, 1])).await;
         leader.await_rows().await.unwrap();
         assert_eq!(look().await, Err(kv::Error::StaleLayout));
+    });
+}
+
+/// BULK-2. The home takes no batch for a while, so all that are on their way wait there.
+#[test]
+fn a_node_has_one_batch_of_large_rows_on_its_way_at_a_time() {
+    const ROW_BYTES: i64 = 4 << 20;
+    once((Workload::Sql, 0), async |fleet| {
+        let mut session = connect(&fleet, 3, "SELECT").await;
+        for table in 0..4 {
+            let fill = format!(
+                "CREATE TABLE t{table} (id int PRIMARY KEY, doc text);
+                INSERT INTO t{table} SELECT generate_series(1, 8), repeat('x', {ROW_BYTES})"
+            );
+            session.run_script(&fill).await.unwrap();
+        }
+        let home = leader(&fleet, 0).await;
+        let watching = async {
+            let is_under_way = |(index, size): &(&IndexId, &IndexSize)| {
+                index.is_shadow() && size.bytes >= ROW_BYTES
+            };
+            while home.state().sizes.iter().filter(is_under_way).count() < 4 {
+                fleet.outside.sleep(Duration::from_millis(1)).await;
+            }
+            let mut obstacle = home.begin(None).unwrap();
+            obstacle.enter_move().await.unwrap();
+            fleet.outside.sleep(Duration::from_secs(2)).await;
+            assert_eq!(home.waits(Duration::ZERO).len(), 1);
+        };
+        join(split(&fleet, Cut::by_row(vec![0, 1])), watching).await;
+        session.run_script("DROP TABLE t0, t1, t2, t3").await.unwrap();
     });
 }

@@ -425,3 +425,25 @@ fn a_node_that_missed_its_removal_outlives_all_the_members_that_it_knew() {
         fleet.insist("learn of its removal", is_free).await;
     });
 }
+
+/// Each new leader's clock is two hours ahead of the last one's, and it leads until it has swept.
+#[test]
+fn clocks_that_jump_do_not_expire_an_idempotency_key() {
+    const HOUR_MICROS: i64 = 3_600_000_000;
+    once((Workload::Kv, 0), async |fleet| {
+        let mut payer = leader(&fleet).await.begin(None).unwrap();
+        payer.claim_idempotency_key("order").await.unwrap();
+        payer.commit(None).await.unwrap();
+        for turn in 1..=30 {
+            let machines = if turn % 2 == 0 { [0, 1, 2] } else { [1, 0, 2] };
+            fleet.set_clock_error(machines[0], turn * 2 * HOUR_MICROS);
+            reshape(&fleet, HOME, &machines).await;
+            let _busy = leader(&fleet).await.begin(None).unwrap();
+            fleet.outside.sleep(Duration::from_secs(60)).await;
+        }
+        let mut payer = leader(&fleet).await.begin(None).unwrap();
+        let claimed = payer.claim_idempotency_key("order").await;
+        assert_eq!(claimed, Err(rookery_kv::Error::AlreadyCommitted));
+        fleet.machines().for_each(|machine| fleet.set_clock_error(machine, 0));
+    });
+}

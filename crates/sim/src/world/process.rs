@@ -119,6 +119,10 @@ impl Process {
         self.world.drop_tasks_of(self);
     }
 
+    pub fn job_time_max(&self) -> Duration {
+        self.state.lock().job_time_max
+    }
+
     pub fn set_job_time_max(&self, limit: Duration) {
         self.state.lock().job_time_max = limit;
     }

@@ -1,5 +1,7 @@
 //! Statements that name objects and change none: LOCK, VACUUM, SET CONSTRAINTS, CREATE EXTENSION.
 
+use std::ops::Range;
+
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId, KeyRange, Wait};
 use rookery_syntax::ast;
 use rookery_value::{Error, Notice, Result, SqlState};
@@ -11,13 +13,22 @@ use crate::error::KvResult;
 use crate::system::{Class, Names};
 use crate::tree::{self, each};
 
-// PostgreSQL's lock modes, by number. Those below these conflict only with DDL.
+// PostgreSQL's lock modes, by number.
+const ROW_SHARE: i32 = 2;
+const ROW_EXCLUSIVE: i32 = 3;
 const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
 const SHARE: i32 = 5;
+const SHARE_ROW_EXCLUSIVE: i32 = 6;
+const EXCLUSIVE: i32 = 7;
 const ACCESS_EXCLUSIVE: i32 = 8;
 
 /// The column of a table's entry that only `LOCK TABLE` uses.
-pub const LOCK_COLUMN: ColumnSet = ColumnSet::of(ColumnId(1));
+const LOCK_COLUMN: ColumnSet = ColumnSet::of(ColumnId(1));
+/// ROW SHARE reads it, and EXCLUSIVE writes it.
+const ROW_SHARE_COLUMN: ColumnSet = ColumnSet::of(ColumnId(2));
+/// ROW EXCLUSIVE and SHARE conflict with each other and neither with itself, which no one column can
+/// say. So each holder of the first writes one of these, and the modes that keep it out read them all.
+const ROW_EXCLUSIVE_COLUMNS: Range<u16> = 3..63;
 
 const VACUUM_WORKERS_MAX: u32 = 1024;
 
@@ -28,17 +39,14 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
         let message = "LOCK TABLE can only be used in transaction blocks";
         return Err(Error::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
     }
-    let access = match lock.mode {
-        ACCESS_EXCLUSIVE => Access::EXCLUSIVE,
-        SHARE => Access::read(LOCK_COLUMN),
-        SHARE_UPDATE_EXCLUSIVE.. => Access::new(ColumnSet::NONE, LOCK_COLUMN),
-        _ => Access::EXISTS,
-    };
     // A read-only transaction may be on a snapshot, which no writer disturbs.
-    if lock.mode >= SHARE_UPDATE_EXCLUSIVE {
-        if context.session.is_read_only() {
-            return Err(Error::unsupported("LOCK TABLE in this mode in a read-only transaction"));
-        }
+    let is_read_only = context.session.is_read_only();
+    if is_read_only && lock.mode >= SHARE_UPDATE_EXCLUSIVE {
+        return Err(Error::unsupported("LOCK TABLE in this mode in a read-only transaction"));
+    }
+    // Any other must keep its lock, and so cannot give way.
+    let held_mode = Some(lock.mode).filter(|&mode| mode >= ROW_SHARE && !is_read_only);
+    if held_mode.is_some() {
         context.kv.intend_to_write().await.sql()?;
     }
     let wait = if lock.nowait { Wait::No } else { Wait::Yes };
@@ -48,7 +56,7 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
             let names = Names { lookups: &UNRECORDED, ..context.names() };
             let guess = find(context, names, name).ok().map(Relation::entry);
             if let Some(oid) = guess
-                && !context.kv.lock(IndexId::CATALOG, &oid.key(), access, wait).await.sql()?
+                && !lock_entry(context, oid, held_mode, wait).await?
             {
                 let message = format!("could not obtain lock on relation \"{}\"", name.relname);
                 return Err(Error::new(SqlState::LOCK_NOT_AVAILABLE, message));
@@ -66,6 +74,55 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
         }
     }
     Ok(())
+}
+
+async fn lock_entry(
+    context: &mut Context<'_>,
+    oid: Oid,
+    mode: Option<i32>,
+    wait: Wait,
+) -> Result<bool> {
+    let (index, key) = (IndexId::CATALOG, oid.key());
+    let writers = row_exclusive_columns();
+    let access = match mode {
+        Some(ROW_SHARE) => Access::read(ROW_SHARE_COLUMN),
+        Some(ROW_EXCLUSIVE) => {
+            let writing = |column| Access::new(ColumnSet::NONE, ColumnSet::of(ColumnId(column)));
+            for column in ROW_EXCLUSIVE_COLUMNS {
+                if context.kv.lock(index, &key, writing(column), Wait::No).await.sql()? {
+                    return Ok(true);
+                }
+            }
+            // Those who wait together should get the lock together.
+            let spread = context.kv.unique_id().sql()? % ROW_EXCLUSIVE_COLUMNS.len() as u64;
+            writing(ROW_EXCLUSIVE_COLUMNS.start + spread as u16)
+        }
+        Some(SHARE_UPDATE_EXCLUSIVE) => Access::new(ColumnSet::NONE, LOCK_COLUMN),
+        Some(SHARE) => Access::read(LOCK_COLUMN | writers),
+        Some(SHARE_ROW_EXCLUSIVE) => Access::new(writers, LOCK_COLUMN),
+        Some(EXCLUSIVE) => Access::new(writers, LOCK_COLUMN | ROW_SHARE_COLUMN),
+        Some(ACCESS_EXCLUSIVE) => Access::EXCLUSIVE,
+        _ => Access::EXISTS,
+    };
+    context.kv.lock(index, &key, access, wait).await.sql()
+}
+
+/// What `pg_locks` calls a lock on a table's entry.
+pub fn lock_mode_name(access: Access) -> &'static str {
+    match access.writes() {
+        ColumnSet::NONE if access.reads().overlaps(LOCK_COLUMN) => "ShareLock",
+        ColumnSet::NONE if access.reads().overlaps(ROW_SHARE_COLUMN) => "RowShareLock",
+        ColumnSet::NONE => "AccessShareLock",
+        LOCK_COLUMN if access.reads().covers(row_exclusive_columns()) => "ShareRowExclusiveLock",
+        LOCK_COLUMN => "ShareUpdateExclusiveLock",
+        writes if writes == LOCK_COLUMN | ROW_SHARE_COLUMN => "ExclusiveLock",
+        writes if row_exclusive_columns().covers(writes) => "RowExclusiveLock",
+        _ => "AccessExclusiveLock",
+    }
+}
+
+fn row_exclusive_columns() -> ColumnSet {
+    ROW_EXCLUSIVE_COLUMNS.map(ColumnId).collect()
 }
 
 fn lockable(relation: Relation<'_>) -> Result<Oid> {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rookery_kv::{Access, ColumnSet, IndexId};
+use rookery_kv::IndexId;
 use rookery_runtime::UnixMicros;
 use rookery_value::{Error, Notice, Result, Settings, SqlState, Timestamp, Type, Value, text};
 
@@ -190,7 +190,8 @@ fn describe(
         }
         IndexId::CATALOG => {
             let oid = key.try_into().ok().map(|key| Oid(u32::from_be_bytes(key)));
-            oid.filter(is_relation).map(|oid| (Locked::Relation(oid), table_mode(lock.access)))
+            oid.filter(is_relation)
+                .map(|oid| (Locked::Relation(oid), ddl::lock_mode_name(lock.access)))
         }
         index => {
             let mode = if writes { "RowExclusiveLock" } else { "RowShareLock" };
@@ -198,16 +199,6 @@ fn describe(
         }
     };
     known.unwrap_or((Locked::Object, plain_mode))
-}
-
-/// For a lock on a table's entry in the catalog.
-fn table_mode(access: Access) -> &'static str {
-    match access.writes() {
-        ColumnSet::NONE if access.reads().overlaps(ddl::LOCK_COLUMN) => "ShareLock",
-        ColumnSet::NONE => "AccessShareLock",
-        ddl::LOCK_COLUMN => "ShareUpdateExclusiveLock",
-        _ => "AccessExclusiveLock",
-    }
 }
 
 async fn pg_stat_statements(context: &mut Context<'_>, sheet: &mut Sheet) -> Result<()> {

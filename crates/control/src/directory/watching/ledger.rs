@@ -90,7 +90,7 @@ impl Entry {
         self.usage.transactions += reading.latencies.transactions();
         self.usage.log_bytes += reading.usage.billed_bytes;
         self.usage.cpu_seconds += reading.usage.busy.as_secs_f64();
-        let (committed, used_bytes) = (reading.tally.committed, reading.stored_bytes);
+        let (committed, used_bytes) = (reading.tally.committed, reading.counted_bytes);
         self.partitions.insert(reading.partition, Standing { committed, used_bytes });
     }
 }

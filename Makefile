@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients pools failover-by-name suites s3 upgrade formats sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege bench demo prerequisites
+.PHONY: build test console clients pools failover-by-name suites s3 upgrade formats sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege siege-of-disks bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -127,6 +127,11 @@ fuzz: build
 # make siege SIEGE="planning memory.wide_row". For an hour of random statements: SIEGE="--generate 3600"
 siege: build
 	target/release/rookery-bench siege --dir /tmp/rookery-siege $(SIEGE)
+	$(if $(SIEGE),,$(MAKE) siege-of-disks)
+
+# The attacks that fill the nodes' disks, each a tmpfs in a mount namespace of its own.
+siege-of-disks: build
+	unshare --map-root-user --mount target/release/rookery-bench siege --dir /tmp/rookery-siege --disks 100 --mixes 2
 
 demo: build
 	@scripts/demo

@@ -238,6 +238,7 @@ impl Backend {
             Some(transaction) => self.take(transaction, &step.work)?,
             None => self.begin(keeper, &step).await?,
         };
+        open.kv.set_size(keeper.account.quota.size_bytes);
         let owner = open.kv.owner();
         keeper.prolonged = std::mem::take(&mut open.prolonged);
         let _bond = keeper.attend(owner);

@@ -57,11 +57,18 @@ impl Chunk {
         (Chunk { part, pages, bytes, checksum: checksum(&file) }, file.into())
     }
 
+    /// Earlier builds wrote a row whole, however large.
+    pub fn is_oversized(&self, file: Option<&[u8]>) -> bool {
+        let unpacked = file.and_then(|file| lz4_flex::block::uncompressed_size(file).ok());
+        unpacked.map_or(self.bytes as usize, |(bytes, _)| bytes) > 2 * CHUNK_BYTES
+    }
+
     /// `None` if the file is not the one that was packed (K2).
-    pub fn unpack(&self, file: &[u8]) -> Option<Vec<Page>> {
+    pub fn unpack(&self, file: Bytes) -> Option<Vec<Page>> {
         let file = Some(file).filter(|file| checksum(file) == self.checksum)?;
-        let pages: Vec<Page> =
-            format::decode(&lz4_flex::decompress_size_prepended(file).ok()?).ok()?;
+        let encoded = lz4_flex::decompress_size_prepended(&file).ok()?;
+        drop(file);
+        let pages: Vec<Page> = format::decode(&encoded).ok()?;
         let is_sound =
             pages.len() as u64 == self.pages && pages.iter().all(|it| it.index.is_content());
         is_sound.then_some(pages)

@@ -52,7 +52,7 @@ pub enum Error {
     /// The vault did not do as it was asked.
     #[error("{0}")]
     Vault(String),
-    /// No further try will help: the backup is missing, damaged, or too new.
+    /// No further try will help: the backup is missing, damaged, too new, or too large.
     #[error("{0}")]
     Refused(String),
 }

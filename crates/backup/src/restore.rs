@@ -6,12 +6,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use rookery_kv::{IndexId, Pair};
 use rookery_layout::{LayoutVersion, PartitionId};
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
+use tokio::sync::MutexGuard;
 
 use crate::chunk::{Chunk, Page};
 use crate::hold::holds;
@@ -22,6 +24,9 @@ use crate::{Address, Backups, Error, Placed, Result};
 
 /// Other tenants' commits wait behind this much in the log, give or take a page.
 const COMMIT_BYTES: usize = 256 << 10;
+/// A disk that is short of room has about half a minute to drop what is dead in its log and its store.
+const ROOM_POLL: Duration = Duration::from_millis(250);
+const ROOM_POLLS_MAX: usize = 120;
 
 /// One backup, and no other that may be put in its place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,12 +140,14 @@ impl Backups {
             let pages = if chunk.part.is_none_or(|it| it == part) { chunk.pages } else { 0 };
             let done = loaded.saturating_sub(first);
             if done < pages {
-                let mut rest = self.fetch(&source.address, number, chunk).await?;
+                let (mut rest, _turn) = self.fetch(&source.address, number, chunk).await?;
                 rest.drain(..done as usize);
                 for page in &mut rest {
                     match page.index {
                         IndexId::CATALOG => *page = Page::new(page.index, catalog.clone()),
-                        index if unused.contains(&index) => *page = Page::new(index, Vec::new()),
+                        index if unused.contains(&index.without_overflow()) => {
+                            *page = Page::new(index, Vec::new())
+                        }
                         _ => {}
                     }
                 }
@@ -162,7 +169,7 @@ impl Backups {
         manifest: &Manifest,
     ) -> Result<(Vec<Pair>, BTreeSet<IndexId>)> {
         let Some(chunk) = manifest.chunks.first() else { return Ok(Default::default()) };
-        let pages = self.fetch(&source.address, 0, chunk.clone()).await?.into_iter();
+        let pages = self.fetch(&source.address, 0, chunk.clone()).await?.0.into_iter();
         let catalog = pages.map(Page::into_rows).find(|page| page.0 == IndexId::CATALOG);
         let mut rows = catalog.map(|page| page.1).unwrap_or_default();
         let unused = rookery_sql::remove_temporary(&mut rows)
@@ -170,12 +177,33 @@ impl Backups {
         Ok((rows, unused))
     }
 
-    async fn fetch(&self, folder: &Address, number: usize, chunk: Chunk) -> Result<Vec<Page>> {
+    async fn fetch(
+        &self,
+        folder: &Address,
+        number: usize,
+        chunk: Chunk,
+    ) -> Result<(Vec<Page>, Option<MutexGuard<'_, ()>>)> {
         let name = Chunk::name(number);
+        let take_turn =
+            |is_needed: bool| OptionFuture::from(is_needed.then(|| self.turns.oversized.lock()));
+        let early_turn = take_turn(chunk.is_oversized(None)).await;
         let file = self.vault.get(&folder.join(&name)).await?;
         let file = file.ok_or_else(|| vanished(folder, &name))?;
-        let pages = self.cluster.env().offload(move || chunk.unpack(&file)).await;
-        pages.ok_or_else(|| damaged(folder, format!("{name} has the wrong checksum")))
+        let late_turn = take_turn(early_turn.is_none() && chunk.is_oversized(Some(&file))).await;
+        let pages = self.cluster.env().offload(move || chunk.unpack(file)).await;
+        let pages =
+            pages.ok_or_else(|| damaged(folder, format!("{name} has the wrong checksum")))?;
+        Ok((pages, early_turn.or(late_turn)))
+    }
+
+    async fn await_room(&self, leader: &Leader, bytes: usize) -> Result<()> {
+        for _ in 0..ROOM_POLLS_MAX {
+            if leader.admit_growth(bytes as u64).is_ok() {
+                return Ok(());
+            }
+            self.cluster.env().sleep(ROOM_POLL).await;
+        }
+        Err(Error::Refused("a node's disk has no room for it; add nodes, or free some room".into()))
     }
 
     async fn commit(&self, leader: &Arc<Leader>, mut first: u64, pages: Vec<Page>) -> Result<()> {
@@ -190,6 +218,7 @@ impl Backups {
                 batch.push(page.into_rows());
             }
             let count = batch.len() as u64;
+            self.await_room(leader, bytes).await?;
             leader.load(first, batch).await?;
             first += count;
             self.cluster.rest_after_copying(began, bytes).await;

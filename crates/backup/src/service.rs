@@ -50,6 +50,8 @@ pub(crate) enum Question {
 pub(crate) struct Turns {
     busy: Mutex<BTreeSet<PartitionId>>,
     slots: Semaphore,
+    /// Held for as long as a chunk is in memory that is far larger than they should be.
+    pub oversized: tokio::sync::Mutex<()>,
 }
 
 struct Services(Arc<Backups>);
@@ -60,7 +62,8 @@ impl Backups {
         coordinator: Arc<Coordinator>,
         vault: Arc<dyn Vault>,
     ) -> Arc<Backups> {
-        let turns = Turns { busy: Mutex::default(), slots: Semaphore::new(TASKS_MAX) };
+        let (busy, oversized) = Default::default();
+        let turns = Turns { busy, slots: Semaphore::new(TASKS_MAX), oversized };
         let backups = Arc::new(Backups { cluster: cluster.clone(), coordinator, vault, turns });
         let services = Arc::new(Services(backups.clone()));
         cluster.serve(ServiceId::Backup, services.clone());

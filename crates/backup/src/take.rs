@@ -198,9 +198,11 @@ impl<'a> Reader<'a> {
         let mut stretches = Vec::new();
         for (part, (partition, inventory)) in inventories.iter().enumerate() {
             let homes_own = IndexId::TENANTS_OWN.iter().filter(|_| *partition == home);
-            for &index in homes_own.chain(&inventory.indexes).filter(|it| !passed_over.contains(it))
+            for &index in homes_own
+                .chain(&inventory.indexes)
+                .filter(|it| !passed_over.contains(&it.without_overflow()))
             {
-                let part = (!export.layout.is_copied(index)).then_some(part);
+                let part = (!export.layout.is_copied(index.without_overflow())).then_some(part);
                 if part.is_some() || *partition == home {
                     stretches.push(Stretch {
                         part,

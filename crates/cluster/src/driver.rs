@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use rookery_layout::PartitionId;
-use rookery_partition::{DiskOrigin, Effect, Event, Host, Job, Purpose, Survey, TICK};
+use rookery_partition::{DiskOrigin, Effect, Envelope, Event, Host, Job, Purpose, Survey, TICK};
 use rookery_runtime::{Caller, Moment, NodeId, Service, ServiceId, format};
 use rookery_storage::{Log, Store};
 use rookery_transaction::Leader;
@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 
 use crate::Cluster;
 use crate::door::Found;
+use crate::room::Reporter;
 
 /// Events that share one round of effects, and so their envelopes and their log write.
 const BATCH_EVENTS_MAX: usize = 1024;
@@ -82,8 +83,10 @@ pub(crate) async fn run(
 
 async fn tick(cluster: Arc<Cluster>) {
     let linked = || Vec::from_iter(cluster.network.linked().iter().map(|node| node.id));
+    let mut reporter = Reporter::default();
     for ticks in 1_u64.. {
         let told = linked();
+        reporter.tick(&cluster, &told, ticks);
         cluster.tell(Event::Tick { linked: told.clone() });
         cluster.pace.review(cluster.env.now());
         if ticks.is_multiple_of(TICKS_PER_TENDING) {
@@ -125,7 +128,8 @@ impl Cluster {
             Effect::Leading { partition, term, state } => {
                 let (env, store, host) =
                     (self.env.clone(), disk.store.clone(), self.events.clone());
-                let leader = Leader::new(partition, term, state, env, store, host);
+                let leader =
+                    Leader::new(partition, term, state, env, store, self.disks.clone(), host);
                 self.leaders.write().insert(partition, leader.clone());
                 self.answer_waiters(partition, &Found::Here(leader));
             }
@@ -198,8 +202,14 @@ impl Service for Inbox {
     }
 
     fn receive(&self, from: NodeId, message: Bytes) {
-        match format::decode(&message) {
-            Ok(envelope) => self.0.tell(Event::Received { from, envelope }),
+        match format::decode::<Envelope>(&message) {
+            Ok(mut envelope) => {
+                // Its leaders did not count with a node that was away, and now catch it up.
+                if self.0.room().is_some_and(|room| room.is_exhausted) {
+                    envelope.shed_bulk();
+                }
+                self.0.tell(Event::Received { from, envelope });
+            }
             Err(error) => tracing::warn!(%from, %error, "dropped a message from a peer"),
         }
     }

@@ -11,6 +11,7 @@ mod door;
 mod driver;
 mod pace;
 mod reshape;
+mod room;
 mod router;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,8 +24,8 @@ use rookery_partition::{Event, Purpose};
 use rookery_runtime::format::Format;
 use rookery_runtime::panic::{Mutex, RwLock};
 use rookery_runtime::{Moment, NodeId, ServiceId, SharedEnv, SharedNetwork};
-use rookery_storage::{self as storage, Log, Store};
-use rookery_transaction::{LatencyCounter, Leader};
+use rookery_storage::{self as storage, Log, Room, Store};
+use rookery_transaction::{Disks, LatencyCounter, Leader};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -70,6 +71,7 @@ pub struct Cluster {
     latencies: Arc<LatencyCounter>,
     delays: Arc<Delays>,
     disk: driver::Disk,
+    disks: Arc<Disks>,
     format: AtomicU8,
     failure: OnceLock<storage::Error>,
     failing: Notify,
@@ -102,11 +104,13 @@ impl Cluster {
             latencies: Arc::default(),
             delays: Arc::default(),
             disk: disk.clone(),
+            disks: Arc::default(),
             format: Format::FIRST.0.into(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });
         cluster.env.spawn(driver::run(cluster.clone(), disk, origin, event_queue, question_queue));
+        cluster.network.serve(ServiceId::Room, Arc::new(room::Listener(cluster.disks.clone())));
         cluster.serve(ServiceId::Membership, Arc::new(reshape::Membership(cluster.clone())));
         cluster
     }
@@ -135,6 +139,11 @@ impl Cluster {
 
     pub fn take_up_format(&self, format: Format) {
         self.format.fetch_max(format.0, Ordering::Relaxed);
+    }
+
+    /// On this node's disk, if that is known.
+    pub fn room(&self) -> Option<Room> {
+        self.disk.store.room()
     }
 
     pub fn pace(&self) -> &Arc<Pace> {

@@ -139,7 +139,9 @@ impl Service for Agent {
             Ok(Request::Report) => reply(Ok(self.report().await)),
             Ok(Request::Room) => {
                 let machine = self.machine.clone();
-                reply(Ok(self.cluster.env().offload(move || machine.room_bytes()).await))
+                let free_bytes = self.cluster.env().offload(move || machine.room_bytes()).await;
+                let spare_bytes = self.cluster.room().map(|it| it.spare_bytes.max(0) as u64);
+                reply(Ok(spare_bytes.map_or(free_bytes, |it| it.min(free_bytes))))
             }
             Ok(Request::Acquaintances) => reply(Ok(self.acquaintances().await)),
             Ok(Request::Doubted) => reply(Ok(self.cluster.status().await.doubted)),

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, Pair, Scan, Sees, Transaction};
+use rookery_kv::{self as kv, IndexId, KeyRange, Pair};
 use rookery_layout::{Layout, PartitionId};
 use rookery_transaction::{Leader, LocalTransaction};
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub struct Export {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub revision: u64,
-    /// The tenant's tables and indexes that may have rows there.
+    /// The tenant's tables and indexes that may have rows there, and their overflow indexes.
     pub indexes: Vec<IndexId>,
     pub used_bytes: u64,
 }
@@ -89,18 +89,17 @@ impl Ask {
         at: &mut LocalTransaction,
         coordinator: &Coordinator,
     ) -> kv::Result<Answer> {
-        let Ask::Rows(index, range) = self else {
+        let Ask::Rows(index, mut range) = self else {
             let state = at.viewed_state()?;
             let (revision, used_bytes) = (state.revision, state.used_bytes());
-            let indexes = state.index_sizes().into_keys().collect();
+            let named = state.index_sizes().into_keys().flat_map(|it| [it, it.overflow()]);
+            let indexes = named.filter(|it| state.sizes.contains_key(it)).collect();
             return Ok(Answer::Inventory(Box::new(Inventory { revision, indexes, used_bytes })));
         };
-        let (direction, access, sees) = (Direction::Forward, Access::UNLOCKED, Sees::Everything);
-        let mut scan = Scan { index, range, direction, access, sees, limit: None };
         let began = coordinator.env.now();
-        let rows = at.scan(&mut scan).await?;
+        let rows = at.export(index, &mut range).await?;
         let bytes = rows.iter().map(|(key, row)| key.len() + row.len()).sum();
         coordinator.cluster.rest_after_copying(began, bytes).await;
-        Ok(Answer::Rows(rows, scan.range))
+        Ok(Answer::Rows(rows, range))
     }
 }

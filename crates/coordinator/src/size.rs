@@ -30,6 +30,12 @@ impl Growth {
         Growth { size_bytes, bytes: 0, saved: Vec::new(), room_bytes: None }
     }
 
+    pub fn set_size(&mut self, size_bytes: u64) {
+        if self.size_bytes.is_some_and(|it| it != size_bytes) {
+            (self.size_bytes, self.room_bytes) = (Some(size_bytes), None);
+        }
+    }
+
     pub fn free(&mut self, index: IndexId, bytes: i64) {
         if index >= IndexId::FIRST_USER {
             self.bytes -= bytes;

@@ -44,7 +44,7 @@ pub(crate) struct SplitTransaction {
     spares: Spares,
     /// It has drawn at its anchor. A home that is asked from elsewhere confirms each draw itself.
     drew_here: bool,
-    growth: Growth,
+    pub(crate) growth: Growth,
     borrowed: Option<Borrowed>,
     id: Option<TransactionId>,
     pub owner: Owner,

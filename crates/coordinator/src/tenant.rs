@@ -83,6 +83,14 @@ impl TenantTransaction {
         }
     }
 
+    /// The tenant may have been resized since the transaction began.
+    pub fn set_size(&mut self, size_bytes: u64) {
+        match &mut self.0 {
+            Kind::Whole(whole) => whole.set_size(size_bytes),
+            Kind::Split(split) => split.growth.set_size(size_bytes),
+        }
+    }
+
     pub fn spread_ref(&self) -> Option<&dyn kv::Spread> {
         if let Kind::Split(split) = &self.0 { Some(&**split) } else { None }
     }

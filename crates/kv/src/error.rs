@@ -51,6 +51,9 @@ pub enum Error {
     Panicked,
     #[error("the transaction was rolled back, because another partition's node needed its memory")]
     Evicted,
+    /// On a disk, or for the writes of open transactions.
+    #[error("{0}")]
+    NoRoom(String),
 }
 
 impl Error {

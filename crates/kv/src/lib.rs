@@ -51,7 +51,7 @@ impl IndexId {
     /// Its keys are also locked for transactions whose commits must wait for a reader.
     pub const CONTENTION: IndexId = IndexId(14);
     /// The ids between the catalog and this one hold the partition's own records, which do not
-    /// count against the tenant's size.
+    /// count against the tenant's size, but for its idempotency keys.
     pub const FIRST_USER: IndexId = IndexId(16);
     /// Those below [`IndexId::FIRST_USER`] that belong to the tenant, and not to one partition's life.
     pub const TENANTS_OWN: [IndexId; 3] =
@@ -71,6 +71,11 @@ impl IndexId {
         self >= IndexId::FIRST_OVERFLOW
     }
 
+    /// The index whose pieces this one has, or else this one.
+    pub fn without_overflow(self) -> IndexId {
+        IndexId(self.0 & !IndexId::FIRST_OVERFLOW.0)
+    }
+
     /// Where a partition builds what this index will hold under the tenant's next layout.
     pub const fn shadow(self) -> IndexId {
         IndexId(self.0 | IndexId::FIRST_SHADOW.0)
@@ -83,6 +88,11 @@ impl IndexId {
     /// The index that this is the shadow of, or else this one.
     pub fn live(self) -> IndexId {
         IndexId(self.0 & !IndexId::FIRST_SHADOW.0)
+    }
+
+    /// Whether its rows are counted in the partition's sizes.
+    pub fn is_charged(self) -> bool {
+        self >= IndexId::FIRST_USER || self == IndexId::IDEMPOTENCY_KEYS
     }
 
     /// Whether a backup holds it.

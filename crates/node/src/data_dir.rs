@@ -8,6 +8,7 @@
 //! log/, store/      what it has promised, and its rows
 //! peers             addresses at which it has met other nodes
 //! disk-lessons      what it has learned of how much its disk can take
+//! reserve           empty room, which is given up if there is none to start in
 //! secrets           fingerprints of the cluster's latest secrets
 //! certificate.pem   for clients, unless the operator gave one
 //! audit/            the calls that its API took

@@ -13,7 +13,7 @@ use rookery_control::{Machine, NameSettings, Settings};
 use rookery_guard::{Circle, Keyring};
 use rookery_runtime::{Network, NodeId, NodeInfo, SharedEnv};
 use rookery_share::Resources;
-use rookery_storage::{Error, Storage, StorageOptions, Store};
+use rookery_storage::{Error, Reserve, Storage, StorageOptions, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -44,6 +44,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 pub fn run(config: Config) -> Result<()> {
     process::raise_open_file_limit();
     process::keep_files_private();
+    Reserve::make_room_to_start(&config.data_dir);
     let cores = config.cores.or(std::thread::available_parallelism().ok());
     let cores = cores.map_or(1, NonZeroUsize::get);
     // This thread keeps the signals and the API, where no tenant's work can hold them up.
@@ -78,12 +79,11 @@ impl Server {
         let names = name_settings(&config, own.sql.address())?;
         let memory_bytes = memory_bytes(&config)?;
         let credentials = Credentials::load(&config, directory.clone())?;
-        let Opened {
-            node: id,
-            origin,
-            storage: Storage { log, store, scrubber, gauge, cache_bytes },
-        } = open(&directory, &config, &credentials, cores, memory_bytes)?;
+        let Opened { node: id, origin, storage } =
+            open(&directory, &config, &credentials, cores, memory_bytes)?;
+        let Storage { log, store, scrubber, reserve, gauge, cache_bytes } = storage;
         let (log, origin) = crate::proof::check(&directory, id, log, origin)?;
+        std::thread::spawn(move || reserve.keep());
         let resources = Resources { cores, memory_bytes, cache_bytes, is_fair: config.fair_shares };
         let (keyring, certificates) =
             (credentials.keyring.clone(), credentials.certificates.clone());

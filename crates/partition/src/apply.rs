@@ -88,6 +88,10 @@ impl Applier<'_> {
             let size = self.state.sizes.entry(index).or_default();
             size.rows += growth.rows;
             size.bytes += growth.bytes;
+            // Keys expire that an earlier build never counted.
+            if index == IndexId::IDEMPOTENCY_KEYS {
+                (size.rows, size.bytes) = (size.rows.max(0), size.bytes.max(0));
+            }
         }
         for &index in &commit.discards {
             self.discard(index);

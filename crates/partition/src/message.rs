@@ -29,6 +29,23 @@ pub struct Envelope {
     pub(crate) messages: Vec<Message>,
 }
 
+/// A message with more than this of a tenant's entries is catching a replica up, or is a bulk write.
+const BULK_BYTES_MIN: usize = 64 << 10;
+
+impl Envelope {
+    /// Loses what a full disk could not take. It is sent again, as any lost message is.
+    pub fn shed_bulk(&mut self) {
+        self.messages.retain(|message| match message {
+            Message::Replica(partition, _) if partition.is_directory() => true,
+            Message::Replica(_, ReplicaMessage::Chunk(_)) => false,
+            Message::Replica(_, ReplicaMessage::Raft(RaftMessage { entries, .. })) => {
+                entries.iter().map(|(.., data)| data.len()).sum::<usize>() < BULK_BYTES_MIN
+            }
+            _ => true,
+        });
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Pulse {

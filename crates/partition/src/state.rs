@@ -53,7 +53,8 @@ impl State {
 
     /// Of the indexes that transactions can name.
     pub fn index_sizes(&self) -> BTreeMap<IndexId, IndexSize> {
-        self.sizes.range(..IndexId::FIRST_SHADOW).map(|(&index, &size)| (index, size)).collect()
+        let named = self.sizes.range(IndexId::FIRST_USER..IndexId::FIRST_SHADOW);
+        named.map(|(&index, &size)| (index, size)).collect()
     }
 
     /// Whether a large transaction has written here, and has yet to end.

@@ -114,6 +114,8 @@ pub enum ServiceId {
     Vault,
     /// What any node knows of a tenant's sessions, locks and statements.
     Survey,
+    /// One-way reports of the room on a node's disk.
+    Room,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -28,7 +28,7 @@ pub fn kv_error(error: kv::Error) -> Error {
             return Error::aborted(Overload, error.to_string()).with_routine("overloaded");
         }
         kv::Error::LockTimeout => SqlState::LOCK_NOT_AVAILABLE,
-        kv::Error::Full { .. } => SqlState::DISK_FULL,
+        kv::Error::Full { .. } | kv::Error::NoRoom(_) => SqlState::DISK_FULL,
         kv::Error::NoRoomToSpill(_) => {
             return Error::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, error.to_string())
                 .with_hint("Sort, group or join fewer rows at a time, or resize the database.");

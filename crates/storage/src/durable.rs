@@ -13,6 +13,7 @@ mod aside;
 pub(crate) mod files;
 pub(crate) mod log;
 mod reclaim;
+pub(crate) mod reserve;
 mod rows;
 mod scrub;
 mod seal;
@@ -21,6 +22,7 @@ mod temporary;
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -29,19 +31,23 @@ use raft_engine::env::DefaultFileSystem;
 
 pub use self::aside::SET_ASIDE_REPLICAS;
 use self::log::{DurableLog, LogOptions};
+pub use self::reserve::Reserve;
+use self::reserve::Volume;
 pub use self::scrub::Scrubber;
 use self::store::DurableStore;
 use crate::disk::Disk;
 use crate::{DiskGauge, DiskSpec, Error, Log, Merge, Result, Store};
 
-const LOG_FILE_BYTES: u64 = 32 << 20;
-/// The log grows to this before any of it is reclaimed. A restart reads all of it.
-const LOG_BYTES: u64 = 256 << 20;
+/// The log grows to this before any of it is reclaimed, by the size of the disk. A restart reads all of it.
+const LOG_BYTES: RangeInclusive<u64> = 8 << 20..=256 << 20;
+const DISK_BYTES_PER_LOG_BYTE: u64 = 16;
+const LOG_FILES: u64 = 8;
 
 pub struct Storage {
     pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
     pub scrubber: Scrubber,
+    pub reserve: Reserve,
     pub gauge: DiskGauge,
     pub cache_bytes: u64,
 }
@@ -91,22 +97,30 @@ impl Storage {
             progress.clone(),
             damage,
         )?;
+        let (least, most) = LOG_BYTES.into_inner();
+        let log_bytes = match Volume::of(directory).map_or(0, |it| it.total_bytes) {
+            0 => most,
+            disk_bytes => (disk_bytes / DISK_BYTES_PER_LOG_BYTE).clamp(least, most),
+        };
         let log_options = LogOptions {
             directory: directory.join("log"),
             create,
             salt: options.salt,
-            file_bytes: LOG_FILE_BYTES,
-            total_bytes: LOG_BYTES,
+            file_bytes: log_bytes / LOG_FILES,
+            total_bytes: log_bytes,
             store_stamp: store.stamp(),
         };
         let log = DurableLog::open(log_options, DefaultFileSystem, disk.clone(), progress)?;
         let gauge = DiskGauge { disk, directory: directory.to_owned() };
-        let store = Arc::new(store);
+        let (log, store) = (Arc::new(log), Arc::new(store));
+        let reserve =
+            Reserve { directory: directory.to_owned(), log: log.clone(), store: store.clone() };
         let scrubber = Scrubber { store: store.clone(), reports: reports.into() };
         Ok(Storage {
-            log: Arc::new(log),
+            log,
             store,
             scrubber,
+            reserve,
             gauge,
             cache_bytes: store::cache_bytes(&options),
         })

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use crate::LogWrite;
 use crate::disk::Disk;
+use crate::durable::reserve::Volume;
 
 /// Flushes beyond this go unlisted until somebody takes the list.
 const LISTED_FLUSHES_MAX: usize = 1 << 15;
@@ -73,6 +74,9 @@ impl DiskGauge {
 
     /// Writes a few megabytes at most, to files that have no name. It blocks.
     pub fn probe(&self) -> io::Result<DiskProbe> {
+        if Volume::of(&self.directory)?.free_bytes < 4 * *PROBE_BYTES.end() as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let (small, large) =
             (tempfile::tempfile_in(&self.directory)?, tempfile::tempfile_in(&self.directory)?);
         let quiet_flush = self.usual_flush(&small, || true)?;

@@ -15,12 +15,12 @@ mod store;
 mod tests;
 
 pub use disk::{DiskSpec, DiskSpecError};
-pub use durable::{SET_ASIDE_REPLICAS, Scrubber, Storage, StorageOptions};
+pub use durable::{Reserve, SET_ASIDE_REPLICAS, Scrubber, Storage, StorageOptions};
 pub use gauge::{DiskActivity, DiskGauge, DiskProbe};
 pub use log::{Entry, GroupId, Log, LogWrite};
 pub use memory::{MemoryLog, MemoryStore};
 pub use spill::{SpillBlock, SpillSpace, TemporaryFile};
-pub use store::{Fill, Merge, Order, Reach, Snapshot, Store, StoreBatch, StoreWrite, Visit};
+pub use store::{Fill, Merge, Order, Reach, Room, Snapshot, Store, StoreBatch, StoreWrite, Visit};
 
 pub type Result<T> = std::result::Result<T, Error>;
 

@@ -41,6 +41,28 @@ pub trait Store: Send + Sync + 'static {
     fn is_behind(&self) -> bool {
         false
     }
+
+    /// On the disk that it shares with the log, as of a moment ago. It does not block.
+    fn room(&self) -> Option<Room>;
+}
+
+/// How much more a disk can take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room {
+    /// What is left above the reserve. It is negative once the reserve is being used.
+    pub spare_bytes: i64,
+    pub reserve_bytes: u64,
+    /// So little is free that the next large write might fail.
+    pub is_exhausted: bool,
+}
+
+impl Room {
+    /// More than can be written between one measurement and the next.
+    pub const AMPLE_BYTES: i64 = 1 << 30;
+
+    pub fn is_ample(self) -> bool {
+        self.spare_bytes > Room::AMPLE_BYTES
+    }
 }
 
 pub trait Snapshot: Send + Sync + 'static {

@@ -26,7 +26,7 @@ use crate::old_views::OldViews;
 use crate::prepared::Prepared;
 use crate::sequence::Sequences;
 use crate::soft_locks::SoftLocks;
-use crate::{Anchorage, LocalTransaction, Meter, Owner, Wait};
+use crate::{Anchorage, Disks, LocalTransaction, Meter, Owner, Wait};
 
 const TRANSACTIONS_MAX: usize = 4096;
 const SPINS_MAX: usize = 400;
@@ -51,6 +51,9 @@ pub struct Leader {
     term: u64,
     pub(crate) env: SharedEnv,
     pub(crate) store: Arc<dyn Store>,
+    pub(crate) disks: Arc<Disks>,
+    /// What the tenant's open transactions have staged here.
+    pub(crate) staged_bytes: Arc<AtomicU64>,
     host: mpsc::UnboundedSender<Event>,
     shared: Mutex<Shared>,
     pub(crate) bulletin: Bulletin,
@@ -143,6 +146,7 @@ impl Leader {
         state: Arc<State>,
         env: SharedEnv,
         store: Arc<dyn Store>,
+        disks: Arc<Disks>,
         host: mpsc::UnboundedSender<Event>,
     ) -> Arc<Leader> {
         let shared = Mutex::new(Shared {
@@ -188,6 +192,8 @@ impl Leader {
             spill_space: Arc::default(),
             env,
             store,
+            disks,
+            staged_bytes: Arc::default(),
             host,
             shared,
             bulletin,

@@ -28,6 +28,7 @@ mod anchorage;
 mod buffer;
 mod bulletin;
 mod counters;
+mod disks;
 mod expiry;
 mod handover;
 mod latency;
@@ -53,6 +54,7 @@ mod working_set;
 
 pub use anchorage::Anchorage;
 pub use counters::Counters;
+pub use disks::Disks;
 pub use handover::{Draining, Insistence, Plea};
 pub use latency::{Latencies, LatencyCounter};
 pub use leader::{Leader, Nudge};

@@ -6,12 +6,13 @@
 //! - A client's **transaction id**. It has a row if it committed. If it has none and is not running
 //!   at the present leader, it never will: only the leader that gave it out could commit it, and
 //!   any later leader has applied all that one ever will commit.
-//! - A client's **idempotency key**, locked when it is set (hazard H9).
+//! - A client's **idempotency key**, locked when it is set (hazard H9). It counts toward the tenant's size.
 
 use std::sync::Arc;
 
 use rookery_kv::{
-    self as kv, Access, IndexId, Sees, Transaction, TransactionId, TransactionStatus, cells,
+    self as kv, Access, IndexId, IndexSize, Sees, Transaction, TransactionId, TransactionStatus,
+    cells,
 };
 use rookery_runtime::{UnixMicros, format};
 use serde::de::DeserializeOwned;
@@ -85,7 +86,7 @@ pub(crate) fn decode<T: DeserializeOwned>(row: &[u8]) -> kv::Result<T> {
     format::decode(cells::first(row)).map_err(|error| kv::Error::Disk(error.to_string()))
 }
 
-/// The partition's own records, which are not charged to the tenant.
+/// The partition's own records. Of these only idempotency keys are charged to the tenant.
 impl LocalTransaction {
     pub(crate) async fn lock_record<T: DeserializeOwned>(
         &mut self,
@@ -123,13 +124,21 @@ impl LocalTransaction {
             )));
         }
         let (index, key) = (IDEMPOTENCY_KEYS, key.as_bytes());
-        let view = self.acquire(Claim::key(index, key, Access::EXCLUSIVE)).await?;
+        let claim = Claim::key(index, key, Access::EXCLUSIVE);
+        self.staging.await_index(index).await?;
+        let view = self.acquire(claim.clone()).await?;
         // Not through our own writes: setting the same key twice is no proof of a commit.
         let committed = Reader::committed(&self.leader, &view);
         if committed.get(index, key).await?.is_some() {
             return Err(kv::Error::AlreadyCommitted);
         }
-        self.put_outcome(index, key, None)
+        if self.reader(&view, Sees::Everything).get(index, key).await?.is_some() {
+            return Ok(());
+        }
+        let row =
+            cells::single(&format::encode(&Outcome { stamp: self.unique_id()?, ticket: None }));
+        let growth = IndexSize { rows: 1, bytes: (key.len() + row.len()) as i64 };
+        self.write(claim, (key, &[]), Pending::Put(row), growth).await
     }
 
     /// Locks a ticket's lane, and returns what has been decided for the ticket, if anything.

@@ -9,8 +9,8 @@
 //!             same column that holds the length. A patch of that column replaces both.
 //! OVERFLOW-2. Pieces are written with their row, under its lock, and read in the same view. They
 //!             have no locks of their own.
-//! OVERFLOW-3. Nothing above this crate sees a pointer or a piece. So a move or a backup reads
-//!             whole rows, and must leave the overflow indexes alone.
+//! OVERFLOW-3. Nothing above this crate sees a pointer or a piece. So a move reads whole rows, and
+//!             must leave the overflow indexes alone. A backup alone copies both as they are stored.
 
 use rookery_kv::{self as kv, ColumnId, IndexId, IndexSize, cells};
 use rookery_partition::State;
@@ -123,6 +123,22 @@ impl LocalTransaction {
 pub(crate) fn may_overflow(index: IndexId, old: &[u8], new_bytes: usize) -> bool {
     (old.len() > SMALL_CELL_BYTES_MAX || new_bytes > INLINE_ROW_BYTES_MAX)
         && index.live() >= IndexId::FIRST_USER
+}
+
+/// The length that a row has once it is assembled, if it has a pointer.
+pub(crate) fn assembled_bytes(row: &[u8]) -> Option<usize> {
+    let (mut bytes, mut has_pointer) = (0, false);
+    let (mut header, mut cells) = (Vec::new(), cells::iter(row).peekable());
+    while let Some((column, inline)) = cells.next() {
+        let pointer = cells.next_if(|next| next.0 == column).and_then(|next| next.1?.first_chunk());
+        let pointed = pointer.map(|&length| u64::from_le_bytes(length) as usize);
+        let length = pointed.or(inline.map(<[u8]>::len));
+        header.clear();
+        cells::push_header(&mut header, column, length);
+        bytes += header.len() + length.unwrap_or(0);
+        has_pointer |= pointer.is_some();
+    }
+    has_pointer.then_some(bytes)
 }
 
 fn large_cells(row: &[u8]) -> impl Iterator<Item = (ColumnId, &[u8])> {

@@ -94,6 +94,7 @@ impl LocalTransaction {
         let (leader, owner, id) =
             (self.leader.clone(), self.owner(), kv::Transaction::id_if_assigned(&self));
         let mut lane = self.record_outcome(receipt).await?;
+        self.check_disks()?;
         let all = self.buffer.flatten();
         let staged = all.runs.iter().flat_map(|run| run.bounds.clone());
         let ranges =

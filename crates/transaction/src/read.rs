@@ -144,7 +144,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    async fn scan_inline(
+    pub async fn scan_inline(
         &self,
         index: IndexId,
         range: &KeyRange,

@@ -10,13 +10,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rookery_kv::{self as kv, IndexId, Pair};
+use rookery_kv::{self as kv, Direction, IndexId, IndexSize, KeyRange, Pair};
 use rookery_partition::State;
 
+use crate::buffer::Pending;
 use crate::expiry::{HORIZON, Horizon};
 use crate::leader::COUNT_BITS;
 use crate::outcome::decode;
-use crate::read::Reader;
+use crate::overflow::assembled_bytes;
+use crate::read::{BATCH_ROWS_MAX, Reader};
 use crate::{Leader, LocalTransaction};
 
 const RESTORED: IndexId = IndexId(8);
@@ -28,6 +30,29 @@ impl LocalTransaction {
     /// The state of the view that it reads, once it keeps one.
     pub fn viewed_state(&mut self) -> kv::Result<Arc<State>> {
         Ok(self.peek()?.state.clone())
+    }
+
+    /// Takes the first rows off `range`, in the view that it keeps. They are as they are stored, so that
+    /// none is large: with pointers, or the pieces of an overflow index.
+    pub async fn export(&mut self, index: IndexId, range: &mut KeyRange) -> kv::Result<Vec<Pair>> {
+        let view = self.peek()?;
+        let reader = Reader::committed(&self.leader, &view);
+        let batch = reader.scan_inline(index, range, Direction::Forward, BATCH_ROWS_MAX).await?;
+        batch.take_from(range, Direction::Forward);
+        Ok(batch.rows)
+    }
+
+    /// Takes what [`LocalTransaction::export`] gave, or the whole rows that earlier builds did.
+    async fn import(&mut self, index: IndexId, (key, row): Pair) -> kv::Result<()> {
+        let bytes = match assembled_bytes(&row) {
+            // A piece's bytes count with its row's.
+            _ if index.is_overflow() => 0,
+            Some(bytes) => (key.len() + bytes) as i64,
+            None => return self.insert_unlocked(index, vec![(key, row)]).await,
+        };
+        self.buffer.statement().grow(index, IndexSize { rows: 1, bytes });
+        self.buffer.statement().write(index, key, Pending::Put(row));
+        self.keep_within_memory().await
     }
 }
 
@@ -48,7 +73,9 @@ impl Leader {
         }
         transaction.put_record(RESTORED, PAGES, &(first + pages.len() as u64));
         for (index, rows) in pages {
-            transaction.insert_unlocked(index, rows).await?;
+            for row in rows {
+                transaction.import(index, row).await?;
+            }
         }
         transaction.commit(None).await
     }

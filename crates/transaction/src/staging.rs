@@ -6,8 +6,13 @@
 //! G3. Once a statement has begun to stage, rows that lie beyond all that it staged go to the log
 //!     without being buffered. No layer has a write for any of their keys, so they overtake none.
 //! G4. While the store is behind with its compactions, staging waits, so that commits need not.
+//! G5. Staged writes stay on every replica's disk until their transaction ends, even those that it has
+//!     overwritten since. So a partition's open transactions may stage only so much between them.
 
-use std::collections::VecDeque;
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, Direction, IndexId, KeyRange, PackedRows, Transaction};
@@ -28,6 +33,9 @@ const MEMORY_BYTES_MAX: usize = 8 << 20;
 /// Less among other tenants, whose commits would wait behind so large a write to the log.
 const CROWDED_MEMORY_BYTES_MAX: usize = 512 << 10;
 const STAGE_ENTRY_BYTES: usize = 256 << 10;
+/// G5. So many times the tenant's size, which lets a migration rewrite all of it several times.
+const STAGED_SIZES_MAX: u64 = 4;
+const STAGED_BYTES_MAX_MIN: u64 = 64 << 20;
 const STORE_PAUSE: Duration = Duration::from_millis(5);
 /// For each entry, so that a store that is always behind starves no transaction.
 const STORE_PAUSES_MAX: usize = 20;
@@ -41,9 +49,52 @@ pub(crate) struct Staging {
     indexes: Vec<IndexId>,
     /// Covers the buffer and those entries, once they are large enough to matter.
     holding: Option<Holding>,
+    charges: BTreeMap<RunId, Charge>,
+}
+
+/// One run's part of [`Leader::staged_bytes`], which it gives back when it is dropped.
+struct Charge {
+    total: Arc<AtomicU64>,
+    bytes: u64,
+    put_bytes: u64,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// The size of all, and of those that are no deletes.
+fn measure<'a>(writes: impl Iterator<Item = impl Borrow<Write<'a>>>) -> (u64, u64) {
+    writes.fold((0, 0), |(bytes, put_bytes), write| {
+        let size = write.borrow().size_bytes() as u64;
+        (bytes + size, put_bytes + if write.borrow().change == Change::Delete { 0 } else { size })
+    })
 }
 
 impl Staging {
+    pub fn put_bytes(&self) -> u64 {
+        self.charges.values().map(|charge| charge.put_bytes).sum()
+    }
+
+    /// Comes before any of the writes that were measured is sent.
+    fn admit(leader: &Leader, account: Option<Account>, measured: (u64, u64)) -> kv::Result<()> {
+        let (Some(Account { quota, .. }), (bytes, put_bytes)) = (account, measured) else {
+            return Ok(());
+        };
+        // One that was resized below what it holds must still be able to delete that.
+        let size_bytes = quota.size_bytes.max(leader.state().used_bytes());
+        let limit = STAGED_BYTES_MAX_MIN.max(size_bytes.saturating_mul(STAGED_SIZES_MAX));
+        if leader.staged_bytes.load(Relaxed) + bytes > limit {
+            return Err(kv::Error::NoRoom(format!(
+                "the database's open transactions have written over {limit} bytes; commit more often, \
+                 or resize it"
+            )));
+        }
+        if put_bytes == 0 { Ok(()) } else { leader.admit_growth(put_bytes) }
+    }
+
     fn send(
         &mut self,
         leader: &Leader,
@@ -51,9 +102,13 @@ impl Staging {
         run: RunId,
         writes: Vec<Write<'_>>,
     ) -> kv::Result<()> {
-        let mut bytes = 0;
+        let (bytes, put_bytes) = measure(writes.iter());
+        let new = || Charge { total: leader.staged_bytes.clone(), bytes: 0, put_bytes: 0 };
+        let charge = self.charges.entry(run).or_insert_with(new);
+        (charge.bytes, charge.put_bytes) = (charge.bytes + bytes, charge.put_bytes + put_bytes);
+        charge.total.fetch_add(bytes, Relaxed);
+        let bytes = bytes as usize;
         for write in &writes {
-            bytes += write.size_bytes();
             if !self.indexes.contains(&write.index) {
                 self.indexes.push(write.index);
             }
@@ -115,6 +170,10 @@ impl LocalTransaction {
         let near: Vec<_> = near.map(|run| run.id).collect();
         if !self.claim_absent(index, &keys, &range, &near).await? {
             return Ok(false);
+        }
+        if near.is_empty() && !self.buffer.statement().runs.is_empty() {
+            let bytes = rows.size().bytes as u64;
+            Staging::admit(&self.leader, self.account, (bytes, bytes))?;
         }
         self.charge(rows.size().bytes)?;
         let layer = self.buffer.statement();
@@ -198,6 +257,7 @@ impl LocalTransaction {
             if layer.memory.is_empty() {
                 continue;
             }
+            Staging::admit(&self.leader, self.account, measure(layer.writes()))?;
             let run = layer.staging_run(RunId(self.leader.unique_id()?));
             let mut rest = layer.writes().peekable();
             while rest.peek().is_some() {
@@ -217,7 +277,8 @@ impl LocalTransaction {
         Ok(())
     }
 
-    pub(crate) fn unstage(&self, runs: Vec<RunId>) {
+    pub(crate) fn unstage(&mut self, runs: Vec<RunId>) {
+        runs.iter().for_each(|run| drop(self.staging.charges.remove(run)));
         // If the leadership has ended, the next term drops them.
         if !runs.is_empty() {
             let command = Command::Commit(Commit { drops: runs, ..Commit::default() });

@@ -225,6 +225,11 @@ impl LocalTransaction {
         self.account
     }
 
+    /// The tenant may have been resized since the transaction began.
+    pub fn set_size(&mut self, size_bytes: u64) {
+        self.account.iter_mut().for_each(|account| account.quota.size_bytes = size_bytes);
+    }
+
     pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
         self.lock_timeout = limit;
     }
@@ -337,6 +342,7 @@ impl LocalTransaction {
             return Ok(());
         }
         let mut lane = self.record_outcome(receipt).await?;
+        self.check_disks()?;
         let anchorage = self.anchorage.take().filter(|_| matches!(self.mode, Mode::Writing));
         if let Some(anchorage) = &anchorage {
             anchorage.pass_gate().await?;
@@ -682,7 +688,7 @@ impl LocalTransaction {
         if !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
         }
-        if index >= IndexId::FIRST_USER {
+        if index.is_charged() {
             self.charge(growth.bytes)?;
             self.buffer.statement().grow(index, growth);
         }

@@ -1,7 +1,7 @@
 //! The three nodes under siege, each on two cores of its own, and their tenants.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -15,6 +15,7 @@ use crate::local::{LocalCluster, Program, Status};
 
 pub const NODE_MEMORY_BYTES: u64 = 1 << 30;
 const NODE_CORES: usize = 2;
+const NODES: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Site {
@@ -30,6 +31,10 @@ pub struct Site {
     /// Copy the leader's log to this directory after each trial that does harm.
     #[arg(long)]
     keep_logs: Option<PathBuf>,
+    /// Give each node a disk of this size, a tmpfs, and play only the attacks that fill it. It needs the
+    /// right to mount, which `unshare --map-root-user --mount` gives.
+    #[arg(long, value_name = "MEGABYTES")]
+    pub disks: Option<u64>,
     #[command(flatten)]
     rookery: Program,
 }
@@ -37,6 +42,7 @@ pub struct Site {
 /// Node 0 leads every tenant. Dropping this kills the nodes, and deletes their data.
 pub struct Cluster {
     local: LocalCluster,
+    mounts: Vec<Mount>,
     pub status: Status,
     pub customer_token: String,
     keep_logs: Option<PathBuf>,
@@ -48,10 +54,33 @@ pub struct Tenant {
     pub database: Database,
 }
 
+/// A file system of its own, where a node will have its data.
+struct Mount(PathBuf);
+
+impl Mount {
+    fn new(cluster: &Path, node: usize, megabytes: u64) -> Result<Mount> {
+        let (path, options) = (cluster.join(format!("node-{node}")), format!("size={megabytes}m"));
+        fs::create_dir(&path)?;
+        let mut mount = Command::new("mount");
+        mount.args(["-t", "tmpfs", "-o", &options, "disk"]).arg(&path);
+        ensure!(mount.status()?.success(), "cannot mount a disk at {}", path.display());
+        Ok(Mount(path))
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
 impl Cluster {
     pub async fn start(site: &Site) -> Result<Cluster> {
-        let Site { dir, port, first_core, keep_logs, rookery } = site;
+        let Site { dir, port, first_core, keep_logs, disks, rookery } = site;
         fs::create_dir(dir).with_context(|| format!("create {}", dir.display()))?;
+        let mounts =
+            disks.iter().flat_map(|&size| (0..NODES).map(move |it| Mount::new(dir, it, size)));
+        let mounts = mounts.collect::<Result<_>>()?;
         let local = LocalCluster { dir: dir.clone(), rookery: rookery.clone() };
         let up =
             format!("up --port {port} --node-cores {NODE_CORES} --node-memory {NODE_MEMORY_BYTES}");
@@ -59,6 +88,7 @@ impl Cluster {
         let mut cluster = Cluster {
             status: local.status().await?,
             local,
+            mounts,
             customer_token: String::new(),
             keep_logs: keep_logs.clone(),
             tenants_made: AtomicUsize::new(0),
@@ -132,6 +162,7 @@ impl Drop for Cluster {
         while self.status.nodes.iter().any(|node| node.has_threads()) {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
+        self.mounts.clear();
         _ = fs::remove_dir_all(&self.local.dir);
     }
 }

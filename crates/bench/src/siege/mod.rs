@@ -103,10 +103,11 @@ pub async fn run(options: Options) -> Result<Report> {
 }
 
 fn chosen(options: &Options) -> Result<Vec<Trial>> {
-    let attacks = Attack::parse_all(match &options.attacks {
+    let mut attacks = Attack::parse_all(match &options.attacks {
         Some(path) => std::fs::read_to_string(path)?.leak(),
         None => include_str!("attacks.txt"),
     });
+    attacks.retain(|attack| attack.fills_disks() == options.site.disks.is_some());
     let hostile = Vec::from_iter(attacks.iter().filter(|attack| !attack.is_honest).cloned());
     let mixes = (options.seed..options.seed + options.mixes).map(|seed| {
         let drawn = hostile.choose_multiple(&mut StdRng::seed_from_u64(seed), ATTACKS_PER_MIX);

@@ -114,6 +114,14 @@ impl Offender {
     }
 
     pub async fn do_ordinary_work(&self) {
+        if self.attack.must_fill && !self.tally.lock().answers.contains_key("53100") {
+            self.harm("room", format!("{} was never refused for lack of room", self.attack.name));
+        }
+        if self.attack.fills_disks()
+            && let Err(error) = insist(&self.databases[0], "drop table t", PATIENCE).await
+        {
+            self.harm("after", format!("it could not drop its table: {error}"));
+        }
         match insist(&self.databases[0], ORDINARY_WORK, PATIENCE).await {
             Ok(answer) if answer == "ab" => {}
             Ok(answer) => self.harm("after", format!("ordinary work gave {answer:?}")),

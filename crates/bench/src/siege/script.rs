@@ -20,6 +20,8 @@ pub struct Attack {
     pub is_honest: bool,
     /// Another tenant overwrites its rows quickly meanwhile, and the stores must stay small.
     pub has_churn: bool,
+    /// It proves nothing unless it is refused for lack of room.
+    pub must_fill: bool,
     pub setup: Vec<&'static str>,
     pub steps: Vec<Step<&'static str>>,
     /// Where the steps start again when they have run out.
@@ -89,6 +91,11 @@ impl Attack {
         attacks
     }
 
+    /// It is played only on small disks, and fills them through its table `t`.
+    pub fn fills_disks(&self) -> bool {
+        self.name.starts_with("disk.")
+    }
+
     fn headed(heading: &'static str) -> Attack {
         let mut words = heading.split_whitespace();
         let name = words.next().expect("an attack has a name");
@@ -102,6 +109,7 @@ impl Attack {
             allowed: Vec::new(),
             is_honest,
             has_churn: false,
+            must_fill: false,
             setup: Vec::new(),
             steps: Vec::new(),
             loop_start: 0,
@@ -117,6 +125,7 @@ impl Attack {
                 ("via", "leader") => attack.via = Via::Leader,
                 ("via", "follower") => attack.via = Via::Follower,
                 ("allow", states) => attack.allowed = states.split(',').collect(),
+                ("fill", _) => attack.must_fill = true,
                 ("churn", _) => attack.has_churn = true,
                 _ => panic!("unknown option in {heading}"),
             }

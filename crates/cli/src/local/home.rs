@@ -170,7 +170,9 @@ impl Home {
         let token = Secret::stretch(secret.as_bytes()).operator_token();
         let home = Home { dir: std::path::absolute(dir)?, shape, token };
         let mut ours = home.shape.indexes().map(|index| home.data_dir(index));
-        if let Some(taken) = ours.find(|path| path.exists()) {
+        // An empty one may be where a disk was mounted for the node.
+        let is_empty = |path: &Path| path.read_dir().is_ok_and(|mut it| it.next().is_none());
+        if let Some(taken) = ours.find(|path| path.exists() && !is_empty(path)) {
             bail!("{} belongs to another cluster; choose another --dir", taken.display());
         }
         home.replace(SECRET_FILE, format!("{secret}\n").as_bytes())?;

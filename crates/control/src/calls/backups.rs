@@ -12,7 +12,7 @@ use crate::api::{
     Backup, BackupSchedule, CreateDatabase, CreatedDatabase, Database, FleetBackups, OrderBackup,
     RestoreDatabase,
 };
-use crate::directory::Request;
+use crate::directory::{Request, Restore};
 use crate::record::{Amendment, BackupPolicy, Charter, Chore};
 use crate::{Control, Error, Result, Scope};
 
@@ -93,7 +93,7 @@ impl Control {
         let order = CreateDatabase {
             name,
             customer,
-            size_bytes: size_bytes.unwrap_or(manifest.quota.size_bytes),
+            size_bytes: size_bytes.unwrap_or(manifest.quota.size_bytes.max(manifest.used_bytes)),
             tps: tps.unwrap_or(manifest.quota.tps),
         };
         let is_by_name_alone = series.is_none() && source.address != place;
@@ -105,7 +105,9 @@ impl Control {
         }
         let partitions = manifest.parts.len();
         let chore = Box::new(Chore::Restore { source: source.clone(), partitions, hold });
-        let created = self.create(scope, order, request_key, Some(chore), manifest.quota.tps).await;
+        let (granted_tps, stored_bytes) = (manifest.quota.tps, manifest.stored_bytes());
+        let restore = Restore { chore, granted_tps, stored_bytes, partitions };
+        let created = self.create(scope, order, request_key, Some(restore)).await;
         let may_be_running = match &created {
             Ok(CreatedDatabase { database, .. }) => {
                 database.restoring && database.failure.is_none()

@@ -5,6 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rookery_coordinator::{PartitionReport, Report};
 use rookery_layout::{PartitionId, Quota};
@@ -18,7 +19,7 @@ use crate::api::{
 };
 use crate::cells::Errand;
 use crate::credentials::Password;
-use crate::directory::{NewTenant, Request};
+use crate::directory::{NewTenant, Request, Restore};
 use crate::record::{Chore, TenantRecord};
 use crate::{Control, Error, Result, Scope, agent};
 
@@ -37,7 +38,7 @@ impl Control {
         order: CreateDatabase,
         request_key: Option<&[u8]>,
     ) -> Result<CreatedDatabase> {
-        self.create(scope, order, request_key, None, 0).await
+        self.create(scope, order, request_key, None).await
     }
 
     pub(crate) async fn create(
@@ -45,8 +46,7 @@ impl Control {
         scope: &Scope,
         order: CreateDatabase,
         request_key: Option<&[u8]>,
-        chore: Option<Box<Chore>>,
-        granted_tps: u32,
+        restore: Option<Restore>,
     ) -> Result<CreatedDatabase> {
         let CreateDatabase { name, size_bytes, tps, customer } = order;
         let customer = scope.owner(customer)?;
@@ -68,9 +68,8 @@ impl Control {
             name: name.clone(),
             customer,
             quota: Quota { size_bytes, tps },
-            granted_tps,
             verifier,
-            chore,
+            restore,
             check: self.quota_check(scope).await?,
         });
         let (cell, record) = self.create_somewhere(&name, &request).await?;
@@ -199,12 +198,38 @@ impl Control {
             return Err(Error::Invalid("give a new size, a new rate, or both".into()));
         }
         check_quota(resize.size_bytes, resize.tps)?;
-        let id = self.current_in(scope, name).await?.id;
+        let record = self.current_in(scope, name).await?;
+        if let Some(size_bytes) = resize.size_bytes.filter(|&it| it < record.quota.size_bytes)
+            && *scope != Scope::Operator
+        {
+            self.check_shrinking(&record, size_bytes).await?;
+        }
+        let id = record.id;
         let check = self.quota_check(scope).await?;
         let request = Request::Resize { name: name.to_owned(), id, resize, check };
         let record = self.order(&request).await?;
         self.tell_all(agent::Request::CatchUp).await;
         Ok(summary(&record))
+    }
+
+    /// A quota adds up sizes, so a customer may not declare one below what the database holds.
+    async fn check_shrinking(&self, record: &TenantRecord, size_bytes: u64) -> Result<()> {
+        if record.is_restoring() {
+            return Err(Error::restoring(&record.name));
+        }
+        let leaderless = |id| self.leaderless(record, id);
+        let report = self.report(record).await.ok_or_else(|| leaderless(record.home().id))?;
+        let mut used_bytes = 0;
+        for (id, seen) in report.partitions {
+            used_bytes += seen.ok_or_else(|| leaderless(id))?.1.used_bytes;
+        }
+        if size_bytes < used_bytes {
+            let used = ByteSize(used_bytes).display().si();
+            return Err(Error::Refused(format!(
+                "the database holds {used}; delete rows first, or give a larger size"
+            )));
+        }
+        Ok(())
     }
 
     /// Nodes that do not answer destroy their replicas when they are back.

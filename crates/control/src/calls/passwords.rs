@@ -20,9 +20,8 @@ impl Control {
             name: name.to_owned(),
             customer: None,
             quota,
-            granted_tps: 0,
             verifier,
-            chore: None,
+            restore: None,
             check: None,
         });
         Ok(summary(&self.create_somewhere(name, &request).await?.1))

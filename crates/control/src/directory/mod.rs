@@ -46,7 +46,7 @@ use serde::{Deserialize, Serialize};
 
 pub use feed::{NEWS_WAIT, Page};
 pub use passage::Destination;
-pub use provision::NewTenant;
+pub use provision::{NewTenant, Restore};
 pub use root::{Deed, RootRequest};
 pub use watching::Question;
 

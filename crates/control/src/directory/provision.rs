@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use rookery_cluster::{Members, ReshapeError};
 use rookery_layout::{PartitionId, Quota, TenantId};
 use rookery_packer::Demand;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Office;
 use super::reservation::Reservation;
+use super::room::Arrival;
 use super::rows::{Rows, SHARED};
 use crate::api::ResizeDatabase;
 use crate::calls::QuotaCheck;
@@ -34,17 +36,29 @@ pub struct NewTenant {
     pub name: String,
     pub customer: Option<String>,
     pub quota: Quota,
-    /// So much of its rate is granted however busy the fleet is. A restore is granted its backup's,
-    /// since a load that passes must not keep anyone from their data.
-    pub granted_tps: u32,
     pub verifier: Verifier,
-    pub chore: Option<Box<Chore>>,
+    pub restore: Option<Restore>,
     pub check: Option<QuotaCheck>,
+}
+
+/// What a new tenant is to be filled with.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Restore {
+    pub chore: Box<Chore>,
+    /// So much of its rate is granted however busy the fleet is. It is the backup's, since a load that
+    /// passes must not keep anyone from their data.
+    pub granted_tps: u32,
+    /// Compressed, as the stores will have it.
+    pub stored_bytes: u64,
+    pub partitions: usize,
 }
 
 impl Office {
     pub(super) async fn create(&self, tenant: NewTenant) -> Result<TenantRecord> {
-        let NewTenant { name, customer, quota, granted_tps, verifier, chore, check } = tenant;
+        let NewTenant { name, customer, quota, verifier, restore, check } = tenant;
+        let granted_tps = restore.as_ref().map_or(0, |it| it.granted_tps);
+        let arrival =
+            OptionFuture::from(restore.as_ref().map(|it| self.room_for_restore(it))).await;
         let name = name.as_str();
         let mut rows = Rows::locking(&self.leader).await?;
         if let Some(existing) = rows.tenant(name).await? {
@@ -54,7 +68,8 @@ impl Office {
             return rows.conclude(is_ours.then_some(existing).ok_or_else(duplicate)).await;
         }
         let asked = Quota { tps: quota.tps.saturating_sub(granted_tps), ..quota };
-        let has_room = self.admit(None, asked).map_err(|it| Error::Full(it.to_string()));
+        let fits = arrival.as_ref().map_or(Ok(()), Arrival::admit);
+        let has_room = self.admit(None, asked).and(fits).map_err(|it| Error::Full(it.to_string()));
         if let Err(refusal) = self.check_quota(&mut rows, check, name, quota).await?.and(has_room) {
             // An earlier attempt may have left a deed, which would keep the name from other cells.
             rows.confirm().await?;
@@ -66,6 +81,7 @@ impl Office {
         self.claim(&mut rows, name).await?;
         let mut fleet = self.fleet(rows.members(SHARED).await?);
         self.weigh(&mut fleet, &Demand::expected(quota.size_bytes, quota.tps));
+        arrival.inspect(|it| it.mark_full(&mut fleet));
         fleet.shun_spares();
         let (home, reservation) = self.conceive(&mut rows, &fleet).await?;
         self.found(&home, &fleet).await?;
@@ -82,7 +98,7 @@ impl Office {
             moves_done: 0,
             ordered_at: Default::default(),
             passage: None,
-            chore,
+            chore: restore.map(|it| it.chore),
         };
         self.book(&mut rows, &record).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;

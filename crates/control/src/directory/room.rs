@@ -11,8 +11,8 @@ use futures::future::join_all;
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, NodeInfo};
 
-use super::Office;
-use crate::placement::Fleet;
+use super::{Office, Restore};
+use crate::placement::{Fleet, REPLICAS};
 use crate::record::{PartitionRecord, TenantRecord};
 use crate::{Error, Result, agent};
 
@@ -29,7 +29,22 @@ pub struct Room {
     nodes: Vec<(NodeInfo, u64)>,
 }
 
+/// A backup that is to be restored, and the room that the nodes have for it.
+pub struct Arrival {
+    /// What one replica of one of its partitions needs.
+    share_bytes: u64,
+    partitions: u64,
+    nodes: Vec<(NodeInfo, u64)>,
+}
+
 impl Office {
+    /// It asks other nodes, so call it before taking locks.
+    pub(super) async fn room_for_restore(&self, restore: &Restore) -> Arrival {
+        let (partitions, nodes) =
+            (restore.partitions as u64, self.room(BTreeMap::new()).await.nodes);
+        Arrival { share_bytes: with_slack(restore.stored_bytes / partitions), partitions, nodes }
+    }
+
     /// It asks other nodes, so call it before taking locks.
     pub(super) async fn room_for_tenant(&self, name: &str) -> Room {
         let Some(record) = self.agent().mirror.tenant(name) else {
@@ -42,7 +57,7 @@ impl Office {
     }
 
     /// Resolves, with the reason, once a node that a split is filling is short of room. One whose disk
-    /// is full would stop.
+    /// is full would refuse its tenants' writes.
     pub(super) async fn await_shortage(
         &self,
         record: &TenantRecord,
@@ -146,6 +161,27 @@ impl Room {
             Some(&needed_bytes) => fit(needed_bytes, &format!("node {}", node.name), *room_bytes),
             None => Ok(()),
         })
+    }
+}
+
+impl Arrival {
+    /// A node can take one replica of each partition, and as many as it has room for.
+    pub fn admit(&self) -> Result<()> {
+        let places = |room_bytes: u64| (room_bytes / self.share_bytes.max(1)).min(self.partitions);
+        let wanted = self.partitions * REPLICAS.min(self.nodes.len()) as u64;
+        if self.nodes.iter().map(|node| places(node.1)).sum::<u64>() >= wanted {
+            return Ok(());
+        }
+        let needed = ByteSize(self.share_bytes * self.partitions).display().si();
+        Err(Error::Refused(format!(
+            "the fleet has no room for the backup, of which each replica needs {needed}; add nodes, or \
+             free some of their disks"
+        )))
+    }
+
+    pub fn mark_full(&self, fleet: &mut Fleet) {
+        let is_short = |id| self.nodes.iter().any(|it| it.0.id == id && it.1 < self.share_bytes);
+        fleet.nodes_mut().for_each(|node| node.is_full |= is_short(node.id()));
     }
 }
 

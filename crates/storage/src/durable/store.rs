@@ -8,27 +8,29 @@
 //! S3. A read that was cut short for lack of a cached block is an error, never an absent key or
 //!     the end of a scan.
 
+use std::ffi::CStr;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::{
-    BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, ErrorKind, InfoLogger,
-    LogLevel, MergeOperands, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions,
+    BlockBasedOptions, Cache, CompactOptions, DB, DBCompressionType, DataBlockIndexType, ErrorKind,
+    InfoLogger, LogLevel, MergeOperands, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions,
 };
 
 use super::reclaim::{self, Reclaimer};
+use super::reserve::Footprint;
 use super::rows::{Advice, RowCache, WriteNumber};
 use super::temporary::TemporaryFiles;
 use super::{Progress, StorageOptions, damaged};
 use crate::disk::Disk;
 use crate::{
-    Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, TemporaryFile,
-    Visit,
+    Error, Merge, Order, Reach, Result, Room, Snapshot, Store, StoreBatch, StoreWrite,
+    TemporaryFile, Visit,
 };
 
 const STAMP_KEY: &[u8] = &[0xff; 16];
@@ -63,6 +65,8 @@ pub struct DurableStore {
     /// Held for the whole of a write (K1).
     stamp: Mutex<u64>,
     written_bytes: AtomicU64,
+    has_deleted: AtomicBool,
+    room: Mutex<Option<Room>>,
     temporary_files: Arc<TemporaryFiles>,
 }
 
@@ -138,12 +142,43 @@ impl DurableStore {
             progress,
             stamp,
             written_bytes: AtomicU64::new(0),
+            has_deleted: AtomicBool::new(false),
+            room: Mutex::default(),
             temporary_files: TemporaryFiles::new(directory),
         })
     }
 
     pub fn stamp(&self) -> u64 {
         *self.stamp.lock()
+    }
+
+    pub(super) fn footprint(&self) -> Footprint {
+        Footprint {
+            unflushed_bytes: self.count(c"rocksdb.cur-size-all-mem-tables"),
+            live_bytes: self.count(c"rocksdb.live-sst-files-size"),
+            passing_bytes: 0,
+        }
+    }
+
+    pub(super) fn note_room(&self, room: Room) {
+        *self.room.lock() = Some(room);
+        self.temporary_files.note_room(room);
+    }
+
+    /// Whether anything was deleted since the last call.
+    pub(super) fn take_deletions(&self) -> bool {
+        self.has_deleted.swap(false, Ordering::Relaxed)
+    }
+
+    /// Drops all that is dead and that no snapshot sees. It blocks.
+    pub(super) fn compact(&self) {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        self.shared.db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+    }
+
+    fn count(&self, property: &CStr) -> u64 {
+        self.shared.db.property_int_value(property).ok().flatten().unwrap_or(0)
     }
 
     /// Reads from `start` on, and keeps nothing. A block that is not cached meets its checksum.
@@ -180,8 +215,10 @@ fn tuning(options: &StorageOptions) -> Result<Options> {
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
 
     // The second drops a deleted file's blocks from the cache, which would otherwise fill with them.
+    // The third keeps a new file from taking, unseen, all the room that it might come to need.
     let mut tuning = Options::default().get_options_from_string(format!(
-        "memtable_max_range_deletions={RANGE_DELETIONS_MAX};uncache_aggressiveness=300"
+        "memtable_max_range_deletions={RANGE_DELETIONS_MAX};uncache_aggressiveness=300;\
+         allow_fallocate=false"
     ))?;
     tuning.set_block_based_table_factory(&table);
     tuning.set_compression_type(DBCompressionType::Lz4);
@@ -275,6 +312,9 @@ impl Store for DurableStore {
         let (mut stamp, mut hot) = (self.stamp.lock(), Vec::new());
         for write in batch.iter() {
             let advice = self.shared.rows.note(write);
+            if let StoreWrite::Delete { .. } | StoreWrite::DeleteRange { .. } = write {
+                self.has_deleted.store(true, Ordering::Relaxed);
+            }
             match write {
                 StoreWrite::Put { key, value } => writes.put(key, value),
                 StoreWrite::Merge { key, patch } => match advice {
@@ -331,10 +371,13 @@ impl Store for DurableStore {
         super::aside::keep(self.shared.db.path(), name, fill)
     }
 
+    fn room(&self) -> Option<Room> {
+        *self.room.lock()
+    }
+
     fn is_behind(&self) -> bool {
-        let count = |name| self.shared.db.property_int_value(name).ok().flatten().unwrap_or(0);
-        count(c"rocksdb.num-files-at-level0") >= 2 * FLUSHED_FILES
-            || count(c"rocksdb.num-immutable-mem-table") >= MEMTABLES_MAX as u64 / 2
+        self.count(c"rocksdb.num-files-at-level0") >= 2 * FLUSHED_FILES
+            || self.count(c"rocksdb.num-immutable-mem-table") >= MEMTABLES_MAX as u64 / 2
     }
 }
 

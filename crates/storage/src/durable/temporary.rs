@@ -4,17 +4,20 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
-use crate::{Error, Result, TemporaryFile};
+use crate::{Error, Result, Room, TemporaryFile};
 
 /// Closing a larger file frees so many pages that it would hold up the thread's other tasks.
 const CLOSED_INLINE_BYTES_MAX: u64 = 1 << 20;
 
-/// All of a node's temporary files. Together they take no more of the disk than they leave free.
+/// All of a node's temporary files. Together they take no more of the disk than they leave free, and
+/// no more than a quarter of its reserve.
 pub struct TemporaryFiles {
     directory: PathBuf,
     bytes: AtomicU64,
+    /// How much more they may take until the disk is measured again.
+    allowed_bytes: AtomicI64,
 }
 
 struct DiskFile {
@@ -26,7 +29,12 @@ struct DiskFile {
 
 impl TemporaryFiles {
     pub fn new(directory: &Path) -> Arc<TemporaryFiles> {
-        Arc::new(TemporaryFiles { directory: directory.to_owned(), bytes: AtomicU64::new(0) })
+        let (bytes, allowed_bytes) = (AtomicU64::new(0), AtomicI64::new(i64::MAX));
+        Arc::new(TemporaryFiles { directory: directory.to_owned(), bytes, allowed_bytes })
+    }
+
+    pub fn note_room(&self, room: Room) {
+        self.allowed_bytes.store(room.spare_bytes + room.reserve_bytes as i64 / 4, Relaxed);
     }
 
     pub fn create(self: &Arc<Self>) -> Result<Box<dyn TemporaryFile>> {
@@ -45,7 +53,9 @@ impl TemporaryFile for DiskFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let length = bytes.len() as u64;
         let disk = rustix::fs::fstatvfs(self.file()).map_err(|error| failure(error.into()))?;
-        if self.all.bytes.load(Relaxed) + 2 * length > disk.f_bavail * disk.f_frsize {
+        if self.all.bytes.load(Relaxed) + 2 * length > disk.f_bavail * disk.f_frsize
+            || self.all.allowed_bytes.fetch_sub(length as i64, Relaxed) < length as i64
+        {
             return Err(Error::NoRoom("the node's disk has no more room for them".to_owned()));
         }
         self.all.bytes.fetch_add(length, Relaxed);

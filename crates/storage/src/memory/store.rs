@@ -7,8 +7,8 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 
 use crate::{
-    Error, Merge, Order, Reach, Result, Snapshot, Store, StoreBatch, StoreWrite, TemporaryFile,
-    Visit,
+    Error, Merge, Order, Reach, Result, Room, Snapshot, Store, StoreBatch, StoreWrite,
+    TemporaryFile, Visit,
 };
 
 type Rows = OrdMap<Arc<[u8]>, Arc<[u8]>>;
@@ -24,6 +24,7 @@ struct State {
     flushed: Rows,
     unflushed: Vec<StoreBatch>,
     cold: bool,
+    room: Option<Room>,
     written_bytes: u64,
     set_aside: Vec<Vec<u8>>,
 }
@@ -58,6 +59,11 @@ impl MemoryStore {
     /// Another disk that holds everything written here so far.
     pub fn copy(&self) -> MemoryStore {
         self.after_power_loss(usize::MAX)
+    }
+
+    /// It only says so. No write fails for it.
+    pub fn set_room(&self, room: Room) {
+        self.state.lock().room = Some(room);
     }
 
     /// Snapshots taken while the store is cold refuse every read that is limited to memory.
@@ -111,6 +117,10 @@ impl Store for MemoryStore {
         state.flushed = state.current.clone();
         state.unflushed.clear();
         Ok(())
+    }
+
+    fn room(&self) -> Option<Room> {
+        self.state.lock().room
     }
 
     fn written_bytes(&self) -> u64 {

@@ -26,6 +26,8 @@ mod pins;
 #[cfg(test)]
 mod recovery;
 #[cfg(test)]
+mod room;
+#[cfg(test)]
 mod salvage;
 pub mod scale;
 mod schema;

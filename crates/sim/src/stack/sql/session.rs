@@ -114,6 +114,14 @@ impl SqlSession {
         self.query(script, false).await.map(drop).inspect_err(|_| self.connection = None)
     }
 
+    /// "ok", or the SQLSTATE of its error, whichever that is.
+    #[cfg(test)]
+    pub async fn state_after(&mut self, script: &str) -> String {
+        self.connect().await.unwrap();
+        let answer = self.send(async |client| client.batch_execute(script).await).await.unwrap();
+        answer.map_or_else(|error| error.code().unwrap().code().into(), |()| "ok".into())
+    }
+
     pub async fn count(&mut self, table: &str) -> Option<u64> {
         self.connect().await.ok()?;
         let counted = self.query(&format!("SELECT count(*) FROM {table}"), false).await.ok()?;

@@ -68,6 +68,10 @@ impl Store for Thrifty<Arc<dyn Store>> {
         Arc::new(Thrifty { own: own.snapshot(), thrift, network })
     }
 
+    fn room(&self) -> Option<rookery_storage::Room> {
+        self.own.room()
+    }
+
     fn written_bytes(&self) -> u64 {
         self.own.written_bytes()
     }

@@ -1,0 +1,312 @@
+//! What bounds the bytes that a tenant makes a node store: the disk, its size, and its customer's quota.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rookery_control::Scope::{self, Operator};
+use rookery_control::api::{
+    BackupSchedule, CreateDatabase, CreatedDatabase, Cut, Database, OrderBackup, ResizeDatabase,
+    RestoreDatabase, SplitDatabase,
+};
+use rookery_control::{Control, Result};
+use rookery_storage::{Room, Store};
+
+use super::{SqlSession, SqlStack, Tenant, name};
+use crate::fleet::Fleet;
+use crate::run;
+use crate::world::{Process, World};
+
+const MACHINES: usize = 3;
+const MB: u64 = 1_000_000;
+const RESERVE_BYTES: i64 = 16 << 20;
+/// Long enough for every node to hear of a change.
+const REST: Duration = Duration::from_secs(2);
+
+struct Scene {
+    fleet: Arc<Fleet>,
+    stack: SqlStack,
+}
+
+fn play<F: Future<Output = ()> + Send + 'static>(act: impl FnOnce(Scene) -> F + Send + 'static) {
+    let (world, stack) = (World::new(0), SqlStack::new(1, MACHINES));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, MACHINES, Box::new(stack.clone()));
+    let scene = Scene { fleet: fleet.clone(), stack };
+    world.block_on(&outside, async move {
+        run::start(&scene.fleet).await;
+        scene.fleet.stack.found(&scene.fleet).await;
+        scene.call(|it| async move { it.autopilot(Some(false)).await }).await.unwrap();
+        let order =
+            BackupSchedule { to: Some("/vault".into()), every_seconds: Some(0), keep: None };
+        scene.call(|it| async move { it.schedule_backups(order).await }).await.unwrap();
+        act(scene).await;
+    });
+    run::end(&fleet);
+}
+
+fn ann() -> Scope {
+    Scope::Customer("ann".into())
+}
+
+/// Adds rows of ten kilobytes each, which compress only so far.
+fn add(rows: usize) -> String {
+    format!(
+        "INSERT INTO t (body) SELECT repeat(md5(random()::text), 312) FROM generate_series(1, {rows})"
+    )
+}
+
+impl Scene {
+    async fn call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Arc<Control>) -> F + Send + 'static,
+    ) -> Result<T> {
+        self.stack.control(&self.fleet, call).await.unwrap()
+    }
+
+    fn enter(&self, created: CreatedDatabase) -> SqlSession {
+        let (credentials, tenants) = (created.url.parse().unwrap(), &self.stack.listing.tenants);
+        tenants.lock().push(Tenant { credentials, partitions: Vec::new(), split: None });
+        let tenant = tenants.lock().len() - 1;
+        SqlSession::new(&self.fleet, &self.stack.listing, tenant)
+    }
+
+    /// The next tenant, with a table `t`.
+    async fn create(&self, tenant: usize, size_bytes: u64, partitions: usize) -> SqlSession {
+        let order = CreateDatabase { name: name(tenant), size_bytes, tps: 100, customer: None };
+        let created = self.call(|it| async move { it.create_database(&ann(), order, None).await });
+        let mut session = self.enter(created.await.unwrap());
+        self.fleet.outside.sleep(REST).await;
+        session.run_script("CREATE TABLE t (id serial PRIMARY KEY, body text)").await.unwrap();
+        if partitions > 1 {
+            let order = SplitDatabase { partitions, by: Cut::Hash };
+            let split =
+                self.call(move |it| async move { it.split_database(&name(tenant), order).await });
+            split.await.unwrap();
+            self.settle(tenant).await;
+        }
+        session
+    }
+
+    async fn settle(&self, tenant: usize) -> Database {
+        let settled = || async {
+            let state =
+                self.call(move |it| async move { it.state_of(&Operator, &name(tenant)).await });
+            let is_busy = |it: &Database| it.backing_up || it.restoring || it.moves_running > 0;
+            state.await.ok().filter(|it| it.failure.is_some() || !is_busy(it))
+        };
+        let state = self.fleet.insist("settle", settled).await;
+        self.fleet.outside.sleep(REST).await;
+        state
+    }
+
+    async fn used_bytes(&self, tenant: usize) -> u64 {
+        let shown =
+            self.call(move |it| async move { it.show_database(&Operator, &name(tenant)).await });
+        shown.await.unwrap().used_bytes
+    }
+
+    async fn resize(&self, scope: Scope, size_bytes: u64) -> Result<Database> {
+        let order = ResizeDatabase { size_bytes: Some(size_bytes), tps: None };
+        self.call(move |it| async move { it.resize_database(&scope, &name(1), order).await }).await
+    }
+
+    async fn back_up(&self) {
+        let order = OrderBackup { force: false };
+        self.call(move |it| async move { it.back_up(&Operator, &name(1), order).await })
+            .await
+            .unwrap();
+        assert_eq!(self.settle(1).await.failure, None);
+    }
+
+    async fn restore(&self) -> Result<CreatedDatabase> {
+        let (name, from) = (name(2), name(1));
+        let order = RestoreDatabase { name, from, size_bytes: None, tps: None, customer: None };
+        self.call(|it| async move { it.restore_database(&ann(), order, None).await }).await
+    }
+
+    async fn set_room(&self, machine: usize, spare_bytes: i64) {
+        let (reserve_bytes, is_exhausted) = (RESERVE_BYTES as u64, spare_bytes <= -RESERVE_BYTES);
+        let room = Room { spare_bytes, reserve_bytes, is_exhausted };
+        self.fleet.node(machine).unwrap().store.set_room(room);
+        self.fleet.outside.sleep(REST).await;
+    }
+}
+
+async fn states(session: &mut SqlSession, scripts: &[&str]) -> String {
+    let mut states = Vec::new();
+    for script in scripts {
+        states.push(session.state_after(script).await);
+    }
+    states.join(" ")
+}
+
+#[test]
+fn any_replicas_full_disk_refuses_growth_first_and_deletes_never() {
+    for (machine, partitions) in (0..MACHINES).flat_map(|it| [(it, 1), (it, 2)]) {
+        play(async move |scene| {
+            let mut large = scene.create(1, 1000 * MB, partitions).await;
+            let mut small = scene.create(2, 1000 * MB, 1).await;
+            large.run_script(&add(500)).await.unwrap();
+            let (update, delete) =
+                ("UPDATE t SET body = upper(body) WHERE id = 500", "DELETE FROM t WHERE id < 9");
+            let scripts = [&add(1), update, delete, "SELECT count(*) FROM t"];
+            for (spare_bytes, of_large, of_small) in [
+                (RESERVE_BYTES, "ok ok ok ok", "ok"),
+                (0, "53100 ok ok ok", "ok"),
+                (-RESERVE_BYTES / 4, "53100 53100 ok ok", "ok"),
+                (-RESERVE_BYTES / 4 * 3, "53100 53100 ok ok", "53100"),
+            ] {
+                scene.set_room(machine, spare_bytes).await;
+                assert_eq!(states(&mut large, &scripts).await, of_large, "with {spare_bytes}");
+                assert_eq!(small.state_after(&add(1)).await, of_small, "with {spare_bytes}");
+            }
+            let staged = format!("BEGIN; {}", add(2000));
+            let scripts = [&staged, "ROLLBACK", "DELETE FROM t WHERE id < 400", "TRUNCATE t"];
+            assert_eq!(states(&mut large, &scripts).await, "53100 ok ok ok");
+            assert_eq!(small.state_after("DROP TABLE t").await, "ok");
+            scene.set_room(machine, RESERVE_BYTES).await;
+            assert_eq!(states(&mut large, &[&add(1), &add(1000)]).await, "ok 53100");
+        });
+    }
+}
+
+#[test]
+fn a_replica_whose_disk_is_exhausted_catches_up_only_once_it_has_room() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        let follower = 1;
+        let node = scene.fleet.node(follower).unwrap();
+        node.process.set_paused(true);
+        scene.fleet.outside.sleep(5 * REST).await;
+        let write = async || {
+            let mut session = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+            crate::stack::Session::enter_by(&mut session, 0);
+            session.run_script(&add(300)).await.ok()
+        };
+        scene.fleet.insist("write without it", write).await;
+        scene.set_room(follower, -RESERVE_BYTES).await;
+        let before = node.store.written_bytes();
+        node.process.set_paused(false);
+        scene.fleet.outside.sleep(5 * REST).await;
+        assert!(node.store.written_bytes() - before < MB);
+        scene.set_room(follower, RESERVE_BYTES).await;
+        session.count("t").await;
+        let has_caught_up = async || (node.store.written_bytes() - before > 2 * MB).then_some(());
+        scene.fleet.insist("catch up", has_caught_up).await;
+    });
+}
+
+#[test]
+fn open_transactions_stage_only_so_much_between_them() {
+    play(async |scene| {
+        let mut first = scene.create(1, 10 * MB, 1).await;
+        let mut second = SqlSession::new(&scene.fleet, &scene.stack.listing, 1);
+        let churn = |times| format!("{}; DELETE FROM t WHERE id > 0;", add(900)).repeat(times);
+        assert_eq!(first.state_after(&format!("BEGIN; {}", churn(12))).await, "53100");
+        let fill = "CREATE TABLE u AS SELECT repeat('x', 9999) FROM generate_series(1, 900); DROP TABLE u;";
+        let (most, more) = (format!("BEGIN; {}", fill.repeat(6)), churn(4));
+        assert_eq!(states(&mut first, &["ROLLBACK", &most]).await, "ok ok");
+        assert_eq!(second.state_after(&more).await, "53100");
+        assert_eq!(first.state_after("COMMIT").await, "ok");
+        assert_eq!(second.state_after(&more).await, "ok");
+    });
+}
+
+#[test]
+fn idempotency_keys_count_toward_the_size_also_once_restored() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, MB, partitions).await;
+            let claim = |keys: std::ops::Range<usize>| {
+                let set = |key| format!("SET LOCAL rookery.idempotency_key = '{key:08000}';");
+                format!("BEGIN; {} COMMIT", String::from_iter(keys.map(|key| set(key).repeat(2))))
+            };
+            let scripts = [&claim(0..100), &claim(100..200), "ROLLBACK"];
+            assert_eq!(states(&mut session, &scripts).await, "ok 53100 ok");
+            let used_bytes = scene.used_bytes(1).await;
+            assert!((800_000..810_000).contains(&used_bytes), "{used_bytes}");
+            scene.back_up().await;
+            let mut copy = scene.enter(scene.restore().await.unwrap());
+            scene.settle(2).await;
+            assert_eq!(scene.used_bytes(2).await, used_bytes);
+            assert_eq!(copy.state_after(&claim(7..8)).await, "RK001");
+        });
+    }
+}
+
+#[test]
+fn a_customer_cannot_hold_more_than_the_size_that_its_quota_counts() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 10 * MB, partitions).await;
+            assert_eq!(session.state_after(&format!("BEGIN; {}", add(300))).await, "ok");
+            scene.resize(ann(), MB).await.unwrap();
+            assert_eq!(session.state_after("COMMIT").await, "53100");
+
+            scene.resize(ann(), 10 * MB).await.unwrap();
+            session.run_script(&add(300)).await.unwrap();
+            let refusal = scene.resize(ann(), MB).await.unwrap_err();
+            assert!(refusal.to_string().contains("the database holds 3.0 MB"), "{refusal}");
+
+            scene.resize(Operator, 1).await.unwrap();
+            scene.back_up().await;
+            let size_bytes = scene.restore().await.unwrap().database.size_bytes;
+            assert_eq!(size_bytes, scene.used_bytes(1).await);
+        });
+    }
+}
+
+#[test]
+fn a_restore_that_does_not_fit_is_refused_or_else_given_up() {
+    play(async |scene| {
+        scene.create(1, 1000 * MB, 1).await.run_script(&add(500)).await.unwrap();
+        scene.back_up().await;
+        scene.set_room(1, 1000).await;
+        let refusal = scene.restore().await.unwrap_err();
+        assert!(refusal.to_string().contains("no room for the backup"), "{refusal}");
+
+        scene.set_room(1, RESERVE_BYTES).await;
+        let withholds_rows = &scene.stack.listing.files.withholds_rows;
+        withholds_rows.store(true, Relaxed);
+        scene.restore().await.unwrap();
+        scene.set_room(1, 0).await;
+        withholds_rows.store(false, Relaxed);
+        scene.fleet.outside.sleep(20 * REST).await;
+        assert!(scene.settle(2).await.failure.unwrap().contains("has no room for it"));
+    });
+}
+
+#[test]
+fn a_large_row_is_backed_up_in_pieces_and_comes_back_whole() {
+    for partitions in [1, 2] {
+        play(async move |scene| {
+            let mut session = scene.create(1, 1000 * MB, partitions).await;
+            let script = "ALTER TABLE t ADD a text, ADD n int, ADD b text; INSERT INTO t (n) VALUES (1), (2), (3)";
+            session.run_script(script).await.unwrap();
+            for column in ["body", "a", "b"] {
+                let set = format!(
+                    "UPDATE t SET {column} = repeat('{column}' || id, 3000000 / id / id / id)"
+                );
+                session.run_script(&set).await.unwrap();
+            }
+            scene.back_up().await;
+            let files = scene.stack.listing.files.by_address.lock().clone();
+            for (name, file) in files.iter().filter(|it| it.0.ends_with(".rows")) {
+                let unpacked_bytes = u32::from_le_bytes(*file.first_chunk().unwrap());
+                assert!(unpacked_bytes < 10 << 20, "{name} has {unpacked_bytes}");
+            }
+            let mut copy = scene.enter(scene.restore().await.unwrap());
+            scene.settle(2).await;
+            assert_eq!(scene.used_bytes(2).await, scene.used_bytes(1).await);
+            let sums = "SELECT id, n, md5(body), md5(a), md5(b) FROM t ORDER BY id";
+            copy.run_script("").await.unwrap();
+            assert_eq!(
+                copy.query(sums, false).await.unwrap(),
+                session.query(sums, false).await.unwrap()
+            );
+            copy.run_script("UPDATE t SET a = 'small'; DELETE FROM t").await.unwrap();
+            assert_eq!(scene.used_bytes(2).await, 0);
+        });
+    }
+}

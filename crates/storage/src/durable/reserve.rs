@@ -1,0 +1,205 @@
+//! Measuring the [`Room`] on a node's disk, and making more of it when it is short.
+//!
+//! The free space overstates it. What the memtables hold is yet to be written, and a compaction writes
+//! its files before it removes the old ones. Both are set aside first, and then the *reserve*, which is
+//! for the writes that are never refused.
+//!
+//! Another program can still fill the disk. So a disk that is not ample has a *ballast*: a file that holds
+//! nothing, and is removed by a node that would otherwise have no room to start.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+
+use super::reclaim;
+use super::store::DurableStore;
+use crate::{Log, Room, Store};
+
+const BALLAST: &str = "reserve";
+const BALLAST_BYTES_MAX: u64 = 64 << 20;
+const DISK_BYTES_PER_RESERVE_BYTE: u64 = 8;
+const RESERVE_BYTES: RangeInclusive<u64> = 16 << 20..=1 << 30;
+/// In a small store one compaction may rewrite everything. In a large one they take about this much.
+const COMPACTION_BYTES_MAX: u64 = 1 << 30;
+/// Between measurements, of a disk that is nearly full and of one that is ample.
+const MEASURING_PAUSE: RangeInclusive<Duration> =
+    Duration::from_millis(20)..=Duration::from_millis(250);
+/// After measuring or compacting, it rests at least so many times as long as that took.
+const REST_FACTOR: u32 = 10;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Volume {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl Volume {
+    pub fn of(directory: &Path) -> io::Result<Volume> {
+        let it = statvfs(directory)?;
+        Ok(Volume { total_bytes: it.f_blocks * it.f_frsize, free_bytes: it.f_bavail * it.f_frsize })
+    }
+
+    fn reserve_bytes(self) -> u64 {
+        let (least, most) = RESERVE_BYTES.into_inner();
+        (self.total_bytes / DISK_BYTES_PER_RESERVE_BYTE).clamp(least, most)
+    }
+}
+
+/// What the store takes of the disk, or soon will.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Footprint {
+    pub unflushed_bytes: u64,
+    pub live_bytes: u64,
+    /// Files that are being written, or are about to be removed.
+    pub passing_bytes: u64,
+}
+
+impl Footprint {
+    fn needed_bytes(self) -> u64 {
+        let compaction_bytes = COMPACTION_BYTES_MAX.min(self.live_bytes + self.unflushed_bytes);
+        (self.unflushed_bytes + compaction_bytes).saturating_sub(self.passing_bytes)
+    }
+
+    fn room_on(self, volume: Volume) -> Room {
+        let reserve_bytes = volume.reserve_bytes();
+        Room {
+            spare_bytes: volume.free_bytes as i64 - (self.needed_bytes() + reserve_bytes) as i64,
+            reserve_bytes,
+            is_exhausted: volume.free_bytes < self.unflushed_bytes + reserve_bytes / 4,
+        }
+    }
+}
+
+pub struct Reserve {
+    pub(super) directory: PathBuf,
+    pub(super) log: Arc<dyn Log>,
+    pub(super) store: Arc<DurableStore>,
+}
+
+impl Reserve {
+    /// Call it before anything is written in `directory`.
+    pub fn make_room_to_start(directory: &Path) {
+        if let Ok(volume) = Volume::of(directory) {
+            drop_ballast_if_full(directory, volume);
+        }
+    }
+
+    /// Never returns. Until it is called, the store knows nothing of its room.
+    pub fn keep(&self) {
+        std::thread::scope(|scope| {
+            scope.spawn(|| self.keep_tidy());
+            loop {
+                let began = Instant::now();
+                let (least, most) = MEASURING_PAUSE.into_inner();
+                let is_ample = self.measure().is_none_or(Room::is_ample);
+                let rest = if is_ample { most } else { began.elapsed() * REST_FACTOR };
+                std::thread::sleep(rest.clamp(least, most));
+            }
+        })
+    }
+
+    /// `None` on a file system that does not say how large it is.
+    fn measure(&self) -> Option<Room> {
+        let volume = || Volume::of(&self.directory).ok().filter(|it| it.total_bytes > 0);
+        let mut footprint = self.store.footprint();
+        let mut room = footprint.room_on(volume()?);
+        if !room.is_ample() {
+            footprint.passing_bytes = self.table_file_bytes().saturating_sub(footprint.live_bytes);
+            room = footprint.room_on(volume()?);
+        }
+        self.store.note_room(room);
+        Some(room)
+    }
+
+    fn table_file_bytes(&self) -> u64 {
+        let files = fs::read_dir(self.directory.join("store")).into_iter().flatten().flatten();
+        let tables = files.filter(|it| it.path().extension().is_some_and(|it| it == "sst"));
+        tables.filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum()
+    }
+
+    /// The log and the store drop what is dead only as more is written, and on a full disk little is.
+    fn keep_tidy(&self) {
+        let (mut written_bytes, mut has_garbage) = (0, true);
+        loop {
+            std::thread::sleep(reclaim::DELAY);
+            let Some(room) = self.store.room().filter(|it| !it.is_ample()) else { continue };
+            if let Err(error) = lay_ballast(&self.directory, room) {
+                tracing::debug!(%error, "no room is held back for the next start");
+            }
+            if !room.is_exhausted
+                && let Err(error) = self.log.reclaim()
+            {
+                tracing::warn!(%error, "cannot give the log's room back");
+            }
+            let little_bytes = room.reserve_bytes / 4;
+            let is_short = room.spare_bytes < room.reserve_bytes as i64;
+            let can_compact = room.spare_bytes > -(room.reserve_bytes as i64);
+            if has_garbage && is_short && can_compact {
+                let began = Instant::now();
+                (written_bytes, has_garbage) = (self.store.written_bytes(), false);
+                self.store.compact();
+                std::thread::sleep(began.elapsed() * REST_FACTOR);
+            }
+            // Asked last, so that the snapshots which still see it have a while to end.
+            has_garbage |= self.store.take_deletions()
+                || self.store.written_bytes() - written_bytes >= little_bytes;
+        }
+    }
+}
+
+fn lay_ballast(directory: &Path, room: Room) -> io::Result<()> {
+    let (path, bytes) = (directory.join(BALLAST), BALLAST_BYTES_MAX.min(room.reserve_bytes / 2));
+    if room.spare_bytes < 2 * bytes as i64 || path.metadata().is_ok_and(|it| it.len() >= bytes) {
+        return Ok(());
+    }
+    Ok(fallocate(File::create(path)?, FallocateFlags::empty(), 0, bytes)?)
+}
+
+fn drop_ballast_if_full(directory: &Path, volume: Volume) {
+    if volume.free_bytes < volume.reserve_bytes()
+        && fs::remove_file(directory.join(BALLAST)).is_ok()
+    {
+        tracing::warn!("the disk is full, and the node starts on the room that it had held back");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn spare_mib(total: u64, free: u64, [unflushed, live, passing]: [u64; 3]) -> i64 {
+        let volume = Volume { total_bytes: total * MIB, free_bytes: free * MIB };
+        let [unflushed_bytes, live_bytes, passing_bytes] =
+            [unflushed, live, passing].map(|it| it * MIB);
+        let footprint = Footprint { unflushed_bytes, live_bytes, passing_bytes };
+        footprint.room_on(volume).spare_bytes / MIB as i64
+    }
+
+    #[test]
+    fn room_is_kept_to_flush_and_to_compact_and_a_large_disk_gives_up_little() {
+        assert_eq!(spare_mib(200, 200, [0, 0, 0]), 175);
+        assert_eq!(spare_mib(200, 135, [30, 50, 0]), 0);
+        assert_eq!(spare_mib(200, 95, [30, 50, 40]), 0, "a compaction is half done");
+        assert_eq!(spare_mib(1 << 20, 10 << 10, [0, 1_000_000, 0]), 8 << 10);
+    }
+
+    #[test]
+    fn room_is_held_back_while_there_is_some_and_given_up_to_start_on_a_full_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let held_bytes = || directory.path().join(BALLAST).metadata().map_or(0, |it| it.len());
+        for (free, laid, left) in [(1, 0, 0), (100, 8, 8), (1, 8, 0)] {
+            let volume = Volume { total_bytes: 128 * MIB, free_bytes: free * MIB };
+            lay_ballast(directory.path(), Footprint::default().room_on(volume)).unwrap();
+            assert_eq!(held_bytes(), laid * MIB);
+            drop_ballast_if_full(directory.path(), volume);
+            assert_eq!(held_bytes(), left * MIB);
+        }
+    }
+}

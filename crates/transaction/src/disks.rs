@@ -1,0 +1,174 @@
+//! Holding a tenant's writes to the room on its replicas' disks.
+//!
+//! Every node hears how much room the others have, and a leader admits a write only if it fits on the
+//! disk of each voter. As a disk fills, it takes less and less:
+//!
+//! DISK-1. Above its reserve, anything.
+//! DISK-2. In the first quarter of the reserve, transactions that do not grow.
+//! DISK-3. In three quarters of it, the writes of small partitions, so that whoever filled the disk is
+//!         refused long before its neighbours are.
+//! DISK-4. Always: deletes and drops, the decisions of commits that have prepared, and Rookery's own work.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use rookery_kv as kv;
+use rookery_partition::{Change, State};
+use rookery_runtime::NodeId;
+use rookery_storage::Room;
+
+use crate::buffer::Pending;
+use crate::{Leader, LocalTransaction};
+
+/// A byte is in the log, in the store, and once more in the compaction that rewrites it.
+const COPIES_OF_LOGGED: u64 = 3;
+/// One that is published from a staged run is not logged again.
+const COPIES_OF_PUBLISHED: u64 = 2;
+const RESERVE_BYTES_PER_SMALL_PARTITION_BYTE: u64 = 16;
+/// A delete or a drop may write this much besides, in the catalog or in rows that referred to it.
+const INCIDENTAL_BYTES_MAX: u64 = 64 << 10;
+
+/// What one node knows of its own disk and its peers'. A node that it knows nothing of is held against
+/// no write, since that would not reach it either.
+pub struct Disks {
+    known: Mutex<BTreeMap<NodeId, Disk>>,
+    least_spare_bytes: AtomicI64,
+    is_refusing: AtomicBool,
+}
+
+struct Disk {
+    room: Room,
+    /// Admitted here so lately that `room` may not show it.
+    pledged_bytes: i64,
+    /// The part of that which small partitions wrote.
+    small_pledged_bytes: i64,
+}
+
+/// What is to be written.
+#[derive(Clone, Copy)]
+struct Demand {
+    /// With all their copies.
+    bytes: u64,
+    /// What the partition will then hold.
+    held_bytes: u64,
+    grows: bool,
+}
+
+impl Default for Disks {
+    fn default() -> Disks {
+        let (known, is_refusing) = Default::default();
+        Disks { known, least_spare_bytes: AtomicI64::new(i64::MAX), is_refusing }
+    }
+}
+
+impl Disks {
+    pub fn hear(&self, node: NodeId, room: Room) {
+        let new = Disk { room, pledged_bytes: 0, small_pledged_bytes: 0 };
+        self.known.lock().entry(node).or_insert(new).room = room;
+        self.least_spare_bytes.fetch_min(room.spare_bytes, Relaxed);
+    }
+
+    /// Call it as often as nodes report.
+    pub fn age(&self, linked: &[NodeId]) {
+        let mut known = self.known.lock();
+        known.retain(|node, _| linked.contains(node));
+        for disk in known.values_mut() {
+            disk.pledged_bytes /= 2;
+            disk.small_pledged_bytes /= 2;
+        }
+        let least = known.values().map(|disk| disk.room.spare_bytes).min().unwrap_or(i64::MAX);
+        self.least_spare_bytes.store(least, Relaxed);
+        self.is_refusing.fetch_and(least <= Room::AMPLE_BYTES, Relaxed);
+    }
+
+    fn are_ample(&self) -> bool {
+        self.least_spare_bytes.load(Relaxed) > Room::AMPLE_BYTES
+    }
+
+    fn admit(&self, nodes: &[NodeId], demand: Demand) -> kv::Result<()> {
+        let mut known = self.known.lock();
+        let is_short = |node: &&NodeId| known.get(node).is_some_and(|it| !it.takes(demand));
+        if let Some(node) = nodes.iter().find(is_short) {
+            if !self.is_refusing.swap(true, Relaxed) {
+                tracing::warn!(%node, "writes are refused, because that node's disk is nearly full");
+            }
+            return Err(kv::Error::NoRoom(
+                "a disk that holds the database is nearly full; delete rows, or ask the operator for room"
+                    .into(),
+            ));
+        }
+        for node in nodes {
+            known.entry(*node).and_modify(|disk| disk.pledge(demand));
+        }
+        Ok(())
+    }
+}
+
+impl Disk {
+    fn is_small(&self, demand: Demand) -> bool {
+        demand.held_bytes <= self.room.reserve_bytes / RESERVE_BYTES_PER_SMALL_PARTITION_BYTE
+    }
+
+    fn takes(&self, demand: Demand) -> bool {
+        let quarter_bytes = self.room.reserve_bytes as i64 / 4;
+        let (pledged_bytes, lent_bytes) = match (self.is_small(demand), demand.grows) {
+            (false, true) => (self.pledged_bytes, 0), // DISK-1
+            (false, false) => (self.pledged_bytes, quarter_bytes), // DISK-2
+            (true, _) => (self.small_pledged_bytes, 3 * quarter_bytes), // DISK-3
+        };
+        pledged_bytes + demand.bytes as i64 <= self.room.spare_bytes + lent_bytes
+    }
+
+    fn pledge(&mut self, demand: Demand) {
+        self.pledged_bytes += demand.bytes as i64;
+        self.small_pledged_bytes += if self.is_small(demand) { demand.bytes as i64 } else { 0 };
+    }
+}
+
+impl Leader {
+    /// Admits `bytes` of new rows that are about to be logged.
+    pub fn admit_growth(&self, bytes: u64) -> kv::Result<()> {
+        self.admit_writes(&self.state(), bytes, 0, true)
+    }
+
+    fn admit_writes(
+        &self,
+        state: &State,
+        logged_bytes: u64,
+        published_bytes: u64,
+        grows: bool,
+    ) -> kv::Result<()> {
+        let bytes = COPIES_OF_LOGGED * logged_bytes + COPIES_OF_PUBLISHED * published_bytes;
+        let held_bytes = state.stored_bytes() + self.staged_bytes.load(Relaxed) + logged_bytes;
+        self.disks.admit(&state.members.voters, Demand { bytes, held_bytes, grows })
+    }
+}
+
+impl LocalTransaction {
+    /// Comes before a commit or a prepare is proposed, and after all its writes.
+    pub(crate) fn check_disks(&mut self) -> kv::Result<()> {
+        let staged_bytes = self.staging.put_bytes();
+        if self.account.is_none() || staged_bytes == 0 && self.leader.disks.are_ample() {
+            return Ok(());
+        }
+        let (all, state) = (self.buffer.flatten(), self.leader.state());
+        let puts = all.writes().filter(|write| write.change != Change::Delete);
+        let logged_bytes = puts.map(|write| write.size_bytes() as u64).sum::<u64>();
+        let mut writes = all.memory.values().flat_map(|writes| writes.values());
+        let removes = !all.discards.is_empty()
+            || all.net_bytes < 0
+            || writes.any(|write| matches!(write, Pending::Delete));
+        let incidental_bytes = INCIDENTAL_BYTES_MAX.max(all.net_bytes.unsigned_abs() / 2);
+        if removes && all.net_bytes <= 0 && logged_bytes + staged_bytes <= incidental_bytes {
+            return Ok(()); // DISK-4
+        }
+        // An index that is empty takes the first run over where it lies.
+        let has_rows = |index| state.sizes.get(index).is_some_and(|size| size.rows > 0);
+        let is_copied =
+            all.runs.len() > 1 || all.runs.iter().any(|it| it.bounds.keys().any(has_rows));
+        let published_bytes = if is_copied { staged_bytes } else { 0 };
+        let grows = all.net_bytes > 0 || all.changes_schema;
+        self.leader.admit_writes(&state, logged_bytes, published_bytes, grows)
+    }
+}

@@ -1,0 +1,14 @@
+# A customer stored any amount by declaring sizes below what it held
+
+**How it showed.** With a quota of 10 MB, a customer shrank a full database to one byte and restored copies of it, each of which counted as one byte.
+
+**Cause.** A quota adds up declared sizes, and neither a resize nor a restore compared the size with the contents. A transaction also kept the size
+that it began with.
+
+**Fix.** A customer's token cannot shrink a database below what it holds, nor while it is restored. A restore gets at least the size of what its
+backup holds. An open transaction takes up a new size at its next step, its commit included.
+
+**Test.** `a_customer_cannot_hold_more_than_the_size_that_its_quota_counts`.
+
+**Cost.** A customer's shrinking needs all the database's partitions to answer. A commit that lands between that count and the change of size still
+gets in.

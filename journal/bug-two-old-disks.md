@@ -8,6 +8,8 @@ depended on who led.
 **Fix.** Old disks that make a majority wait (P13), whether their files, their machines or a peer show it. If an operator accepts them, the terms leap. See
 [going-on-by-proof.md](going-on-by-proof.md), which also has the case that leaves no trace.
 
+A directory that has leapt looks for what it lost in the mirrors, as after a salvage.
+
 **Test.** `model_of_two_disks_that_are_seen_to_be_old`, `model_of_two_snapshots_that_a_peer_has_seen_overtaken`,
 `two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits`.
 

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::Position;
 use crate::recall::TERM_LEAP;
 
+/// One of this many leaders in a row lasts long enough to look for what was lost in a leap.
+const FIRST_LEADERS_MAX: u64 = 16;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Members {
     pub voters: Vec<NodeId>,
@@ -92,6 +95,11 @@ impl Members {
     /// Of two lists, the later is the one for which this is greater, even if their logs have parted (P14).
     pub fn made_at(&self) -> Position {
         Position { term: self.since_term, index: self.since }
+    }
+
+    /// Whether the leader of `term` may be among the first since the partition went on without proof (P14).
+    pub fn may_follow_leap(&self, term: u64) -> bool {
+        self.since_term >= TERM_LEAP && term < self.since_term + FIRST_LEADERS_MAX
     }
 
     /// Whether the voters that pass `test` are a majority.

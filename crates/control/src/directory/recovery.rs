@@ -47,7 +47,8 @@ impl Office {
     async fn recover(&self) -> Result<()> {
         let state = self.leader.state();
         let is_salvaged = state.applied.salvages() > 0 && state.members.voters.len() == 1;
-        let mut may_have_lost = is_salvaged;
+        // Old disks that an operator has accepted are not barred.
+        let mut may_have_lost = is_salvaged || state.members.may_follow_leap(self.leader.term());
         for &voter in &state.members.voters {
             may_have_lost |= self.cluster().is_barred(voter).await;
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rookery_cluster::Shape;
+use rookery_cluster::{DiskOrigin, Shape};
 use rookery_control::api::CreateDatabase;
 use rookery_control::{Error, Scope};
 use rookery_layout::PartitionId;
@@ -248,5 +248,30 @@ fn a_salvaged_directory_erases_no_tenant_of_which_no_mirror_knows() {
         }
         fleet.outside.sleep(REST * 10).await;
         assert!(scene.hosted().await.is_superset(&before));
+    });
+}
+
+#[test]
+fn a_directory_on_two_old_disks_waits_and_then_takes_what_it_lost_from_the_mirrors() {
+    play(6, async |scene: Scene| {
+        let (fleet, stack) = (&*scene.fleet, &scene.stack);
+        let directory = scene.holders(PartitionId::ROOT).await;
+        fleet.outside.sleep(REST).await;
+        let copies = [1, 2].map(|it| (directory[it], fleet.back_up(directory[it])));
+        fleet.crash(directory[0]);
+        fleet.outside.sleep(Duration::from_secs(2)).await;
+        scene.create("missed").await;
+        fleet.outside.sleep(REST).await;
+        copies.iter().for_each(|(machine, copy)| fleet.put_in(*machine, copy, DiskOrigin::Copy));
+        directory.iter().for_each(|&machine| fleet.start(machine));
+        fleet.outside.sleep(REST).await;
+        assert!(fleet.leader_of(PartitionId::ROOT).is_none());
+
+        scene.forget(directory[1]).await;
+        scene.create("later").await;
+        fleet.outside.sleep(REST).await;
+        let control = stack.listing.nodes.lock()[&directory[0]].control.clone();
+        let list = async move { control.list_databases(&Scope::Operator).await };
+        assert_eq!(fleet.on(directory[0], |_| list).await.unwrap().unwrap().len(), 3);
     });
 }

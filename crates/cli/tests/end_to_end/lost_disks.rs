@@ -64,6 +64,13 @@ fn await_advice(cluster: &Cluster, url: &str, reason: &str, command: &str) {
     assert!(matches!(error.code().map(|it| it.code()), Some("40001" | "57P03")), "{error:?}");
 }
 
+/// A database that no mirror had flushed before the kill goes by its partition.
+fn assert_both_are_at_risk(told: &str) {
+    let (_, named) = told.split_once("These may have lost commits: ").expect(told);
+    let has_shop = named.contains("shop") || named.contains("(partition ");
+    assert!(has_shop && named.contains("(the directory)"), "{told}");
+}
+
 fn await_all_up(cluster: &Cluster) {
     (0..3).for_each(|node| cluster.await_up(node));
 }
@@ -160,7 +167,7 @@ fn an_empty_disk_after_a_power_cut_waits_until_it_is_forgotten_and_then_has_ever
     let reason = "nothing proves that node 0 and node 1 restarted";
     await_advice(&cluster, &url, reason, "`rookery fleet forget 2`");
     let told = cluster.run("fleet forget 2");
-    assert!(told.contains("may have lost commits: (the directory)"), "{told}");
+    assert_both_are_at_risk(&told);
     await_all_up(&cluster);
     assert_eq!(rows(&url), "1 2");
 }
@@ -209,7 +216,7 @@ fn two_old_disks_wait_for_a_person_who_is_told_which_databases_may_lose_commits(
 
     cluster.refuses("fleet forget 2", "node 2 is running");
     let told = cluster.run("fleet forget 0");
-    assert!(told.contains("may have lost commits: (the directory)"), "{told}");
+    assert_both_are_at_risk(&told);
     await_all_up(&cluster);
     assert_eq!(rows(&url), "1");
 }

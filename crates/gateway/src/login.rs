@@ -1,4 +1,4 @@
-//! Ending a session whose password is retired while one of its statements runs.
+//! Ending a session whose password is retired, or database suspended, while one of its statements runs.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -23,9 +23,12 @@ impl Login<'_> {
             gateway.env.sleep(CHECK_INTERVAL).await;
             let known = gateway.tenants.get(self.database).filter(|it| it.user == self.user);
             // For a tenant of another cell, this also asks for news.
-            if let Some((tenant, _)) = known.and_then(|known| gateway.tenants.follow(&known))
-                && !tenant.verifiers.iter().any(|it| it == self.verifier)
-            {
+            let Some((tenant, _)) = known.and_then(|known| gateway.tenants.follow(&known)) else {
+                continue;
+            };
+            if tenant.is_suspended {
+                signal.terminate(crate::SUSPENDED);
+            } else if !tenant.verifiers.iter().any(|it| it == self.verifier) {
                 signal.terminate(RETIRED);
             }
         }

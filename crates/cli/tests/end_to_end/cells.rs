@@ -200,3 +200,18 @@ fn a_drain_does_not_end_because_its_cell_falls_silent() {
     });
     assert!(!cluster.replicas("shop").contains(&drained));
 }
+
+#[test]
+fn a_suspension_stops_a_statement_that_came_through_another_cell() {
+    let cluster = Cluster::start_with("--nodes 3 --zones 3 --cell-nodes 3");
+    let url = cluster.create("shop");
+    cluster.run("local add --nodes 3");
+    let far = cluster.url_at(&url, nodes_in(&cluster, 1)[0]);
+    let mut wire = eventually("a login", || Wire::open_with(&far, &[]).ok());
+    wire.say(&["query SELECT pg_sleep(30)"]);
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(30)'";
+    eventually("the statement", || (sql(&url, sleepers) == "1").then_some(()));
+    cluster.run("db suspend shop");
+    let heard = wire.hear();
+    assert!(heard.ends_with("FATAL 57P01 | closed") && !heard.contains("SELECT 1"), "{heard}");
+}

@@ -7,7 +7,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use rookery_layout::PartitionId;
+use rookery_kv as kv;
+use rookery_layout::{PartitionId, TenantNonce};
 use rookery_partition::{Bar, Event, Goal, Members, Refusal, Zones};
 use rookery_runtime::{Caller, NodeId, ServiceId, format};
 use rookery_transaction::{Insistence, Leader};
@@ -49,6 +50,14 @@ pub enum ReshapeError {
 }
 
 #[derive(Serialize, Deserialize)]
+enum Request {
+    /// Answered with a [`Reply`].
+    Approach(Shape),
+    /// Answered with a `kv::Result<()>`.
+    Bind(TenantNonce),
+}
+
+#[derive(Serialize, Deserialize)]
 enum Reply {
     Reached,
     Underway,
@@ -82,6 +91,24 @@ impl Cluster {
         Err(RouteError::Unavailable.into())
     }
 
+    /// Makes a partition that has just been created `tenant`'s for good. False if it has a past.
+    pub async fn bind(
+        &self,
+        partition: PartitionId,
+        hints: &[NodeId],
+        tenant: TenantNonce,
+        patience: Duration,
+    ) -> Result<bool, RouteError> {
+        let request = format::encode(&Request::Bind(tenant)).into();
+        let (_, reply) =
+            self.call(partition, hints, ServiceId::Membership, request, patience).await?;
+        match format::decode(&reply) {
+            Ok(Ok(())) => Ok(true),
+            Ok(Err(kv::Error::WrongTenant)) => Ok(false),
+            _ => Err(RouteError::Lost),
+        }
+    }
+
     pub(crate) fn found(&self, partition: PartitionId, voters: &[u8]) {
         if let Ok(voters) = format::decode(voters) {
             self.tell(Event::Create { partition, voters });
@@ -99,7 +126,7 @@ impl Cluster {
     ) -> Result<(), ReshapeError> {
         let Shape { voters, lead, .. } = shape;
         assert!(!voters.is_empty() && lead.is_none_or(|lead| voters.contains(&lead)));
-        let request = Bytes::from(format::encode(shape));
+        let request = Bytes::from(format::encode(&Request::Approach(shape.clone())));
         let (hints, deadline) = ([hints, voters].concat(), self.env.now() + patience);
         loop {
             let patience = deadline - self.env.now();
@@ -229,7 +256,8 @@ pub(crate) struct Membership(pub Arc<Cluster>);
 impl LeaderService for Membership {
     async fn answer(&self, leader: Arc<Leader>, _: Caller, request: Bytes) -> Bytes {
         let reply = match format::decode(&request) {
-            Ok(shape) => self.0.approach(&leader, shape).await,
+            Ok(Request::Approach(shape)) => self.0.approach(&leader, shape).await,
+            Ok(Request::Bind(tenant)) => return format::encode(&leader.bind(tenant).await).into(),
             Err(_) => Reply::Underway,
         };
         // A leader that was replaced while its group slept still has the members of its day (R1).

@@ -10,6 +10,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ring::pbkdf2;
 use rookery_guard::{Secret, hash, hex, sign};
+use rookery_layout::TenantNonce;
 use rookery_runtime::{Env, format};
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,11 @@ pub(crate) struct Verifier {
 impl Verifier {
     pub fn salt(&self) -> &[u8] {
         &self.salt
+    }
+
+    /// The salt serves as one: no two tenants have the same, and each keeps its own for life.
+    pub fn nonce(&self) -> TenantNonce {
+        TenantNonce(*self.salt.first_chunk().expect("a salt is longer than a nonce"))
     }
 }
 

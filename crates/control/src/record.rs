@@ -100,7 +100,7 @@ impl TenantRecord {
     }
 
     pub fn account(&self) -> Account {
-        Account { tenant: self.id, quota: self.quota }
+        Account { tenant: self.id, nonce: self.verifier.nonce(), quota: self.quota }
     }
 
     pub fn home(&self) -> &PartitionRecord {

@@ -54,6 +54,8 @@ pub enum Error {
     /// On a disk, or for the writes of open transactions.
     #[error("{0}")]
     NoRoom(String),
+    #[error("a partition of this database belongs to another; tell the operator")]
+    WrongTenant,
 }
 
 impl Error {

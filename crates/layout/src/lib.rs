@@ -42,6 +42,10 @@ impl fmt::Display for TenantId {
     }
 }
 
+/// Tells a tenant from all others, even from one that was given the same id by mistake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantNonce(pub [u8; 8]);
+
 /// One Raft group and the rows that it owns. Ids are never reused.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartitionId(pub u64);
@@ -83,5 +87,6 @@ pub struct Quota {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub tenant: TenantId,
+    pub nonce: TenantNonce,
     pub quota: Quota,
 }

@@ -42,6 +42,7 @@ pub fn kv_error(error: kv::Error) -> Error {
         kv::Error::ReadOnly => SqlState::READ_ONLY_SQL_TRANSACTION,
         kv::Error::Panicked => SqlState::INTERNAL_ERROR,
         kv::Error::Evicted => SqlState::OUT_OF_MEMORY,
+        kv::Error::WrongTenant => SqlState::INTERNAL_ERROR,
         kv::Error::Disk(_) => SqlState::IO_ERROR,
         kv::Error::OutcomeUnknown => SqlState::STATEMENT_COMPLETION_UNKNOWN,
     };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rookery_kv::{self as kv, TransactionId};
-use rookery_layout::{Account, Layout, LayoutVersion, PartitionId};
+use rookery_layout::{Account, Layout, LayoutVersion, PartitionId, TenantNonce};
 use rookery_memory::Allowance;
 use rookery_partition::{Command, Commit, Event, State, Tally, View};
 use rookery_runtime::panic::{Mutex, MutexGuard};
@@ -62,6 +62,7 @@ pub struct Leader {
     /// Added to the term in unique ids, in a tenant that was restored from a backup.
     pub(crate) terms_skipped: AtomicU64,
     pub(crate) opened: OnceCell<()>,
+    pub(crate) tenant: OnceLock<TenantNonce>,
     changing: Notify,
     deposing: Notify,
     pub(crate) sequences: Sequences,
@@ -200,6 +201,7 @@ impl Leader {
             count: AtomicU64::new(0),
             terms_skipped: AtomicU64::new(0),
             opened,
+            tenant: OnceLock::new(),
             changing,
             deposing,
             sequences,
@@ -303,6 +305,7 @@ impl Leader {
         owner: Option<Owner>,
         account: Option<Account>,
     ) -> kv::Result<LocalTransaction> {
+        self.check_tenant(account)?;
         // Our own work is bounded by the transactions that it serves, and must not fail them.
         if account.is_some() && shared.open.len() >= TRANSACTIONS_MAX {
             return Err(kv::Error::Overloaded(format!("{TRANSACTIONS_MAX} transactions are open")));

@@ -49,6 +49,7 @@ mod shadow_copy;
 mod soft_locks;
 mod spill;
 mod staging;
+mod tenancy;
 mod transaction;
 mod working_set;
 

@@ -141,6 +141,7 @@ impl Leader {
         let reader = Reader::committed(self, &view);
         let layout = reader.get(LAYOUT, &[]).await?.map(|row| decode(&row)).transpose()?;
         self.recall_skipped_ids(&reader).await?;
+        self.recall_tenant(&reader).await?;
         let rows = reader.all(PREPARED).await?;
         let mut shared = self.lock()?;
         if let Some(layout) = layout {

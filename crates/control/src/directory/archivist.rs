@@ -155,7 +155,8 @@ impl Office {
             reservations.push(reservation);
         }
         let fleet = self.fleet(members);
-        try_join_all(record.partitions[1..].iter().map(|it| self.found(it, &fleet))).await?;
+        let nonce = record.account().nonce;
+        try_join_all(record.partitions[1..].iter().map(|it| self.found(it, nonce, &fleet))).await?;
         rows.publish(&self.directory.feed, Change::Tenant(record.clone())).await?;
         reservations.into_iter().for_each(|reservation| reservation.hand_to_mirror());
         Ok(Some(record))

@@ -284,6 +284,7 @@ pub struct Directory {
     drain_order: tokio::sync::Mutex<()>,
     /// Replicas that were just placed on each node, and that the mirror may not count yet.
     reserved: Mutex<BTreeMap<NodeId, usize>>,
+    block: tokio::sync::Mutex<ids::Block>,
 }
 
 /// The directory during one term of leadership.
@@ -318,6 +319,7 @@ impl Directory {
             copying: Default::default(),
             drain_order: Default::default(),
             reserved,
+            block: Default::default(),
         })))
     }
 }

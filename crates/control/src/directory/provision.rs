@@ -5,7 +5,9 @@
 //! P2. A node destroys a replica only once it has taken that lock and found no row. The id is never
 //!     drawn again, so by then the tenant was dropped, or its creation failed for good.
 //! P3. A salvage may have lost the row, so a partition from before one is destroyed only on a record of
-//!     its removal. Ids are drawn from a new range after it (`ids`).
+//!     its removal. So is one whose id the directory does not remember drawing (`ids`).
+//! P4. A partition is bound to its tenant's nonce as it is created, and then refuses any other's. So
+//!     even an id that was drawn twice opens no other tenant's rows.
 //!
 //! Nothing is written ahead of a creation or after a drop, and no crash leaves work to finish.
 
@@ -13,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use rookery_cluster::{Members, ReshapeError};
-use rookery_layout::{PartitionId, Quota, TenantId};
+use rookery_layout::{PartitionId, Quota, TenantId, TenantNonce};
 use rookery_packer::Demand;
 use rookery_runtime::NodeId;
 use serde::{Deserialize, Serialize};
@@ -84,7 +86,7 @@ impl Office {
         arrival.inspect(|it| it.mark_full(&mut fleet));
         fleet.shun_spares();
         let (home, reservation) = self.conceive(&mut rows, &fleet).await?;
-        self.found(&home, &fleet).await?;
+        self.found(&home, verifier.nonce(), &fleet).await?;
         let record = TenantRecord {
             name: name.into(),
             id: TenantId(home.id.0),
@@ -112,7 +114,8 @@ impl Office {
         rows: &mut Rows,
         fleet: &Fleet,
     ) -> Result<(PartitionRecord, Reservation)> {
-        let id = rows.add_partition().await?;
+        let id = self.draw_partition_id().await?;
+        rows.add_partition(id).await?;
         let replicas = self.packing().place(fleet, id)?;
         let reservation = Reservation::new(self.clone(), replicas.clone());
         Ok((
@@ -121,12 +124,25 @@ impl Office {
         ))
     }
 
-    pub(super) async fn found(&self, partition: &PartitionRecord, fleet: &Fleet) -> Result<()> {
+    pub(super) async fn found(
+        &self,
+        partition: &PartitionRecord,
+        tenant: TenantNonce,
+        fleet: &Fleet,
+    ) -> Result<()> {
         let (PartitionRecord { id, replicas, .. }, open) = (partition, fleet.zones(Node::is_open));
         let reason = "the nodes chosen for the database did not answer; see `rookery fleet status`";
         match self.cluster().create(*id, replicas, &open, CREATE_PATIENCE).await {
-            Err(ReshapeError::Route(_)) => Err(Error::Unavailable(reason.into())),
-            created => Ok(created?),
+            Err(ReshapeError::Route(_)) => return Err(Error::Unavailable(reason.into())),
+            created => created?,
+        }
+        match self.cluster().bind(*id, replicas, tenant, CREATE_PATIENCE).await {
+            Ok(true) => Ok(()),
+            Ok(false) => {
+                tracing::error!(partition = %id, "an id was drawn that another tenant has");
+                Err(Error::Unavailable(format!("partition {} is in use; try again", id.0)))
+            }
+            Err(_) => Err(Error::Unavailable(reason.into())),
         }
     }
 

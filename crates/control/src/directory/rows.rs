@@ -7,10 +7,7 @@
 
 use std::sync::Arc;
 
-use rookery_kv::{
-    Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, SequenceId, SequenceRule,
-    Transaction, cells,
-};
+use rookery_kv::{Access, ColumnSet, Direction, IndexId, KeyRange, Scan, Sees, Transaction, cells};
 use rookery_layout::{PartitionId, Scheme, TenantId};
 use rookery_packer::Profile;
 use rookery_runtime::format;
@@ -64,10 +61,6 @@ pub enum Single {
     /// `u16`: the id that the root last drew for a cell.
     LastCell,
 }
-
-const PARTITION_IDS: SequenceId = SequenceId(1);
-const FROM_ONE: SequenceRule =
-    SequenceRule { start: 1, increment: 1, min: 1, max: i64::MAX, cycle: false };
 
 pub const SHARED: Access = Access::read(ColumnSet::ALL);
 pub const EXCLUSIVE: Access = Access::EXCLUSIVE;
@@ -294,19 +287,18 @@ impl Rows {
         Ok(tokens)
     }
 
-    /// Draws an id that is never used again, and owns it until this transaction ends.
-    pub async fn add_partition(&mut self) -> Result<PartitionId> {
-        let id = self.0.sequence_next(PARTITION_IDS, &FROM_ONE).await?;
-        let partition = id.and_then(|id| self.1.nth(id.unsigned_abs()));
-        let partition =
-            partition.ok_or_else(|| Error::Refused("partition ids have run out".into()))?;
-        self.put(PARTITIONS, &partition.0.to_be_bytes(), &()).await?;
-        Ok(partition)
+    pub(super) fn id_range(&self) -> IdRange {
+        self.1
+    }
+
+    /// Owns an id that has just been drawn, until this transaction ends.
+    pub async fn add_partition(&mut self, partition: PartitionId) -> Result<()> {
+        self.put(PARTITIONS, &partition.0.to_be_bytes(), &()).await
     }
 
     pub async fn remove_partition(&mut self, partition: PartitionId) -> Result<()> {
         self.take::<()>(PARTITIONS, &partition.0.to_be_bytes()).await?;
-        if self.1.may_have_lost(partition) {
+        if self.may_have_lost(partition).await? {
             self.set(REMOVED, &partition.0.to_be_bytes(), Some(&())).await?;
         }
         self.set_retired_for(partition, None).await?;
@@ -323,7 +315,7 @@ impl Rows {
 
     /// Whether the partition belongs to no tenant, and never will (P2, P3).
     pub async fn disowns(&mut self, partition: PartitionId) -> Result<bool> {
-        if self.1.may_have_lost(partition) {
+        if self.may_have_lost(partition).await? {
             return Ok(self
                 .get::<()>(REMOVED, &partition.0.to_be_bytes(), SHARED)
                 .await?

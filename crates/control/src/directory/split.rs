@@ -72,7 +72,8 @@ impl Office {
         let born = &record.partitions[first_born..];
         room.admit_split(&record, &scheme.partitions)?;
         let fleet = self.fleet(members);
-        try_join_all(born.iter().map(|partition| self.found(partition, &fleet))).await?;
+        let nonce = record.account().nonce;
+        try_join_all(born.iter().map(|partition| self.found(partition, nonce, &fleet))).await?;
         if !std::mem::replace(&mut record.splitting, true) {
             rows.save_provenance(id).await?;
         }

@@ -376,11 +376,11 @@ fn a_layout_is_not_resolved_while_a_change_of_schema_is_prepared() {
         writer.insert(IndexId::CATALOG, b"table", cells::single(b"entry")).await.unwrap();
         writer.prepare(vec![home, PartitionId(99)], Tally::default(), None).await.unwrap();
         let resolve = || {
-            let voters = voters.clone();
+            let (voters, nonce) = (voters.clone(), leader.tenant().unwrap());
             let resolved = fleet.on(3, move |node| async move {
                 let quota = Quota { size_bytes: 1, tps: 1 };
                 let (account, layout) =
-                    (Account { tenant: TenantId(home.0), quota }, Default::default());
+                    (Account { tenant: TenantId(home.0), nonce, quota }, Default::default());
                 resolve_layout(&node.cluster, account, home, &voters, &layout, vec![home]).await
             });
             fleet.outside.timeout(Duration::from_millis(200), resolved)
@@ -396,7 +396,11 @@ fn a_layout_is_not_called_invalid_because_its_tenant_has_no_leader() {
     once((Workload::Kv, 0), async |fleet| {
         (0..3).for_each(|machine| fleet.crash(machine));
         let resolved = fleet.on(3, |node| async move {
-            let account = Account { tenant: TenantId(1), quota: Quota { size_bytes: 1, tps: 1 } };
+            let account = Account {
+                tenant: TenantId(1),
+                nonce: Default::default(),
+                quota: Quota { size_bytes: 1, tps: 1 },
+            };
             let layout = Default::default();
             resolve_layout(&node.cluster, account, HOME, &[], &layout, vec![HOME]).await
         });

@@ -130,7 +130,11 @@ impl KvService {
         mut orders: Orders,
     ) -> Option<()> {
         let (mut order, mut reply) = orders.recv().await?;
-        let account = Account { tenant: TenantId(leader.layout().home().0), quota: QUOTA };
+        let account = Account {
+            tenant: TenantId(leader.layout().home().0),
+            nonce: Default::default(),
+            quota: QUOTA,
+        };
         let mut transaction = match self.coordinator.begin(leader, account, opening.loose).await {
             Ok(Begun::Here(transaction)) => transaction,
             Ok(Begun::Elsewhere(home)) => return reply.send(Ok(Reply::Elsewhere(home))).ok(),

@@ -42,6 +42,8 @@ mod slow_nodes;
 mod stalls;
 mod steps;
 #[cfg(test)]
+mod tenancy;
+#[cfg(test)]
 mod trips;
 #[cfg(test)]
 mod upgrade;

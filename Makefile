@@ -1,7 +1,7 @@
 # Everything is built in the release profile, so RocksDB is compiled once.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-.PHONY: build test console clients pools failover-by-name suites s3 upgrade formats sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege siege-of-disks bench demo prerequisites
+.PHONY: build test console clients pools failover-by-name suites s3 upgrade formats seal-format sim scale crash-points model mutants regressions chaos compare regress cuts fuzz siege siege-of-disks bench demo prerequisites
 
 build: prerequisites
 	cargo build --release --workspace
@@ -47,9 +47,13 @@ s3: build
 upgrade: build
 	@scripts/upgrade
 
-# Pins the newest format as it is now. Never run it for one that has been released: see docs/formats.md.
+# Pins the newest format as it is now, unless that has been sealed: see docs/formats.md.
 formats: build
-	PIN_FORMAT=1 cargo test --release --workspace --test end_to_end -- formats::
+	PIN_FORMAT=1 cargo test --release --workspace --test end_to_end -- formats:: --skip sealed
+
+# Seals the formats that have been pinned and not yet sealed. They can never change again.
+seal-format:
+	cd tests/formats && for it in [0-9]*; do grep -q " $$it/" seals || sha256sum $$it/* >>seals; done
 
 # A long sweep of the simulator. For other seeds, the first and how many: make sim SIM="5000 100000"
 SIM = 0 2000

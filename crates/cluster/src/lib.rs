@@ -33,7 +33,7 @@ pub use door::LeaderService;
 pub use pace::Pace;
 pub use reshape::{ReshapeError, Shape};
 pub use rookery_partition::{
-    Bar, DiskOrigin, Goal, Members, Position, Refusal, Stamp, Status, Zones,
+    Bar, DiskOrigin, Goal, Members, Position, RecordSummary, Refusal, Stamp, Status, Zones,
 };
 pub use router::RouteError;
 
@@ -105,7 +105,7 @@ impl Cluster {
             delays: Arc::default(),
             disk: disk.clone(),
             disks: Arc::default(),
-            format: Format::FIRST.0.into(),
+            format: Format::BASE.0.into(),
             failure: OnceLock::new(),
             failing: Notify::new(),
         });

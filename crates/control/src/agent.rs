@@ -283,6 +283,11 @@ impl Agent {
         if waiting_for.is_none() {
             waiting_for = self.adopt_disk(&status).await;
         }
+        if let Some(text) = &mut waiting_for {
+            for refusal in self.cluster.network().refusals() {
+                *text += &format!(". It refuses {refusal}");
+            }
+        }
         let blocked_by = self.blockers(&status);
         let Status { replicas, leaders, holds_directory, .. } = status;
         let connections = self.connections.counts();

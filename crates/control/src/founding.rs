@@ -9,6 +9,8 @@
 //!     to others. A founding that was cut short is finished on the same voters.
 //! F4. The linked node with the lowest id does the founding, one attempt at a time, so of two
 //!     racing calls the second is told that it came second.
+//! F5. The cluster's id is drawn after the pledges, and before anything else is stored. So a node that has
+//!     one, though nobody is pledged, has it from a cluster that exists elsewhere.
 
 use std::time::Duration;
 
@@ -56,10 +58,17 @@ impl Founder {
 }
 
 impl Control {
-    /// Founds the directory on up to three nodes, and registers those that fit in its cell.
+    /// Founds the directory on up to three nodes, registers those that fit in its cell, and puts the
+    /// newest format in force.
     pub async fn init(&self) -> Result<()> {
         let nodes = self.agent.assemble().await?;
-        agent::ask(&self.cluster, &nodes[0], &Request::Found, FOUNDING_PATIENCE).await
+        agent::ask::<()>(&self.cluster, &nodes[0], &Request::Found, FOUNDING_PATIENCE).await?;
+        if self.agent.machine.formats().newest > self.cluster.format()
+            && let Err(error) = self.upgrade().await
+        {
+            tracing::warn!(%error, "the cluster starts in an older format; run `rookery fleet upgrade`");
+        }
+        Ok(())
     }
 }
 
@@ -104,6 +113,7 @@ impl Agent {
         let nodes = self.assemble().await?;
         let voters = match self.canvass(&nodes).await? {
             Some(pledged) => pledged,
+            None if self.cluster.network().is_in_cluster() => return Err(already_founded()),
             None => fleet_of(&nodes).place(PartitionId::ROOT, &[])?,
         };
         if !voters.iter().all(|&voter| nodes.iter().any(|node| node.id == voter)) {
@@ -116,6 +126,8 @@ impl Agent {
             agent::ask::<()>(&self.cluster, node, &Request::Pledge(voters.clone()), STEP_PATIENCE)
                 .await?;
         }
+        let drawn = self.cluster.network().found_cluster().await;
+        drawn.map_err(|error| Error::Unavailable(format!("cannot record the cluster: {error}")))?;
         // A pledge stands (F3), also if a node has since come in another zone. Repair sees to that.
         let zones = fleet_of(&nodes).zones(|node| voters.contains(&node.id()));
         let created = self.cluster.create(PartitionId::ROOT, &voters, &zones, STEP_PATIENCE).await;

@@ -50,7 +50,7 @@ use rookery_backup::{Backups, Vault};
 use rookery_cluster::Cluster;
 use rookery_coordinator::Coordinator;
 use rookery_guard::Keyring;
-use rookery_runtime::{Moment, ServiceId};
+use rookery_runtime::{Moment, NodeInfo, ServiceId};
 use rookery_storage::Store;
 
 pub use calls::{Bearer, Gauge, Scope};
@@ -155,6 +155,12 @@ impl Control {
     fn names(&self) -> Result<&Names> {
         let refusal = || Error::Unavailable("the node has no --dns-zone; give all the same".into());
         self.names.as_deref().ok_or_else(refusal)
+    }
+
+    /// The nodes that this one's disk tells of, in any cell. There are none on a blank disk.
+    pub fn known_nodes(&self) -> Vec<NodeInfo> {
+        let contacts = self.agent.cells().into_iter().flat_map(|cell| self.agent.contacts(cell));
+        contacts.chain(self.agent.roster()).chain(self.agent.visitors()).collect()
     }
 
     pub fn connections(&self) -> Arc<Connections> {

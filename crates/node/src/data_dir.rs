@@ -3,10 +3,11 @@
 //! ```text
 //! lock              held while a node runs here
 //! format            the oldest format that a build must read to run here, as a number
-//! identity          who this is, and of which cluster
+//! identity          who this is, and under which secret it began
+//! cluster           the id of the cluster that it belongs to, whatever its identity (`affiliation`)
 //! inodes            where the file system had the identity, the log and the store
 //! log/, store/      what it has promised, and its rows
-//! peers             addresses at which it has met other nodes
+//! peers             its own address, and those at which it has met other nodes
 //! disk-lessons      what it has learned of how much its disk can take
 //! reserve           empty room, which is given up if there is none to start in
 //! secrets           fingerprints of the cluster's latest secrets
@@ -22,6 +23,7 @@
 //! I3. Nothing is deleted, and a directory that is refused is not changed.
 //! I4. Files that are not where `inodes` says are copies, and may be old. They count as such, through
 //!     any number of restarts, until the node has caught up on them.
+//! I5. Earlier builds are shut out before the log or the store is opened, since opening writes.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -40,6 +42,9 @@ use rookery_runtime::format::{self, Format, FormatError, Formats};
 use rookery_storage::{Error, Storage, StorageOptions};
 use serde::{Deserialize, Serialize};
 
+use crate::network::Addresses;
+
+pub const CLUSTER: &str = "cluster";
 const FORMAT: &str = "format";
 const IDENTITY: &str = "identity";
 const INODES: &str = "inodes";
@@ -97,14 +102,18 @@ impl DataDir {
         &self.path
     }
 
-    /// One that has lost the file still has a format in each record, and learns the fleet's anew.
-    fn check_format(&self) -> Result<()> {
+    /// One that has lost the file learns the fleet's anew.
+    fn stated_format(&self) -> io::Result<Format> {
         let stated = String::from_utf8(self.read(FORMAT)?.unwrap_or_default()).unwrap_or_default();
-        let format = stated.trim().parse().map_or(Format::FIRST, Format);
+        Ok(stated.trim().parse().map_or(Format::FIRST, Format))
+    }
+
+    fn check_format(&self) -> Result<()> {
+        let format = self.stated_format()?;
         if format > Format::NEWEST {
             bail!(FormatError::Newer(format));
         }
-        self.formats.lock().required = format.max(Format::FIRST);
+        self.formats.lock().required = format.max(Format::BASE);
         Ok(())
     }
 
@@ -122,6 +131,9 @@ impl DataDir {
     ) -> Result<Opened> {
         let open_or_create = || {
             let identity = self.identity(secrets)?;
+            if self.stated_format()? < Format::BASE {
+                self.require_format(Format::BASE)?; // I5
+            }
             self.remember_secrets(secrets)?;
             let damage = match identity {
                 None => "its identity is missing or unreadable".to_owned(),
@@ -138,9 +150,8 @@ impl DataDir {
             let identity = Identity { node, cluster: secrets[0], salt: rand::random() };
             let storage = Storage::create(&self.path, options(identity.salt))?;
             self.path.parent().map_or(Ok(()), sync_directory)?;
-            let mut bytes = format::encode(&identity);
+            let mut bytes = format::encode_in(Format::BASE, &identity);
             bytes.extend(digest(&SHA256, &bytes).as_ref());
-            self.require_format(Format::FIRST)?;
             self.write(IDENTITY, &bytes)?; // I1
             self.adopt_files()?;
             Ok(Opened { node, origin: DiskOrigin::New, storage })
@@ -167,6 +178,11 @@ impl DataDir {
             }
             _ => Ok(None),
         }
+    }
+
+    /// The format that the present identity was made in.
+    pub fn born_in(&self) -> Result<Format> {
+        Ok(Format::of(&self.read(IDENTITY)?.unwrap_or_default())?)
     }
 
     /// I4. A snapshot of the whole volume keeps its inodes, and so goes unnoticed.
@@ -235,13 +251,17 @@ impl DataDir {
     }
 
     /// They are only hints, so a file that cannot be read holds none.
-    pub fn peers(&self) -> Vec<String> {
+    pub fn peers(&self) -> Addresses {
         let bytes = self.read(PEERS).ok().flatten().unwrap_or_default();
-        format::decode(&bytes).unwrap_or_default()
+        match Format::of(&bytes) {
+            Ok(Format::FIRST) => format::decode(&bytes).map(Addresses::of_peers),
+            _ => format::decode(&bytes),
+        }
+        .unwrap_or_default()
     }
 
-    pub fn remember_peers(&self, addresses: &[String]) -> io::Result<()> {
-        self.write(PEERS, &format::encode(addresses))
+    pub fn remember_peers(&self, addresses: &Addresses) -> io::Result<()> {
+        self.write(PEERS, &format::encode_in(Format::BASE, addresses))
     }
 
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -290,7 +310,7 @@ mod tests {
 
     fn change_identity(path: &Path, at: usize) {
         let mut bytes = fs::read(path.join(IDENTITY)).unwrap();
-        bytes[at] ^= 2;
+        bytes[at] ^= 64;
         fs::write(path.join(IDENTITY), bytes).unwrap();
     }
 
@@ -336,12 +356,16 @@ mod tests {
         change_identity(path, 0);
         assert!(refusal(1).ends_with("upgrade this node"));
         change_identity(path, 0);
-        assert_eq!(fs::read_to_string(path.join(FORMAT)).unwrap(), "1\n");
+        let stated = || fs::read_to_string(path.join(FORMAT)).unwrap();
+        assert_eq!(stated(), "2\n");
         fs::write(path.join(FORMAT), "200\n").unwrap();
         assert!(refusal(1).contains("format 200 is newer"));
         fs::write(path.join(FORMAT), "1\n").unwrap();
+        assert!(refusal(2).contains("belongs to another cluster"));
+        assert_eq!(stated(), "1\n");
 
         assert_eq!(start(path, 1).unwrap(), (node, false));
+        assert_eq!(stated(), "2\n");
         assert!(!path.join("set-aside-1").exists());
     }
 

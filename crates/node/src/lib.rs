@@ -3,6 +3,7 @@
 //! It takes no protocol decisions. [`run`] supplies a real `Env`, `Network`, log and store to
 //! [`Node::assemble`], and the simulator supplies its own to the same function.
 
+mod affiliation;
 mod api;
 mod audit;
 mod backstop;

@@ -5,6 +5,7 @@
 //! whatever is waiting into each write. Every node links to every other of its cell, by a [`detour`]
 //! if it must, and to those that are [`far`] while it has a use for them.
 
+mod admission;
 mod detour;
 mod discovery;
 mod far;
@@ -31,9 +32,12 @@ use rookery_runtime::{
 };
 use tokio::net::TcpListener;
 
+use self::admission::Refusals;
 use self::discovery::AddressBook;
+pub use self::discovery::Addresses;
 use self::far::Far;
 use self::peer::Peer;
+use crate::affiliation::{Affiliation, ClusterId};
 use crate::env::poll_vital;
 use crate::latency::Latency;
 
@@ -42,6 +46,10 @@ pub struct TcpNetwork {
     id: NodeId,
     info: RwLock<NodeInfo>,
     formats: Arc<Mutex<Formats>>,
+    pub affiliation: Affiliation,
+    /// Held while the node joins a cluster.
+    joining: Mutex<()>,
+    refusals: Refusals,
     keyring: Keyring,
     latency: Latency,
     book: AddressBook,
@@ -62,6 +70,7 @@ impl TcpNetwork {
         env: SharedEnv,
         info: NodeInfo,
         formats: Arc<Mutex<Formats>>,
+        affiliation: Affiliation,
         keyring: Keyring,
         seeds: Vec<String>,
         latency: Latency,
@@ -73,6 +82,9 @@ impl TcpNetwork {
             far: Far::default(),
             this: this.clone(),
             formats,
+            affiliation,
+            joining: Mutex::default(),
+            refusals: Refusals::default(),
             keyring,
             latency,
             book: AddressBook::new(seeds),
@@ -85,10 +97,10 @@ impl TcpNetwork {
     }
 
     /// Starts to make links. It is a step of its own, so that no peer finds a service missing.
-    pub fn connect(self: &Arc<Self>, listener: TcpListener, remembered: Vec<String>) {
+    pub fn connect(self: &Arc<Self>, listener: TcpListener, remembered: Addresses) {
+        self.open_book(remembered);
         self.env.spawn(self.clone().admit_all(listener));
         self.env.spawn(self.clone().watch_links());
-        self.open_book(remembered);
     }
 
     fn this(&self) -> Arc<TcpNetwork> {
@@ -150,6 +162,18 @@ impl Network for TcpNetwork {
 
     fn cell(&self) -> Option<CellId> {
         self.info.read().cell
+    }
+
+    fn is_in_cluster(&self) -> bool {
+        self.affiliation.cluster().is_some()
+    }
+
+    async fn found_cluster(&self) -> std::io::Result<()> {
+        self.this().join_cluster(ClusterId::Drawn(rand::random())).await
+    }
+
+    fn refusals(&self) -> Vec<String> {
+        self.refusals.list()
     }
 
     fn settle(&self, cell: CellId, mates: &[NodeInfo]) {

@@ -9,16 +9,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::pending;
+use rookery_cluster::{DiskOrigin, RecordSummary};
 use rookery_control::{Machine, NameSettings, Settings};
 use rookery_guard::{Circle, Keyring};
 use rookery_runtime::{Network, NodeId, NodeInfo, SharedEnv};
 use rookery_share::Resources;
-use rookery_storage::{Error, Reserve, Storage, StorageOptions, Store};
+use rookery_storage::{Error, Log, Reserve, Storage, StorageOptions, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::affiliation::Affiliation;
 use crate::api::Api;
 use crate::credentials::Credentials;
 use crate::data_dir::{DataDir, Opened};
@@ -97,8 +99,9 @@ impl Server {
         let seeds = config.join.iter().map(|it| port::complete(it, listening.port())).collect();
         let network = TcpNetwork::new(
             env.clone(),
-            info,
+            info.clone(),
             directory.formats.clone(),
+            Affiliation::load(directory.clone())?,
             keyring.clone(),
             seeds,
             latency.clone(),
@@ -112,7 +115,7 @@ impl Server {
             is_tracing: config.tracing,
             env,
             network: network.clone(),
-            log,
+            log: log.clone(),
             store: store.clone(),
             origin,
             settings,
@@ -125,7 +128,13 @@ impl Server {
         backstop::start(&node.shares).context("cannot start threads")?;
         let (found, damage) = oneshot::channel();
         std::thread::spawn(|| found.send(scrubber.await_damage()));
-        network.connect(node_port.open()?, directory.peers());
+        let known = node.control.known_nodes();
+        let ids = known.iter().map(|node| node.id).chain(fellow_members(&*log));
+        network.affiliation.infer(id, directory.born_in()?, ids)?;
+        let (is_copy, recorded) =
+            (origin == DiskOrigin::Copy, known.into_iter().map(|node| node.address).collect());
+        let addresses = directory.peers().for_run(&info.address, is_copy, recorded);
+        network.connect(node_port.open()?, addresses);
         let name_server = start_name_server(&config, &node, dns_sockets)?;
         let api = Api::new(&node, certificates);
         let Config { plaintext, proxies, .. } = config;
@@ -207,6 +216,12 @@ impl Server {
         tracing::info!("stopped");
         process::exit_at_once(i32::from(!clean))
     }
+}
+
+/// Those of every replica in the log.
+fn fellow_members(log: &dyn Log) -> impl Iterator<Item = NodeId> {
+    let records = log.groups().into_iter().filter_map(|it| RecordSummary::decode(&log.record(it)?));
+    records.flat_map(|record| Vec::from_iter(record.members.all()))
 }
 
 /// Logs who this node is, and returns what it tells its peers.

@@ -7,6 +7,8 @@
 //! F2. Bytes name the oldest format that has their shape. So what has not changed is read by all.
 //! F3. Nothing is written in a format until that is *in force*, which it is only once every node
 //!     has durably come to *require* it. An older build can then neither start there nor link to them.
+//! F4. A build cannot write what came before [`Format::BASE`], so that one is required from a node's
+//!     start and is always in force. Its new messages and variants go by the first format's number.
 
 use std::fmt;
 
@@ -19,8 +21,10 @@ pub struct Format(pub u8);
 
 impl Format {
     pub const FIRST: Format = Format(1);
+    /// The oldest that this build can run in (F4).
+    pub const BASE: Format = Format(2);
     /// The newest that this build reads.
-    pub const NEWEST: Format = Format(1);
+    pub const NEWEST: Format = Format(2);
 
     /// The one that encoded bytes are in, for a type that has had several shapes.
     #[inline]
@@ -35,7 +39,7 @@ impl Format {
 
 impl Default for Format {
     fn default() -> Format {
-        Format::FIRST
+        Format::BASE
     }
 }
 
@@ -56,7 +60,7 @@ pub struct Formats {
 
 impl Default for Formats {
     fn default() -> Formats {
-        Formats { required: Format::FIRST, newest: Format::NEWEST }
+        Formats { required: Format::BASE, newest: Format::NEWEST }
     }
 }
 
@@ -68,7 +72,7 @@ pub enum FormatError {
     Malformed,
 }
 
-/// For a type that has the shape that it had in the first format.
+/// For a type that has had no other shape since [`Format::BASE`], and reads all that it had before.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     encode_in(Format::FIRST, value)
 }

@@ -136,6 +136,22 @@ pub trait Network: Send + Sync + 'static {
 
     fn cell(&self) -> Option<CellId>;
 
+    /// Whether this node belongs to a cluster, and so links to no other's nodes. One that does not
+    /// takes on the cluster of the first peer that has one. A network that has no others says no.
+    fn is_in_cluster(&self) -> bool {
+        false
+    }
+
+    /// Durably makes this node the first of a new cluster, unless it belongs to one.
+    async fn found_cluster(&self) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    /// The links that this node keeps refusing though they prove the secret, each with the reason.
+    fn refusals(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Makes this node one of `cell`. It finds the others there through any of `mates`.
     fn settle(&self, cell: CellId, mates: &[NodeInfo]);
 

@@ -16,7 +16,8 @@ use crate::harness::{Cluster, Ports, sql, success, text};
 /// Their types are in no node's disk or links.
 const OUTSIDERS: [&str; 6] = ["bench", "cli", "console", "gremlin", "history", "sim"];
 const ADVICE: &str =
-    "a format has changed: add a new one, or if it is unreleased, run `make formats`";
+    "a format has changed: add a new one, or if it is not sealed, run `make formats`";
+const PINNED: [&str; 3] = ["answers.txt", "cluster.tar.gz", "shapes.txt"];
 const DATABASES: [&str; 2] = ["whole", "split"];
 
 fn root() -> PathBuf {
@@ -31,9 +32,40 @@ fn script(name: &str) -> String {
     fs::read_to_string(root().join("tests/formats").join(name)).unwrap()
 }
 
+fn all_formats() -> impl Iterator<Item = Format> {
+    (Format::FIRST.0..=Format::NEWEST.0).map(Format)
+}
+
+fn is_sealed(format: Format) -> bool {
+    script("seals").contains(&format!(" {}/", format.0))
+}
+
 fn is_pinning() -> bool {
-    fs::create_dir_all(pinned(Format::NEWEST, "")).unwrap();
-    std::env::var_os("PIN_FORMAT").is_some()
+    let is_pinning = std::env::var_os("PIN_FORMAT").is_some();
+    if is_pinning {
+        assert!(!is_sealed(Format::NEWEST), "{} is sealed; add a new one", Format::NEWEST);
+        fs::create_dir_all(pinned(Format::NEWEST, "")).unwrap();
+    }
+    is_pinning
+}
+
+/// So no format lands unsealed, and none that has landed is pinned again.
+#[test]
+fn every_format_is_sealed_and_is_as_it_was_then() {
+    let seals = script("seals");
+    for format in all_formats() {
+        assert!(is_sealed(format), "run `make formats` and `make seal-format` for {format}");
+        for name in PINNED {
+            let sum = success(Command::new("sha256sum").arg(pinned(format, name)));
+            let line = format!("{}  {}/{name}", sum.split(' ').next().unwrap(), format.0);
+            assert!(seals.lines().any(|it| it == line), "{name} of {format} was pinned again");
+        }
+    }
+    assert_eq!(seals.lines().count(), all_formats().count() * PINNED.len(), "one was sealed twice");
+}
+
+fn read_format(data_dir: &Path) -> u8 {
+    fs::read_to_string(data_dir.join("format")).unwrap().trim().parse().unwrap()
 }
 
 fn sources(directory: &Path) -> Vec<String> {
@@ -90,7 +122,7 @@ fn no_type_that_is_stored_or_sent_has_changed_its_shape() {
 /// Part of it is in the nodes' stores, and the rest only in their logs.
 fn pin_sample() {
     let cluster = Cluster::start();
-    cluster.run("fleet upgrade");
+    assert_eq!(cluster.json("fleet format")["in_force"], Format::NEWEST.0);
     cluster.run("fleet autopilot off");
     cluster
         .run(&format!("fleet backups --to {}/backups --every never", cluster.dir.path().display()));
@@ -118,7 +150,9 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
     if is_pinning() {
         pin_sample();
     }
-    for format in (Format::FIRST.0..=Format::NEWEST.0).map(Format) {
+    // One that is still being made may have no sample yet.
+    for format in all_formats().filter(|&it| is_sealed(it) || pinned(it, "cluster.tar.gz").exists())
+    {
         let (dir, ports) = (TempDir::new().unwrap(), Ports::claim());
         success(
             Command::new("tar")
@@ -145,6 +179,18 @@ fn the_disks_and_the_backup_of_every_format_give_the_answers_that_they_did() {
         for url in urls.chain([copy]) {
             assert_eq!(sql(&url, &script("questions.sql")), answers.trim_end(), "{ADVICE}");
         }
+        let required = format.max(Format::BASE).0;
+        for node in 0..3 {
+            assert_eq!(
+                read_format(&cluster.data_dir(node)),
+                required,
+                "earlier builds could start"
+            );
+        }
+        let place = cluster.dir.path().join("later");
+        cluster.run(&format!("fleet backups --to {}", place.display()));
+        let manifest = fs::read(Path::new(&cluster.run("db backup whole")).join("manifest"));
+        assert_eq!(manifest.unwrap()[b"rookery backup\n".len()], required, "they could restore it");
         assert!(
             (0..3).all(|node| !cluster.data_dir(node).join("set-aside-1").exists()),
             "{ADVICE}"

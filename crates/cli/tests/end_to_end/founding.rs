@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use crate::harness::{refusal, sql, success};
+use crate::harness::{copy_dir, eventually, refusal, sql, success, try_sql};
 use crate::machines::Machines;
 
 #[test]
@@ -38,4 +38,67 @@ fn nodes_with_empty_disks_found_nothing_while_one_that_remembers_is_away() {
     refusal(&mut machines.command(0, "init --secret-file secret"), "cannot reach");
     let _old = machines.start(2, "disk2");
     refusal(&mut machines.command(0, "init --secret-file secret"), "already initialized");
+}
+
+#[test]
+fn a_disk_of_an_earlier_cluster_with_the_same_secret_is_refused_and_erases_nothing() {
+    let machines = Machines::new();
+    let found = |disks: &str| {
+        let nodes = [0, 1, 2].map(|index| machines.start(index, &format!("{disks}{index}")));
+        success(&mut machines.command(0, "init --secret-file secret"));
+        (nodes, success(&mut machines.operator(0, "db create shop --size 1GB --tps 1")))
+    };
+    let (nodes, _) = found("earlier");
+    success(&mut machines.operator(0, "db drop shop"));
+    drop(nodes);
+    let (nodes, url) = found("disk");
+    sql(&url, "CREATE TABLE t AS SELECT 1");
+    drop(nodes);
+
+    let stranger = machines.start(2, "earlier2");
+    let _nodes = [0, 1].map(|index| machines.start(index, &format!("disk{index}")));
+    for index in [0, 2] {
+        eventually("the reason", || {
+            let status = success(&mut machines.operator(index, "fleet status --json"));
+            status.contains("belongs to another cluster").then_some(())
+        });
+    }
+    drop(stranger);
+    let _own = machines.start(2, "disk2");
+    assert_eq!(eventually("an answer", || try_sql(&url, "TABLE t").ok()), "1");
+}
+
+#[test]
+fn a_copy_of_a_cluster_at_other_addresses_stays_apart_from_it() {
+    let machines = Machines::new();
+    let start = |index: u16| {
+        let own = machines.address(index, 0);
+        let words = format!("--data-dir disk{index} --advertise {own} --secret-file secret");
+        let first = machines.address(index / 2 * 2, 0);
+        machines.start_with(index, &format!("{words} --name {} --join {first}", index % 2))
+    };
+    let nodes = [0, 1].map(start);
+    success(&mut machines.command(1, "init --secret-file secret"));
+    let url = success(&mut machines.operator(0, "db create shop --size 1GB --tps 1"));
+    sql(&url, "CREATE TABLE t AS SELECT 1");
+    drop(nodes);
+    for index in 0..2 {
+        let [from, to] = [index, index + 2].map(|it| machines.path(&format!("disk{it}")));
+        copy_dir(&from, &to);
+    }
+
+    // Half of each, so that a link between the two would make a whole.
+    let half = [0, 3].map(start);
+    eventually("the copy to try its seed", || {
+        let log = std::fs::read_to_string(machines.path("log3")).unwrap();
+        assert!(!log.contains("linked to a node"), "{log}");
+        log.contains("cannot reach a node").then_some(())
+    });
+    let _nodes = (half, [2, 1].map(start));
+    let copy = url.replace(&machines.address(0, 1), &machines.address(2, 1));
+    for (url, own) in [(&url, 2), (&copy, 3)] {
+        eventually("an answer", || try_sql(url, "TABLE t").ok());
+        sql(url, &format!("INSERT INTO t VALUES ({own})"));
+    }
+    assert_eq!([&url, &copy].map(|url| sql(url, "SELECT * FROM t ORDER BY 1")), ["1\n2", "1\n3"]);
 }

@@ -49,7 +49,7 @@ impl Control {
 
     pub(crate) async fn format_in_force(&self) -> Result<Format> {
         self.mirror.catch_up(CHANGE_PATIENCE).await?;
-        Ok(self.mirror.read().charter.format)
+        Ok(self.mirror.read().charter.format.max(Format::BASE))
     }
 
     async fn require_everywhere(&self, format: Format) -> Result<Stances> {

@@ -3,14 +3,20 @@
 //! Addresses come from the operator (the seeds), from the data directory, and from each new peer
 //! of the same cell, which names the others there. Every address has a task that dials it whenever
 //! there is no link to the node last seen there, until that turns out to be of another cell.
+//!
+//! A node whose files are copies, or that has a new address, may be part of a copy of the whole cluster,
+//! with the same id. So it *shuns* every address that its disk tells of, until it has seen that it is
+//! still in their company: it is linked to one of them, or to a node that is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rookery_runtime::{CellId, Network, NodeId};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -23,8 +29,44 @@ pub const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(400);
 /// An address that has been dead this long is forgotten, unless it is a seed.
 const ABSENCE_MAX: Duration = Duration::from_secs(24 * 3600);
 
+/// What a node keeps of its address book between runs.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Addresses {
+    /// `None` if it is not known.
+    own: Option<String>,
+    peers: Vec<String>,
+    shunned: BTreeSet<String>,
+}
+
+impl Addresses {
+    /// As format 1 kept them.
+    pub fn of_peers(peers: Vec<String>) -> Addresses {
+        Addresses { peers, ..Addresses::default() }
+    }
+
+    /// What a run at `own` may make of them. `recorded` are those that the rest of its disk tells of.
+    pub fn for_run(mut self, own: &str, is_copy: bool, recorded: Vec<String>) -> Addresses {
+        let mut known = BTreeSet::from_iter(self.peers.iter().cloned().chain(recorded));
+        let was_known = known.remove(own);
+        let has_moved = self.own.as_ref().map_or(!was_known, |former| former != own);
+        if has_moved || is_copy {
+            self.peers.clear();
+            // Otherwise it has moved before, and a link to its new company proves nothing of the old.
+            if self.shunned.is_empty() {
+                self.shunned = known;
+            }
+        }
+        self.shunned.remove(own);
+        self
+    }
+}
+
 pub struct AddressBook {
     pub seeds: Vec<String>,
+    /// `None` until it is known, when nothing is dialled but seeds.
+    shunned: Mutex<Option<BTreeSet<String>>>,
+    /// The node had addresses to shun when it started, so it needs its seeds in any cell.
+    has_moved: AtomicBool,
     /// Who was last seen at each address.
     seen: Mutex<BTreeMap<String, Option<NodeId>>>,
     changed: Notify,
@@ -34,20 +76,55 @@ pub struct AddressBook {
 
 impl AddressBook {
     pub fn new(seeds: Vec<String>) -> AddressBook {
-        AddressBook { seeds, seen: Mutex::default(), changed: Notify::new(), is_open: false.into() }
+        let (shunned, has_moved, seen, changed, is_open) = Default::default();
+        AddressBook { seeds, shunned, has_moved, seen, changed, is_open }
+    }
+
+    pub fn check_dialling(&self, address: &str) -> io::Result<()> {
+        let is_shunned = self.shunned.lock().as_ref().is_none_or(|it| it.contains(address));
+        if is_shunned && self.seeds.iter().all(|seed| seed != address) {
+            return Err(io::Error::other(
+                "this node has moved or was copied, and knows that address only from before; \
+                 name it in --join if it is meant",
+            ));
+        }
+        Ok(())
     }
 }
 
 impl TcpNetwork {
-    pub(super) fn open_book(self: &Arc<Self>, remembered: Vec<String>) {
+    pub(super) fn open_book(self: &Arc<Self>, remembered: Addresses) {
+        let Addresses { peers, shunned, .. } = remembered;
+        self.book.has_moved.store(!shunned.is_empty(), Ordering::Relaxed);
+        *self.book.shunned.lock() = Some(shunned);
+        self.book.changed.notify_one();
         let early = std::mem::take(&mut *self.book.seen.lock()).into_keys().collect();
         self.book.is_open.store(true, Ordering::Relaxed);
-        self.learn([self.seeds().to_vec(), remembered, early].concat());
+        self.learn([self.seeds().to_vec(), peers, early].concat());
     }
 
     /// A node of a later cell has no more need of them. They would be dialled by the whole fleet.
     fn seeds(&self) -> &[String] {
-        if CellId::are_near(self.cell(), Some(CellId::FIRST)) { &self.book.seeds } else { &[] }
+        let is_needed = CellId::are_near(self.cell(), Some(CellId::FIRST))
+            || self.book.has_moved.load(Ordering::Relaxed);
+        if is_needed { &self.book.seeds } else { &[] }
+    }
+
+    /// Takes the addresses of a peer's peers.
+    pub(super) fn hear_of(self: &Arc<Self>, addresses: Vec<String>) {
+        self.note_company(&addresses);
+        self.learn(addresses);
+    }
+
+    /// Nodes at these addresses are linked to this one, or to its peers.
+    pub(super) fn note_company(self: &Arc<Self>, addresses: &[String]) {
+        let is_former =
+            |shunned: &&mut BTreeSet<_>| addresses.iter().any(|it| shunned.contains(it));
+        let former = self.book.shunned.lock().as_mut().filter(is_former).map(std::mem::take);
+        if let Some(former) = former {
+            self.book.changed.notify_one();
+            self.learn(former.into_iter().collect());
+        }
     }
 
     pub(super) fn learn(self: &Arc<Self>, addresses: Vec<String>) {
@@ -64,9 +141,11 @@ impl TcpNetwork {
     }
 
     /// All known addresses, as soon as they differ from the last answer.
-    pub async fn changed_addresses(&self) -> Vec<String> {
+    pub async fn changed_addresses(&self) -> Addresses {
         self.book.changed.notified().await;
-        self.book.seen.lock().keys().cloned().collect()
+        let own = Some(self.info.read().address.clone());
+        let shunned = self.book.shunned.lock().clone().unwrap_or_default();
+        Addresses { own, peers: self.book.seen.lock().keys().cloned().collect(), shunned }
     }
 
     /// The seeds that are neither this node nor one that it is linked to.

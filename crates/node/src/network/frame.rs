@@ -50,6 +50,8 @@ pub enum Kind {
     Pong,
     /// The sender has lost a link, so look to your own.
     Alert,
+    /// The cluster that the sender belongs to. Nothing that is queued later overtakes it.
+    Cluster,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,7 +77,7 @@ struct Lane {
 
 fn lane_for(kind: Kind, body: &[u8]) -> usize {
     match kind {
-        Kind::Message(_) => MESSAGES,
+        Kind::Message(_) | Kind::Cluster => MESSAGES,
         _ if body.len() <= TURN_BYTES_MAX => SMALL_CALLS,
         _ if body.len() <= LARGE_CALL_BYTES_MAX => LARGE_CALLS,
         _ => HUGE_CALLS,

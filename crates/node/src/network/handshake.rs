@@ -3,25 +3,30 @@
 //! 1. TLS, in which each end proves that it knows the cluster's secret. Nothing of ours is decoded
 //!    before that.
 //! 2. Each sends its [`Formats`] and its [`NodeInfo`], always in the first format, and hangs up unless
-//!    both can read what the other requires. An empty hello asks for a detour.
+//!    both can read what the other requires. A [`Hello`] follows them, which format 1 lacked and passes over.
+//!    Each hangs up if that names another cluster. An empty hello asks for a detour.
 //! 3. Both nodes may have dialled, so the one with the lower id decides. If it has no link to the
 //!    other, it takes this connection as the link, and sends one byte to say so. If not, it hangs up.
 
+use std::collections::btree_map::Entry;
 use std::io;
 use std::io::ErrorKind::{ConnectionRefused, Other};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rookery_guard::{Lobby, Secret, Visit};
-use rookery_runtime::format::{FormatError, Formats};
+use rookery_runtime::format::Formats;
 use rookery_runtime::{Network, NodeId, NodeInfo, format};
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use super::TcpNetwork;
+use super::admission::check_formats;
 use super::peer::Peer;
 use super::secure::{self, Secured, Stream};
+use crate::affiliation::ClusterId;
 use crate::port;
 
 /// Short, so that the kernel's own backing off does not delay a link once a cut has healed.
@@ -29,6 +34,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const SECOND_TRY_TIMEOUT: Duration = Duration::from_millis(300);
 const HANDSHAKES_MAX: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    /// `None` from a blank node.
+    cluster: Option<ClusterId>,
+}
 
 impl TcpNetwork {
     pub(super) async fn admit_all(self: Arc<Self>, listener: TcpListener) {
@@ -58,6 +69,7 @@ impl TcpNetwork {
 
     /// Says who is at `address`. There is probably a link to that node afterwards.
     pub(super) async fn dial(self: &Arc<Self>, address: &str) -> io::Result<NodeId> {
+        self.book.check_dialling(address)?;
         let (mut secured, detour_to) = match self.open(address).await {
             Ok(direct) => (direct, None),
             // Its machine has answered, so the way is clear.
@@ -90,7 +102,8 @@ impl TcpNetwork {
     }
 
     async fn exchange_hellos(&self, stream: &mut Stream) -> io::Result<Vec<u8>> {
-        let hello = format::encode(&(*self.formats.lock(), &*self.info.read()));
+        let hello = Hello { cluster: self.affiliation.cluster().cloned() };
+        let hello = format::encode(&(*self.formats.lock(), &*self.info.read(), hello));
         send(stream, &hello).await?;
         receive(stream).await
     }
@@ -103,21 +116,36 @@ impl TcpNetwork {
     ) -> io::Result<NodeId> {
         let (theirs, info): (Formats, NodeInfo) =
             format::decode(hello).map_err(io::Error::other)?;
-        check_formats(*self.formats.lock(), theirs)?;
+        let checked = self.check_hello(theirs, hello).await;
+        checked.inspect_err(|reason| self.refusals.note(&info.name, reason))?;
+        self.note_company(std::slice::from_ref(&info.address));
         let node = info.id;
         let peer = Arc::new(Peer::new(info));
         if self.me() < node {
-            if Arc::ptr_eq(self.peers.write().entry(node).or_insert_with(|| peer.clone()), &peer) {
+            if let Entry::Vacant(entry) = self.peers.write().entry(node) {
+                self.state_cluster(entry.insert(peer.clone()));
                 self.env.spawn(self.clone().maintain(peer, secured, detour_to));
             }
         } else if self.me() > node && secured.stream.read_u8().await.is_ok() {
             // The other end has already given up any older link.
-            if let Some(older) = self.peers.write().insert(node, peer.clone()) {
+            let mut peers = self.peers.write();
+            self.state_cluster(&peer);
+            if let Some(older) = peers.insert(node, peer.clone()) {
                 older.link.sever();
             }
             self.env.spawn(self.clone().maintain(peer, secured, detour_to));
         }
         Ok(node)
+    }
+
+    async fn check_hello(self: &Arc<Self>, theirs: Formats, hello: &[u8]) -> io::Result<()> {
+        check_formats(*self.formats.lock(), theirs)?;
+        let (_, _, hello): (Formats, NodeInfo, Hello) =
+            format::decode(hello).map_err(io::Error::other)?;
+        match hello.cluster {
+            Some(cluster) => self.meet_cluster(cluster).await,
+            None => Ok(()),
+        }
     }
 
     /// Runs a link that has been entered in `peers`, and takes it out again at its end.
@@ -159,16 +187,6 @@ impl TcpNetwork {
             () = peer.link.broken() => {}
             () = self.keyring.withdrawn(&secret) => peer.link.sever(),
         }
-    }
-}
-
-fn check_formats(ours: Formats, theirs: Formats) -> io::Result<()> {
-    if theirs.required > ours.newest {
-        Err(io::Error::other(FormatError::Newer(theirs.required)))
-    } else if ours.required > theirs.newest {
-        Err(io::Error::other(format!("its build cannot read {}; upgrade it", ours.required)))
-    } else {
-        Ok(())
     }
 }
 

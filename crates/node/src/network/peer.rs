@@ -8,6 +8,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -232,7 +233,22 @@ impl Peer {
             }
             self.heard.store(true, Ordering::Relaxed);
             while let Some((kind, body)) = inbox.next(&mut input)? {
-                self.deliver(network, kind, body);
+                match kind {
+                    Kind::Cluster => Box::pin(self.hear_cluster(network, &body)).await?,
+                    _ => self.deliver(network, kind, body),
+                }
+            }
+        }
+    }
+
+    /// Nothing more is read until this node has joined it (A2), which is no silence of the peer's.
+    async fn hear_cluster(&self, network: &Arc<TcpNetwork>, body: &[u8]) -> io::Result<()> {
+        let mut meeting =
+            pin!(network.meet_cluster(format::decode(body).map_err(io::Error::other)?));
+        loop {
+            match tokio::time::timeout(TICK, &mut meeting).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.heard.store(true, Ordering::Relaxed),
             }
         }
     }
@@ -274,7 +290,8 @@ impl Peer {
             Kind::Reply(id) => self.finish(id, Ok(body)),
             Kind::Unserved(id) => self.finish(id, Err(CallError::NotSent)),
             Kind::Unanswerable(id) => self.finish(id, Err(CallError::Lost)),
-            Kind::Addresses => network.learn(format::decode(&body).unwrap_or_default()),
+            Kind::Addresses => network.hear_of(format::decode(&body).unwrap_or_default()),
+            Kind::Cluster => unreachable!("the reader waits for it"),
             Kind::Ping => self.tell(Kind::Pong, Bytes::new()),
             Kind::Pong => {}
             Kind::Alert => network.is_alerted.store(true, Ordering::Relaxed),

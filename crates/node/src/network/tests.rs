@@ -11,14 +11,15 @@ use futures::future::{BoxFuture, join_all, select};
 use parking_lot::Mutex;
 use rookery_guard::{Keyring, Secret};
 use rookery_runtime::ServiceId::{Agent, Backend};
-use rookery_runtime::format::{Format, Formats};
+use rookery_runtime::format::{self, Format, Formats};
 use rookery_runtime::{
     CallError, Caller, CellId, Env, Link, Moment, Network, NodeId, NodeInfo, Service, UnixMicros,
 };
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
-use super::TcpNetwork;
+use super::{Addresses, TcpNetwork, handshake};
+use crate::affiliation::Affiliation;
 use crate::env::ServerEnv;
 use crate::latency::Latency;
 use crate::port::Port;
@@ -115,13 +116,14 @@ impl Node {
                 cell: None,
             },
             Arc::default(),
+            Affiliation::default(),
             Keyring::new(vec![Secret::stretch(secret.as_bytes())]),
             seeds.iter().map(|seed| seed.address()).collect(),
             Latency::default(),
         );
         let echo = Arc::new(Echo::default());
         network.serve(Backend, echo.clone());
-        network.connect(port.open().unwrap(), Vec::new());
+        network.connect(port.open().unwrap(), Addresses::default());
         Node { network, echo, env, runtime }
     }
 
@@ -284,6 +286,60 @@ fn builds_link_across_formats_until_one_requires_what_the_other_cannot_read() {
     new.network.formats.lock().required = Format::NEWEST;
     dial(&old, &new).unwrap();
     new.await_links(&[1, 2]);
+}
+
+#[test]
+fn a_build_of_the_first_format_is_refused_and_can_tell_why() {
+    let (old, new) = (Node::start(1, &[]), Node::start(2, &[]));
+    let first = Formats { required: Format::FIRST, newest: Format::FIRST };
+    let hello = format::encode(&(first, &*old.network.info.read()));
+    let heard = old.runtime.block_on(async {
+        let mut stream = old.network.open(&new.address()).await?.stream;
+        handshake::send(&mut stream, &hello).await?;
+        handshake::receive(&mut stream).await
+    });
+    let heard = heard.unwrap();
+    let (theirs, _): (Formats, NodeInfo) = format::decode(&heard).unwrap();
+    assert!(Format::of(&heard) == Ok(Format::FIRST) && theirs.required > first.newest);
+    eventually(|| new.network.refusals() == ["node 1: its build cannot read format 2; upgrade it"]);
+    new.await_links(&[2]);
+}
+
+#[test]
+fn blank_nodes_join_the_first_cluster_that_they_meet_and_then_no_other() {
+    let dial = |from: &Node, to: &Node| from.runtime.block_on(from.network.dial(&to.address()));
+    let ((one, two), stranger) = (pair(), Node::start(3, &[]));
+    block_on(stranger.network.found_cluster()).unwrap();
+    block_on(one.network.found_cluster()).unwrap();
+    // The link that they had while they were blank has brought it, ahead of the call.
+    assert!(one.call(2, "hello").is_ok() && two.network.is_in_cluster());
+    let late = Node::start(4, &[&two]);
+    one.await_links(&[1, 2, 4]);
+    for node in [&one, &two, &late] {
+        for refusal in [dial(node, &stranger), dial(&stranger, node)] {
+            assert!(refusal.unwrap_err().to_string().contains("belongs to another cluster"));
+        }
+    }
+    stranger.await_links(&[3]);
+}
+
+#[test]
+fn a_node_that_has_moved_dials_no_former_address_until_it_meets_one() {
+    let ((one, two), moved) = (pair(), Node::start(3, &[]));
+    let dial = |from: &Node, to: &Node| from.runtime.block_on(from.network.dial(&to.address()));
+    let before = Addresses::of_peers(vec![one.address(), "127.0.0.1:1".into()]);
+    moved.network.open_book(before.for_run(&moved.address(), false, vec![two.address()]));
+    let fellow = Node::start(4, &[&moved]);
+    moved.await_links(&[3, 4]);
+    // Nor after a restart, on files that still count as copies.
+    for _ in 0..2 {
+        assert!(dial(&moved, &one).is_err() && dial(&moved, &two).is_err());
+        let kept = block_on(moved.network.changed_addresses());
+        moved.network.open_book(kept.for_run(&moved.address(), true, Vec::new()));
+        moved.network.hear_of(vec![fellow.address()]);
+    }
+    dial(&one, &moved).unwrap();
+    eventually(|| dial(&moved, &two).is_ok());
 }
 
 #[test]

@@ -46,7 +46,7 @@ async fn roll(fleet: Arc<Fleet>, stack: SqlStack) {
     }
     assert_eq!(upgrade().await.unwrap().in_force, NEXT.0);
     fleet.wipe(0);
-    formats(0).formats.lock().required = Format::FIRST;
+    formats(0).formats.lock().required = Format::BASE;
     fleet.start(0);
     fleet.outside.sleep(RESTART).await;
     assert!(is_at(NEXT), "a new disk follows by itself");

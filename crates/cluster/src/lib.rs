@@ -34,6 +34,7 @@ pub use pace::Pace;
 pub use reshape::{ReshapeError, Shape};
 pub use rookery_partition::{
     Bar, DiskOrigin, Goal, Members, Position, RecordSummary, Refusal, Stamp, Status, Zones,
+    is_partition,
 };
 pub use router::RouteError;
 
@@ -309,6 +310,20 @@ impl Cluster {
         futures::future::join_all(turns.map(|(turn, leader)| hand_over(turn, leader))).await;
         // The heirs need the last entries and the word to campaign before this node goes.
         self.env.sleep(2 * rookery_partition::TICK).await;
+    }
+
+    /// Hands over the awake leaderships that one of `heirs` can take. It may be elected again.
+    pub async fn hand_all_to(&self, heirs: &[NodeId]) {
+        let hand_over = async |leader: Arc<Leader>| {
+            let mut voters = leader.voters();
+            voters.retain(|voter| heirs.contains(voter));
+            if !voters.is_empty() {
+                let draining = leader.drain();
+                draining.finish(RETIRING_DRAIN_MAX).await;
+                _ = self.env.timeout(RETIRING_DRAIN_MAX, self.hand_over(&leader, voters)).await;
+            }
+        };
+        futures::future::join_all(self.leaders().into_iter().map(&hand_over)).await;
     }
 
     /// Resolves if the disk fails. The node has then stopped taking part, and should exit.

@@ -22,6 +22,7 @@ use crate::api::AuditQuery;
 use crate::cells::Joining;
 use crate::clock::CellClock;
 use crate::connections::{ConnectionCounts, Connections};
+use crate::damage::Damage;
 use crate::directory::reply;
 use crate::founding::Founder;
 use crate::isolation::Isolation;
@@ -77,6 +78,10 @@ pub enum Request {
     Sizes,
     /// `()`, at once.
     Probe,
+    /// `Condition`, by a reading of its store that began within `age`.
+    Condition { age: Duration },
+    /// `Prospect`, of that disk, or else of those that the node `name` has had.
+    Prospect { name: String, disk: Option<NodeId>, age: Duration },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -115,6 +120,7 @@ pub struct Agent {
     pub clock: CellClock,
     pub connections: Arc<Connections>,
     pub isolation: Isolation,
+    pub damage: Damage,
     pub last_reading: Mutex<LastReading>,
     pub probes: Arc<Probes>,
     /// The nodes that the autopilot holds slow, and when it last said so.
@@ -158,6 +164,10 @@ impl Service for Agent {
             Ok(Request::Readings(briefing)) => reply(Ok(self.readings(briefing).await)),
             Ok(Request::Sizes) => reply(Ok(self.sizes().await)),
             Ok(Request::Probe) => reply(Ok(())),
+            Ok(Request::Condition { age }) => reply(Ok(self.condition(age).await)),
+            Ok(Request::Prospect { name, disk, age }) => {
+                reply(Ok(self.prospect(&name, disk, age).await))
+            }
             Ok(Request::Audited(query)) => {
                 let machine = self.machine.clone();
                 reply(Ok(self.cluster.env().offload(move || machine.audited(&query)).await))
@@ -192,6 +202,7 @@ impl Agent {
             clock: CellClock::default(),
             connections: Arc::default(),
             isolation: Isolation::default(),
+            damage: Damage::default(),
             last_reading,
             probes: Arc::default(),
             slow_nodes: Mutex::default(),
@@ -280,6 +291,7 @@ impl Agent {
             None => self.unmet_duty().await,
             wait => wait,
         };
+        waiting_for = self.explain_damage().or(waiting_for);
         if waiting_for.is_none() {
             waiting_for = self.adopt_disk(&status).await;
         }

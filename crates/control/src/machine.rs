@@ -53,6 +53,16 @@ pub trait Machine: Send + Sync + 'static {
         0
     }
 
+    /// What is wrong with its store, if it is known to be damaged.
+    fn damage(&self) -> Option<String> {
+        None
+    }
+
+    /// Whether all of its store has been read back within the last `age`. If not, that is begun.
+    fn verify_within(&self, _age: Duration) -> bool {
+        true
+    }
+
     /// Only for a process that runs many nodes, as the simulator does.
     fn commons(&self) -> Option<&Commons> {
         None

@@ -49,13 +49,18 @@ impl Affiliation {
     /// The file holds it twice, so that a bad bit costs nothing.
     pub fn load(directory: Arc<DataDir>) -> io::Result<Affiliation> {
         let bytes = directory.read(CLUSTER)?.unwrap_or_default();
-        let read = |copy: &[u8]| {
+        let read = |copy: &[u8]| -> Option<ClusterId> {
             let (body, checksum) = copy.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
             format::decode(body).ok().filter(|_| digest(&SHA256, body).as_ref() == checksum)
         };
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let cluster = read(first).or(read(second)).map_or_else(OnceLock::new, OnceLock::from);
         Ok(Affiliation { cluster, directory: Some(directory) })
+    }
+
+    /// For a node that only asks questions. If it joins a cluster to do so, its disk does not.
+    pub fn without_directory(self) -> Affiliation {
+        Affiliation { directory: None, ..self }
     }
 
     /// A disk that knows of other nodes is not blank, and must not join whichever cluster it meets.

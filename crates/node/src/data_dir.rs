@@ -13,14 +13,16 @@
 //! secrets           fingerprints of the cluster's latest secrets
 //! certificate.pem   for clients, unless the operator gave one
 //! audit/            the calls that its API took
-//! damaged           present if the last run found damage
+//! halted            present while the node cannot run on its files, and asks whether it may give them up
+//! damaged           present once it may
 //! set-aside-N/      an earlier identity's files, kept for the operator
 //! ```
 //!
 //! I1. An identity is written only after its log and store are durable, and is never changed.
 //! I2. An identity whose log or store is not whole is never used again: it may have made promises
-//!     that it no longer remembers. The node starts over under a new one.
-//! I3. Nothing is deleted, and a directory that is refused is not changed.
+//!     that it no longer remembers. The node starts over under a new one, once its peers allow that.
+//! I3. Nothing is deleted unless all peers have verified their copies of it, and the room is needed.
+//!     A directory that is refused is not changed.
 //! I4. Files that are not where `inodes` says are copies, and may be old. They count as such, through
 //!     any number of restarts, until the node has caught up on them.
 //! I5. Earlier builds are shut out before the log or the store is opened, since opening writes.
@@ -42,13 +44,18 @@ use rookery_runtime::format::{self, Format, FormatError, Formats};
 use rookery_storage::{Error, Storage, StorageOptions};
 use serde::{Deserialize, Serialize};
 
+use crate::machine::stored_bytes;
 use crate::network::Addresses;
 
 pub const CLUSTER: &str = "cluster";
 const FORMAT: &str = "format";
 const IDENTITY: &str = "identity";
 const INODES: &str = "inodes";
+const HALTED: &str = "halted";
 const DAMAGED: &str = "damaged";
+/// It ends the file `damaged`, for [`Fate::Erased`].
+const ERASURE: &str =
+    "\nIts peers had verified their copies and room was short, so its files go.\n";
 const SECRETS: &str = "secrets";
 const PEERS: &str = "peers";
 /// The identity is first, so that a crash while they are being set aside leaves none.
@@ -72,6 +79,20 @@ pub struct Opened {
     pub node: NodeId,
     pub origin: DiskOrigin,
     pub storage: Storage,
+}
+
+/// The node cannot run on its files, and they may hold what no other has.
+pub struct Halted {
+    pub damage: String,
+    /// `None` if the identity is what is damaged.
+    pub node: Option<NodeId>,
+}
+
+/// What becomes of a log and a store that are given up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Kept,
+    Erased,
 }
 
 impl DataDir {
@@ -128,24 +149,33 @@ impl DataDir {
         &self,
         secrets: &[Fingerprint],
         options: impl Fn([u8; 16]) -> StorageOptions,
-    ) -> Result<Opened> {
+    ) -> Result<Result<Opened, Halted>> {
         let open_or_create = || {
             let identity = self.identity(secrets)?;
             if self.stated_format()? < Format::BASE {
                 self.require_format(Format::BASE)?; // I5
             }
             self.remember_secrets(secrets)?;
-            let damage = match identity {
+            let damage = match &identity {
                 None => "its identity is missing or unreadable".to_owned(),
                 Some(identity) => match self.reopen(options(identity.salt)) {
                     Ok(storage) => {
-                        return Ok(Opened { node: identity.node, origin: self.origin()?, storage });
+                        return Ok(Ok(Opened {
+                            node: identity.node,
+                            origin: self.origin()?,
+                            storage,
+                        }));
                     }
                     Err(Error::Damaged(damage)) => damage,
                     Err(error) => bail!(error),
                 },
             };
+            if self.may_hold_rows() && self.read(DAMAGED)?.is_none() {
+                self.halt(&damage)?;
+                return Ok(Err(Halted { damage, node: identity.map(|it| it.node) }));
+            }
             self.set_aside(&damage)?; // I2
+            self.resume()?;
             let node = NodeId(rand::random_range(1..=u64::MAX));
             let identity = Identity { node, cluster: secrets[0], salt: rand::random() };
             let storage = Storage::create(&self.path, options(identity.salt))?;
@@ -154,7 +184,7 @@ impl DataDir {
             bytes.extend(digest(&SHA256, &bytes).as_ref());
             self.write(IDENTITY, &bytes)?; // I1
             self.adopt_files()?;
-            Ok(Opened { node, origin: DiskOrigin::New, storage })
+            Ok(Ok(Opened { node, origin: DiskOrigin::New, storage }))
         };
         open_or_create()
             .with_context(|| format!("cannot use the data directory {}", self.path.display()))
@@ -211,15 +241,40 @@ impl DataDir {
     }
 
     fn reopen(&self, options: StorageOptions) -> rookery_storage::Result<Storage> {
-        match self.read(DAMAGED)? {
+        match self.read(DAMAGED)?.or(self.read(HALTED)?) {
             Some(damage) => Err(Error::Damaged(String::from_utf8_lossy(&damage).into_owned())),
             None => Storage::open(&self.path, options),
         }
     }
 
-    /// Keeps the next start from trusting storage that opened well and then proved damaged.
-    pub fn condemn(&self, damage: &str) -> io::Result<()> {
-        self.write(DAMAGED, damage.as_bytes())
+    /// Not if the node never joined a cluster, of which format 1 kept no note.
+    fn may_hold_rows(&self) -> bool {
+        let has = |name: &str| self.path.join(name).exists();
+        let is_new = self.born_in().is_ok_and(|format| format > Format::FIRST) || !has(INODES);
+        (has("log") || has("store")) && (has(CLUSTER) || !is_new)
+    }
+
+    /// In its log and its store.
+    pub fn stored_bytes(&self) -> u64 {
+        ["log", "store"].map(|part| stored_bytes(&self.path.join(part))).iter().sum()
+    }
+
+    /// Keeps the next start from opening the log and the store, until [`DataDir::resume`].
+    pub fn halt(&self, damage: &str) -> io::Result<()> {
+        self.write(HALTED, damage.as_bytes())
+    }
+
+    pub fn resume(&self) -> io::Result<()> {
+        if self.path.join(HALTED).exists() {
+            fs::remove_file(self.path.join(HALTED))?;
+        }
+        Ok(())
+    }
+
+    /// Has the next start give this identity up.
+    pub fn condemn(&self, damage: &str, fate: Fate) -> io::Result<()> {
+        let erasure = if fate == Fate::Erased { ERASURE } else { "" };
+        self.write(DAMAGED, [damage, erasure].concat().as_bytes())
     }
 
     fn set_aside(&self, damage: &str) -> io::Result<()> {
@@ -230,8 +285,12 @@ impl DataDir {
         let mut names = (1..).map(|number| self.path.join(format!("set-aside-{number}")));
         let aside = names.find(|name| !name.exists()).expect("numbers do not run out");
         fs::create_dir(&aside)?;
+        let is_erased = self.read(DAMAGED)?.is_some_and(|it| it.ends_with(ERASURE.as_bytes()));
         for part in parts {
-            fs::rename(self.path.join(part), aside.join(part))?;
+            match self.path.join(part) {
+                files if is_erased && files.is_dir() => fs::remove_dir_all(files)?, // I3
+                files => fs::rename(files, aside.join(part))?,
+            }
             sync_directory(&aside)?;
             sync_directory(&self.path)?;
         }
@@ -305,6 +364,7 @@ mod tests {
             cores: 1,
         };
         let opened = DataDir::lock(path)?.open(&[[cluster; 32]], options)?;
+        let opened = opened.map_err(|halted| anyhow::anyhow!("halted: {}", halted.damage))?;
         Ok((opened.node, opened.origin))
     }
 
@@ -370,20 +430,25 @@ mod tests {
     }
 
     #[test]
-    fn a_directory_that_is_not_whole_is_set_aside_for_a_new_identity() {
+    fn a_directory_that_is_not_whole_stays_as_it_is_until_it_is_set_aside_for_a_new_identity() {
         let harms: [fn(&Path); 5] = [
             |path| fs::remove_dir_all(path.join("store")).unwrap(),
             |path| fs::remove_dir_all(path.join("log")).unwrap(),
             |path| fs::remove_file(path.join(IDENTITY)).unwrap(),
             |path| change_identity(path, 3),
-            |path| DataDir::lock(path).unwrap().condemn("a bad block").unwrap(),
+            |path| DataDir::lock(path).unwrap().halt("a bad block").unwrap(),
         ];
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();
         let (mut old, _) = start(path, 1).unwrap();
+        fs::write(path.join(CLUSTER), "").unwrap();
         for (number, harm) in (1..).zip(harms) {
             harm(path);
             let present = |path: &Path| PARTS.map(|part| path.join(part).exists());
+            let left = present(path);
+            assert!(start(path, 1).unwrap_err().to_string().starts_with("halted"));
+            assert_eq!(present(path), left);
+            DataDir::lock(path).unwrap().condemn("a bad block", Fate::Kept).unwrap();
             let left = present(path);
             let (new, newborn) = start(path, 1).unwrap();
             assert!(newborn && new != old);

@@ -11,6 +11,7 @@ mod config;
 mod cpu;
 mod credentials;
 mod cutter;
+mod damage;
 mod data_dir;
 mod dns;
 mod doors;

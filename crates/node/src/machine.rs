@@ -9,7 +9,7 @@ use rookery_control::Machine;
 use rookery_control::api::{AuditEntry, AuditQuery};
 use rookery_packer::{Capacity, CpuUse, DiskLearner, Lessons, Written};
 use rookery_runtime::format::{self, Format, Formats};
-use rookery_storage::{DiskActivity, DiskGauge, DiskProbe};
+use rookery_storage::{DiskActivity, DiskGauge, DiskProbe, Scrubber};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::audit::Audit;
@@ -30,6 +30,7 @@ pub struct RealMachine {
     /// Of a simulated disk, which holds the data directory and nothing else.
     disk_bytes: Option<u64>,
     gauge: DiskGauge,
+    scrubber: Arc<Scrubber>,
     audit: Audit,
     learner: Mutex<(DiskLearner, Instant)>,
 }
@@ -38,18 +39,20 @@ impl RealMachine {
     pub fn start(
         cores: usize,
         cache_bytes: u64,
-        data_dir: Arc<DataDir>,
+        data_dir: &Arc<DataDir>,
         disk_bytes: Option<u64>,
         gauge: DiskGauge,
+        scrubber: &Arc<Scrubber>,
     ) -> Arc<RealMachine> {
         let learner = Mutex::new((DiskLearner::default(), Instant::now()));
         let audit = Audit::new(data_dir.path().join("audit"));
         let machine = Arc::new(RealMachine {
             cpu: CpuMeter::new(cores),
             cache_bytes,
-            data_dir,
+            data_dir: data_dir.clone(),
             disk_bytes,
             gauge,
+            scrubber: scrubber.clone(),
             audit,
             learner,
         });
@@ -120,6 +123,14 @@ impl Machine for RealMachine {
         files.map_or(0, Iterator::count)
     }
 
+    fn damage(&self) -> Option<String> {
+        self.scrubber.damage().map(str::to_owned)
+    }
+
+    fn verify_within(&self, age: Duration) -> bool {
+        self.scrubber.verify_within(age)
+    }
+
     fn cpu_time(&self) -> Duration {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }
@@ -153,7 +164,7 @@ impl Machine for RealMachine {
 }
 
 /// Files come and go meanwhile, and one that has gone counts for nothing.
-fn stored_bytes(path: &Path) -> u64 {
+pub fn stored_bytes(path: &Path) -> u64 {
     match path.read_dir() {
         Ok(entries) => entries.flatten().map(|entry| stored_bytes(&entry.path())).sum(),
         Err(_) => path.metadata().map_or(0, |file| file.len()),

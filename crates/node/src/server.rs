@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::pending;
-use rookery_cluster::{DiskOrigin, RecordSummary};
+use rookery_cluster::{DiskOrigin, RecordSummary, is_partition};
 use rookery_control::{Machine, NameSettings, Settings};
 use rookery_guard::{Circle, Keyring};
 use rookery_runtime::{Network, NodeId, NodeInfo, SharedEnv};
 use rookery_share::Resources;
-use rookery_storage::{Error, Log, Reserve, Storage, StorageOptions, Store};
+use rookery_storage::{Error, Log, Reserve, Scrubber, Storage, StorageOptions, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -29,11 +29,11 @@ use crate::doors::{Doors, Reception};
 use crate::env::ServerEnv;
 use crate::latency::Latency;
 use crate::machine::RealMachine;
-use crate::network::TcpNetwork;
+use crate::network::{Addresses, TcpNetwork};
 use crate::port::{self, Port};
 use crate::shared_ports::Sharing;
 use crate::vault::ObjectVault;
-use crate::{Config, Node, Parts, SharedPorts, backstop, gauges, process};
+use crate::{Config, Node, Parts, SharedPorts, backstop, damage, gauges, process};
 
 /// The layers bound their own retirement. This is for when they are stuck on a disk.
 const RETIREMENT_MAX: Duration = Duration::from_secs(30);
@@ -41,7 +41,7 @@ const RETIREMENT_MAX: Duration = Duration::from_secs(30);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Runs a node until SIGTERM or SIGINT, or until its disk fails, and then ends the process. If it
-/// finds its data damaged, it starts over as a new node, and is rebuilt from its peers.
+/// finds its data damaged, it starts over as a new node as soon as its peers can rebuild it.
 /// It returns only if the node cannot start. Call it outside any tokio runtime.
 pub fn run(config: Config) -> Result<()> {
     process::raise_open_file_limit();
@@ -51,7 +51,7 @@ pub fn run(config: Config) -> Result<()> {
     let cores = cores.map_or(1, NonZeroUsize::get);
     // This thread keeps the signals and the API, where no tenant's work can hold them up.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(async { Server::start(config, cores)?.serve().await });
+    let outcome = runtime.block_on(async { Server::start(config, cores).await?.serve().await });
     runtime.shutdown_background();
     outcome
 }
@@ -64,14 +64,15 @@ struct Server {
     own: Doors,
     name_server: Option<NameServer>,
     shared: Option<SharedPorts>,
-    /// Resolves if the store turns out to be damaged.
-    damage: oneshot::Receiver<Error>,
+    scrubber: Arc<Scrubber>,
+    /// Of a simulated disk.
+    disk_bytes: Option<u64>,
     seeds: usize,
 }
 
 impl Server {
     /// Whatever the operator may have got wrong is tried before anything is written or announced.
-    fn start(config: Config, cores: usize) -> Result<Server> {
+    async fn start(config: Config, cores: usize) -> Result<Server> {
         let directory = Arc::new(DataDir::lock(&config.data_dir)?);
         let node_port = Port::claim("node", config.listen)?;
         let sql = Port::claim("SQL", config.sql_listen)?;
@@ -81,33 +82,27 @@ impl Server {
         let names = name_settings(&config, own.sql.address())?;
         let memory_bytes = memory_bytes(&config)?;
         let credentials = Credentials::load(&config, directory.clone())?;
-        let Opened { node: id, origin, storage } =
-            open(&directory, &config, &credentials, cores, memory_bytes)?;
+        let listening = node_port.address();
+        let Opened { node: id, origin: files, storage } =
+            open(&directory, &config, &credentials, listening, cores, memory_bytes).await?;
         let Storage { log, store, scrubber, reserve, gauge, cache_bytes } = storage;
-        let (log, origin) = crate::proof::check(&directory, id, log, origin)?;
+        let scrubber = Arc::new(scrubber);
+        let (log, origin) = crate::proof::check(&directory, id, log, files)?;
         std::thread::spawn(move || reserve.keep());
         let resources = Resources { cores, memory_bytes, cache_bytes, is_fair: config.fair_shares };
         let (keyring, certificates) =
             (credentials.keyring.clone(), credentials.certificates.clone());
         std::thread::spawn(|| credentials.follow_files());
 
-        let listening = node_port.address();
         let info = announce(&config, id, listening, &own);
 
         let env: SharedEnv = Arc::new(ServerEnv::start(cores).context("cannot start threads")?);
         let latency = Latency::start(config.round_trip).context("cannot start threads")?;
-        let seeds = config.join.iter().map(|it| port::complete(it, listening.port())).collect();
-        let network = TcpNetwork::new(
-            env.clone(),
-            info.clone(),
-            directory.formats.clone(),
-            Affiliation::load(directory.clone())?,
-            keyring.clone(),
-            seeds,
-            latency.clone(),
-        );
+        let network =
+            start_network(&config, &directory, &env, &info, &keyring, &latency, listening)?;
         let disk_bytes = config.disk.size_bytes;
-        let machine = RealMachine::start(cores, cache_bytes, directory.clone(), disk_bytes, gauge);
+        let machine =
+            RealMachine::start(cores, cache_bytes, &directory, disk_bytes, gauge, &scrubber);
         let settings =
             settings(&config, own.sql.address().port(), names, keyring, network.clone(), machine);
         let parts = Parts {
@@ -122,18 +117,11 @@ impl Server {
             resources,
             tls: Some(certificates.clone()),
         };
-        let node =
-            Node::assemble(parts).inspect_err(|error| start_over_if_damaged(&directory, error))?;
+        let node = Node::assemble(parts)
+            .inspect_err(|error| halt_if_damaged(&directory, &scrubber, error))?;
         gauges::add(&node);
         backstop::start(&node.shares).context("cannot start threads")?;
-        let (found, damage) = oneshot::channel();
-        std::thread::spawn(|| found.send(scrubber.await_damage()));
-        let known = node.control.known_nodes();
-        let ids = known.iter().map(|node| node.id).chain(fellow_members(&*log));
-        network.affiliation.infer(id, directory.born_in()?, ids)?;
-        let (is_copy, recorded) =
-            (origin == DiskOrigin::Copy, known.into_iter().map(|node| node.address).collect());
-        let addresses = directory.peers().for_run(&info.address, is_copy, recorded);
+        let addresses = recall_company(&network, &node, &directory, &*log, files, &info.address)?;
         network.connect(node_port.open()?, addresses);
         let name_server = start_name_server(&config, &node, dns_sockets)?;
         let api = Api::new(&node, certificates);
@@ -147,7 +135,8 @@ impl Server {
             own,
             name_server,
             shared: config.shared,
-            damage,
+            scrubber,
+            disk_bytes,
             seeds: config.join.len(),
         })
     }
@@ -161,7 +150,8 @@ impl Server {
             own,
             name_server,
             shared,
-            damage,
+            scrubber,
+            disk_bytes,
             seeds,
         } = self;
         let node = &reception.node;
@@ -169,12 +159,14 @@ impl Server {
         let mut interrupt = signal(SignalKind::interrupt())?;
         tokio::spawn(remember_peers(network.clone(), directory.clone()));
         tokio::spawn(sweep_caches(node.cluster.env().clone()));
+        let (damage, store_failure) = watch_store(scrubber.clone());
         let failure = async {
             tokio::select! {
                 error = node.cluster.failed() => error,
-                Ok(error) = damage => error,
+                Ok(error) = store_failure => error,
             }
         };
+        let relief = await_relief(damage, node, &directory, disk_bytes);
         let leaving = async {
             futures::future::select(pin!(terminate.recv()), pin!(interrupt.recv())).await;
             _ = timeout(RETIREMENT_MAX / 3, node.send_clients_away()).await;
@@ -196,9 +188,10 @@ impl Server {
             biased;
             error = failure => {
                 tracing::error!(%error, "stopping at once");
-                start_over_if_damaged(&directory, &error);
+                halt_if_damaged(&directory, &scrubber, &error);
                 process::exit_at_once(1)
             }
+            Err(error) = relief => return Err(error),
             () = leaving => {}
             Err(error) = own.serve(reception.clone()) => return Err(error),
             Err(error) = serve_shared => return Err(error),
@@ -218,16 +211,57 @@ impl Server {
     }
 }
 
+fn start_network(
+    config: &Config,
+    directory: &Arc<DataDir>,
+    env: &SharedEnv,
+    info: &NodeInfo,
+    keyring: &Keyring,
+    latency: &Latency,
+    listening: SocketAddr,
+) -> Result<Arc<TcpNetwork>> {
+    Ok(TcpNetwork::new(
+        env.clone(),
+        info.clone(),
+        directory.formats.clone(),
+        Affiliation::load(directory.clone())?,
+        keyring.clone(),
+        config.join.iter().map(|it| port::complete(it, listening.port())).collect(),
+        latency.clone(),
+    ))
+}
+
+/// Tells the network which cluster the disk belongs to, and returns the addresses to start from.
+fn recall_company(
+    network: &TcpNetwork,
+    node: &Node,
+    directory: &DataDir,
+    log: &dyn Log,
+    files: DiskOrigin,
+    own_address: &str,
+) -> Result<Addresses> {
+    let known = node.control.known_nodes();
+    let ids = known.iter().map(|node| node.id).chain(fellow_members(log));
+    network.affiliation.infer(network.me(), directory.born_in()?, ids)?;
+    let recorded = known.into_iter().map(|node| node.address).collect();
+    Ok(directory.peers().for_run(own_address, files == DiskOrigin::Copy, recorded))
+}
+
 /// Those of every replica in the log.
 fn fellow_members(log: &dyn Log) -> impl Iterator<Item = NodeId> {
-    let records = log.groups().into_iter().filter_map(|it| RecordSummary::decode(&log.record(it)?));
+    let partitions = log.groups().into_iter().filter(|&group| is_partition(group));
+    let records = partitions.filter_map(|it| RecordSummary::decode(&log.record(it)?));
     records.flat_map(|record| Vec::from_iter(record.members.all()))
+}
+
+fn name_and_address(config: &Config, listening: SocketAddr) -> (String, String) {
+    let address = port::complete(&config.advertise, listening.port());
+    (config.name.clone().unwrap_or_else(|| address.clone()), address)
 }
 
 /// Logs who this node is, and returns what it tells its peers.
 fn announce(config: &Config, id: NodeId, listening: SocketAddr, own: &Doors) -> NodeInfo {
-    let address = port::complete(&config.advertise, listening.port());
-    let name = config.name.clone().unwrap_or_else(|| address.clone());
+    let (name, address) = name_and_address(config, listening);
     let (sql, api) = (own.sql.address(), own.api.address());
     tracing::info!(node = %id, name, peers = %listening, %sql, %api, "starting");
     NodeInfo { id, name, zone: config.zone.clone(), address, cell: None }
@@ -292,29 +326,58 @@ fn memory_bytes(config: &Config) -> Result<u64> {
     })
 }
 
-fn open(
-    directory: &DataDir,
+/// If the node cannot run on its files, this does not return.
+async fn open(
+    directory: &Arc<DataDir>,
     config: &Config,
     credentials: &Credentials,
+    listening: SocketAddr,
     cores: usize,
     memory_bytes: u64,
 ) -> Result<Opened> {
     let (merge, disk) = (rookery_kv::cells::merge, config.disk);
-    directory.open(&credentials.fingerprints(), |salt| StorageOptions {
-        merge,
-        salt,
-        disk,
-        memory_bytes,
-        cores,
-    })
+    let options = |salt| StorageOptions { merge, salt, disk, memory_bytes, cores };
+    match directory.open(&credentials.fingerprints(), options)? {
+        Ok(opened) => Ok(opened),
+        Err(halted) => {
+            let (keyring, who) = (credentials.keyring.clone(), name_and_address(config, listening));
+            match damage::consult_peers(config, directory, keyring, who, halted).await? {}
+        }
+    }
 }
 
-fn start_over_if_damaged(directory: &DataDir, error: &Error) {
-    let Error::Damaged(damage) = error else { return };
-    match directory.condemn(damage) {
-        Ok(()) => process::start_over(),
-        Err(error) => tracing::error!(%error, "cannot mark the data directory as damaged"),
+fn halt_if_damaged(directory: &DataDir, scrubber: &Scrubber, error: &Error) {
+    if let Error::Damaged(found) = error {
+        scrubber.note_damage(found);
+        damage::halt(directory, found);
     }
+}
+
+/// Starts over as a new node, if the store is found damaged, once the peers can rebuild it.
+async fn await_relief(
+    damage: oneshot::Receiver<String>,
+    node: &Node,
+    directory: &DataDir,
+    disk_bytes: Option<u64>,
+) -> Result<Infallible> {
+    let Ok(damage) = damage.await else { return pending().await };
+    tracing::error!(damage, "the store is damaged; serving on until peers can rebuild it");
+    let prospect = node.control.await_relief().await;
+    damage::start_over(directory, &damage, prospect, disk_bytes)
+        .context("cannot mark the data directory as damaged")
+}
+
+/// The first resolves if the store turns out to be damaged, and the second if it fails otherwise.
+fn watch_store(scrubber: Arc<Scrubber>) -> (oneshot::Receiver<String>, oneshot::Receiver<Error>) {
+    let ((damaged, damage), (failed, failure)) = (oneshot::channel(), oneshot::channel());
+    std::thread::spawn(move || match scrubber.await_damage() {
+        Error::Damaged(found) => {
+            _ = damaged.send(found);
+            failed.send(scrubber.await_failure())
+        }
+        error => failed.send(error),
+    });
+    (damage, failure)
 }
 
 async fn sweep_caches(env: SharedEnv) {

@@ -115,7 +115,7 @@ impl Storage {
         let (log, store) = (Arc::new(log), Arc::new(store));
         let reserve =
             Reserve { directory: directory.to_owned(), log: log.clone(), store: store.clone() };
-        let scrubber = Scrubber { store: store.clone(), reports: reports.into() };
+        let scrubber = Scrubber::new(store.clone(), reports);
         Ok(Storage {
             log,
             store,
@@ -129,6 +129,16 @@ impl Storage {
 
 fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+/// For the error of a read, in which EIO means a bad sector.
+fn unreadable(error: io::Error) -> Error {
+    const EIO: i32 = 5;
+    // `raft-engine` keeps only an error's kind.
+    if error.kind() == io::Error::from_raw_os_error(EIO).kind() {
+        return Error::Damaged(format!("a file of the log cannot be read: {error}"));
+    }
+    error.into()
 }
 
 fn damaged<T>(reason: impl Into<String>) -> Result<T> {

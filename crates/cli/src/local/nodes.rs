@@ -81,6 +81,9 @@ impl Home {
             }
             let mut statuses = indexes.clone().zip(self.probe(indexes.clone()));
             let laggard = statuses.find_map(|(index, status)| match status {
+                // It runs, though it has no API until its peers let it start over.
+                None if self.data_dir(index).join("halted").exists() => (stage == Stage::Up)
+                    .then(|| (index, "peers that can rebuild its damaged disk".to_owned())),
                 None => Some((index, "its own start".to_owned())),
                 Some(status) => Some((index, status.waiting_for.filter(|_| stage == Stage::Up)?)),
             });

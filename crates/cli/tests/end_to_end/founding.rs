@@ -1,6 +1,7 @@
 //! `rookery node` and `rookery init`, as they are used on separate machines.
 
 use std::thread;
+use std::time::Duration;
 
 use crate::harness::{copy_dir, eventually, refusal, sql, success, try_sql};
 use crate::machines::Machines;
@@ -87,18 +88,13 @@ fn a_copy_of_a_cluster_at_other_addresses_stays_apart_from_it() {
         copy_dir(&from, &to);
     }
 
-    // Half of each, so that a link between the two would make a whole.
-    let half = [0, 3].map(start);
-    eventually("the copy to try its seed", || {
-        let log = std::fs::read_to_string(machines.path("log3")).unwrap();
-        assert!(!log.contains("linked to a node"), "{log}");
-        log.contains("cannot reach a node").then_some(())
-    });
-    let _nodes = (half, [2, 1].map(start));
-    let copy = url.replace(&machines.address(0, 1), &machines.address(2, 1));
-    for (url, own) in [(&url, 2), (&copy, 3)] {
-        eventually("an answer", || try_sql(url, "TABLE t").ok());
-        sql(url, &format!("INSERT INTO t VALUES ({own})"));
-    }
-    assert_eq!([&url, &copy].map(|url| sql(url, "SELECT * FROM t ORDER BY 1")), ["1\n2", "1\n3"]);
+    let links = |index: u16| {
+        let log = std::fs::read_to_string(machines.path(&format!("log{index}"))).unwrap();
+        log.matches("linked to a node").count()
+    };
+    // The original's other node is away, so that it would take the copy for that one.
+    let (before, _nodes) = (links(0), [0, 3, 2].map(start));
+    eventually("the copies to find each other", || (links(2) > 0).then_some(()));
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(links(0), before);
 }

@@ -11,6 +11,7 @@ mod clients;
 mod commands;
 mod contention;
 mod cuts;
+mod damage;
 mod dns;
 mod dumps;
 mod faults;

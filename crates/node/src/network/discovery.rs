@@ -44,6 +44,10 @@ impl Addresses {
         Addresses { peers, ..Addresses::default() }
     }
 
+    pub fn into_peers(self) -> Vec<String> {
+        self.peers
+    }
+
     /// What a run at `own` may make of them. `recorded` are those that the rest of its disk tells of.
     pub fn for_run(mut self, own: &str, is_copy: bool, recorded: Vec<String>) -> Addresses {
         let mut known = BTreeSet::from_iter(self.peers.iter().cloned().chain(recorded));

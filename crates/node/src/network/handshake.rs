@@ -68,7 +68,7 @@ impl TcpNetwork {
     }
 
     /// Says who is at `address`. There is probably a link to that node afterwards.
-    pub(super) async fn dial(self: &Arc<Self>, address: &str) -> io::Result<NodeId> {
+    pub async fn dial(self: &Arc<Self>, address: &str) -> io::Result<NodeId> {
         self.book.check_dialling(address)?;
         let (mut secured, detour_to) = match self.open(address).await {
             Ok(direct) => (direct, None),

@@ -279,6 +279,7 @@ impl From<raft_engine::Error> for Error {
     fn from(error: raft_engine::Error) -> Error {
         use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
         match error {
+            Io(error) if error.to_string() == "pread" => super::unreadable(error),
             Io(error) => error.into(),
             Corruption(_) | Codec(_) | Protobuf(_) => {
                 Error::Damaged(format!("in the log: {error}"))

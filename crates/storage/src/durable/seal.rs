@@ -10,7 +10,7 @@
 use std::fs;
 use std::path::Path;
 
-use super::damaged;
+use super::{damaged, unreadable};
 use crate::Result;
 
 const END: &[u8; 4] = b"seal";
@@ -105,7 +105,7 @@ impl Seal {
     /// The newest seal in `directory`, whether or not the write that carried it was finished.
     pub fn find(directory: &Path, salt: &[u8]) -> Result<Seal> {
         for file in FileId::list(directory)?.into_iter().rev().filter(|file| file.queue == 0) {
-            let bytes = fs::read(directory.join(file.name()))?;
+            let bytes = fs::read(directory.join(file.name())).map_err(unreadable)?;
             let mut salts = memchr::memmem::rfind_iter(&bytes, salt);
             if let Some(seal) = salts.find_map(|at| Seal::decode(&bytes[at + salt.len()..])) {
                 return Ok(seal);

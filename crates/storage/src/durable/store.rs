@@ -7,10 +7,12 @@
 //!     make every flushed file of a bulk load overlap all that was loaded before.
 //! S3. A read that was cut short for lack of a cached block is an error, never an absent key or
 //!     the end of a scan.
+//! S4. A store that is known to be damaged is never compacted, in this run or a later one. RocksDB takes
+//!     no more writes once a compaction has met a bad block, and the rest may be somebody's last copy.
 
 use std::ffi::CStr;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
@@ -34,6 +36,8 @@ use crate::{
 };
 
 const STAMP_KEY: &[u8] = &[0xff; 16];
+/// Beside RocksDB's own files. It says what was found (S4).
+const DAMAGE_FILE: &str = "damage";
 
 const CACHE_PERCENT_OF_MEMORY: u64 = 40;
 /// A node needs about this much however small it is, so a small one has less for its cache.
@@ -68,6 +72,7 @@ pub struct DurableStore {
     has_deleted: AtomicBool,
     room: Mutex<Option<Room>>,
     temporary_files: Arc<TemporaryFiles>,
+    damage_file: PathBuf,
 }
 
 struct Shared {
@@ -75,6 +80,7 @@ struct Shared {
     rows: RowCache,
     admission: Mutex<Admission>,
     damage: SyncSender<Error>,
+    known_damage: OnceLock<String>,
     reclaimer: Reclaimer,
 }
 
@@ -117,6 +123,12 @@ impl DurableStore {
         }
         let mut tuning = tuning(options)?;
         tuning.create_if_missing(create);
+        let damage_file = directory.join(DAMAGE_FILE);
+        let known_damage = std::fs::read(&damage_file).map_or_else(
+            |_| OnceLock::new(),
+            |found| String::from_utf8_lossy(&found).into_owned().into(),
+        );
+        tuning.set_disable_auto_compactions(known_damage.get().is_some()); // S4
         tuning.set_info_logger(InfoLogger::new_callback_logger(
             LogLevel::Info,
             move |level, line| {
@@ -136,6 +148,7 @@ impl DurableStore {
                 rows,
                 admission,
                 damage,
+                known_damage,
                 reclaimer: Reclaimer::default(),
             }),
             unlogged,
@@ -145,7 +158,20 @@ impl DurableStore {
             has_deleted: AtomicBool::new(false),
             room: Mutex::default(),
             temporary_files: TemporaryFiles::new(directory),
+            damage_file,
         })
+    }
+
+    pub fn known_damage(&self) -> Option<&str> {
+        self.shared.known_damage.get().map(String::as_str)
+    }
+
+    /// S4. If the note is lost, the damage is found again.
+    pub fn note_damage(&self, damage: &str) {
+        if self.shared.known_damage.set(damage.to_owned()).is_ok() {
+            _ = self.shared.db.set_options(&[("disable_auto_compactions", "true")]);
+            _ = std::fs::write(&self.damage_file, damage);
+        }
     }
 
     pub fn stamp(&self) -> u64 {
@@ -172,6 +198,9 @@ impl DurableStore {
 
     /// Drops all that is dead and that no snapshot sees. It blocks.
     pub(super) fn compact(&self) {
+        if self.known_damage().is_some() {
+            return; // S4
+        }
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         self.shared.db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
@@ -288,7 +317,8 @@ impl DurableStore {
             let shared = Arc::downgrade(&self.shared);
             std::thread::spawn(move || {
                 std::thread::sleep(reclaim::DELAY);
-                while shared.upgrade().is_some_and(|it| it.reclaimer.work(&it.db)) {
+                let sound = || shared.upgrade().filter(|it| it.known_damage.get().is_none()); // S4
+                while sound().is_some_and(|it| it.reclaimer.work(&it.db)) {
                     std::thread::sleep(reclaim::DELAY);
                 }
             });
@@ -474,11 +504,19 @@ impl Snapshot for DurableSnapshot {
 
 impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Error {
-        let missing = || error.as_ref().contains("No such file or directory");
+        let text = error.as_ref();
+        let missing = || text.contains("No such file or directory");
+        // A bad sector. The same error from a write or a flush only stops the node.
+        let unreadable = || {
+            text.contains("Input/output error")
+                && ["While pread", "While reading file"].iter().any(|read| text.contains(read))
+        };
         match error.kind() {
             ErrorKind::Incomplete => Error::NotInMemory,
             ErrorKind::Corruption => Error::Damaged(format!("in the store: {error}")),
-            ErrorKind::IOError if missing() => Error::Damaged(format!("in the store: {error}")),
+            ErrorKind::IOError if missing() || unreadable() => {
+                Error::Damaged(format!("in the store: {error}"))
+            }
             _ => Error::Io(error.into_string()),
         }
     }

@@ -15,8 +15,8 @@ they want the same rows, and not to meet at all if they do not. They have no ret
 The first two were rejected by these arguments, not by measurement. The rules are in `plan/scan.rs`.
 
 SKIP LOCKED must never wait, and any lock on the range can. So it looks with `Access::UNLOCKED`,
-tries each row's lock, and tests its conditions again on the row that it got. It is therefore not
-protected from phantoms, which is what the clause asks for.
+tries each row's lock, and skips a row that has changed meanwhile. Its search is validated before the commit:
+see [bug-skip-locked-phantoms.md](bug-skip-locked-phantoms.md).
 
 ## What it measures
 Eight clients ran 25 transactions each of twelve patterns, with and without a secondary index:

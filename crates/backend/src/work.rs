@@ -59,6 +59,8 @@ impl Worker<'_, '_, '_> {
         if commits && matches!(progress, Progress::Done { .. } | Progress::Suspended { .. }) {
             self.session.is_committing = true;
             self.sql().0.before_commit().await?;
+        } else {
+            self.sql().0.before_answer().await?;
         }
         self.open.kv.close_statement(commits || is_followed).await.map_err(kv_error)?;
         self.open.kv.scheduling.iter_mut().for_each(|it| it.end_statement());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rookery_kv::{
     self as kv, Access, Advice, IndexId, KeyRange, Pair, Savepoint, Scan, Sees, SequenceId,
-    SequenceState, Transaction, TransactionId, Wait,
+    SequenceState, Transaction, TransactionId, Wait, Whose,
 };
 use rookery_layout::Layout;
 use rookery_transaction::LocalTransaction;
@@ -87,6 +87,7 @@ pub(crate) enum Op {
     LowerFence,
     SetLayout(Box<Layout>),
     Export(Ask),
+    Claims(IndexId, KeyRange, Whose),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +112,7 @@ pub(crate) enum Answer {
     Departed,
     Inventory(Box<Inventory>),
     Move(Box<catch_up::Reply>),
+    Ranges(Vec<(KeyRange, Access)>),
 }
 
 /// Left to itself, serde would copy rows one byte at a time.
@@ -299,6 +301,9 @@ impl Op {
             }
             Op::LockRange(index, range, access) => {
                 at.lock_range(index, &range, access).await.map(done)
+            }
+            Op::Claims(index, range, whose) => {
+                at.claims(index, &range, whose).await.map(Answer::Ranges)
             }
             Op::Discard(index) => {
                 at.discard(index);

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use rookery_kv::{
     self as kv, Access, IndexId, IndexSize, KeyRange, Pair, Read, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Transaction, TransactionId,
-    TransactionStatus, Wait,
+    TransactionStatus, Wait, Whose,
 };
 use rookery_layout::{Destination, KeyHash, Owners, PartitionId, Placement};
 use rookery_runtime::NodeId;
@@ -468,6 +468,32 @@ impl Transaction for SplitTransaction {
             }
         }
         Ok(true)
+    }
+
+    async fn claims(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        whose: Whose,
+    ) -> kv::Result<Vec<(KeyRange, Access)>> {
+        let (mut party, router) = self.enter().await?;
+        let op = Op::Claims(index, range.clone(), whose);
+        let answers = if router.layout.is_copied(index) {
+            vec![party.read_copy(op).await?]
+        } else {
+            let look = (Access::UNLOCKED, Sees::EarlierStatements);
+            let owners = router.owners_of_range(&mut party, index, range, look).await?;
+            router.route_key(&owners, index, &range.start)?;
+            party.broadcast(&owners, op).await?
+        };
+        let ranges = |answer| if let Answer::Ranges(ranges) = answer { ranges } else { Vec::new() };
+        Ok(answers.into_iter().flat_map(ranges).collect())
+    }
+
+    async fn complete_locks(&mut self) -> kv::Result<()> {
+        let mut party = self.party().await?;
+        party.flush().await?;
+        party.certify().await
     }
 
     async fn lock_range(

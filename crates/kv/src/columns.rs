@@ -15,12 +15,14 @@ pub struct ColumnId(pub u16);
 pub struct ColumnSet(u64);
 
 impl ColumnSet {
+    /// How many it can tell apart.
+    pub const COLUMNS: u16 = 63;
     pub const NONE: ColumnSet = ColumnSet(0);
     pub const EXISTENCE: ColumnSet = ColumnSet(1);
     pub const ALL: ColumnSet = ColumnSet(u64::MAX);
 
     pub const fn of(column: ColumnId) -> ColumnSet {
-        ColumnSet(2 << (column.0 % 63))
+        ColumnSet(2 << (column.0 % ColumnSet::COLUMNS))
     }
 
     pub const fn is_empty(self) -> bool {

@@ -28,7 +28,7 @@ pub use spill::Spilled;
 pub use spread::{Evaluator, Read, Spread, Stretch};
 pub use transaction::{
     IndexSize, Pair, Savepoint, Scan, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
-    TransactionId, TransactionStatus, Wait,
+    TransactionId, TransactionStatus, Wait, Whose,
 };
 
 /// The longest key, and the largest row, that an index takes.

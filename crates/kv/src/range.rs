@@ -31,6 +31,11 @@ impl KeyRange {
         KeyRange { start: prefix.to_vec(), end }
     }
 
+    /// The one key.
+    pub fn only(key: &[u8]) -> KeyRange {
+        KeyRange { start: key.to_vec(), end: Some(KeyRange::successor(key)) }
+    }
+
     /// The smallest key that is greater than `key`.
     pub fn successor(key: &[u8]) -> Vec<u8> {
         [key, &[0]].concat()

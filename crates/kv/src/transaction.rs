@@ -1,5 +1,7 @@
 //! What a statement can do inside a transaction. Beginning and ending one is not its business.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +66,18 @@ pub trait Transaction: Send {
         access: Access,
         wait: Wait,
     ) -> Result<bool>;
+
+    /// Some of the keys and ranges within `range` that are locked for writing just now. It takes no
+    /// lock. Of a single key it always tells.
+    async fn claims(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        whose: Whose,
+    ) -> Result<Vec<(KeyRange, Access)>>;
+
+    /// Takes the locks that have been left for the commit to take, so that it will wait for none.
+    async fn complete_locks(&mut self) -> Result<()>;
 
     /// Locks a range without reading it, such as a whole index ahead of a bulk write.
     async fn lock_range(&mut self, index: IndexId, range: &KeyRange, access: Access) -> Result<()>;
@@ -158,6 +172,15 @@ pub enum Sees {
 pub enum Wait {
     Yes,
     No,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Whose {
+    /// Those who insert there within `delay` wait until then for this transaction to end.
+    Others {
+        delay: Duration,
+    },
+    Anybody,
 }
 
 /// A key and its row.

@@ -25,6 +25,7 @@ use crate::catalog::{
     Catalog, Lookups, MISSED_NAMES_MAX, Name, Oid, Reads, Relation, is_temporary,
 };
 use crate::error::KvResult;
+use crate::execute::Searches;
 use crate::system::Names;
 use crate::write::Duties;
 use crate::{AdvisoryLock, Cache, Session};
@@ -53,6 +54,7 @@ pub struct TransactionState {
     /// Those that have yet to be locked.
     pub(crate) lookups: Lookups,
     pub(crate) duties: Duties,
+    pub(crate) searches: Searches,
     /// Whether any statement has set out to write rows.
     pub(crate) has_written: bool,
     pub(crate) advisory: BTreeSet<AdvisoryLock>,
@@ -121,6 +123,11 @@ impl Context<'_> {
         self.kv.release(savepoint.kv);
     }
 
+    /// For a transaction that goes on. Its client may see what it has read only if this succeeds.
+    pub async fn before_answer(&mut self) -> Result<()> {
+        if self.state.searches.is_empty() { Ok(()) } else { Box::pin(self.tend_searches()).await }
+    }
+
     /// Checks the deferred constraints. The transaction may commit only if this succeeds.
     pub async fn before_commit(&mut self) -> Result<()> {
         if !self.state.duties.is_empty() {
@@ -137,6 +144,9 @@ impl Context<'_> {
             let (committed, edits) = (committed.catalog.clone(), private.edits.clone());
             Box::pin(self.lock_changed_names(&committed, &edits)).await?;
             Box::pin(crate::ddl::write_head(self)).await?;
+        }
+        if !self.state.searches.is_empty() {
+            Box::pin(self.validate_searches()).await?;
         }
         Ok(())
     }

@@ -222,6 +222,16 @@ impl Context<'_> {
         self.kv.begin_statement();
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
+        if !self.state.searches.is_empty() {
+            let is_utility = matches!(prepared.action, Action::Utility);
+            let uses = |table| is_utility || prepared.bound.relations.contains(&table);
+            Box::pin(self.validate_searches_of(uses)).await?;
+        }
+        self.state.searches.has_read_on |= !prepared.sizes.is_empty();
+        self.state.searches.stand_alone = !self.state.has_written
+            && prepared.bound.shape.targets.is_empty()
+            && matches!(prepared.action, Action::Query(_))
+            && prepared.sizes.len() == 1;
         if let Some(command) = prepared.writing_command() {
             if let Action::Write(write) = &prepared.action {
                 self.refuse_temporary_if_read_only(write.source().0.oid)?;

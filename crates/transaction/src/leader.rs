@@ -94,6 +94,7 @@ pub(crate) struct Shared {
     wounded: BTreeMap<Owner, kv::Error>,
     pub locks: LockTable,
     pub update_locks: SoftLocks,
+    pub searched: crate::searched::Searched,
     /// Only a tenant's home uses it.
     pub serial_lock: SoftLocks,
     /// In the order of the log.
@@ -160,6 +161,7 @@ impl Leader {
             wounded: BTreeMap::new(),
             locks: LockTable::default(),
             update_locks: SoftLocks::default(),
+            searched: Default::default(),
             serial_lock: SoftLocks::default(),
             lenders: VecDeque::new(),
             partners: Vec::new(),
@@ -586,7 +588,7 @@ impl Leader {
         shared.viewers.remove(&owner);
         shared.lenders.pop_front_if(|(lender, _)| *lender == owner);
         id.inspect(|id| _ = shared.running.remove(id));
-        if shared.harbour.lift(owner) {
+        if shared.harbour.lift(owner) | shared.searched.release(owner) {
             self.changed();
         }
         if !shared.update_locks.is_empty() {

@@ -43,6 +43,7 @@ mod predictions;
 mod prepared;
 mod read;
 mod restore;
+mod searched;
 mod sequence;
 mod shadow;
 mod shadow_copy;

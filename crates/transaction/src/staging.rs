@@ -171,6 +171,7 @@ impl LocalTransaction {
         if !self.claim_absent(index, &keys, &range, &near).await? {
             return Ok(false);
         }
+        self.let_searches_end(index, (first, last)).await?;
         if near.is_empty() && !self.buffer.statement().runs.is_empty() {
             let bytes = rows.size().bytes as u64;
             Staging::admit(&self.leader, self.account, (bytes, bytes))?;

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use rookery_kv::{
     self as kv, Access, Advice, ColumnSet, IndexId, IndexSize, KeyRange, PackedRows, Pair,
     Savepoint, Scan, SchemaVersion, Sees, SequenceId, SequenceRule, SequenceState, Transaction,
-    TransactionId, TransactionStatus, Wait, cells,
+    TransactionId, TransactionStatus, Wait, Whose, cells,
 };
 use rookery_layout::{Account, LayoutVersion};
 use rookery_partition::{Command, State, Tally, View};
@@ -84,6 +84,7 @@ pub struct LocalTransaction {
     /// How many it has asked for.
     update_locks: usize,
     has_waited: bool,
+    pub(crate) waited_for_searches: Duration,
     /// The last statement behind which it gave up waiting.
     held_up_by: Option<kv::QueryId>,
     confirmed: bool,
@@ -147,6 +148,7 @@ impl LocalTransaction {
             advice: Advice::default(),
             update_locks: 0,
             has_waited: false,
+            waited_for_searches: Duration::ZERO,
             held_up_by: None,
             confirmed: false,
             sequence_round: None,
@@ -534,12 +536,20 @@ impl LocalTransaction {
     /// that has only read nor one that has committed, so across partitions those are waited for.
     async fn lock_unless_taken(&mut self, claim: Claim) -> kv::Result<bool> {
         let (leader, owner, mut give_up) = (&self.leader, self.owner, None);
+        // Whoever waits for a range has claimed none of its rows. But a claim that keeps out even
+        // those who only count them could starve them, and has a weaker one to fall back on.
+        let goes_first = claim.index >= IndexId::FIRST_USER
+            && !claim.access.writes().overlaps(ColumnSet::EXISTENCE);
+        let take = |shared: &mut Shared| match goes_first {
+            true => shared.locks.try_acquire_first(owner, claim.clone()),
+            false => shared.locks.try_acquire(owner, claim.clone()).is_ok(),
+        };
         let attempt = |shared: &mut Shared| {
-            if shared.locks.try_acquire(owner, claim.clone()).is_ok() {
+            if take(shared) {
                 return Some(true);
             }
             shared.locks.clear_readers(owner, &claim, Duration::MAX);
-            let granted = shared.locks.try_acquire(owner, claim.clone()).is_ok();
+            let granted = take(shared);
             leader.announce(shared);
             let leaving =
                 |(holder, writes): (Owner, bool)| !writes || shared.prepared.contains_key(&holder);
@@ -687,6 +697,9 @@ impl LocalTransaction {
         let covers = |last: &Claim| last.is_key(index, key) && last.access.covers(claim.access);
         if !self.last_claim.take().is_some_and(|last| covers(&last)) {
             self.take(claim).await?;
+        }
+        if index >= IndexId::FIRST_USER && growth.rows > 0 {
+            self.let_searches_end(index, (key, key)).await?;
         }
         if index.is_charged() {
             self.charge(growth.bytes)?;
@@ -858,6 +871,25 @@ impl Transaction for LocalTransaction {
         }
         self.intend_to_write().await?;
         self.lock_unless_taken(claim).await
+    }
+
+    async fn claims(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        whose: Whose,
+    ) -> kv::Result<Vec<(KeyRange, Access)>> {
+        let mut shared = self.leader.lock()?;
+        if let Whose::Others { delay } = whose
+            && !delay.is_zero()
+        {
+            shared.searched.add(self.owner, index, range.clone(), self.leader.env.now(), delay);
+        }
+        Ok(shared.locks.written(index, range, (whose != Whose::Anybody).then_some(self.owner)))
+    }
+
+    async fn complete_locks(&mut self) -> kv::Result<()> {
+        if self.has_waited { self.certify().await } else { Ok(()) }
     }
 
     async fn lock_range(

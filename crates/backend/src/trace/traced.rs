@@ -8,7 +8,7 @@ use rookery_cutter::trace::Act;
 use rookery_kv::{
     Access, IndexId, IndexSize, KeyRange, PackedRows, Pair, Result, Savepoint, Scan, SchemaVersion,
     Sees, SequenceId, SequenceRule, SequenceState, Spread, Stretch, Transaction, TransactionId,
-    TransactionStatus, Wait,
+    TransactionStatus, Wait, Whose,
 };
 use rookery_sql::TransactionState;
 use rookery_transaction::Receipt;
@@ -265,6 +265,19 @@ impl Transaction for Traced {
     ) -> Result<bool> {
         self.note_key_lock(index, key, access, false);
         self.inner.kv().lock(index, key, access, wait).await
+    }
+
+    async fn claims(
+        &mut self,
+        index: IndexId,
+        range: &KeyRange,
+        whose: Whose,
+    ) -> Result<Vec<(KeyRange, Access)>> {
+        self.inner.kv().claims(index, range, whose).await
+    }
+
+    async fn complete_locks(&mut self) -> Result<()> {
+        self.inner.kv().complete_locks().await
     }
 
     fn rivals(&self, index: IndexId, key: &[u8]) -> &[Vec<u8>] {

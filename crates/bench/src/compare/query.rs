@@ -34,9 +34,64 @@ impl Author {
         let table = self.table();
         self.afford(&table.name);
         let (filter, count) = (self.condition(&scope_of(&table, "locked.")), table.columns.len());
-        let (ending, how) = (self.ending(count), self.pick(&["", " nowait", " skip locked"]));
-        let strength = self.pick(&["update", "no key update", "share", "key share"]);
-        format!("select * from {} locked where {filter}{ending} for {strength}{how}", table.name)
+        let (mut ending, how) = (self.ending(count), *self.pick(&["", " nowait", " skip locked"]));
+        let strength = *self.pick(&["update", "no key update", "share", "key share"]);
+        let (name, scope) = (&table.name, scope_of(&table, "locked."));
+        let source = match self.below(6) {
+            0 => format!("(select * from {name}{})", self.order(count)),
+            1 => format!(
+                "(select *, {} as computed from {name} locked)",
+                self.expression(Kind::INTEGER, &scope, 2)
+            ),
+            _ => name.clone(),
+        };
+        if source.contains(" as computed ") {
+            ending = ending.replacen("order by ", "order by computed, ", 1);
+        } else if self.chance(0.4) {
+            let key = self.expression(Kind::INTEGER, &scope, 1);
+            ending = ending.replacen("order by ", &format!("order by (select {key}), "), 1);
+        }
+        format!("select * from {source} locked where {filter}{ending} for {strength}{how}")
+    }
+
+    /// A query of one row, which is the same however ties fall and whatever is drawn at random.
+    pub fn law(&mut self) -> String {
+        let table = self.table();
+        self.afford(&table.name);
+        let (name, scope) = (&table.name, scope_of(&table, "own."));
+        let (filter, one, other) =
+            (self.condition(&scope), self.pick(&scope).0.clone(), self.pick(&scope).0.clone());
+        let (rows, fresh) = (format!("{name} own where {filter}"), "gen_random_uuid()");
+        match self.below(6) {
+            0 => {
+                let direction = self.pick(&DIRECTIONS);
+                format!(
+                    "with w as (select own.ctid as id, {one} as key, \
+                    row_number() over (partition by {one} order by {other}{direction}) as n from {name} own) \
+                    select count(*) from w a join w b on a.key = b.key and a.n = 1 and b.n > 1 where a.id = b.id"
+                )
+            }
+            1 => {
+                let not = self.pick(&["", "not "]);
+                format!(
+                    "select count(*) from {name} whole where whole {not}in (select own from {rows})"
+                )
+            }
+            2 => format!(
+                "select count(distinct (select min(x::text) from (select {fresh} as x from generate_series(1, 2)) v \
+                where {one} is null or {one} = {one})) from {rows}"
+            ),
+            3 => format!(
+                "select count(distinct (with w as (select {fresh} as x, {one}) select x from w)) from {rows}"
+            ),
+            4 => format!(
+                "select count(*) from (select distinct {fresh} as a, {fresh} as b, {one} as c from {rows}) s where a = b"
+            ),
+            _ => {
+                let key = format!("(select {one} is null)");
+                format!("select count(*) from (select not {key} from {rows} group by {key}) s")
+            }
+        }
     }
 
     pub fn kinds(&mut self) -> Vec<Kind> {

@@ -78,6 +78,7 @@ impl Writer<'_> {
             0..4 => return self.define(Author::change_schema),
             4..10 => (format!("select * from {}", self.author.table().name), Strictness::Exact),
             50..55 => (self.author.locking_query(), Strictness::Ordered),
+            55..60 => (self.author.law(), Strictness::Exact),
             10..50 => (self.author.write(), Strictness::AnyViolation),
             _ => match self.author.query() {
                 (sql, true) => (sql, Strictness::Ordered),

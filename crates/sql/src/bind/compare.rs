@@ -133,8 +133,23 @@ impl Binder<'_> {
         })
     }
 
+    /// A volatile field is computed once, though an ordering compares it twice.
+    fn compare_rows(&mut self, symbol: &str, mut pairs: Vec<[Expr; 2]>) -> Result<Expr> {
+        let repeated = if ["=", "<>"].contains(&symbol) { 0 } else { pairs.len() - 1 };
+        let mut drawn = Vec::new();
+        for field in pairs[..repeated].iter_mut().flatten().filter(|field| field.is_volatile()) {
+            // Like a join, each makes the plan deeper than its text.
+            self.count_join()?;
+            let slot = self.new_slot();
+            drawn.push((slot, std::mem::replace(field, field.in_slot(slot))));
+        }
+        let within =
+            |body, (slot, field)| Expr::apply(Op::Let(slot), vec![field, body], Type::Bool);
+        Ok(drawn.into_iter().rev().fold(self.compare_fields(symbol, pairs)?, within))
+    }
+
     /// `(a, b) < (x, y)` becomes `a < x OR (a = x AND b < y)`, whose arms an index can answer.
-    fn compare_rows(&mut self, symbol: &str, pairs: Vec<[Expr; 2]>) -> Result<Expr> {
+    fn compare_fields(&mut self, symbol: &str, pairs: Vec<[Expr; 2]>) -> Result<Expr> {
         let mut compare = |symbol, pair: &[Expr; 2]| self.operator(symbol, pair.to_vec(), -1);
         let strictly = match symbol {
             "=" | "<>" => {

@@ -7,7 +7,7 @@ use rookery_value::{Result, SqlState};
 use super::scope::{Item, Lockable};
 use super::{Binder, fault};
 use crate::catalog::Table;
-use crate::plan::{Claim, Contention};
+use crate::plan::{Claim, Contention, Marks};
 use crate::tree::each;
 
 impl Binder<'_> {
@@ -116,18 +116,17 @@ fn title(strength: LockClauseStrength) -> &'static str {
 
 /// These conflict with each other, and with foreign keys, as PostgreSQL's row locks do.
 fn access(strength: LockClauseStrength, table: &Table) -> Access {
+    let marks = Marks::of(table);
     let unique = table.indexes.iter().filter(|index| index.unique && index.predicate.is_none());
     let keys: ColumnSet = unique.filter_map(|index| index.plain_columns()).flatten().collect();
     match strength {
-        LockClauseStrength::LcsForkeyshare => Access::read(keys),
+        LockClauseStrength::LcsForkeyshare => Access::read(keys | marks.key),
         LockClauseStrength::LcsForshare => Access::read(ColumnSet::ALL),
         LockClauseStrength::LcsFornokeyupdate => {
-            // The id that the next column would get stands in, where every column is a key.
-            let ids = table.columns.iter().map(|column| column.id).chain([table.next_column]);
-            Access::new(
-                ColumnSet::ALL,
-                ids.filter(|&id| !keys.overlaps(ColumnSet::of(id))).collect(),
-            )
+            let ids = table.columns.iter().map(|column| column.id);
+            let others: ColumnSet = ids.filter(|&id| !keys.overlaps(ColumnSet::of(id))).collect();
+            let mark = if keys.overlaps(marks.update) { ColumnSet::NONE } else { marks.update };
+            Access::new(ColumnSet::ALL, others | mark)
         }
         _ => Access::EXCLUSIVE,
     }

@@ -137,6 +137,10 @@ impl Editor<'_, '_> {
                 *formula = self.index_predicate(&table, &node)?;
             }
         }
+        // PostgreSQL makes them anew, constraints first, and ON CONFLICT goes by their age.
+        new.indexes.sort_by_key(|index| {
+            index.inputs().any(|id| columns.contains(&id)).then_some(index.constraint.is_none())
+        });
         self.change_table(old.oid, |table| *table = new);
         Ok(())
     }

@@ -1,18 +1,22 @@
 //! Claiming rows one at a time, once they have been picked. The rules are in `plan::scan`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use rookery_kv::{Sees, Wait};
+use rookery_kv::{Access, KeyRange, Sees, Wait, Whose};
 use rookery_value::{Result, Value};
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use super::frame::Charge;
 use super::scan::row_is_locked;
-use super::{Appetite, Cursor, Frame, Operator, all_hold};
+use super::search::Search;
+use super::{Appetite, Cursor, Frame, Operator};
 use crate::catalog::row;
 use crate::context::Context;
 use crate::error::KvResult;
+use crate::expr::is_identical;
 use crate::plan::{Contention, Locks, Over, RowLock, Step};
 
 pub(super) struct Locking {
@@ -39,8 +43,14 @@ impl Locking {
 impl Operator for Locking {
     async fn next(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
         let may_repeat = !matches!(self.plan.input.step, Step::Scan(_));
+        let Locks { rows, order } = &self.plan.task;
+        let mut searches = SmallVec::<[_; 1]>::new();
+        for lock in rows {
+            searches.extend(lock.search.map(|it| Search::of(it, &lock.row, order, context, frame)));
+        }
         'rows: while self.input.next(context, frame).await? {
-            for lock in &self.plan.task.rows {
+            searches.iter().for_each(|search| search.come_to(frame));
+            for lock in rows {
                 if lock.once && may_repeat {
                     let key = frame[lock.row.key()].clone();
                     if !self.given.insert(key.clone()) {
@@ -49,13 +59,14 @@ impl Operator for Locking {
                     self.charge.add_row(frame, [&key])?;
                 }
                 if !claim(lock, context, frame).await? {
+                    let search = lock.search.and_then(|cache| Search::begun(cache, frame));
+                    search.inspect(|search| search.skip(frame.key(&lock.row)));
                     continue 'rows;
                 }
             }
-            if all_hold(&self.plan.task.recheck, context, frame).await? {
-                return Ok(true);
-            }
+            return Ok(true);
         }
+        searches.iter().for_each(|search| search.run_out());
         Ok(false)
     }
 }
@@ -63,18 +74,46 @@ impl Operator for Locking {
 /// Locks a row and reads it again. Returns false if it is to be skipped, or has gone.
 async fn claim(lock: &RowLock, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
     let (table, key) = (&lock.row.table, frame.key(&lock.row));
-    if lock.contention != Contention::Wait
-        && !context.kv.lock(table.rows, key, lock.access, Wait::No).await.sql()?
-    {
-        let skip = lock.contention == Contention::Skip;
-        return if skip { Ok(false) } else { Err(row_is_locked(table)) };
-    }
-    let found =
-        context.kv.get(table.rows, key, lock.access, Sees::EarlierStatements).await.sql()?;
+    let Some(access) = attainable(lock, key, context).await? else { return Ok(false) };
+    let found = context.kv.get(table.rows, key, access, Sees::EarlierStatements).await.sql()?;
     let Some(stored) = found else { return Ok(false) };
+    let picked = frame.save(&lock.watched);
     row::decode(table, &stored, lock.decoded, frame.row_mut(&lock.row))?;
+    if !lock.watched.iter().zip(&picked).all(|(&slot, then)| is_identical(&frame[slot], then)) {
+        // A join may bring the row again, without reading it again.
+        frame.fill(&lock.watched, picked);
+        return Ok(false);
+    }
     if lock.once {
         frame[lock.row.stored()] = Value::from(stored);
     }
     Ok(true)
+}
+
+/// The lock to read the row with, unless it is to be skipped.
+async fn attainable(
+    lock: &RowLock,
+    key: &[u8],
+    context: &mut Context<'_>,
+) -> Result<Option<Access>> {
+    let (table, access) = (&lock.row.table, lock.access);
+    if lock.contention == Contention::Wait
+        || context.kv.lock(table.rows, key, access, Wait::No).await.sql()?
+    {
+        return Ok(Some(access));
+    }
+    if lock.contention == Contention::Fail {
+        return Err(row_is_locked(table));
+    }
+    // L5.
+    let marks = access.writes() & (lock.marks.update | lock.marks.key);
+    let weaker = Access::new(access.reads(), marks);
+    if !marks.is_empty() && context.kv.lock(table.rows, key, weaker, Wait::No).await.sql()? {
+        return Ok(Some(weaker));
+    }
+    // L6.
+    let (row, whose) = (KeyRange::only(key), Whose::Others { delay: Duration::ZERO });
+    let held = context.kv.claims(table.rows, &row, whose).await.sql()?;
+    let is_unclaimed = !held.is_empty() && held.iter().all(|it| lock.marks.is_in_passing(it.1));
+    Ok(is_unclaimed.then_some(access))
 }

@@ -19,6 +19,7 @@ mod lock;
 mod pushdown;
 mod range;
 mod scan;
+mod search;
 mod set;
 mod sort;
 mod source;
@@ -33,6 +34,7 @@ use rookery_value::{Result, Value};
 pub use explain::describe;
 pub use fragment::evaluate_fragment;
 pub use frame::{Frame, Shape};
+pub use search::Searches;
 pub use spill::SpillQueue;
 
 use crate::context::Context;

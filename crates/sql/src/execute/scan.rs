@@ -8,15 +8,18 @@ use rookery_value::{Error, Result, SqlState, Value};
 
 use super::pushdown::Packer;
 use super::range::{self, Stretches};
+use super::search::{Look, Search};
 use super::{Appetite, Frame, Operator, all_hold};
 use crate::catalog::{Table, row};
 use crate::context::Context;
 use crate::error::KvResult;
 use crate::plan::{Over, Scan, SortKey};
+use crate::tree;
 
 /// A reader that has come back for this many rows is given the rest without a limit.
 const LIMITED_BATCH_ROWS_MAX: usize = 4096;
 const POINTS_ANNOUNCED_MAX: usize = 512;
+const FIRST_REREAD_ROWS: usize = 16;
 
 pub(super) struct Scanning {
     plan: Arc<Scan>,
@@ -31,6 +34,8 @@ pub(super) struct Scanning {
     pub best: Option<(Arc<Over<Vec<SortKey>>>, usize)>,
     /// What other partitions sift their rows with.
     fragment: Option<Vec<u8>>,
+    /// Where it notes what it has seen, if it takes no locks.
+    look: Option<Arc<Look>>,
 }
 
 impl Scanning {
@@ -50,7 +55,14 @@ impl Scanning {
             unannounced: usize::MAX,
             best,
             fragment,
+            look: None,
         }
+    }
+
+    /// For reading again the entries of stretches that have been worked out before.
+    pub fn over(plan: &Arc<Scan>, stretches: Stretches) -> Scanning {
+        let stretches = Some(stretches);
+        Scanning { stretches, ..Scanning::new(plan, Appetite::About(FIRST_REREAD_ROWS)) }
     }
 
     /// The index that the path runs through, and the lock to take on it.
@@ -67,6 +79,12 @@ impl Scanning {
     /// Works out what to read, and says whether a range of it may be at another partition.
     pub async fn start(&mut self, context: &mut Context<'_>, frame: &mut Frame) -> Result<bool> {
         let stretches = self.stretches.insert(range::stretches(&self.plan, context, frame).await?);
+        if let Some(cache) = self.plan.search {
+            let search = tree::given(Search::begun(cache, frame))?;
+            self.look = Some(Box::pin(search.look(&self.plan, stretches, context, frame)).await?);
+            // It must see every row that it could come to.
+            self.best = None;
+        }
         let Some(spread) = context.kv.spread() else { return Ok(false) };
         let index = self.plan.index();
         Ok(stretches
@@ -126,7 +144,7 @@ impl Scanning {
         if locks { keys.map(read).collect() } else { Vec::new() }
     }
 
-    async fn next_entry(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
+    pub async fn next_entry(&mut self, context: &mut Context<'_>) -> Result<Option<Pair>> {
         let (index, access) = self.index();
         loop {
             if let Some(entry) = self.batch.next() {
@@ -179,9 +197,9 @@ impl Operator for Scanning {
         if self.stretches.is_none() && self.start(context, frame).await? {
             self.push_down(context, frame);
         }
-        while let Some((key, entry)) = self.next_entry(context).await? {
+        while let Some((entry_key, entry)) = self.next_entry(context).await? {
             let plan = &*self.plan;
-            let (table, mut key, mut stored) = (&plan.row.table, &key[..], &entry[..]);
+            let (table, mut key, mut stored) = (&plan.row.table, &entry_key[..], &entry[..]);
             let fetched;
             if plan.reads_entries() {
                 key = row::pointer(&entry);
@@ -199,7 +217,8 @@ impl Operator for Scanning {
             if plan.keeps_key {
                 frame[plan.row.key()] = Value::from(key);
             }
-            if all_hold(&plan.filter, context, frame).await? {
+            let is_new = self.look.as_ref().is_none_or(|look| look.see(&entry_key, key, frame));
+            if is_new && all_hold(&plan.filter, context, frame).await? {
                 if plan.keeps_stored {
                     frame[plan.row.stored()] = Value::from(stored);
                 }
@@ -207,6 +226,7 @@ impl Operator for Scanning {
             }
             frame.take_turns(context).await;
         }
+        self.look.iter().for_each(|look| look.end());
         Ok(false)
     }
 }

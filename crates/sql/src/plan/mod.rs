@@ -16,6 +16,7 @@
 
 mod estimate;
 mod join;
+mod marks;
 mod path;
 mod planner;
 mod relation;
@@ -23,6 +24,7 @@ mod scan;
 mod stage;
 mod step;
 
+pub use marks::Marks;
 pub use path::{Choice, Edge, Path, Span};
 pub use planner::Planner;
 pub use relation::{IndexShape, JoinKind, Relation, Source, TableRow, TableSource};
@@ -32,5 +34,5 @@ pub use stage::{
 };
 pub use step::{
     Append, CacheId, Combine, Computed, FullJoin, Hashed, Join, Locks, Output, Over, Plan, Query,
-    Recursion, Replay, RowLock, Rows, Scan, Shared, Step, Values,
+    Recursion, Replay, RowLock, Rows, Scan, SearchOrder, Shared, Step, Values,
 };

@@ -132,7 +132,7 @@ impl Relation {
         }
     }
 
-    fn own_exprs(&self) -> Vec<&Expr> {
+    pub(super) fn own_exprs(&self) -> Vec<&Expr> {
         match self {
             Relation::Table(_) | Relation::Source(_) => Vec::new(),
             Relation::Join { on: exprs, .. } | Relation::Filter(_, exprs) => exprs.iter().collect(),

@@ -9,23 +9,26 @@
 //!     then claims each row that was picked. So updates of different rows do not block each other.
 //! L3. Whatever of that the claim will write is write-locked from the start, existence and index
 //!     entries included. So two that go for the head of one queue take turns instead of deadlocking.
-//! L4. SKIP LOCKED looks without any lock, since it must never wait. The lock step tests the
-//!     conditions again, on the row that it has locked.
+//! L4. SKIP LOCKED looks without any lock, since it must never wait. The lock step skips a row that
+//!     another has claimed: one that is locked, or that is no longer what it was picked for. What the
+//!     look may have missed is checked before the commit (`execute::search`).
+//! L5. A row that others have only read is not claimed. If their locks are in the way, SKIP LOCKED
+//!     takes one that keeps out only writers and other claims, and a later write waits for them.
+//! L6. Nor is a row claimed that a scan under L3 has only passed over. SKIP LOCKED waits for that lock.
 
 use std::sync::Arc;
 
 use rookery_kv::{Access, ColumnSet};
-use rookery_value::Type;
 
 use super::planner::{Demand, Planned};
 use super::step::cheap_first;
 use super::{
-    Claim, Contention, JoinKind, Locks, Over, Plan, Planner, Relation, RowLock, Scan, Stage, Step,
-    TableSource,
+    Claim, Contention, Locks, Marks, Over, Plan, Planner, Relation, RowLock, Scan, SearchOrder,
+    SortKey, Stage, Step, TableSource,
 };
 use crate::catalog::Index;
 use crate::catalog::row::POINTER;
-use crate::expr::{Comparison, Expr, Op, SlotSet};
+use crate::expr::SlotSet;
 
 pub(super) struct OpenClaim {
     lock: RowLock,
@@ -38,7 +41,10 @@ impl Planner<'_> {
         let candidate = self.path(source, &demand.conditions, demand.wish);
         let rows = self.estimate_path(source, &candidate, &demand.conditions).rows;
         let conditions = demand.conditions.into_iter().enumerate();
-        let unsettled = conditions.filter(|(position, _)| !candidate.settled.contains(position));
+        // Without locks, a row may have changed since its entry was read.
+        let claim = self.claims.iter().rfind(|open| open.lock.row.first == source.row.first);
+        let is_unlocked = claim.is_some_and(|claim| claim.lock.contention == Contention::Skip);
+        let unsettled = conditions.filter(|(at, _)| is_unlocked || !candidate.settled.contains(at));
         let filter = cheap_first(unsettled.map(|(_, condition)| condition).collect());
         let mut used = demand.needed;
         filter.iter().for_each(|condition| condition.add_slots(&mut used));
@@ -54,6 +60,7 @@ impl Planner<'_> {
             filter,
             keeps_key: used.contains(&row.key()),
             keeps_stored: false,
+            search: None,
         };
         if let Some(claim) = self.claims.iter_mut().rfind(|open| open.lock.row.first == row.first) {
             let stops_early = demand.wish.limited && !candidate.ordered;
@@ -76,25 +83,34 @@ impl Planner<'_> {
         claims: &[Claim],
         mut demand: Demand,
     ) -> Planned {
-        let skipping = claims.iter().filter(|claim| claim.contention == Contention::Skip);
-        let unlocked: SlotSet = skipping.flat_map(|claim| claim.row.slots()).collect();
-        let mut recheck = demand.conditions.clone();
-        add_conditions(&input, &mut recheck);
-        recheck.retain(|condition| condition.reads_any(&unlocked) && !condition.is_volatile());
-        recheck.iter().for_each(|condition| condition.add_slots(&mut demand.needed));
+        let (order, mut read) = (order_of(&input, demand.wish.order), SlotSet::new());
+        if claims.iter().any(|claim| claim.contention == Contention::Skip) {
+            read = &slots_read(&input) | &order.slots();
+            demand.conditions.iter().for_each(|condition| condition.add_slots(&mut read));
+        }
 
         let outer_claims = self.claims.len();
         for Claim { row, access, contention, once } in claims.iter().cloned() {
+            let watched = row.columns_in(&read).filter(|_| contention == Contention::Skip);
+            let watched = Vec::from_iter(watched.map(|position| row.slot(position)));
+            demand.needed.extend(&watched);
             let decoded = row.column_set(&demand.needed);
-            demand.needed.retain(|&slot| row.position(slot).is_none());
+            demand.needed.retain(|&slot| row.position(slot).is_none() || watched.contains(&slot));
             demand.needed.insert(row.key());
             let access = access | Access::read(decoded);
-            let lock = RowLock { row, access, decoded, contention, once };
+            let search = (contention == Contention::Skip).then(|| self.new_cache());
+            let marks = Marks::of(&row.table);
+            let lock = RowLock { row, access, decoded, contention, once, watched, search, marks };
             self.claims.push(OpenClaim { lock, met: false });
         }
         let Planned { plan: input, ordered } = self.meet(input, Demand { direct: true, ..demand });
         let unmet = self.claims.drain(outer_claims..).filter(|claim| !claim.met);
-        let task = Locks { rows: unmet.map(|claim| claim.lock).collect(), recheck };
+        // A picked row gets a lock of its own, even if that of L3 would do.
+        let picked = |lock: RowLock| match lock.access.writes().is_empty() {
+            true => lock,
+            false => RowLock { access: lock.access | Access::read(lock.marks.key), ..lock },
+        };
+        let task = Locks { rows: unmet.map(|claim| picked(claim.lock)).collect(), order };
         if task.rows.is_empty() {
             return Planned { plan: input, ordered };
         }
@@ -108,6 +124,7 @@ impl Planner<'_> {
 fn apply_claim(scan: &mut Scan, claim: &RowLock, exact: bool) -> bool {
     if claim.contention == Contention::Skip {
         (scan.access, scan.entry_access) = (Access::UNLOCKED, Access::UNLOCKED);
+        scan.search = claim.search;
         return false;
     }
     scan.impatient = claim.contention == Contention::Fail;
@@ -118,36 +135,36 @@ fn apply_claim(scan: &mut Scan, claim: &RowLock, exact: bool) -> bool {
         scan.entry_access = Access::EXCLUSIVE;
     }
     let reads = scan.access.reads();
-    scan.access =
-        if exact { scan.access | claim.access } else { Access::new(reads, reads & writes) };
+    scan.access = if exact {
+        scan.access | claim.access
+    } else {
+        claim.marks.in_passing(reads, reads & writes)
+    };
     exact
 }
 
-/// Adds the conditions that every row of `relation` has met.
-fn add_conditions(relation: &Relation, conditions: &mut Vec<Expr>) {
-    match relation {
-        Relation::Table(_) | Relation::Source(_) | Relation::Join { kind: JoinKind::Full, .. } => {}
-        Relation::Stage(_, Stage::Group(_)) => {}
-        // What was computed from an unlocked row must be what the locked row would give.
-        Relation::Stage(input, Stage::Compute(values)) => {
-            conditions.extend(values.iter().map(|(slot, expr)| {
-                let differs = Op::Distinct(Box::new(Op::Compare(Comparison::Equal)));
-                Expr::apply(differs, vec![expr.in_slot(*slot), expr.clone()], Type::Bool)
-                    .negated_if(true)
-            }));
-            add_conditions(input, conditions);
-        }
-        Relation::Join { kind: JoinKind::Left, left: input, .. } | Relation::Stage(input, _) => {
-            add_conditions(input, conditions);
-        }
-        Relation::Join { kind: JoinKind::Inner, left, right, on } => {
-            conditions.extend_from_slice(on);
-            add_conditions(left, conditions);
-            add_conditions(right, conditions);
-        }
-        Relation::Filter(input, own) => {
-            conditions.extend_from_slice(own);
-            add_conditions(input, conditions);
-        }
+/// The slots that decide which rows `relation` gives, or what it computes of them.
+fn slots_read(relation: &Relation) -> SlotSet {
+    let mut slots = SlotSet::new();
+    relation.walk(&mut |part| match part {
+        Relation::Source(source) => slots.extend(&source.free),
+        _ => part.own_exprs().iter().for_each(|expr| expr.add_slots(&mut slots)),
+    });
+    slots
+}
+
+/// The order of the rows of `relation`, of which `wished` may be asked.
+fn order_of(mut relation: &Relation, wished: &[SortKey]) -> SearchOrder {
+    while let Relation::Stage(input, Stage::Compute(_)) | Relation::Filter(input, _) = relation {
+        relation = input;
     }
+    let (keys, beneath) = match relation {
+        Relation::Stage(input, Stage::Sort(keys)) => (&keys[..], &**input),
+        _ => (wished, relation),
+    };
+    let mut is_known = true;
+    beneath.walk(&mut |part| {
+        is_known &= !matches!(part, Relation::Stage(_, Stage::Sort(_) | Stage::Limit(_)));
+    });
+    SearchOrder { keys: if is_known { keys.to_vec() } else { Vec::new() }, is_known }
 }

@@ -6,10 +6,10 @@ use async_trait::async_trait;
 use rookery_kv::{Access, ColumnId, ColumnSet, IndexId};
 use rookery_value::{Result, Value};
 
-use super::{Contention, Expansion, Grouping, Limit, Path, SortKey, TableRow, Window};
+use super::{Contention, Expansion, Grouping, Limit, Marks, Path, SortKey, TableRow, Window};
 use crate::catalog::Oid;
 use crate::context::Context;
-use crate::expr::{Expr, Slot};
+use crate::expr::{Expr, Slot, SlotSet};
 
 #[derive(Clone)]
 pub struct Plan {
@@ -81,13 +81,27 @@ pub struct Scan {
     pub filter: Vec<Expr>,
     pub keeps_key: bool,
     pub keeps_stored: bool,
+    /// SKIP LOCKED: the search that it is a part of.
+    pub search: Option<CacheId>,
 }
 
 /// Locks the rows that scans have found, and reads the rest of their columns.
 pub struct Locks {
     pub rows: Vec<RowLock>,
-    /// Conditions that were tested on unlocked rows, and so must be tested again.
-    pub recheck: Vec<Expr>,
+    pub order: SearchOrder,
+}
+
+/// The order in which rows come to a lock step.
+pub struct SearchOrder {
+    pub keys: Vec<SortKey>,
+    /// If not, more than `keys` decides which rows come first.
+    pub is_known: bool,
+}
+
+impl SearchOrder {
+    pub fn slots(&self) -> SlotSet {
+        self.keys.iter().flat_map(|key| key.expr.slots()).collect()
+    }
 }
 
 pub struct RowLock {
@@ -96,6 +110,11 @@ pub struct RowLock {
     pub decoded: ColumnSet,
     pub contention: Contention,
     pub once: bool,
+    /// For SKIP LOCKED: the columns by which the row was picked and joined before it was locked.
+    pub watched: Vec<Slot>,
+    /// And where its search is kept.
+    pub search: Option<CacheId>,
+    pub marks: Marks,
 }
 
 pub struct Values {

@@ -29,6 +29,8 @@ const ENTRY_PROBE: Access = Access::new(row::POINTER, ColumnSet::of(ColumnId(62)
 pub struct OnConflict {
     /// The unique indexes whose conflicts are handled.
     arbiters: Vec<Oid>,
+    /// A deferrable index comes after those. As in PostgreSQL, it is an error only for a row that gets that far.
+    ends_in_deferrable: bool,
     /// `None` is DO NOTHING.
     update: Option<Upsert>,
 }
@@ -73,9 +75,11 @@ impl OnConflict {
             }
             None => target.table.valid_indexes().filter(|index| index.unique).collect(),
         };
-        let arbiters = arbiters.iter().map(|index| index.oid).collect();
+        let usable = arbiters.iter().take_while(|index| index.timing() == Timing::NotDeferrable);
+        let usable = Vec::from_iter(usable.map(|index| index.oid));
+        let (ends_in_deferrable, arbiters) = (usable.len() < arbiters.len(), usable);
         if !updates {
-            return Ok(OnConflict { arbiters, update: None });
+            return Ok(OnConflict { arbiters, ends_in_deferrable, update: None });
         }
         let writes_mentioned = binder.writes_mentioned();
         let excluded = binder.add_table(&target.table, Some("excluded"));
@@ -91,6 +95,7 @@ impl OnConflict {
         let runs_writes = binder.writes_mentioned() > writes_mentioned;
         Ok(OnConflict {
             arbiters,
+            ends_in_deferrable,
             update: Some(Upsert { excluded, set, filter, access, runs_writes }),
         })
     }
@@ -114,6 +119,11 @@ impl OnConflict {
             }
         }
         let Some(key) = holder else {
+            if self.ends_in_deferrable {
+                let message = "ON CONFLICT does not support deferrable unique constraints/exclusion \
+                               constraints as arbiters";
+                return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
             writer.insert(context, frame.row(target), buffers).await?;
             progress.has_written = true;
             return Ok(true);
@@ -159,11 +169,6 @@ impl OnConflict {
         target: &TableRow,
         index: &IndexWriter,
     ) -> Result<Option<Vec<u8>>> {
-        if index.index.timing() != Timing::NotDeferrable {
-            let message = "ON CONFLICT does not support deferrable unique constraints/exclusion \
-                           constraints as arbiters";
-            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
-        }
         let mut key = Vec::new();
         let entry = index.entry(context, frame.row(target), &[], &mut key)?;
         if entry.is_none_or(|entry| entry.uniqueness != Uniqueness::ByKey) {

@@ -317,6 +317,38 @@ impl LockTable {
         Ok(())
     }
 
+    /// Like [`LockTable::try_acquire`], but ahead of those who wait.
+    pub fn try_acquire_first(&mut self, owner: Owner, claim: Claim) -> bool {
+        let Err(claim) = self.try_acquire(owner, claim) else { return true };
+        let is_free = self.conflicting(owner, &claim).next().is_none();
+        if is_free {
+            self.grant(owner, claim);
+        }
+        is_free
+    }
+
+    /// Some of what is locked for writing in `range`, by anybody but `except`.
+    pub fn written(
+        &self,
+        index: IndexId,
+        range: &KeyRange,
+        except: Option<Owner>,
+    ) -> Vec<(KeyRange, Access)> {
+        let Some(locks) = self.indexes.get(&index).filter(|_| !range.is_empty()) else {
+            return Vec::new();
+        };
+        let writes = |&(holder, access): &(Owner, Access)| {
+            !access.writes().is_empty() && Some(holder) != except && !self.stale.is_released(holder)
+        };
+        let keys = locks.keys.range::<[u8], _>(range.bounds()).take(CLAIMS_SEARCHED_MAX);
+        let keys = keys.flat_map(|(key, holders)| {
+            let held = holders.against(Access::EXISTS).filter(writes);
+            held.map(move |(_, access)| (Claim::key(index, key, access).to_range(), access))
+        });
+        let ranges = locks.ranges.iter().filter(|it| writes(&(it.0, it.1)) && it.2.overlaps(range));
+        keys.chain(ranges.map(|it| (it.2.clone(), it.1))).take(CLAIMS_SEARCHED_MAX).collect()
+    }
+
     /// Takes each of `keys`, which ascend through `range`, and stops at one that needs waiting for.
     pub fn try_acquire_ascending(
         &mut self,

@@ -9,3 +9,5 @@
 **Test.** `the_checks_that_a_leader_has_bound_give_way_when_memory_is_tight`.
 
 **Cost.** A tenant that is short of memory binds its checks again. Not measured.
+
+**Attacked.** An independent review only read this fix.

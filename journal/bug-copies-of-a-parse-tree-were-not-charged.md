@@ -9,3 +9,5 @@
 **Test.** `a_tree_that_fits_is_not_copied_where_its_copy_would_not`.
 
 **Cost.** One more pass over the tree in those statements. Not measured.
+
+**Attacked.** An independent review only read this fix.

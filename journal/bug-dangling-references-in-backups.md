@@ -12,3 +12,7 @@ Decoding a catalog forgets a foreign key without a parent, for databases that we
 **Test.** `temporary::a_backup_leaves_out_what_depends_on_temporary_objects`, and `a_restore_leaves_out_what_dangles_in_a_backup_of_format_1`, on a backup that 371472b took.
 
 **Cost.** Each partition of a restore reads the backup's first chunk once more. Not measured. No format changes.
+
+**Attacked.** An independent review backed up and restored two split tenants with a temporary enum in columns, indexes, a predicate, an INCLUDE list and a materialized
+view, and read, wrote and dumped the copies. Nothing failed. A `regclass` default that names a temporary table comes back as a number. It also found that `DROP TABLE` was
+not stopped by such a default or check; see [bug-named-relation-could-be-dropped.md](bug-named-relation-could-be-dropped.md).

@@ -12,3 +12,6 @@ that a default or a check names, so that they are restored first.
 **Test.** `dumps::what_a_dump_restates_means_what_it_did`.
 
 **Cost.** `pg_get_expr` parses and binds each expression twice more. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, some 100 forms of expression as generated columns, indexes, defaults and
+views, before and after a dump, and `ON CONFLICT` on seven restored indexes. No dump failed or changed an answer.

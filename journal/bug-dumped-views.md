@@ -11,3 +11,9 @@ Only the alias of a join, or a field of a whole row, still takes a subquery. The
 **Test.** `dumps::what_a_dump_restates_means_what_it_did`.
 
 **Cost.** Reading `pg_depend` binds each view that has a GROUP BY. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, about 35 views through renames, new and dropped columns and a dump, and
+restated the queries of `tests/sql` as views over changed tables. It found three faults. `schema.table.column` became `table.column`, which a nearer relation of that name
+captured, so **the restored view gave other rows**. Two tables of one name got the same alias, and a whole row beside any join alias was refused; both stopped the dump.
+Each reference now knows its source, which gets a name of its own where needed, and only the sources within an aliased join become subqueries. The test has all three.
+Still 0A000: the whole row of a changed table that is itself within an aliased join, or whose changed fields are also taken as `(t).*`.

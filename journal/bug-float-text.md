@@ -10,3 +10,6 @@ binder folded it likewise.
 **Test.** `tests/sql/arguments.slt`, on split tenants.
 
 **Cost.** Under that setting, conditions on floats are tested at the anchor. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, concatenation, `format`, arrays, rows, JSON, aggregates and constants. No
+difference.

@@ -9,3 +9,6 @@
 **Test.** `tests/sql/repeated_keys.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, 13 queries, and found a sibling: two columns of a subquery that hold the
+same were one key, so `ROLLUP (a, b)` never blanked `b` alone. Under grouping sets each now has a slot of its own (`repeated_keys.slt`).

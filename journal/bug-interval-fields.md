@@ -10,3 +10,6 @@
 **Test.** `tests/sql/interval_fields.slt`, and `dumps::what_a_dump_restates_means_what_it_did` for COPY and dumps.
 
 **Cost.** A simple query with such a literal is planned for each distinct text. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, VALUES, SELECT, UNION, UPDATE, MERGE, prepared parameters, arrays, JSON
+records, USING, defaults and a dump. No difference.

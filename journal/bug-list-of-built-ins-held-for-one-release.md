@@ -10,3 +10,6 @@ The number of names is pinned too, so a name that is made up or taken out fails 
 **Test.** The same one.
 
 **Cost.** None.
+
+**Attacked.** An independent review ran the test beside PostgreSQL 15.18 and 15.20, and it passed with both. Up to 15.20 it is as strict as before, but for the four
+names; beside a later server, only the counts would show a missing name.

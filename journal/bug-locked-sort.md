@@ -12,3 +12,6 @@ asks it for none. So there was no lock step, and the sort carried no columns.
 **Test.** `tests/sql/locked_sorts.slt`.
 
 **Cost.** Such a query reads each row that it returns twice. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, about 25 locking queries: views, nested sorts, joins, LATERAL, WITH TIES,
+every strength of lock, and a cursor. All gave the same rows.

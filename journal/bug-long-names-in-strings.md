@@ -9,3 +9,6 @@
 **Test.** `tests/sql/search_path.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, `nextval`, `regclass`, `to_regtype` and `pg_get_serial_sequence`, with a
+name cut within a character. No difference.

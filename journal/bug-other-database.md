@@ -11,3 +11,6 @@ that the catalog keeps is not checked again, since a restored database has anoth
 **Test.** `tests/sql/qualified_names.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, some 40 kinds of statement. `DROP TYPE`, `ALTER TYPE` and `OPERATOR()`
+still ignored the database. They are mended, and in `qualified_names.slt`.

@@ -9,3 +9,6 @@
 **Test.** The end of `tests/sql/functions.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, arrays of fractions, descending order, times, extremes and nulls. No
+difference. `rank` and its three kin WITHIN GROUP get 0A000.

@@ -10,3 +10,6 @@ session has no temporary object yet, that is 0A000.
 **Test.** `tests/sql/search_path.slt`.
 
 **Cost.** Such a session says DISCARD TEMP at its end, and is not retired, even if it created nothing.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, tables, views, sequences, enums and SELECT INTO, with `pg_temp` at three
+places in the path. One difference: a materialized view is made there, which PostgreSQL refuses.

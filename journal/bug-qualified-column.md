@@ -11,3 +11,6 @@ subquery or an alias still taken, since stored views may rely on that.
 **Test.** `tests/sql/qualified_names.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, subqueries, aliases, WITH queries and functions that have a table's name.
+A valid query always meant the same. `schema.alias.column` is still accepted where nothing else has that name.

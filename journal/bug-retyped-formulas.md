@@ -11,3 +11,6 @@ An index that an earlier build left in that state is not found: drop it.
 **Test.** `tests/sql/retyping.slt`.
 
 **Cost.** Some changes that PostgreSQL refuses are now refused too, such as `text DEFAULT '7'` to `integer`.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, defaults of nine types, checks with IN and enums, and indexes that would
+come to depend on the time zone. No difference.

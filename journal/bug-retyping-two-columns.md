@@ -9,3 +9,7 @@
 **Test.** `tests/sql/retyping.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, a key whose two columns swap their values, under a foreign key and a
+unique expression, and retyping beside ADD, DROP and SET in one statement. No wrong answer. The changed line of `refusals.slt` is as strict: the old statement now works
+as in PostgreSQL, and the new one meets the refusal that is left.

@@ -11,3 +11,5 @@ as a set of single values.
 **Test.** `tests/sql/rows_in_subqueries.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, 19 forms with ANY, ALL, constructed, nested and null rows. No difference.

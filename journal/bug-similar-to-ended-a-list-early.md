@@ -9,3 +9,5 @@
 **Test.** The end of `tests/sql/patterns.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared some 900 random patterns, with classes, brackets and escapes within lists, with PostgreSQL 15. No answer differed.

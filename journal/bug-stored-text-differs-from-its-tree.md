@@ -9,3 +9,6 @@
 **Test.** `tests/sql/older_views.slt`.
 
 **Cost.** DDL parses each expression once more. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, the spellings of `char`, and made each query of `tests/sql` a view on this
+build and on 371472b. None that was accepted is now refused.

@@ -9,3 +9,6 @@
 **Test.** The table `login` in `tests/sql/functions.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, the name as a table, column, savepoint, prepared statement and schema in
+the path, through a rename and a dump, and 24 other later keywords as columns. No difference.

@@ -10,3 +10,5 @@ the search path. It can still be dropped, since a node that crashes leaves it be
 **Test.** `temporary::a_session_cannot_use_the_temporary_relations_of_another`.
 
 **Cost.** None.
+
+**Attacked.** An independent review only read this fix and its test.

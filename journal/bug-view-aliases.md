@@ -9,3 +9,6 @@
 **Test.** `tests/sql/older_views.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, aliases of tables, joins and views after DROP COLUMN, reading and writing.
+It also started this build on views that 371472b had stored, and those that had shifted were right again.

@@ -9,3 +9,6 @@
 **Test.** `tests/sql/older_views.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, nested views, lists of columns, and identity and generated columns. No
+difference.

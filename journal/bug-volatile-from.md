@@ -10,3 +10,6 @@ lasted for the whole statement.
 **Test.** `tests/sql/volatile.slt`.
 
 **Cost.** It runs as often as in PostgreSQL. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, about 20 joins and subqueries. Three differed, each where PostgreSQL's own
+plan decides how often a call runs.

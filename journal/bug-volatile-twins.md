@@ -11,3 +11,6 @@ for an earlier one only outside the select list. As in PostgreSQL, a twin that i
 **Test.** `tests/sql/volatile.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, twins under ORDER BY, GROUP BY, DISTINCT ON, UNION, aggregates, windows
+and subqueries. No difference.

@@ -10,3 +10,5 @@ it goes stale then, and so does all that was kept from it.
 **Test.** `tests/sql/volatile.slt`.
 
 **Cost.** It runs as often as in PostgreSQL. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, LATERAL, unions, VALUES, nested WITH and recursion. No difference.

@@ -9,3 +9,6 @@
 **Test.** `tests/sql/arguments.slt`.
 
 **Cost.** None.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, `t.*` in other window functions, in PARTITION BY, and in ten other kinds
+of expression. Only the type of a row differs, as it did.

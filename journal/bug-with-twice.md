@@ -13,3 +13,7 @@ it says `NOT MATERIALIZED`.
 
 **Cost.** Conditions no longer reach the indexes beneath such a query, so it may read and lock more. Planning a statement with
 WITH walks its tree once more. Not measured.
+
+**Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, mentions through other WITH queries, set operations, RETURNING and MERGE.
+The fix took the target of an INSERT for a second mention of a query with its name, so a condition no longer came before a division by zero. That is mended
+(`with_mentions.slt`). The mentions of a NOT MATERIALIZED query may still break ties differently.

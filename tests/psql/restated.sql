@@ -56,3 +56,15 @@ ALTER TABLE prize ADD COLUMN name text DEFAULT 'a';
 ALTER TABLE prize RENAME year TO awarded;
 ALTER TABLE book RENAME TO work;
 ALTER VIEW titles RENAME COLUMN title TO heading;
+
+CREATE SCHEMA other;
+CREATE TABLE shelf (id int, size int);
+CREATE TABLE other.shelf (place int, size int);
+INSERT INTO shelf VALUES (1, 2);
+INSERT INTO other.shelf VALUES (1, 20);
+CREATE VIEW smaller AS SELECT s.shelf.size FROM shelf WHERE EXISTS (SELECT FROM other.shelf WHERE other.shelf.size > s.shelf.size);
+CREATE VIEW hidden AS SELECT shelf.size FROM shelf WHERE EXISTS (SELECT FROM (SELECT 9 AS size) shelf WHERE shelf.size > s.shelf.size);
+CREATE VIEW paired AS SELECT s.shelf.*, to_json(other.shelf.*) FROM s.shelf JOIN other.shelf ON id = place;
+CREATE VIEW beside_a_join AS SELECT to_json(shelf), b FROM shelf, (shelf x JOIN other.shelf y ON true) j (a, b, c, d);
+ALTER TABLE shelf RENAME size TO "wi.dth";
+ALTER TABLE shelf ADD COLUMN depth int DEFAULT 3;

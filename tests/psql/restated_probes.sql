@@ -21,3 +21,7 @@ SELECT t::text FROM recent t ORDER BY 1;
 SELECT t::text FROM titles t ORDER BY 1;
 SELECT t::text FROM above t ORDER BY 1;
 SELECT * FROM invoice ORDER BY code;
+SELECT t::text FROM smaller t;
+SELECT t::text FROM hidden t;
+SELECT t::text FROM paired t;
+SELECT t::text FROM beside_a_join t;

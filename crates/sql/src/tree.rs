@@ -108,11 +108,12 @@ pub fn outline(tree: &impl Serialize) -> Result<String> {
     given(String::from_utf8(json.into_inner()).ok())
 }
 
-/// Each mention of a relation by a name without a schema.
+/// Each mention of a relation by a name without a schema, other than as the target of a write.
 pub fn bare_names(tree: &impl Serialize) -> Result<Vec<String>> {
     let name =
         |rest| given(String::deserialize(&mut serde_json::Deserializer::from_str(rest)).ok());
-    outline(tree)?.split(r#""schemaname":"","relname":"#).skip(1).map(name).collect()
+    let opening = r#""RangeVar":{"catalogname":"","schemaname":"","relname":"#;
+    outline(tree)?.split(opening).skip(1).map(name).collect()
 }
 
 pub fn column_ref(name: &str) -> Node {

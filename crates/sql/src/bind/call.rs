@@ -248,6 +248,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn aggregate_call(&mut self, node: &FuncCall) -> Result<AggregateCall> {
+        self.scope_mut().matches_keys |= node.agg_distinct && !node.agg_order.is_empty();
         let (aggregate, arguments) = self.resolve(node, &aggregated(node)?)?;
         if arguments.is_empty() && !node.agg_star {
             let message = format!(

@@ -303,7 +303,7 @@ impl Binder<'_> {
 
     /// The fields of a table's whole row, or of what a set-returning function gave, for `.asked`.
     pub(super) fn fields_of(&mut self, row: &Expr, asked: &str) -> Result<Vec<Output>> {
-        self.mention_row(row.location, false);
+        self.mention_fields(row.location);
         let field = |name: &str, expr| Output { name: name.to_owned(), expr, origin: None };
         match (row.as_apply(), row.as_slot().and_then(|slot| self.fields.get(&slot).copied())) {
             _ if row.ty != Type::Record => {
@@ -321,13 +321,13 @@ impl Binder<'_> {
                 Ok(self.fields_of(row, asked)?.into_iter().map(guarded).collect())
             }
             (Some((Op::Row { names: Some(names), .. }, fields)), _)
-                if let Some(columns) = self.declared_columns_of(names) =>
+                if let Some((source, columns)) = self.declared_columns_of(names) =>
             {
                 let is_asked = |name: &str| asked == "*" || name == asked;
                 let then = columns.iter().map(|column| (&*column.name, &column.expr));
                 let now = names.iter().map(|name| &**name).zip(fields);
                 if !then.filter(|it| is_asked(it.0)).eq(now.filter(|it| is_asked(it.0))) {
-                    self.mention_positional();
+                    self.mention_positional(source);
                 }
                 Ok(columns)
             }

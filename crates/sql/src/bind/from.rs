@@ -11,7 +11,7 @@ use super::record::makes_records;
 use super::scope::{Item, Lockable, RowType, only};
 use super::select::Select;
 use super::{Binder, Clause, fault};
-use crate::expr::{Expr, Op};
+use crate::expr::{Collation, Expr, Op};
 use crate::plan::{Expansion, JoinKind, Output, Relation, SetCall, Stage};
 use crate::tree::{self, each};
 
@@ -65,9 +65,11 @@ impl Binder<'_> {
     pub(super) fn derived(&mut self, select: Select) -> Result<(Relation, Item)> {
         let Select { relation, outputs: mut columns, lockable } = select;
         self.resolve_outputs(&mut columns, &[])?;
-        let (own, mut computed) = (relation.defines(), Vec::new());
+        let (mut own, mut computed) = (relation.defines(), Vec::new());
+        let may_share = !self.scope().has_grouping_sets;
         for column in &mut columns {
-            if !column.expr.as_slot().is_some_and(|slot| own.contains(&slot)) {
+            let may_keep = |slot| if may_share { own.contains(&slot) } else { own.remove(&slot) };
+            if !column.expr.as_slot().is_some_and(may_keep) {
                 let slot = self.new_slot();
                 let stored = column.expr.in_slot(slot);
                 computed.push((slot, std::mem::replace(&mut column.expr, stored)));
@@ -82,7 +84,6 @@ impl Binder<'_> {
         let outer_rival = self.scope().first_rival;
         if join.alias.is_some() {
             self.scope_mut().first_rival = first;
-            self.mention_positional();
         }
         let kind = join.jointype();
         let [is_left_nullable, is_right_nullable] = [JoinType::JoinRight, JoinType::JoinLeft]
@@ -98,6 +99,9 @@ impl Binder<'_> {
         let mut right = side(self, &join.rarg, is_right_nullable)?;
         self.scope_mut().first_rival = outer_rival;
         let end = self.scope().items.len();
+        if join.alias.is_some() {
+            (first..end).for_each(|at| self.mention_positional(self.scope().items[at].source));
+        }
         if is_left_nullable && !right.free().is_disjoint(&left.defines()) {
             let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
             return fault(SqlState::INVALID_COLUMN_REFERENCE, -1, message);
@@ -259,7 +263,8 @@ impl Binder<'_> {
             {
                 let slot = self.new_slot();
                 slots.push(slot);
-                columns.push(named_column(name, Expr::slot(slot, ty)));
+                let column = Expr::slot(slot, ty).collated(Collation::of(&arguments));
+                columns.push(named_column(name, column));
             }
             calls.push(SetCall { function, arguments, slots });
         }

@@ -13,12 +13,24 @@ use crate::plan::Output;
 use crate::tree;
 
 pub enum Mention {
-    /// A relation in FROM, and what the query calls the columns that it had.
-    Source { oid: Oid, alias: Option<String>, columns: Vec<String> },
+    /// A relation in FROM, and what the query calls the columns that it had. It is positional if its
+    /// columns are taken by their places or from its whole row, where no alias reaches.
+    Source { oid: Oid, alias: Option<String>, columns: Vec<String>, is_positional: bool },
     /// A column or a whole row. Or a `*`, with the references that it stands for.
-    Reference { path: Vec<String>, is_row: bool, stands_for: Option<Vec<String>> },
-    /// It takes columns by their places or from a whole row, where no alias of a source reaches.
-    Positional,
+    Reference {
+        path: Vec<String>,
+        /// The location of the source that it names, if it names one.
+        source: Option<usize>,
+        is_row: bool,
+        stands_for: Option<Vec<Spread>>,
+    },
+}
+
+/// One of the references that a `*` stands for.
+pub enum Spread {
+    /// A column of the source at this location, which may have to get another name.
+    OfSource(usize, String),
+    Text(String),
 }
 
 impl Binder<'_> {
@@ -56,13 +68,23 @@ impl Binder<'_> {
             binder.catalog.entry(oid)?;
             let columns = binder.scope().items.last()?.columns.iter().map(|it| it.name.clone());
             let alias = name.alias.as_ref().map(|alias| alias.aliasname.clone());
-            Some(Mention::Source { oid, alias, columns: columns.collect() })
+            Some(Mention::Source { oid, alias, columns: columns.collect(), is_positional: false })
         });
+        let start = name.location as usize;
+        if self.mentions.as_ref().is_some_and(|all| all.contains_key(&start))
+            && let Some(item) = self.scope_mut().items.last_mut()
+        {
+            item.source = Some(start);
+        }
     }
 
     pub(super) fn mention_column(&mut self, reference: &ColumnRef) {
-        self.mention(reference.location, |_| {
-            Some(Mention::Reference { path: path(reference), is_row: false, stands_for: None })
+        self.mention(reference.location, |binder| {
+            let names = tree::names(&reference.fields);
+            let qualifier =
+                names.split_last().and_then(|(_, qualifier)| binder.item(qualifier).ok());
+            let (path, source) = (path(reference), qualifier.and_then(|item| item.source));
+            Some(Mention::Reference { path, source, is_row: false, stands_for: None })
         });
     }
 
@@ -79,25 +101,41 @@ impl Binder<'_> {
                 true => {
                     item.columns.iter().map(|column| reference_to(column, item, visible)).collect()
                 }
-                false => vec![format!("{}.*", quote_identifier(&item.name))],
+                false => vec![Spread::Text(format!("{}.*", quote_identifier(&item.name)))],
             };
             let is_exposed = items.iter().copied().any(is_source);
             let stands_for = is_exposed.then(|| items.iter().flat_map(references).collect());
-            Some(Mention::Reference { path, is_row: false, stands_for })
+            let source = items.first().filter(|_| !path.is_empty()).and_then(|item| item.source);
+            Some(Mention::Reference { path, source, is_row: false, stands_for })
         });
     }
 
-    /// Whether the reference at `location` is used as a whole row.
-    pub(super) fn mention_row(&mut self, location: i32, is_whole: bool) {
-        let found = self.mentions.as_mut().and_then(|all| all.get_mut(&(location as usize)));
-        if let Some(Mention::Reference { is_row, .. }) = found {
-            *is_row = is_whole;
+    /// The reference at `location` is the whole row of what `qualifier` names.
+    pub(super) fn mention_row(&mut self, location: i32, qualifier: &[&str]) {
+        let named = self.item(qualifier).ok().and_then(|item| item.source);
+        if let Some(Mention::Reference { source, is_row, .. }) = self.mention_at(location as usize)
+        {
+            (*source, *is_row) = (named, true);
         }
     }
 
-    /// No other mention is at the start of the text, which is a keyword or a parenthesis.
-    pub(super) fn mention_positional(&mut self) {
-        self.mention(0, |_| Some(Mention::Positional));
+    /// Of the whole row at `location`, only fields are used.
+    pub(super) fn mention_fields(&mut self, location: i32) {
+        if let Some(Mention::Reference { is_row, .. }) = self.mention_at(location as usize) {
+            *is_row = false;
+        }
+    }
+
+    pub(super) fn mention_positional(&mut self, source: Option<usize>) {
+        if let Some(Mention::Source { is_positional, .. }) =
+            source.and_then(|at| self.mention_at(at))
+        {
+            *is_positional = true;
+        }
+    }
+
+    fn mention_at(&mut self, start: usize) -> Option<&mut Mention> {
+        self.mentions.as_mut()?.get_mut(&start)
     }
 }
 
@@ -106,15 +144,15 @@ fn path(reference: &ColumnRef) -> Vec<String> {
 }
 
 /// A join has no name, so its columns go by those of its sides, unless USING has made a new one.
-fn reference_to(column: &Output, item: &Item, visible: &[Item]) -> String {
+fn reference_to(column: &Output, item: &Item, visible: &[Item]) -> Spread {
     let is_it = |other: &Output| {
         other.name == column.name && other.expr == column.expr && other.expr.ty == column.expr.ty
     };
     let mut named = std::iter::once(item).chain(visible).filter(|item| !item.name.is_empty());
+    let name = quote_identifier(&column.name).into_owned();
     match named.find(|item| item.columns.iter().any(is_it)) {
-        Some(item) => {
-            format!("{}.{}", quote_identifier(&item.name), quote_identifier(&column.name))
-        }
-        None => quote_identifier(&column.name).into(),
+        Some(&Item { source: Some(source), .. }) => Spread::OfSource(source, name),
+        Some(item) => Spread::Text(format!("{}.{name}", quote_identifier(&item.name))),
+        None => Spread::Text(name),
     }
 }

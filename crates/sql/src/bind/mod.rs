@@ -39,7 +39,7 @@ use rookery_syntax::ast::{Node, NodeEnum, SelectStmt};
 use rookery_value::{Error, Result, SqlState, Type};
 
 pub use expression::require_collatable;
-pub use mention::Mention;
+pub use mention::{Mention, Spread};
 pub use scope::{Clause, is_star};
 pub use target::Target;
 

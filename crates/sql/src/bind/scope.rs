@@ -55,7 +55,9 @@ pub(super) struct Scope {
     pub round: Option<(Slot, SlotSet)>,
     /// Whether it has GROUP BY or DISTINCT, whose keys must be recognized where they are repeated.
     pub matches_keys: bool,
-    /// If so, the first subquery with each outline.
+    /// Whether it has grouping sets, which may blank one of two columns that hold the same.
+    pub has_grouping_sets: bool,
+    /// If `matches_keys`, the first subquery with each outline.
     pub subqueries: BTreeMap<String, CacheId>,
     pub clause: Clause,
     pub aggregates: Vec<(Slot, AggregateCall)>,
@@ -73,6 +75,8 @@ pub(super) struct Item {
     pub name: String,
     /// The schema that its name can be qualified by, if it is a relation without an alias.
     pub schema: Option<Oid>,
+    /// The location of its [`super::Mention`], if those are being gathered.
+    pub source: Option<usize>,
     pub columns: Vec<Output>,
     /// Columns that `*` leaves out.
     pub hidden: Vec<Output>,
@@ -312,7 +316,7 @@ impl Binder<'_> {
     }
 
     fn whole_row(&mut self, qualifier: &[&str], location: i32) -> Result<Output> {
-        self.mention_row(location, true);
+        self.mention_row(location, qualifier);
         match self.scope().clause {
             Clause::Generated => {
                 let message = "cannot use whole-row variable in column generation expression";
@@ -379,10 +383,15 @@ impl Binder<'_> {
         }
     }
 
-    /// The columns of the relation whose whole row has these very names.
-    pub(super) fn declared_columns_of(&self, names: &FieldNames) -> Option<Vec<Output>> {
+    /// The `source` and the columns of the relation whose whole row has these very names.
+    pub(super) fn declared_columns_of(
+        &self,
+        names: &FieldNames,
+    ) -> Option<(Option<usize>, Vec<Output>)> {
         self.scopes.iter().flat_map(|scope| &scope.items).find_map(|item| match &item.row_type {
-            RowType::Declared(row) if Arc::ptr_eq(&row.names, names) => Some(row.columns.clone()),
+            RowType::Declared(row) if Arc::ptr_eq(&row.names, names) => {
+                Some((item.source, row.columns.clone()))
+            }
             _ => None,
         })
     }

@@ -50,6 +50,8 @@ impl Binder<'_> {
                 binder.with_queries(select.with_clause.as_ref(), select, is_top)?;
                 binder.scope_mut().matches_keys =
                     !(select.group_clause.is_empty() && select.distinct_clause.is_empty());
+                binder.scope_mut().has_grouping_sets =
+                    each!(GroupingSet in select.group_clause).next().is_some();
                 let (relation, outputs) = binder.body(select)?;
                 Ok(binder.clauses(select, relation, outputs)?.after(binder.take_round()))
             })

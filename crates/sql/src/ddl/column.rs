@@ -192,6 +192,13 @@ pub fn append(table: &mut Table, name: &str, ty: Type, typmod: Typmod) -> Result
     Ok(table.columns.len() - 1)
 }
 
+/// Adds a column that is to hold the values of `expr`.
+pub fn append_for(table: &mut Table, name: &str, expr: &Expr) -> Result<()> {
+    let position = append(table, name, expr.ty, expr.typmod)?;
+    table.columns[position].collation = expr.collation.is_c().then(|| "C".to_owned());
+    Ok(())
+}
+
 pub fn admit_column_name(table: &Table, name: &str) -> Result<()> {
     let message = if table.position_of(name).is_some() {
         format!("column \"{name}\" of relation \"{}\" already exists", table.name)

@@ -13,6 +13,7 @@ use crate::catalog::{
     Catalog, ColumnDefault, Entry, Formula, IndexPart, Oid, PartSource, Relation, Table, View,
 };
 use crate::system::Names;
+use crate::system::spelling::relations_in;
 
 /// Something that can be dropped. The parts of a table come with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,6 +92,9 @@ impl Object {
             }
             Object::Default(..) | Object::Check(..) | Object::ForeignKey(..) => {}
         }
+        if let Object::Table(oid) | Object::View(oid) | Object::Sequence(oid) = self {
+            users.extend(formulas_naming(catalog, oid));
+        }
         let parts = parts.into_iter().map(|part| (part, Bond::Part));
         parts.chain(users.into_iter().map(|user| (user, Bond::User))).collect()
     }
@@ -130,6 +134,25 @@ fn users_of_sequence(catalog: &Catalog, oid: Oid) -> Vec<Object> {
     for table in catalog.tables() {
         let drawing = table.columns.iter().filter(|column| column.sequences().contains(&oid));
         users.extend(drawing.map(|column| Object::Default(table.oid, column.id)));
+    }
+    users
+}
+
+/// The defaults and checks of other tables that name a relation, as in `'audit'::regclass`.
+fn formulas_naming(catalog: &Catalog, oid: Oid) -> Vec<Object> {
+    let (names, literal) = (Names::of_stored_text(catalog, &[]), format!("'{}'", oid.0));
+    let mut users = Vec::new();
+    for table in catalog.tables().filter(|table| table.oid != oid) {
+        let names_it = |formula: &Formula, bare| {
+            formula.sql.contains(&literal)
+                && relations_in(names, table, formula, bare).contains(&oid)
+        };
+        let defaulted = table.columns.iter().filter(|column| {
+            matches!(&column.default, Some(ColumnDefault::Expression(it)) if names_it(it, column.ty))
+        });
+        users.extend(defaulted.map(|column| Object::Default(table.oid, column.id)));
+        let checks = table.checks.iter().filter(|check| names_it(&check.condition, Type::Bool));
+        users.extend(checks.map(|check| Object::Check(table.oid, check.oid)));
     }
     users
 }

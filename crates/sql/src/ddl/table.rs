@@ -204,9 +204,7 @@ impl Editor<'_, '_> {
         }
         for (place, output) in query.outputs.iter().enumerate() {
             let name = names.get(place).copied().unwrap_or(&output.name);
-            self.change_table(oid, |t| {
-                column::append(t, name, output.expr.ty, output.expr.typmod)
-            })?;
+            self.change_table(oid, |table| column::append_for(table, name, &output.expr))?;
         }
         if into.skip_data {
             return Ok(None);

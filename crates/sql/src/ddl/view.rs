@@ -6,7 +6,7 @@ use rookery_kv::ColumnId;
 use rookery_syntax::ast::{self, ViewCheckOption};
 use rookery_value::{Error, Result, SqlState, Type, Value};
 
-use super::column::{admit_column_type, append};
+use super::column::{admit_column_type, append_for};
 use super::drop::require_kind;
 use super::editor::Editor;
 use super::table::admit_destination;
@@ -97,8 +97,8 @@ impl Editor<'_, '_> {
         let Some(oid) = self.new_table(name, if_not_exists, into.on_commit())? else {
             return Ok(None);
         };
-        for column in &columns {
-            self.change_table(oid, |table| append(table, &column.name, column.ty, column.typmod))?;
+        for (column, output) in columns.iter().zip(&query.outputs) {
+            self.change_table(oid, |table| append_for(table, &column.name, &output.expr))?;
         }
         let view = Arc::new(self.define_view(
             oid,

@@ -143,7 +143,7 @@ fn parts_depend(
         depend(default, (PG_CLASS, table.oid, number(column.id)), kind);
         let named = match &column.default {
             Some(ColumnDefault::Expression(formula) | ColumnDefault::Generated(formula)) => {
-                relations_in(context, table, formula, column.ty)
+                relations_in(context.names(), table, formula, column.ty)
             }
             _ => Vec::new(),
         };
@@ -157,7 +157,7 @@ fn parts_depend(
             .into_iter()
             .for_each(|id| depend(own, (PG_CLASS, table.oid, number(id)), "a"));
         if let Constraint::Check(check) = constraint {
-            let named = relations_in(context, table, &check.condition, Type::Bool);
+            let named = relations_in(context.names(), table, &check.condition, Type::Bool);
             named.into_iter().for_each(|oid| depend(own, (PG_CLASS, oid, 0), "n"));
         }
         if let Constraint::Foreign(key) = constraint {

@@ -17,7 +17,7 @@ use rookery_syntax::ast::{
 use rookery_value::cast;
 use rookery_value::{Error, Result, Type, Typmod};
 
-use super::is_named;
+use super::{Names, is_named};
 use crate::Context;
 use crate::bind::{Binder, Bound, Clause};
 use crate::catalog::{Formula, Oid, Relation, Table};
@@ -60,8 +60,8 @@ pub fn typed(context: &Context<'_>, table: &Arc<Table>, sql: &str, bare: (Type, 
 }
 
 /// The relations that a formula of `table` names, as in `'audit'::regclass`.
-pub(super) fn relations_in(
-    context: &Context<'_>,
+pub fn relations_in(
+    names: Names<'_, '_>,
     table: &Arc<Table>,
     formula: &Formula,
     bare: Type,
@@ -71,14 +71,22 @@ pub(super) fn relations_in(
     if !formula.sql.split('\'').any(is_oid) {
         return Vec::new();
     }
-    let subject = Subject { context, table: Some(table), bare: (bare, Typmod::NONE) };
-    let bound = formula::parse_expression(&formula.sql).and_then(|node| subject.bind(&node));
-    let literals = bound.map(|(_, bound)| bound.relative_literals).unwrap_or_default();
+    let bind = |node| {
+        let mut binder = Binder::new(names, &[]);
+        binder.add_table(table, None);
+        let expr = binder.expr(&node, Clause::Check)?;
+        if expr.ty == Type::Unknown {
+            binder.convert_with(expr, bare, Typmod::NONE)?;
+        }
+        binder.finish()
+    };
+    let bound = formula::parse_expression(&formula.sql).and_then(bind);
+    let literals = bound.map(|bound| bound.relative_literals).unwrap_or_default();
     let oids = literals.into_iter().filter_map(|(_, literal)| match literal.kind {
         Kind::Constant(value) if literal.ty == Type::Regclass => Some(Oid(value.as_int()? as u32)),
         _ => None,
     });
-    oids.filter(|&oid| context.catalog().relation(oid).is_some()).collect()
+    oids.filter(|&oid| names.catalog.relation(oid).is_some()).collect()
 }
 
 /// Puts names in place of the oids that stand for relations and their kin in stored SQL. `literals`

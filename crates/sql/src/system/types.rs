@@ -104,6 +104,7 @@ impl<'a> Names<'a, '_> {
 
     /// [`Names::type_at`], for a statement that alters or drops it.
     pub fn require_enumeration(self, path: &[&str]) -> Result<&'a Enumeration> {
+        self.refuse_other_database(path)?;
         let found = self.type_at(path).filter(|ty| !ty.is_array());
         found.and_then(|ty| self.catalog.enumeration(ty)).ok_or_else(|| match path {
             [name] | ["pg_catalog", name] if let Some(ty) = Type::from_name(name) => {

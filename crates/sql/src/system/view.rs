@@ -17,27 +17,26 @@ use super::class::{Class, Names};
 use super::definition::list;
 use super::spelling::name_oids;
 use crate::Context;
-use crate::bind::{Binder, Mention};
-use crate::catalog::{Oid, Relation, View, ViewSource, unaliased};
+use crate::bind::{Binder, Mention, Spread};
+use crate::catalog::{Relation, View, ViewSource};
 use crate::ddl::formula::{self, dotted_name_at};
 use crate::tree::{self, each};
 
 /// How a source gets the columns that it had.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Means {
+    /// Except for the few sources whose columns are counted by their places.
     Aliases,
-    /// For the few texts that count columns by their places.
+    /// For a text with a `*` that cannot be written out, as when two columns have one name.
     Subquery,
 }
 
 pub fn restated(context: &Context<'_>, view: &View) -> Result<String> {
     let mentions = Binder::new(context.names(), &[]).mentions(view)?;
-    let is_positional = mentions.values().any(|mention| matches!(mention, Mention::Positional));
     let restate =
         |means| Restater { names: context.names(), view, means, mentions: &mentions }.text();
     let attempt = |means| finished(context, view, restate(means)?);
-    let first = if is_positional { Means::Subquery } else { Means::Aliases };
-    attempt(first).or_else(|_| attempt(Means::Subquery)).map_err(|error| {
+    attempt(Means::Aliases).or_else(|_| attempt(Means::Subquery)).map_err(|error| {
         Error::unsupported(format!("restating the view \"{}\" ({})", view.name, error.message))
     })
 }
@@ -49,17 +48,41 @@ struct Restater<'a> {
     mentions: &'a BTreeMap<usize, Mention>,
 }
 
+/// What takes the place of `table`, and of `schema.table`, in a reference to a source.
+struct Qualifier {
+    short: String,
+    long: String,
+}
+
 impl Restater<'_> {
     fn text(&self) -> Result<String> {
         let (view, mut sql) = (self.view, self.view.sql.clone());
         let (mut taken, mut edits) = (self.words(), Vec::<(Range<usize>, String)>::new());
-        let mut aliased = BTreeSet::new();
+        let mut qualifiers = BTreeMap::new();
         for (&start, mention) in self.mentions {
-            if let Mention::Source { oid, alias, columns } = mention {
-                let (name, suffix) = self.source(*oid, alias.as_deref(), columns, &mut taken)?;
-                aliased.extend((alias.is_none() && !suffix.is_empty()).then_some(*oid));
-                edits.push((source_at(&sql, start, alias.is_some()), name + &suffix));
-            }
+            let Mention::Source { oid, alias, columns, is_positional } = mention else { continue };
+            let relation = tree::given(self.names.catalog.relation(*oid))?;
+            let old = tree::given(view.sources.iter().find(|source| source.oid == *oid))?;
+            let means = if *is_positional { Means::Subquery } else { self.means };
+            let (name, aliases) = self.source(start, old, columns, means, &mut taken)?;
+            let is_changed = aliases.is_some() || relation.name() != old.name;
+            // An alias cannot be qualified, so one that stands for `schema.table` must be unlike any other.
+            let called = match alias {
+                Some(alias) => Some(alias.clone()),
+                None if self.has_namesake(old) || is_changed && self.is_qualified(start) => {
+                    Some(unused("source", &mut taken)?)
+                }
+                None => is_changed.then(|| old.name.clone()),
+            };
+            let short = quote_identifier(called.as_ref().unwrap_or(&old.name)).into_owned();
+            let (text, long) = match called {
+                Some(_) => {
+                    (format!("{name} {short}{}", aliases.unwrap_or_default()), short.clone())
+                }
+                None => (name, self.names.qualified(Class::Own(relation))),
+            };
+            edits.push((source_at(&sql, start, alias.is_some()), text));
+            qualifiers.insert(start, Qualifier { short, long });
         }
         let has_grown = view.sources.iter().any(|source| {
             let is_new =
@@ -70,22 +93,21 @@ impl Restater<'_> {
                 .is_some_and(|it| columns_of(it).iter().any(is_new))
         });
         for (&start, mention) in self.mentions {
-            let Mention::Reference { path, stands_for, .. } = mention else { continue };
-            let place = dotted_name_at(&sql, start);
-            let is_star = sql[place.end..].starts_with('*')
-                && (place.is_empty() || sql[..place.end].ends_with('.'));
-            match (stands_for, &path[..]) {
-                (Some(columns), _) if has_grown && self.means == Means::Aliases => {
-                    edits.push((start..place.end + "*".len(), columns.join(", ")));
-                }
-                (_, [.., schema, table]) if is_star => {
-                    edits.extend(self.qualifier(schema, table, &aliased).map(|it| (place, it)));
-                }
-                (_, [.., schema, table, column]) => {
-                    let qualifier = self.qualifier(schema, table, &aliased);
-                    edits.extend(qualifier.map(|it| (place, it + &quote_identifier(column))));
-                }
-                _ => {}
+            let Mention::Reference { path, source, stands_for, .. } = mention else { continue };
+            if let Some(spread) =
+                stands_for.as_ref().filter(|_| has_grown && self.means == Means::Aliases)
+            {
+                let written = spread.iter().map(|one| match one {
+                    Spread::OfSource(source, column) => {
+                        format!("{}.{column}", qualifiers[source].short)
+                    }
+                    Spread::Text(text) => text.clone(),
+                });
+                let end = dotted_name_at(&sql, start).end + "*".len();
+                edits.push((start..end, Vec::from_iter(written).join(", ")));
+            } else if let Some(Qualifier { short, long }) = source.map(|it| &qualifiers[&it]) {
+                let (place, parts) = self.qualifier_at(start, path);
+                edits.push((place, if parts == 1 { short } else { long }.clone()));
             }
         }
         edits.sort_by_key(|edit| edit.0.start);
@@ -93,14 +115,32 @@ impl Restater<'_> {
         Ok(sql)
     }
 
-    /// What `schema.table.` has become.
-    fn qualifier(&self, schema: &str, table: &str, aliased: &BTreeSet<Oid>) -> Option<String> {
-        let schema = unaliased(&self.view.search_path, schema);
-        let source = self.view.sources.iter().find(|it| it.schema == schema && it.name == table)?;
-        Some(match aliased.contains(&source.oid) {
-            true => format!("{}.", quote_identifier(table)),
-            false => format!("{}.", self.names.qualified(self.names.class(source.oid)?)),
+    /// The extent of what names a source in the reference at `start`, and how many parts that has.
+    fn qualifier_at(&self, start: usize, path: &[String]) -> (Range<usize>, usize) {
+        let sql = &self.view.sql;
+        let end = dotted_name_at(sql, start).end;
+        match path {
+            _ if sql[..end].ends_with('.') => (start..end - ".".len(), path.len()),
+            [qualifier @ .., _] if !qualifier.is_empty() => {
+                let quotes = |text: &str| text.matches('"').count();
+                let mut dots = sql[start..end].rmatch_indices('.').map(|dot| start + dot.0);
+                let last = dots.find(|&dot| quotes(&sql[dot..end]).is_multiple_of(2));
+                (start..last.unwrap_or(end), qualifier.len())
+            }
+            _ => (start..end, 1),
+        }
+    }
+
+    /// Whether a reference names the source at `location` with its schema.
+    fn is_qualified(&self, location: usize) -> bool {
+        self.mentions.iter().any(|(&start, mention)| {
+            matches!(mention, Mention::Reference { path, source, .. }
+                if *source == Some(location) && self.qualifier_at(start, path).1 > 1)
         })
+    }
+
+    fn has_namesake(&self, source: &ViewSource) -> bool {
+        self.view.sources.iter().any(|other| other.name == source.name && other.oid != source.oid)
     }
 
     /// The names that a new column must not have, lest it be taken for something that the text means.
@@ -110,32 +150,28 @@ impl Restater<'_> {
         words.map(String::from).chain(columns.map(|column| column.1.clone())).collect()
     }
 
-    /// What to select from in place of a source, and its alias if it needs one. `then` has what this
-    /// mention of it calls its columns.
+    /// What to select from in place of the source at `location`, and, if that needs an alias, what must
+    /// follow the alias. `then` has what this mention of it calls its columns.
     fn source(
         &self,
-        oid: Oid,
-        alias: Option<&str>,
+        location: usize,
+        ViewSource { oid, columns: ids, .. }: &ViewSource,
         then: &[String],
+        means: Means,
         taken: &mut BTreeSet<String>,
-    ) -> Result<(String, String)> {
-        let relation = tree::given(self.names.catalog.relation(oid))?;
-        let ViewSource { name: old_name, columns: ids, .. } =
-            tree::given(self.view.sources.iter().find(|source| source.oid == oid))?;
+    ) -> Result<(String, Option<String>)> {
+        let relation = tree::given(self.names.catalog.relation(*oid))?;
         // A WITH query of the same name would hide it.
         let name = match self.view.sql.contains("WITH ") {
             true => self.names.qualified(Class::Own(relation)),
             false => self.names.shortest(Class::Own(relation)),
         };
-        let (now, called) = (columns_of(relation), quote_identifier(alias.unwrap_or(old_name)));
+        let now = columns_of(relation);
         let then: BTreeMap<_, _> = ids.iter().map(|column| column.0).zip(then).collect();
-        if self.means == Means::Subquery
+        if means == Means::Subquery
             && !now.iter().copied().eq(then.iter().map(|it| (*it.0, &***it.1)))
         {
-            let is_its_row = |mention: &Mention| {
-                matches!(mention, Mention::Reference { path, is_row: true, .. }
-                    if path.last().is_some_and(|last| last == alias.unwrap_or(old_name)))
-            };
+            let is_its_row = |mention: &Mention| matches!(mention, Mention::Reference { source, is_row: true, .. } if *source == Some(location));
             if self.mentions.values().any(is_its_row) {
                 return Err(Error::internal("a whole row would lack its newer columns"));
             }
@@ -145,7 +181,7 @@ impl Restater<'_> {
                 format!("{value} AS {}", quote_identifier(then))
             });
             let columns = columns.collect::<Vec<_>>().join(", ");
-            return Ok((format!("(SELECT {columns} FROM {name})"), format!(" {called}")));
+            return Ok((format!("(SELECT {columns} FROM {name})"), Some(String::new())));
         }
         let is_natural = self.view.sql.contains("NATURAL ");
         let mut wanted = Vec::new();
@@ -154,21 +190,17 @@ impl Restater<'_> {
             wanted.push(match then.get(&id) {
                 Some(then) => then.to_string(),
                 None if is_harmless => own.to_owned(),
-                None => {
-                    let mut names = (taken.len()..).map(|number| format!("unused_{number}"));
-                    tree::given(names.find(|name| taken.insert(name.clone())))?
-                }
+                None => unused("unused", taken)?,
             });
         }
         let listed = now.iter().zip(&wanted).rposition(|(now, wanted)| now.1 != wanted);
-        Ok(match listed {
-            Some(last) => {
-                (name, format!(" {called}({})", list(wanted[..=last].iter().map(|it| &**it))))
-            }
-            None if alias.is_some() || relation.name() != old_name => (name, format!(" {called}")),
-            None => (name, String::new()),
-        })
+        Ok((name, listed.map(|last| format!("({})", list(wanted[..=last].iter().map(|it| &**it))))))
     }
+}
+
+fn unused(prefix: &str, taken: &mut BTreeSet<String>) -> Result<String> {
+    let mut names = (taken.len()..).map(|number| format!("{prefix}_{number}"));
+    tree::given(names.find(|name| taken.insert(name.clone())))
 }
 
 fn is_of_word(character: char) -> bool {

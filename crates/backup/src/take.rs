@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join};
 use rookery_coordinator::{Export, Inventory};
 use rookery_kv::{IndexId, KeyRange, Pair};
-use rookery_layout::{PartitionId, Quota};
+use rookery_layout::{Layout, PartitionId, Quota};
 use rookery_runtime::UnixMicros;
 use rookery_transaction::Leader;
 use serde::{Deserialize, Serialize};
@@ -128,7 +128,7 @@ impl Backups {
             database: order.series.database.clone(),
             quota: order.quota,
             taken_at,
-            used_bytes: inventories.iter().map(|(_, it)| it.used_bytes).sum(),
+            used_bytes: counted_bytes(&export.layout, &inventories),
             layout: (*export.layout).clone(),
             parts,
             last_id: export.id,
@@ -166,6 +166,14 @@ impl Backups {
         }
         Ok(chunks)
     }
+}
+
+/// What counts against the tenant's size, in which a copied index is only once.
+fn counted_bytes(layout: &Layout, inventories: &[(PartitionId, Inventory)]) -> u64 {
+    let others = inventories.iter().filter(|(partition, _)| *partition != layout.home());
+    let copies = others.flat_map(|(_, it)| &it.sizes).filter(|it| layout.is_copied(*it.0));
+    let copied_bytes: u64 = copies.map(|(_, size)| size.bytes.max(0) as u64).sum();
+    inventories.iter().map(|(_, it)| it.used_bytes).sum::<u64>() - copied_bytes
 }
 
 /// What is left to read of one index at one partition.

@@ -5,9 +5,10 @@
 //! with one partition just keeps a view. A split one pays for a `snapshot`: its writers pause once,
 //! for about one commit.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rookery_kv::{self as kv, IndexId, KeyRange, Pair};
+use rookery_kv::{self as kv, IndexId, IndexSize, KeyRange, Pair};
 use rookery_layout::{Layout, PartitionId};
 use rookery_transaction::{Leader, LocalTransaction};
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,7 @@ pub struct Inventory {
     /// The tenant's tables and indexes that may have rows there, and their overflow indexes.
     pub indexes: Vec<IndexId>,
     pub used_bytes: u64,
+    pub sizes: BTreeMap<IndexId, IndexSize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,9 +94,11 @@ impl Ask {
         let Ask::Rows(index, mut range) = self else {
             let state = at.viewed_state()?;
             let (revision, used_bytes) = (state.revision, state.used_bytes());
-            let named = state.index_sizes().into_keys().flat_map(|it| [it, it.overflow()]);
+            let sizes = state.index_sizes();
+            let named = sizes.keys().flat_map(|&it| [it, it.overflow()]);
             let indexes = named.filter(|it| state.sizes.contains_key(it)).collect();
-            return Ok(Answer::Inventory(Box::new(Inventory { revision, indexes, used_bytes })));
+            let inventory = Inventory { revision, indexes, used_bytes, sizes };
+            return Ok(Answer::Inventory(Box::new(inventory)));
         };
         let began = coordinator.env.now();
         let rows = at.export(index, &mut range).await?;

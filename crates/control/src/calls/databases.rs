@@ -221,7 +221,7 @@ impl Control {
         let report = self.report(record).await.ok_or_else(|| leaderless(record.home().id))?;
         let mut used_bytes = 0;
         for (id, seen) in report.partitions {
-            used_bytes += seen.ok_or_else(|| leaderless(id))?.1.used_bytes;
+            used_bytes += seen.ok_or_else(|| leaderless(id))?.1.counted_bytes;
         }
         if size_bytes < used_bytes {
             let used = ByteSize(used_bytes).display().si();

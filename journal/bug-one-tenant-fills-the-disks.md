@@ -17,3 +17,7 @@ that something else has filled. The log is sized by its disk.
 **Cost.** Up to 2 GiB of a large disk, and over half of a very small one, cannot be filled with rows. One full follower stops the growth of all its
 partitions, though a majority has room. A new kind of message, every ten seconds on an ample disk. Speed was not measured; on ample disks a small
 commit reads one atomic more.
+
+**Still open.** On the disks of 100 MB of `make siege-of-disks`, no node ends, but the small neighbour gets 53100 for a fraction of a second in
+some trials, so that target fails. The measured room seems to dip by more than the 12 MiB that are lent to small partitions; why is not known.
+One cause was found and removed: the store allocated each new file's greatest size ahead.

@@ -77,7 +77,8 @@ impl Office {
     ) -> Result<Option<Vec<Change>>> {
         let (health, mut latest) = (self.agent().health(Default::default()), None);
         awaited.retain(|node| health(node.id) != Health::Forgotten);
-        for node in self.agent().mates() {
+        // One that had no cell when it was linked may mirror another directory by now.
+        for node in self.agent().mates().into_iter().filter(|node| node.cell == Some(self.cell())) {
             let request = agent::Request::Mirror { beyond };
             let Ok(copy) = agent::ask(self.cluster(), &node, &request, PATIENCE).await else {
                 continue;

@@ -189,6 +189,8 @@ fn a_salvaged_directory_takes_what_it_missed_from_the_mirrors() {
         for credentials in &logins {
             scene.check_login(credentials).await;
         }
+        // A merge is refused while the replicas of the forgotten nodes are being rebuilt.
+        scene.fleet.insist("repair", || scene.fleet.stack.repair(&scene.fleet, 0)).await;
         scene.split(1).await;
         scene.fleet.outside.sleep(RETIREMENT).await;
         scene.check_rows().await;

@@ -40,7 +40,7 @@ took part in it. We found no way round that. What holds is that the partition wa
 cut off at the same moment, A and B commit, all lose power, and A and B are put back to those copies. Every bit that any node can read is the same in both.
 The first must serve without a person, or no power cut could be survived, so the second does too. Only a record outside all three machines could tell them apart,
 and it would have to be written before each commit is acknowledged: a fourth replica. The argument needs *no* trace, so it now covers much less: a machine
-that stayed on, a copied file, or a pulse that C heard after the copy each make the partition wait. If the sound disk turns up after such a loss, its entries may have
+that stayed on, a copied file, or a pulse that C heard after the copy and still remembers each make the partition wait. If the sound disk turns up after such a loss, its entries may have
 the same terms as their successors, and the replicas then differ unnoticed. Empty it instead.
 
 ## Not built
@@ -49,6 +49,7 @@ the same terms as their successors, and the replicas then differ unnoticed. Empt
   meanwhile is set aside.
 - A proof can be stale: if the node ran on another machine meanwhile, and comes back to the first on a snapshot from the moment that it left. Only its
   peers' memory shows that. A snapshot of a machine's memory is a run that was frozen, and is refused as one.
+- The stamps that a node hears reach its disk only when some peer restarts, so its own restart forgets the latest. The model found that.
 - Two processes of one node that both stay linked take turns, and neither is `up` for long. Their logs say so, and no alert does.
 - A partition's log is kept for a follower only up to the partition's size, and to 4 GiB. If more is logged while a snapshot is copied, it starts again.
 

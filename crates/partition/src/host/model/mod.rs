@@ -281,7 +281,7 @@ fn model_of_two_disks_that_are_seen_to_be_old() {
     check(Bounds { opening: OPENING, ..large }, large);
 }
 
-/// Nothing but the third node's memory shows that they are old.
+/// Nothing but the third node's memory shows that they are old. If that restarts too, no trace is left.
 #[test]
 fn model_of_two_snapshots_that_a_peer_has_seen_overtaken() {
     const OPENING: &[Step] = &[
@@ -294,7 +294,7 @@ fn model_of_two_snapshots_that_a_peer_has_seen_overtaken() {
     ];
     let budget = Budget { writes: 2, old_disks: 2, ..NONE };
     let small = Bounds { opening: OPENING, has_losses_at_once: true, budget, ..THREE };
-    check(small, Bounds { budget: Budget { restarts: 2, ..budget }, ..small });
+    check(small, Bounds { terms: 2, ..small });
 }
 
 #[test]

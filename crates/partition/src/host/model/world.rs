@@ -22,6 +22,8 @@ const TICK: Duration = Duration::from_millis(450);
 const QUIET_TICKS: u32 = 8;
 /// A run that has not ended by then never will.
 const TICKS_MAX: u32 = 200;
+/// Nor will an exchange of this many envelopes within one tick.
+const DELIVERIES_MAX: u32 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Violation {
@@ -456,11 +458,14 @@ impl World {
     }
 
     fn deliver(&mut self, run: &mut Run) {
-        while let Some((from, to, envelope)) = run.in_flight.pop_front() {
+        for _ in 0..DELIVERIES_MAX {
+            let Some((from, to, envelope)) = run.in_flight.pop_front() else { return };
             if let Some(machine) = run.among.iter().find(|&it| self.machine(it).node() == to) {
                 self.tell(machine, Event::Received { from, envelope }, run);
             }
         }
+        run.in_flight.clear();
+        self.violation.get_or_insert(Violation::Livelock);
     }
 
     fn tell(&mut self, machine: MachineId, event: Event, run: &mut Run) {

@@ -11,3 +11,6 @@ a second.
 **Test.** `a_copy_that_times_out_as_it_begins_is_ready_once`.
 
 **Cost.** None.
+
+**Attacked.** An independent review sent COPY in random pipelines amid cancels and timeouts, and checked that the connections stayed in
+step. They did. A Sync in a later packet was only read.

@@ -14,3 +14,6 @@ backlog against the savepoints that it has, and ends the transaction if they dis
 
 **Cost.** A block that only read, and whose COMMIT comes in one pipeline with over 4 kB of rows, takes one more round trip, as one that
 wrote always did.
+
+**Attacked.** An independent review read it, and mixed replies of up to 800 kB with COMMIT, savepoints, cancels and timeouts at random on
+real nodes. No backlog disagreed with its leader, and no node ended.

@@ -17,7 +17,13 @@ whose parent is gone.
 
 **Test.** `a_panic_anywhere_in_a_tenants_work_ends_only_its_transaction_and_the_outcome_is_true` plants a panic at each reading of a clock
 in turn, in whole and split tenants. `a_panic_is_contained_unless_shared_state_was_being_changed`. Otherwise the simulator contains no
-panic, so that none can pass for an error.
+panic, so that none can pass for an error. `an_eviction_anywhere_in_a_tenants_work_leaves_no_lock_and_the_outcome_is_true` does the same with evictions.
 
 **Cost.** A thread-local count at each of those locks; not measured. `kv::Error` has two more variants. A panic under such a lock inside a
-statement now ends the node, where it used to go on with whatever it had left, and the gateway cannot tell that from any other death.
+statement now ends the node, where it used to go on with whatever it had left. It [warns the gateways](bug-fatal-panic-is-sent-on.md) first.
+
+**Attacked.** An independent review read the code under the gateway's and the backend's locks, and sent real nodes about 70,000 random
+requests: pipelines and savepoints amid cancels and timeouts, and extreme values for ranges, sequences, ids and keys, whole and split. None
+panicked. In two thirds of them the build also reported any interruption that unwound past such a lock, and none did. It mended the
+[resending of a fatal step](bug-fatal-panic-is-sent-on.md), and made the test of evictions fail without the budget at other partitions.
+`Remote::abandon` was only read.

@@ -13,3 +13,8 @@ TEMP` commits only if it is the last.
 **Test.** The end of the story `tests/protocol/pipelines`.
 
 **Cost.** None.
+
+**Attacked.** An independent review ran about 1,500 random scripts of pipelines, savepoints, portals, cursors, COPY, temporary tables and
+advisory locks, on whole and split databases beside PostgreSQL 15. No difference that it found was in a row. `DISCARD ALL` in the middle of a
+pipeline is still accepted where PostgreSQL refuses it, and commits nothing. By reading, it found that a later fix could [silence a
+pipeline's COMMIT](bug-portal-silences-a-commit.md).

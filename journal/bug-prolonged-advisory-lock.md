@@ -11,3 +11,7 @@ ends the transaction with 40001.
 **Test.** `a_transaction_does_not_commit_under_a_prolonged_lock_that_it_has_lost`, and the story `tests/protocol/sessions`.
 
 **Cost.** A round of confirmation after each step of such a transaction; not measured.
+
+**Attacked.** An independent review read the changes of mode, mixed shared and exclusive requests of both kinds at random beside PostgreSQL
+15, without faults, and prolonged thousands of keys in one transaction, which ends in 40001 at the database's limit of open transactions. No
+lock was lost or left.

@@ -14,3 +14,7 @@ Layers are folded from the bottom up, and the smaller map is moved into the larg
 `folding_layers_gives_what_writing_to_one_would_whichever_is_larger`.
 
 **Cost.** None known; not measured.
+
+**Attacked.** An independent review alternated SAVEPOINT and INSERT under deferred checks on a node of 512 MiB, which got 53200 at about
+6,000. It then went on making savepoints after that error, each of which still adds a copy: the transaction was rolled back some 400 later.
+The node peaked at 461 MiB, and no request took over 0.3 s.

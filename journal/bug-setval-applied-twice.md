@@ -13,3 +13,6 @@ names. If a view or a default hides the call, the leader refuses before making i
 
 **Cost.** Such a statement now shows its client a 40001 or 40P01 that used to be retried, and is not redirected to a better anchor. A hidden
 call costs a round trip. `Step` has a new field.
+
+**Attacked.** An independent review read each path on which a step is sent again (a retry, another anchor, a prelude, the rest of a
+pipeline, a portal that is opened), and found none that repeats the call. It ran no further failover.

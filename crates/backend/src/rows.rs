@@ -41,7 +41,7 @@ impl Portal {
         let Some(finished) = &mut self.finished else { return self.rows.next(sql).await };
         match finished.pop().await? {
             None => self.failure.take().map_or(Ok(None), Err),
-            row => Ok(row),
+            Some(mut row) => Box::pin(self.rows.complete(&mut row, sql)).await.map(|()| Some(row)),
         }
     }
 }
@@ -117,8 +117,9 @@ impl Worker<'_, '_, '_> {
     }
 
     /// A portal shows the database as it was when it opened, so it must have read all that it will
-    /// read before its own transaction writes again. A row that fails, or that would have a side
-    /// effect, ends it, and only a client that fetches so far hears of that.
+    /// read before its own transaction writes again. The effects of its select list wait for their
+    /// rows to be fetched. A row that fails, or that cannot be found without a side effect, ends it,
+    /// and only a client that fetches so far hears of that.
     pub async fn finish_portals(&mut self) -> Result<()> {
         let ids: Vec<_> = self.open.portals.keys().copied().collect();
         for id in ids {
@@ -127,7 +128,7 @@ impl Worker<'_, '_, '_> {
                 let mut finished = sql::SpillQueue::default();
                 self.session.is_reading_ahead = true;
                 portal.failure = loop {
-                    match portal.rows.next(&mut self.sql().0).await {
+                    match portal.rows.next_partial(&mut self.sql().0).await {
                         Ok(Some(row)) => finished.push(&row, &mut self.sql().0).await?,
                         Ok(None) => break None,
                         Err(error) if sql::may_show_catalog(&error) => break Some(error),

@@ -210,8 +210,8 @@ impl rookery_sql::Session for Session<'_, '_> {
         self.keeper.repetition.bar()
     }
 
+    /// Allowed while reading ahead: like a row's lock, this one ends with the transaction.
     fn prolong(&mut self, lock: AdvisoryLock) -> Result<bool> {
-        self.refuse_if_reading_ahead()?;
         self.keeper.prolong(lock)
     }
 }

@@ -10,6 +10,7 @@
 //!     the transaction, so nothing that it has seen can change.
 //!     One that was lost with its leader is sent again once, marked, and gets a small budget.
 //!     One that panicked is not sent again, nor is one that may have done what no rollback undoes.
+//!     Nor is one that was under way when a node said that a panic was ending it: it may be the cause.
 //! O6. A request is never abandoned. To stop a step, the leader is asked to, and its answer awaited.
 //! O7. A node that is cut off from the replicas still tries once, since it may be mistaken, but then
 //!     keeps nobody waiting: neither O3's half minute nor O5's retries apply.
@@ -203,11 +204,14 @@ impl Remote {
             }
         }
         let (mut give_up, mut pause) = (None, Duration::ZERO);
+        let fatal_panics = self.gateway.roster.fatal_panics();
         loop {
             self.follow_tenant()?;
             let mut reply = self.attempt(&mut step, ending, watch, client.as_deref_mut()).await;
             self.learn(&step, &mut reply);
-            let may_retry = transaction.is_none() && !reply.effects.refused;
+            let may_retry = transaction.is_none()
+                && !reply.effects.refused
+                && fatal_panics == self.gateway.roster.fatal_panics();
             if !may_retry || !reply.result.as_ref().is_err_and(is_retryable) {
                 self.extend_prelude(&step, &reply);
                 return Ok(reply);
@@ -246,6 +250,7 @@ impl Remote {
             return Ok(None);
         };
         self.follow_tenant()?;
+        let fatal_panics = self.gateway.roster.fatal_panics();
         (self.state, self.anchor) = (State::Unbegun, anchor);
         (step.transaction, step.prelude) = (None, std::mem::take(&mut self.prelude));
         let mut reply = self.attempt(step, ending, watch, client.as_deref_mut()).await;
@@ -254,7 +259,9 @@ impl Remote {
             (self.anchor, step.loose) = (better, false);
             reply = self.attempt(step, ending, watch, client).await;
         }
-        if reply.result.as_ref().is_err_and(is_retryable) {
+        if reply.result.as_ref().is_err_and(is_retryable)
+            && fatal_panics == self.gateway.roster.fatal_panics()
+        {
             (self.state, self.anchor) = former;
             (step.transaction, step.prelude) = (Some(transaction), Vec::new());
             return Ok(None);

@@ -154,7 +154,9 @@ impl Session {
         let (answers, unvouched_parse) = (self.client.output.split(), self.unvouched_parse.take());
         let unnamed = self.statements.unnamed();
         // The unnamed portal was bound after these statements.
-        self.open_bound_portals(|name| !name.is_empty()).await?;
+        let opened = self.open_bound_portals(|name| !name.is_empty()).await;
+        // What came before them is still to be told, and may include a commit (PIPE-3).
+        opened.inspect_err(|_| self.resume_at(&pipeline.statements[0]))?;
         let (mut rest, mut portal) = (&pipeline.statements[..], None);
         while !rest.is_empty() {
             // The next Bind has closed it.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use rookery_backend::survey::{Interruption, SessionStatus};
 use rookery_budget::Budget;
 use rookery_control::{Connections, Tenants};
 use rookery_layout::TenantId;
-use rookery_runtime::panic::Mutex;
+use rookery_runtime::panic::{FATAL_PANIC, Mutex};
 use rookery_runtime::{
     Caller, CellId, NodeId, NodeInfo, Service, ServiceId, SharedNetwork, UnixMicros, format,
 };
@@ -40,6 +41,7 @@ pub struct Roster {
     sessions_max: usize,
     state: Mutex<State>,
     emptying: Notify,
+    fatal_panics: AtomicU64,
 }
 
 struct Entry {
@@ -129,6 +131,7 @@ impl Roster {
             sessions_max,
             state: Mutex::new(state),
             emptying: Notify::new(),
+            fatal_panics: AtomicU64::new(0),
         }
     }
 
@@ -166,6 +169,11 @@ impl Roster {
 
     pub fn sessions(&self) -> usize {
         self.state.lock().signals.len()
+    }
+
+    /// How many other nodes have said that a panic is ending them.
+    pub fn fatal_panics(&self) -> u64 {
+        self.fatal_panics.load(SeqCst)
     }
 
     pub fn statuses(&self, tenant: TenantId) -> Vec<SessionStatus> {
@@ -259,6 +267,12 @@ impl Service for Roster {
             Err(_) => false,
         };
         format::encode(&was_found).into()
+    }
+
+    fn receive(&self, _from: NodeId, message: Bytes) {
+        if message == FATAL_PANIC {
+            self.fatal_panics.fetch_add(1, SeqCst);
+        }
     }
 }
 

@@ -103,6 +103,12 @@ impl TcpNetwork {
         self.env.spawn(self.clone().watch_links());
     }
 
+    /// Sends a message over every link there is, near or far.
+    pub fn broadcast(&self, service: ServiceId, message: &Bytes) {
+        let peers = Vec::from_iter(self.peers.read().values().cloned());
+        peers.iter().for_each(|peer| peer.send(service, message.clone()));
+    }
+
     fn this(&self) -> Arc<TcpNetwork> {
         self.this.upgrade().expect("a network is only ever used through its Arc")
     }

@@ -2,9 +2,12 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::{env, fs};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, fs, panic, thread};
 
 use anyhow::{Context, Result};
+use rookery_runtime::panic::is_changing_shared_state;
 use rustix::fs::Mode;
 use tikv_jemallocator::Jemalloc;
 
@@ -12,6 +15,9 @@ use tikv_jemallocator::Jemalloc;
 /// RocksDB uses it too. `.cargo/config.toml` tunes it to hand freed memory back within seconds.
 pub type Allocator = rookery_budget::Allocator<Jemalloc>;
 pub const ALLOCATOR: Allocator = rookery_budget::Allocator(Jemalloc);
+
+/// How long a node that must end goes on, so that its links can send what they have queued.
+const WARNING_TIME: Duration = Duration::from_millis(200);
 
 /// Every client and every file of the store takes a descriptor.
 pub fn raise_open_file_limit() {
@@ -58,4 +64,49 @@ pub fn start_over() -> ! {
 /// Runs no destructors: RocksDB's would wait for its compactions, and nothing durable needs them.
 pub fn exit_at_once(status: i32) -> ! {
     signal_hook::low_level::exit(status)
+}
+
+/// Has a panic under a lock on shared state end the process without unwinding, so that the lock is
+/// never freed and nobody sees what is broken. `warn` runs first, on a thread of its own, since it
+/// may need that very lock.
+pub fn exit_at_fatal_panic(warn: impl Fn() + Send + Sync + 'static) {
+    let (report, warn) = (panic::take_hook(), Arc::new(warn));
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if is_changing_shared_state() {
+            let warn = warn.clone();
+            _ = thread::Builder::new().spawn(move || warn());
+            thread::sleep(WARNING_TIME);
+            exit_at_once(101);
+        }
+    }));
+}
+
+#[cfg(test)]
+mod tests {
+    use rookery_runtime::panic::Mutex;
+
+    use super::*;
+
+    /// It runs itself again, since the process ends.
+    #[test]
+    fn a_panic_under_a_shared_lock_ends_the_process_without_freeing_it() {
+        static SHARED: Mutex<()> = Mutex::new(());
+        if env::var_os("PLANTED_PANIC").is_some() {
+            exit_at_fatal_panic(|| drop(SHARED.lock()));
+            _ = panic::catch_unwind(|| panic!("under no lock"));
+            println!("outlived the first");
+            _ = panic::catch_unwind(|| {
+                let _guard = SHARED.lock();
+                panic!("in the middle of a change");
+            });
+            return println!("freed the lock");
+        }
+        let mut again = Command::new(env::current_exe().unwrap());
+        again.args(["a_panic_under_a_shared_lock", "--nocapture"]).env("PLANTED_PANIC", "1");
+        let output = again.output().unwrap();
+        let said = String::from_utf8(output.stdout).unwrap();
+        assert!(said.contains("outlived the first") && !said.contains("freed the lock"), "{said}");
+        assert_eq!(output.status.code(), Some(101));
+    }
 }

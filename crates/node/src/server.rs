@@ -12,7 +12,8 @@ use futures::future::pending;
 use rookery_cluster::{DiskOrigin, RecordSummary, is_partition};
 use rookery_control::{Machine, NameSettings, Settings};
 use rookery_guard::{Circle, Keyring};
-use rookery_runtime::{Network, NodeId, NodeInfo, SharedEnv};
+use rookery_runtime::panic::FATAL_PANIC;
+use rookery_runtime::{Network, NodeId, NodeInfo, ServiceId, SharedEnv};
 use rookery_share::Resources;
 use rookery_storage::{Error, Log, Reserve, Scrubber, Storage, StorageOptions, Store};
 use tokio::signal::unix::{SignalKind, signal};
@@ -220,7 +221,7 @@ fn start_network(
     latency: &Latency,
     listening: SocketAddr,
 ) -> Result<Arc<TcpNetwork>> {
-    Ok(TcpNetwork::new(
+    let network = TcpNetwork::new(
         env.clone(),
         info.clone(),
         directory.formats.clone(),
@@ -228,7 +229,10 @@ fn start_network(
         keyring.clone(),
         config.join.iter().map(|it| port::complete(it, listening.port())).collect(),
         latency.clone(),
-    ))
+    );
+    let links = network.clone();
+    process::exit_at_fatal_panic(move || links.broadcast(ServiceId::Gateway, &FATAL_PANIC));
+    Ok(network)
 }
 
 /// Tells the network which cluster the disk belongs to, and returns the addresses to start from.

@@ -4,6 +4,7 @@
 //! rolls its transaction back. That is enough unless it was changing state that others share. All
 //! such state lies behind this module's [`Mutex`] and [`RwLock`], and a panic that unwinds past one
 //! of their guards is not contained: it ends the node, which is then replaced like any that dies.
+//! A server does not even unwind then, and first sends [`FATAL_PANIC`].
 //!
 //! Statistics, traces and hints need not use these locks, since no answer depends on them.
 
@@ -14,6 +15,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::task::Poll;
 use std::thread;
+
+use bytes::Bytes;
+
+/// What a node that is ending of a panic tells every gateway, lest one send the cause to the next leader.
+pub static FATAL_PANIC: Bytes = Bytes::from_static(b"fatal panic");
 
 thread_local! {
     /// The guards that this thread holds, and those that a panic has taken from it. Those that
@@ -32,7 +38,11 @@ pub fn contain<F: Future>(
     poll_fn(move |context| {
         let guards_before = GUARDS.get();
         match catch_unwind(AssertUnwindSafe(|| work.as_mut().poll(context))) {
-            Ok(progress) => progress.map(Ok),
+            Ok(progress) => {
+                // In case it has caught an unwinding itself, as it does when it is interrupted.
+                GUARDS.set(guards_before);
+                progress.map(Ok)
+            }
             Err(_) if GUARDS.get() == guards_before => Poll::Ready(Err(Panicked)),
             Err(panic) => resume_unwind(panic),
         }

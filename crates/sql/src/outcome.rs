@@ -87,6 +87,30 @@ impl Portal {
         Ok(Some(row))
     }
 
+    /// For reading ahead of a write. The row lacks the outputs that have effects, such as `nextval`,
+    /// until it is given to `complete`. Call neither this after its last row, nor `next` after this.
+    pub async fn next_partial(&mut self, context: &mut Context<'_>) -> Result<Option<Vec<Value>>> {
+        match &mut self.rows {
+            Rows::Running { query, cursor, frame } if query.postpones() => {
+                let found = cursor.next(context, frame).await?;
+                context.settle().await?;
+                if found { query.partial_row(context, frame).await.map(Some) } else { Ok(None) }
+            }
+            _ => self.next(context).await,
+        }
+    }
+
+    pub async fn complete(
+        &mut self,
+        row: &mut Vec<Value>,
+        context: &mut Context<'_>,
+    ) -> Result<()> {
+        match &mut self.rows {
+            Rows::Running { query, frame, .. } => query.complete_row(context, frame, row).await,
+            Rows::Ready(_) => Ok(()),
+        }
+    }
+
     pub fn tag(&self, rows_sent: u64) -> Tag {
         Tag { command: self.command, rows: (self.command != "EXPLAIN").then_some(rows_sent) }
     }

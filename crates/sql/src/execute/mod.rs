@@ -38,8 +38,8 @@ pub use search::Searches;
 pub use spill::SpillQueue;
 
 use crate::context::Context;
-use crate::expr::{Expr, bounded};
-use crate::plan::{Plan, Query, Step};
+use crate::expr::{Expr, Slot, bounded};
+use crate::plan::{Output, Plan, Query, Step};
 
 /// A plan that is being run.
 pub struct Cursor {
@@ -123,6 +123,10 @@ impl Cursor {
     const ENDED: usize = 0;
 }
 
+fn can_wait(output: &Expr) -> bool {
+    !output.is_pure() && output.is_volatile() && !output.has_subquery()
+}
+
 impl Query {
     /// Appends the outputs of the current row.
     pub async fn row(
@@ -136,6 +140,48 @@ impl Query {
             into.push(output.expr.value(context, frame).await?);
         }
         bounded(into).map(drop)
+    }
+
+    /// The outputs that have effects and read no table. They can wait until their row is asked for.
+    fn postponed(&self) -> impl Iterator<Item = (usize, &Expr)> {
+        let outputs = self.outputs.iter().map(|output| &output.expr).enumerate();
+        outputs.filter(|(_, expr)| can_wait(expr))
+    }
+
+    pub fn postpones(&self) -> bool {
+        self.postponed().next().is_some()
+    }
+
+    fn postponed_slots(&self) -> Vec<Slot> {
+        self.postponed().flat_map(|(_, expr)| expr.slots()).collect()
+    }
+
+    /// Like `row`, with NULL for each postponed output, and then the slots that those will read.
+    pub async fn partial_row(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+    ) -> Result<Vec<Value>> {
+        let mut row = Vec::with_capacity(self.outputs.len());
+        for Output { expr, .. } in &self.outputs {
+            row.push(if can_wait(expr) { Value::Null } else { expr.value(context, frame).await? });
+        }
+        row.extend(frame.save(&self.postponed_slots()));
+        bounded(&row)?;
+        Ok(row)
+    }
+
+    pub async fn complete_row(
+        &self,
+        context: &mut Context<'_>,
+        frame: &mut Frame,
+        row: &mut Vec<Value>,
+    ) -> Result<()> {
+        frame.fill(&self.postponed_slots(), row.drain(self.outputs.len()..));
+        for (position, expr) in Vec::from_iter(self.postponed()) {
+            row[position] = expr.value(context, frame).await?;
+        }
+        bounded(row).map(drop)
     }
 
     /// The outputs of the next row of `cursor`, which was opened on this query's plan.

@@ -223,6 +223,12 @@ impl Expr {
         self.application().is_none_or(|application| application.pure)
     }
 
+    pub fn has_subquery(&self) -> bool {
+        self.as_apply().is_some_and(|(op, operands)| {
+            matches!(op, Op::Subquery(_)) || operands.iter().any(Expr::has_subquery)
+        })
+    }
+
     pub fn size(&self) -> u32 {
         self.application().map_or(1, |application| application.size)
     }

@@ -155,6 +155,29 @@ fn with_the_root_down_another_cell_repairs_and_packs() {
     });
 }
 
+/// Its own mirror cannot tell such a gateway of the suspension. Only the tenant's cell can.
+#[test]
+fn a_suspension_stops_a_statement_in_a_cell_whose_directory_is_down() {
+    play(async |it| {
+        let (fleet, machines) = (&*it.fleet, it.fleet.machines_in(CELLS[1]));
+        let stream = it.stack.listing.dial(fleet, machines[0]).unwrap();
+        let credentials = it.stack.listing.credentials(0);
+        let (client, traffic) = credentials.connect_raw(stream, NoTls).await.unwrap();
+        fleet.outside.spawn(async { _ = traffic.await });
+        machines[1..].iter().for_each(|&machine| fleet.crash(machine));
+        it.rest(3).await;
+        let suspend = async {
+            it.rest(1).await;
+            let order = |it: Arc<Control>| async move { it.set_suspended(&name(0), true).await };
+            it.at(fleet.machines_in(CELLS[0])[0], order).await.unwrap();
+        };
+        let late = client.batch_execute("INSERT INTO beat SELECT 1 FROM pg_sleep(60)");
+        let (outcome, ()) = futures::join!(late, suspend);
+        assert_eq!(outcome.unwrap_err().code(), Some(&SqlState::ADMIN_SHUTDOWN));
+        run::start(&it.fleet).await;
+    });
+}
+
 /// Its home ignores an order whose number is not above the last, and the first cell's terms are higher.
 #[test]
 fn a_tenant_that_has_changed_cells_can_be_split_again() {

@@ -1,9 +1,13 @@
 //! A panic or an eviction at each point of a tenant's work at which it reads a clock (R10, R14).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rookery_budget::Budget;
+use rookery_runtime::ServiceId;
+use rookery_runtime::panic::FATAL_PANIC;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -48,6 +52,7 @@ async fn strike_everywhere(
     stack: &SqlStack,
     script: &[&str],
     fault: &Fault,
+    heard: &Mutex<BTreeSet<String>>,
 ) {
     let home = fleet.leader_of(stack.partitions(0)[0]).unwrap().0;
     let gateway = fleet.machines().find(|&it| it != home).unwrap();
@@ -69,6 +74,7 @@ async fn strike_everywhere(
         }
         let error = outcome.as_ref().err().map(|it| it.as_db_error().expect("the client is told"));
         has_heard_leader |= error.is_some_and(|it| it.severity() == "ERROR");
+        heard.lock().extend(error.map(|it| it.message().to_owned()));
         let added = count(&observer).await - before;
         match error.map(|it| it.code()) {
             None => assert_eq!(added, 1, "at {reading}"),
@@ -115,16 +121,55 @@ fn a_session_has_the_advisory_lock_that_it_is_told_of_after_a_commit_that_was_re
 }
 
 #[test]
+fn a_step_is_not_sent_again_if_its_leader_said_that_a_panic_was_ending_it() {
+    let (world, stack) = (World::new(0), SqlStack::new(1, 3));
+    let outside = Process::new(&world, String::new());
+    let fleet = Fleet::new(&outside, 3, Box::new(stack.clone()));
+    let running = fleet.clone();
+    world.block_on(&outside, async move {
+        let fleet = &*running;
+        run::start(&running).await;
+        fleet.stack.found(&running).await;
+        for has_panicked in [true, false] {
+            connect(fleet, &stack, 0).await.batch_execute("TABLE items").await.unwrap();
+            let leader = fleet.leader_of(stack.partitions(0)[0]).unwrap().0;
+            let gateway = fleet.machines().find(|&it| it != leader).unwrap();
+            let client = connect(fleet, &stack, gateway).await;
+            let end = async {
+                fleet.outside.sleep(Duration::from_secs(1)).await;
+                if has_panicked {
+                    let network = fleet.node(leader).unwrap().cluster.network().clone();
+                    network.send(fleet.id(gateway), ServiceId::Gateway, FATAL_PANIC.clone());
+                }
+                fleet.outside.sleep(Duration::from_millis(200)).await;
+                fleet.crash(leader);
+            };
+            let (outcome, ()) = futures::join!(client.batch_execute("SELECT pg_sleep(5)"), end);
+            let expected = has_panicked.then_some(SqlState::T_R_SERIALIZATION_FAILURE);
+            assert_eq!(outcome.err().map(|it| it.code().unwrap().clone()), expected);
+            run::start(&running).await;
+            fleet.outside.sleep(Duration::from_secs(5)).await;
+        }
+    });
+    run::end(&fleet);
+}
+
+#[test]
 fn a_panic_anywhere_in_a_tenants_work_ends_only_its_transaction_and_the_outcome_is_true() {
     strike_whole_and_split(PANIC);
 }
 
 #[test]
 fn an_eviction_anywhere_in_a_tenants_work_leaves_no_lock_and_the_outcome_is_true() {
-    strike_whole_and_split((Budget::evict, SqlState::OUT_OF_MEMORY));
+    let heard = strike_whole_and_split((Budget::evict, SqlState::OUT_OF_MEMORY));
+    let elsewhere = rookery_kv::Error::Evicted.to_string();
+    assert!(heard.contains(&elsewhere), "only an anchor could evict: {heard:?}");
 }
 
-fn strike_whole_and_split(fault: Fault) {
+/// Returns the messages of the errors that it led to.
+fn strike_whole_and_split(fault: Fault) -> BTreeSet<String> {
+    let heard = Arc::new(Mutex::default());
+    let messages = heard.clone();
     let (world, stack) = (World::new(0), SqlStack::new(1, 3));
     world.expect_panics();
     let outside = Process::new(&world, String::new());
@@ -138,7 +183,7 @@ fn strike_whole_and_split(fault: Fault) {
         let last = format!("ROLLBACK TO s; {ADD}; COMMIT");
         let block = ["BEGIN; SELECT FROM families; SAVEPOINT s", ADD, &last];
         for script in [&[ADD][..], &block] {
-            strike_everywhere(&faulty, fleet, &stack, script, &fault).await;
+            strike_everywhere(&faulty, fleet, &stack, script, &fault, &messages).await;
         }
         stack.order_split(0, Cut::by_row(vec![0, 1, 2]));
         fleet.insist("split", || stack.pursue_split(fleet, 0)).await;
@@ -148,8 +193,9 @@ fn strike_whole_and_split(fault: Fault) {
         }
         fleet.outside.sleep(Duration::from_secs(1)).await;
         for script in [&[ADD][..], &block] {
-            strike_everywhere(&faulty, fleet, &stack, script, &fault).await;
+            strike_everywhere(&faulty, fleet, &stack, script, &fault, &messages).await;
         }
     });
     run::end(&fleet);
+    heard.lock().clone()
 }

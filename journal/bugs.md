@@ -657,17 +657,17 @@ again on the last third. `a_tenant_is_split_cut_again_and_merged_unasked_until_a
   finding that out again. It now remembers.
 
 ## Still open
+Those that can be reproduced are in the README's [known issues](../README.md#known-issues), with their tests. Bugs that were fixed since 371472b have a file each, `bug-*.md`.
+
 - **Moving one family rewrites every index that it is in,** where the old mover read less than twice the family's own rows. The test of that was removed with it (2d7ea62), and nothing replaces it.
 - **Two tests are no longer shown to be able to fail:** `an_index_that_is_dropped_during_a_split_is_not_copied` and `skip_locked_skips_no_row_for_being_moved`. Their entries in `tests/mended-bugs` patched the old mover.
 - **A node that loses 40% of its processor to another task was not found slow** on separate machines ([benchmarks.md](../docs/benchmarks.md#the-main-job-on-separate-machines)).
 - **A writer that is overtaken at an anchor where it only locked gets a needless 40P01** (by reading). `Party::certify` passes over that anchor, whose prepare still asks for it.
 - **Redmine still gets a few 40001 in the first visits to a new database,** and one run of 300 visits did not end within its time. Whether it was starved or stalled is not known.
-- **Vendure hangs with more shoppers than its pool has connections** (32 and 10), which it did not on PostgreSQL. See [avoiding-aborts.md](avoiding-aborts.md).
+- **Vendure stalls with 32 shoppers,** for up to 142 s, in the queue for the serial lock. Its hang for good with a pool of 10 is its own, and happens on PostgreSQL too.
 - **On a starved machine, a split of a tenant that runs far above its rate kept statements waiting for over 90 s** (chaos on two cells, seeds 879637120 and 3412912853).
   On idle machines the longest waits of those seeds were 4.8 and 7.3 s.
-- **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A returning disk whose lost commits changed the members has a list that looks like the later one.
-- **After commits were given up with `fleet forget`** (by reading; [disks-given-up.md](disks-given-up.md)). A salvaged directory does not list again the tenants that it missed,
-  nor make good a lost change of cells, after which two cells may move one partition to and fro.
+- **A salvaged directory does not make good a lost change of cells** (by reading; [disks-given-up.md](disks-given-up.md)), after which two cells may move one partition to and fro.
 - **Two cells stay apart if both lose all their contacts at once, and no node of the later cell has a contact's address.** Replaced disks are no longer enough for that; it takes new machines.
 - **All nodes were once `up` while a partition was in mid-swap** (`a_zone_counts_until_it_is_forgotten...`, seed 11, on a build that was never committed). It may only be that the test reads the leader's applied state.
 - **The wait for every node to be `up` reached 68 s once more,** after `old-disk-meets-laggard` (chaos, seed 80031). The cause is not known.

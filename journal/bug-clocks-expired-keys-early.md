@@ -10,3 +10,5 @@ and then at doubling intervals up to ten minutes, so that short leaderships coun
 **Test.** `clocks_that_jump_do_not_expire_an_idempotency_key`, and `outcomes_expire_after_a_day_of_service` for the other direction.
 
 **Cost.** Outcomes are kept for longer than a day by a partition that is often asleep or changes its leader, since only time served counts. While a mark is due, each look is a small commit. One new stored record, under a new key, which earlier builds ignore. Speed was not measured.
+
+**Attacked.** An independent review only read the fix: changes of leader, clocks that go back, sweeps that overlap, and marks from the earlier build. It found no way to count time twice.

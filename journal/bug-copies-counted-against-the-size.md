@@ -10,3 +10,6 @@
 **Test.** `a_table_that_is_copied_to_every_partition_counts_once_against_the_size`.
 
 **Cost.** Copies are no longer billed. Two messages have a new field.
+
+**Attacked.** An independent review took a table from copied to hashed to copied again. The size stayed the same and the ceiling held each time, while the earlier build reported three and four times the size and refused
+the test's second insert. Bills were only read.

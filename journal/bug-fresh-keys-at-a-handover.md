@@ -31,3 +31,7 @@ All that reads a partition without a lock on the rows, and what it sees at a han
 `a_part_of_a_transaction_reads_nothing_without_locks_once_the_layout_has_changed`. The simulator's moves to a floating table now have clients that insert through the handover, on uneven disks, and `survey_ignores_the_layout` is a planted bug.
 
 **Cost.** One more read by key for each fresh insert, and no further round trip; not measured. A tenant that already has two rows with one key cannot be split or merged until it deletes one. Two messages have a new field. Nothing stored changes its shape.
+
+**Attacked.** An independent review read the fix, and took one database on real processes through over a hundred splits and merges between four layouts. Meanwhile clients drew ids of which a third were in use,
+inserted children with random keys, and kept moving a few rows between partitions. No row was lost or repeated, and every move ended. With the fix taken out, the simulator fails at seed 179 of `sql`, where a move stops at two rows
+with one key. That seed passes with the fix.

@@ -15,3 +15,6 @@ read an old view at that partition and the present at the others. It now fails w
 readers and a writer that contend at its fence, and `reader_gives_way_twice` is a planted bug, with its assertion taken out too.
 
 **Cost.** None that is known; not measured.
+
+**Attacked.** An independent review read each new assertion against wounds, cancels, savepoints and a failed relock, and found no way for a client to reach one. Transfers that read before they write, with cancelled statements
+under savepoints, ran through over a hundred splits and dozens of moves of leaders, and the sum held. With the fix taken out, the simulator finds a cycle at seed 104 of `split`, which passes with the fix.

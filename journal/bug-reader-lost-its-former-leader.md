@@ -9,3 +9,5 @@
 **Test.** `a_reader_outlives_leaders_that_leave_and_come_back`, whole and split.
 
 **Cost.** None that we know of.
+
+**Attacked.** An independent review read the fix, ran its scripts again, and had readers pause for up to 2 s while all leaders of a split database went round three nodes. Every reader saw the right sum.

@@ -12,3 +12,6 @@ transaction has claimed the row during the statement, and it is skipped. A row t
 **Test.** `tests/sql/rookery/skip_locked.slt`.
 
 **Cost.** A row that has just changed and still matches is left for the next search. Not measured.
+
+**Attacked.** An independent review compared 46 shapes of query with PostgreSQL, on a whole database and under four layouts: joins, LATERAL, views, WITH, offsets, and later writes and DDL in the same transaction. The rows agreed.
+Queues of two shapes gave no job twice and lost none, through splits, merges and moves of leaders.

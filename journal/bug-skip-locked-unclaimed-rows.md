@@ -14,3 +14,9 @@ marks are spare bits of a lock, so a table of over 60 columns can still have a r
 
 **Cost.** SKIP LOCKED now waits behind an open UPDATE, DELETE or FOR UPDATE whose scan has no index to narrow it. A row that only
 a foreign key has locked is given, where PostgreSQL skips it. One more request between nodes, `Op::Claims`. Not measured.
+
+**Attacked.** An independent review left each of 30 statements open beside a worker, and compared with PostgreSQL. Three more causes of skipping were mended. `ON CONFLICT DO NOTHING` hid the row that it met. `LOCK TABLE` from `SHARE` up hid all
+rows: SKIP LOCKED now goes past that lock, or waits for `EXCLUSIVE`. And a worker that skipped a floating row kept the locks that it had taken at the partitions before the row's own, so others went on skipping it. The row's partition is now
+found and asked first, which costs a round trip (`skip_locked_keeps_no_lock_on_a_row_that_it_has_skipped`).
+
+Still open: a row is skipped that a statement has locked by its key and then found not to match, or that `FOR UPDATE` with a `LIMIT` has locked at one partition of several and not given.

@@ -11,3 +11,6 @@ The other reads that lock only existence either use no cell, or are made by a tr
 **Test.** `a_reader_that_gave_way_notices_that_a_unique_key_has_passed_to_another_row`, whole and split. The simulator's `Ambush` now also passes a unique key between two reads, and `pointer_is_not_read` is a planted bug.
 
 **Cost.** None that is known; not measured.
+
+**Attacked.** An independent review crossed 26 reads with 14 changes, on a whole database and under three layouts: partial, composite, deferrable and expression keys, cascades, large values, 130 columns and `ctid`.
+Every reader whose answer had changed got 40001 when it went on to write. Upserts on a secondary unique key lost no increment during splits.

@@ -459,9 +459,15 @@ impl Transaction for SplitTransaction {
         if router.reads_copy(index, access) {
             return Ok(party.read_copy(op).await?.is_true());
         }
-        let owners =
+        let mut owners =
             router.owners_of_key(&mut party, index, key, (access, Sees::Everything)).await?;
         router.route_key(&owners, index, key)?;
+        // Another's claim is only where the row is. Locks that were taken elsewhere before meeting it
+        // would stay, and have others skip the row long after that claim had ended.
+        if owners.len() > 1 && router.layout.scheme.placement(index).floats() {
+            let holder = Box::pin(party.probe(index, key)).await?;
+            owners.sort_by_key(|&partition| Some(partition) != holder);
+        }
         for partition in owners {
             if !party.call(partition, op.clone()).await?.is_true() {
                 return Ok(false);

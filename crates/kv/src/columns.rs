@@ -36,6 +36,10 @@ impl ColumnSet {
     pub const fn covers(self, other: ColumnSet) -> bool {
         other.0 & !self.0 == 0
     }
+
+    pub const fn without(self, other: ColumnSet) -> ColumnSet {
+        ColumnSet(self.0 & !other.0)
+    }
 }
 
 impl BitOr for ColumnSet {

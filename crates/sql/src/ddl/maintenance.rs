@@ -10,6 +10,7 @@ use super::editor::find;
 use crate::Context;
 use crate::catalog::{Entry, Oid, Relation, Table, Timing, UNRECORDED};
 use crate::error::KvResult;
+use crate::plan::Marks;
 use crate::system::{Class, Names};
 use crate::tree::{self, each};
 
@@ -69,7 +70,8 @@ pub async fn lock(context: &mut Context<'_>, lock: &ast::LockStmt) -> Result<()>
         if let Some(Entry::Table(table)) = context.catalog().entry(oid)
             && (SHARE..ACCESS_EXCLUSIVE).contains(&lock.mode)
         {
-            let (rows, access) = (table.rows, Access::read(ColumnSet::ALL));
+            let (rows, access) =
+                (table.rows, Marks::of(table).against_writers(lock.mode == EXCLUSIVE));
             context.kv.lock_range(rows, &KeyRange::ALL, access).await.sql()?;
         }
     }

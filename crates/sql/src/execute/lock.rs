@@ -107,13 +107,13 @@ async fn attainable(
     }
     // L5.
     let marks = access.writes() & (lock.marks.update | lock.marks.key);
-    let weaker = Access::new(access.reads(), marks);
+    let weaker = Access::new(access.reads().without(lock.marks.probe), marks);
     if !marks.is_empty() && context.kv.lock(table.rows, key, weaker, Wait::No).await.sql()? {
         return Ok(Some(weaker));
     }
     // L6.
     let (row, whose) = (KeyRange::only(key), Whose::Others { delay: Duration::ZERO });
     let held = context.kv.claims(table.rows, &row, whose).await.sql()?;
-    let is_unclaimed = !held.is_empty() && held.iter().all(|it| lock.marks.is_in_passing(it.1));
+    let is_unclaimed = !held.is_empty() && !held.iter().any(|it| lock.marks.is_claim(it.1));
     Ok(is_unclaimed.then_some(access))
 }

@@ -90,8 +90,9 @@ struct Seen {
     rows: FxHashMap<u64, u64>,
     last_entry: Option<Vec<u8>>,
     has_ended: bool,
-    /// What others had locked for writing in its index when it began, or when its statement ended.
-    claimed: Vec<KeyRange>,
+    /// The entries that others had locked for writing when it began, or when its statement ended.
+    /// A lock on a range does not count, since it would excuse whatever anybody put there later.
+    claimed: FxHashSet<Vec<u8>>,
 }
 
 impl Search {
@@ -236,13 +237,8 @@ impl Search {
             row::decode(table, &stored, plan.decoded, &mut values)?;
             if look.accounts_for(&entry, &key, &pick(&plan.row, &look.columns, &values))
                 || self.could_pass(&plan.row, &key, &values)
+                || look.is_claimed_now(&key, context).await?
             {
-                continue;
-            }
-            // What this transaction has written itself is claimed too.
-            let point = KeyRange::only(&key);
-            let held = context.kv.claims(table.rows, &point, Whose::Anybody).await.sql()?;
-            if held.iter().any(|it| !Marks::of(table).is_in_passing(it.1)) {
                 continue;
             }
             // So was a row that has changed since it was read a moment ago.
@@ -304,10 +300,28 @@ impl Look {
             let claims =
                 context.kv.claims(self.plan.index(), range, Whose::Others { delay }).await.sql()?;
             let marks = Marks::of(&self.plan.row.table);
-            let claims = claims.into_iter().filter(|it| !marks.is_in_passing(it.1));
-            self.seen.lock().claimed.extend(claims.map(|it| it.0));
+            let is_of_one_entry = |range: &KeyRange| *range == KeyRange::only(&range.start);
+            let claims = claims.into_iter().filter(|it| marks.is_claim(it.1));
+            let entries = claims.map(|it| it.0).filter(is_of_one_entry);
+            self.seen.lock().claimed.extend(entries.map(|it| it.start));
         }
         Ok(())
+    }
+
+    /// What this transaction has written itself is claimed too, unless its lock is on other columns
+    /// than the search reads, and so has kept nobody from making the row match.
+    async fn is_claimed_now(&self, key: &[u8], context: &mut Context<'_>) -> Result<bool> {
+        let (table, searched, row) = (&self.plan.row.table, self.plan.decoded, KeyRange::only(key));
+        let is_claim = |lock: &(KeyRange, Access)| Marks::of(table).is_claim(lock.1);
+        let mut held = context.kv.claims(table.rows, &row, Whose::Anybody).await.sql()?;
+        held.retain(is_claim);
+        let bears =
+            |lock: Access| lock.writes().overlaps(searched) || lock.reads().covers(searched);
+        if held.is_empty() || held.iter().any(|it| bears(it.1)) {
+            return Ok(!held.is_empty());
+        }
+        let others = Whose::Others { delay: Duration::ZERO };
+        Ok(context.kv.claims(table.rows, &row, others).await.sql()?.iter().any(is_claim))
     }
 
     fn may_match(&self, columns: &[Value]) -> bool {
@@ -329,7 +343,7 @@ impl Look {
         let seen = self.seen.lock();
         !self.may_match(columns)
             || seen.rows.get(&digest(key)) == Some(&digest(columns))
-            || seen.claimed.iter().any(|range| range.contains(entry))
+            || seen.claimed.contains(entry)
     }
 
     /// If not, this transaction has changed the table, which it has had to itself since its last check.

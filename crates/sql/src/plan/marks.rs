@@ -12,16 +12,29 @@ pub struct Marks {
     pub update: ColumnSet,
     /// FOR UPDATE writes it. FOR KEY SHARE reads it, and so does the claim of a row that L3 has picked.
     pub key: ColumnSet,
+    /// ON CONFLICT writes it to keep out others that look for the same key. That claims no row.
+    pub probe: ColumnSet,
 }
 
 impl Marks {
     pub fn of(table: &Table) -> Marks {
         let used: ColumnSet = table.columns.iter().map(|column| column.id).collect();
-        // ON CONFLICT has the bit of id zero.
+        let probe = ColumnSet::of(ColumnId(0)).without(used);
         let bits = (1..ColumnSet::COLUMNS).map(|id| ColumnSet::of(ColumnId(id)));
         let mut spare = bits.filter(|&bit| !used.overlaps(bit));
         let update = spare.next().unwrap_or(ColumnSet::of(table.next_column));
-        Marks { update, key: spare.next().unwrap_or_default() }
+        Marks { update, key: spare.next().unwrap_or_default(), probe }
+    }
+
+    /// What LOCK TABLE takes on all rows to keep writers out. It claims none of them, so SKIP LOCKED
+    /// goes past it, or waits if it `is_exclusive`.
+    pub fn against_writers(self, is_exclusive: bool) -> Access {
+        let unmarked = ColumnSet::ALL.without(self.update | self.key);
+        match is_exclusive {
+            _ if self.key.is_empty() => Access::read(ColumnSet::ALL),
+            true => self.in_passing(unmarked, self.update),
+            false => Access::read(unmarked),
+        }
     }
 
     /// Rule L3's lock on all that a scan passes over, to pick rows by `reads`.
@@ -30,8 +43,11 @@ impl Marks {
         Access::new(if is_marked { reads | self.update } else { reads }, writes)
     }
 
-    pub fn is_in_passing(self, lock: Access) -> bool {
+    /// Whether a lock for writing is neither one in passing nor a probe.
+    pub fn is_claim(self, lock: Access) -> bool {
         let reads = lock.reads();
-        !self.key.is_empty() && reads.overlaps(self.update) && !reads.overlaps(self.key)
+        let is_in_passing =
+            !self.key.is_empty() && reads.overlaps(self.update) && !reads.overlaps(self.key);
+        !is_in_passing && !self.probe.covers(lock.writes())
     }
 }

@@ -134,22 +134,25 @@ fn a_merge_keeps_the_first_rows_of_a_table_that_was_empty_when_it_began() {
     });
 }
 
-/// The row floats, so its key may be at any partition, and its claim is at the last.
+/// The row floats, so its key may be at any partition. It is at each in turn.
 #[test]
 fn skip_locked_keeps_no_lock_on_a_row_that_it_has_skipped() {
+    const HOLD: &str = "BEGIN; UPDATE witnesses SET filler = '' WHERE id = 20";
     const TAKE: &str = "SELECT FROM witnesses WHERE id = 20 FOR UPDATE SKIP LOCKED";
     once((Workload::Sql, 0), async |fleet| {
-        let witnesses = Place::WithParent { changes: false };
-        split(&fleet, Cut { witnesses, ..Cut::by_row(vec![0, 1, 2]) }).await;
-        let mut last =
-            connect(&fleet, 3, "INSERT INTO witnesses (id, family) VALUES (20, 2)").await;
-        let mut holder =
-            connect(&fleet, 3, "BEGIN; UPDATE witnesses SET filler = '' WHERE id = 20").await;
-        let mut skipper = connect(&fleet, 3, "BEGIN").await;
-        assert_eq!(skipper.query(TAKE, false).await.unwrap().len(), 0);
-        holder.run_script("ROLLBACK").await.unwrap();
-        assert_eq!(last.query(TAKE, false).await.unwrap().len(), 1);
-        skipper.run_script("ROLLBACK").await.unwrap();
-        last.run_script("DELETE FROM witnesses WHERE id = 20").await.unwrap();
+        let (rows, witnesses) =
+            (Place::WithParent { changes: true }, Place::WithParent { changes: false });
+        split(&fleet, Cut { rows, witnesses, ..Cut::by_row(vec![0, 1, 2]) }).await;
+        for family in 0..3 {
+            let insert = format!("INSERT INTO witnesses (id, family) VALUES (20, {family})");
+            let mut last = connect(&fleet, 3, &insert).await;
+            let mut holder = connect(&fleet, 3, HOLD).await;
+            let mut skipper = connect(&fleet, 3, "BEGIN").await;
+            assert_eq!(skipper.query(TAKE, false).await.unwrap().len(), 0);
+            holder.run_script("ROLLBACK").await.unwrap();
+            assert_eq!(last.query(TAKE, false).await.unwrap().len(), 1);
+            skipper.run_script("ROLLBACK").await.unwrap();
+            last.run_script("DELETE FROM witnesses WHERE id = 20").await.unwrap();
+        }
     });
 }

@@ -16,7 +16,7 @@ The code has the rules in full: RUN-1 to 6 in `partition/src/runs.rs`, P9 to P14
    process finds it again. A machine that restarts does not, and no snapshot of a volume holds it. A run without proof voids it.
 3. **A disk is old** if its files are copies, if it is behind that file, or if it is behind a stamp that a peer has heard in a pulse.
 4. **Beside a disk that was replaced, all the others must be current** (P10). Otherwise the partition waits for `fleet forget`.
-5. **Old disks that make a majority wait** (P13). `fleet forget` of such a node, though it runs, says that no better disk will come.
+5. **An old disk waits if it makes a majority with others that are old or unproved** (P13). `fleet forget` of such a node, though it runs, says that no better disk will come.
 6. **A forget counts only at first hand** (P9). Bars spread by hearsay, even to replicas whose list of members was left long ago.
 7. **Runs are numbered, and a node heeds only the highest of each peer.** A run without proof is answered only once its number is on the
    peer's disk. One that is refused takes a higher number and recalls like any old disk. A witness's word names its run.
@@ -49,12 +49,21 @@ the same terms as their successors, and the replicas then differ unnoticed. Empt
   meanwhile is set aside.
 - A proof can be stale: if the node ran on another machine meanwhile, and comes back to the first on a snapshot from the moment that it left. Only its
   peers' memory shows that. A snapshot of a machine's memory is a run that was frozen, and is refused as one.
-- The stamps that a node hears reach its disk only when some peer restarts, so its own restart forgets the latest. The model found that.
+- The stamps that a node hears reach its disk only with its own writes, twice a second at most, so its restart forgets the latest. The model found that.
+- A node that holds no replica of a partition may remember more of a member's disk, and says so when they meet. The recall does not wait for that.
+- A replica is not set aside if its partition has since been dropped, as by a merge. And a node that has no room for the file stops, each time it starts, until it is given some.
+- A copy that is started on the same machine as its original takes over the file, so the original has no proof at its next start, and may be taken for old.
 - Two processes of one node that both stay linked take turns, and neither is `up` for long. Their logs say so, and no alert does.
 - A partition's log is kept for a follower only up to the partition's size, and to 4 GiB. If more is logged while a snapshot is copied, it starts again.
 
 ## What it costs
 - **Availability.** A power cut that takes one disk now needs `fleet forget`, as does an empty disk while another holder's machine restarts, or its
-  container if that loses `/dev/shm`. So does a cluster that is started on copies of its disks. A node that restarts without proof also waits for one flush of each peer.
+  container if that loses `/dev/shm`. So does a cluster that is started on copies of its disks, and an old disk beside a machine that has restarted. A node that restarts without proof also waits for one flush of each peer.
 - **Speed.** About 60 bytes more in each write to the log, and one write to memory by a system call. Not measured.
 - **Formats.** Three new records in the log: the stamp, the runs of peers, and the nodes that an operator forgot. Envelopes, pulses and reports have new fields.
+
+**Attacked.** An independent review read the code, and ran real processes under a load that checked every read: two processes of one node while any one or two of the four were frozen, and
+minutes of power cuts, rolling restarts, kills in mid-start, and single old or empty disks. None lost a commit or needed a person. Other cases broke it in four ways:
+[bug-trace-of-an-old-disk-was-not-used.md](bug-trace-of-an-old-disk-was-not-used.md) (two), [bug-upgrade-lost-a-forget.md](bug-upgrade-lost-a-forget.md) and
+[bug-succeeded-peer-never-expired.md](bug-succeeded-peer-never-expired.md). Both arguments stand. The first rules out a fix for fleets of every size, not for five nodes alone, where five replicas would do.
+The second covered less than the code lost. Two changed tests had become weaker, and are strict again: the simulator forgot a disk on any node's complaint, even after mere kills, and the model had no power cuts left.

@@ -173,6 +173,11 @@ impl Cluster {
         self.tell(Event::Forget { node });
     }
 
+    /// Says that an operator told an earlier run on this disk to forget `node`.
+    pub fn note_forgotten_earlier(&self, node: NodeId) {
+        self.tell(Event::ForgottenEarlier { node });
+    }
+
     /// Goes on with the old disk that `node` runs on, likewise on an operator's word.
     pub fn accept(&self, node: NodeId) {
         self.tell(Event::Accept { node });

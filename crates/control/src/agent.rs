@@ -187,6 +187,7 @@ impl Agent {
         machine: Arc<dyn Machine>,
     ) -> rookery_storage::Result<Arc<Agent>> {
         let forgotten: BTreeSet<NodeId> = shelf.load(Drawer::Forgotten)?.pop().unwrap_or_default();
+        forgotten.iter().for_each(|&node| cluster.note_forgotten_earlier(node));
         let founder = Founder::new(&shelf, absent_seeds)?;
         let (forgotten, forgetting) = (Mutex::new(forgotten), Default::default());
         let last_reading =

@@ -172,7 +172,7 @@ impl Agent {
         if !status.doubted.is_empty() {
             let doubted = names(&status.doubted);
             return Some(format!(
-                "the latest disks of node {}, since those that run are copies, and may all lack a commit. {}",
+                "the latest disks of node {}, since those that run are old, and no majority is proved to have every commit. {}",
                 doubted.join(" and node "),
                 self.advise(&doubted)
             ));

@@ -112,7 +112,8 @@ impl Outside {
     /// Becomes a run that has yet to meet any peer.
     pub fn reincarnate(&mut self) {
         self.incarnation = Incarnation(self.draw() | 1);
-        (self.peers, self.outbox) = Default::default();
+        self.peers.start_over();
+        self.outbox = Outbox::default();
     }
 
     pub fn run(&mut self, work: Work) {

@@ -51,6 +51,13 @@ struct Peer {
     round_trip: RoundTrip,
 }
 
+impl Peer {
+    /// It stays `heard`, so that if it never speaks again it expires, and is no longer waited for.
+    fn start_over(&mut self) {
+        *self = Peer { heard_at: self.heard_at, heard: self.heard, ..Peer::default() };
+    }
+}
+
 impl Peers {
     /// Notes an envelope, and returns whether it comes from a run of the peer that is new to us.
     pub fn hear(&mut self, node: NodeId, incarnation: Incarnation, now: Moment) -> bool {
@@ -65,9 +72,12 @@ impl Peers {
 
     /// Nothing is known of the peer's next run until it is heard.
     pub fn end_run(&mut self, node: NodeId) {
-        if let Some(peer) = self.0.get_mut(&node) {
-            *peer = Peer { heard_at: peer.heard_at, ..Peer::default() };
-        }
+        self.0.get_mut(&node).into_iter().for_each(Peer::start_over);
+    }
+
+    /// The same for every peer, since they have yet to meet this node's next run.
+    pub fn start_over(&mut self) {
+        self.0.values_mut().for_each(Peer::start_over);
     }
 
     pub fn pulse(&mut self, node: NodeId, hears_us: bool, fit: bool, quick: bool) {

@@ -32,8 +32,8 @@
 //! P11. A voter that goes on without proof, on an operator's word, leaps beyond any term that the lost
 //!     disks can have reached. So its new entries are not mistaken for the lost ones, and beat them in elections.
 //! P12. A replica whose commits a leader contradicts is set aside, and then rebuilt like a new one.
-//! P13. Where the voters whose disks are known to be old make a majority, each waits until that is no
-//!     longer so, or an operator has accepted those disks.
+//! P13. A disk that is known to be old is as good as lost. Where it makes a majority together with voters
+//!     that are old or unproved, each waits until that is no longer so, or an operator has accepted it.
 //! P14. The first commit after a leap renews the list of members, and lists are ordered by term first.
 //!     So a list that only the lost disks had is the earlier, and its holders give way.
 //!
@@ -212,13 +212,18 @@ impl Recall {
         self.trust_in(node, recollection) == Some(Trust::Old)
     }
 
+    fn may_be_old(&self, node: NodeId, recollection: &Recollection) -> bool {
+        self.trust_in(node, recollection).is_some_and(|it| it != Trust::Current)
+    }
+
     /// The voters whose old disks keep a replica waiting (P13).
     fn doubted(&self, recollection: &Recollection) -> impl Iterator<Item = NodeId> {
-        let members = &recollection.members;
-        let is_doubted = move |it| self.is_old(it, recollection) && !self.accepted.contains(&it);
+        let (members, is_accepted) = (&recollection.members, |it| self.accepted.contains(&it));
         let waits = !recollection.vouched
             && members.contains(self.me)
-            && members.may_have_sufficed(is_doubted);
+            && members
+                .may_have_sufficed(|it| self.may_be_old(it, recollection) && !is_accepted(it));
+        let is_doubted = move |it| self.is_old(it, recollection) && !is_accepted(it);
         members.voters.iter().copied().filter(move |&voter| waits && is_doubted(voter))
     }
 
@@ -253,7 +258,9 @@ impl Recall {
         {
             return 0;
         }
-        if members.may_have_sufficed(|voter| self.is_old(voter, recollection)) {
+        if members.voters.iter().any(|&voter| self.is_old(voter, recollection))
+            && members.may_have_sufficed(|voter| self.may_be_old(voter, recollection))
+        {
             return beyond;
         }
         let is_passed_over =

@@ -41,6 +41,8 @@ struct Machine {
     origin: DiskOrigin,
     /// What the machine keeps off the disk, for as long as it has power.
     kept: Stamp,
+    /// Since its disk was last seen to be current.
+    has_lost_power: bool,
     clock_error_micros: i64,
     node: Option<Node>,
 }
@@ -84,7 +86,14 @@ impl Fleet {
         let machine = |index| {
             let disk = Disk::empty(index, &world.dice);
             let (origin, kept) = (DiskOrigin::New, Stamp::default());
-            Mutex::new(Machine { disk, origin, kept, clock_error_micros: 0, node: None })
+            Mutex::new(Machine {
+                disk,
+                origin,
+                kept,
+                has_lost_power: false,
+                clock_error_micros: 0,
+                node: None,
+            })
         };
         let machines = (0..machines).map(machine).collect();
         Arc::new(Fleet {
@@ -247,7 +256,17 @@ impl Fleet {
     /// The same as a crash, but nothing is left to prove that the disk is current.
     pub fn cut_power(&self, index: usize) {
         self.crash(index);
-        self.machines[index].lock().kept = Stamp::default();
+        let mut machine = self.machines[index].lock();
+        (machine.kept, machine.has_lost_power) = (Stamp::default(), true);
+    }
+
+    /// Whether `node` has a reason to lack proof that its disk is current. A kill is none.
+    pub fn may_lack_proof(&self, node: NodeId) -> bool {
+        self.machine_of(node).is_some_and(|index| self.machines[index].lock().has_lost_power)
+    }
+
+    pub fn note_current(&self, index: usize) {
+        self.machines[index].lock().has_lost_power = false;
     }
 
     /// Ends the node, and loses what it has not flushed. Half the time its peers are told at once.
@@ -273,6 +292,18 @@ impl Fleet {
     /// Crashes the node, and leaves `backup` in place of its disk. Nothing shows that it is a copy.
     pub fn restore(&self, machine: usize, backup: &Disk) {
         self.put_in(machine, backup, DiskOrigin::LastUsed);
+    }
+
+    /// The same, with the latest disk of a node whose machine has stayed on, and so still has its stamp.
+    #[cfg(test)]
+    pub fn put_back(&self, machine: usize, disk: &Disk) {
+        self.restore(machine, disk);
+        self.machines[machine].lock().kept = Stamp::read(&*disk.log);
+    }
+
+    /// Tells the nodes that run to go on with the old disk of `node`.
+    pub fn accept(&self, node: NodeId) {
+        self.machines().filter_map(|it| self.node(it)).for_each(|it| it.cluster.accept(node));
     }
 
     pub fn put_in(&self, machine: usize, disk: &Disk, origin: DiskOrigin) {

@@ -7,6 +7,7 @@ use rookery_storage::{GroupId, LogWrite};
 use super::Host;
 use crate::bars::{Bar, Bars, Digest};
 use crate::record::Standing;
+use crate::runs::Mark;
 use crate::survey::{BARS, TOLD};
 
 impl Host {
@@ -32,6 +33,19 @@ impl Host {
     pub(super) fn forget(&mut self, node: NodeId) {
         self.bar(node, Bar::Forgotten);
         self.recall.forgotten.insert(node);
+        self.note_told(node);
+    }
+
+    /// P9. Format 1 kept no [`TOLD`], but the layer above noted whom operators had told it to forget.
+    pub(super) fn recollect_forget(&mut self, node: NodeId) {
+        let is_of_format_1 = self.recall.disk().began == Mark::default();
+        let is_forgotten = self.out.bars.on(node) == Some(Bar::Forgotten);
+        if is_of_format_1 && is_forgotten && !self.recall.told.contains_key(&node) {
+            self.note_told(node);
+        }
+    }
+
+    fn note_told(&mut self, node: NodeId) {
         let records = self.slots.values().map(|slot| slot.record());
         let terms = records.filter(|it| it.members.contains(node)).map(|it| it.term);
         self.recall.told.insert(node, terms.fold(self.recall.term_shared_with(node), u64::max));

@@ -351,9 +351,11 @@ mod tests {
     use rookery_storage::{MemoryLog, MemoryStore};
 
     use super::*;
+    use crate::bars::{Bar, Bars};
     use crate::message::RaftMessage;
     use crate::recall::Disk;
     use crate::record::Record;
+    use crate::runs::Run;
     use crate::{DiskOrigin, Effect, Event, Members, Position, Survey, TICK};
 
     fn recalled(promises: Vec<(PartitionId, Promise)>) -> Message {
@@ -490,6 +492,40 @@ mod tests {
         host.receive_message(holder, Message::Replica(PARTITION, append));
         settle(&mut host);
         assert!(host.status().caught_up);
+    }
+
+    #[test]
+    fn a_peer_that_is_dead_when_its_run_or_this_one_is_succeeded_is_not_waited_for() {
+        let [me, dead, _] = VOTERS;
+        for succeeded in [me, dead] {
+            let mut host = restarted(me);
+            host.out.peers.hear(dead, Default::default(), Moment::default());
+            host.out.peers.pulse(dead, true, true, true);
+            let woken = Moment(Duration::from_secs(60));
+            host.step(woken, Event::Alarm);
+            assert_eq!(host.status().awaited, [dead]);
+
+            host.note_sighting(succeeded, Sighting::of(Run { number: 9, ..Run::default() }));
+            host.step(woken, Event::Tick { linked: vec![me] });
+            assert!(host.status().caught_up);
+        }
+    }
+
+    #[test]
+    fn a_forget_from_before_disks_had_stamps_still_counts_at_first_hand() {
+        let [me, other, gone] = VOTERS;
+        let members = Members { voters: VOTERS.into(), since: 1, ..Members::default() };
+        let record = Record::at(Position::BIRTH, members);
+        for has_been_current in [false, true] {
+            let (records, bars) =
+                (vec![(PARTITION, record.clone())], Bars::default().against(gone, Bar::Forgotten));
+            let mut survey = Survey { records, bars, ..Survey::default() };
+            survey.stamp.mark.write = has_been_current.into();
+            let mut host = Host::new(me, DiskOrigin::LastUsed, survey, 0, Moment::default());
+            host.step(Moment::default(), Event::ForgottenEarlier { node: gone });
+            host.recall.hear(PARTITION, other, Promise::from(&record));
+            assert_eq!(host.status().awaited.contains(&gone), has_been_current);
+        }
     }
 
     #[test]

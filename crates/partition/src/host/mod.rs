@@ -104,6 +104,10 @@ pub enum Event {
     Forget {
         node: NodeId,
     },
+    /// An operator said so to an earlier run on this disk.
+    ForgottenEarlier {
+        node: NodeId,
+    },
     /// An operator says, now, that this node has no better disk than the old one that it runs on.
     Accept {
         node: NodeId,
@@ -186,7 +190,7 @@ pub struct Status {
     pub copies: Vec<NodeId>,
     /// The same, of those whose disks may or may not be old.
     pub unproved: Vec<NodeId>,
-    /// The nodes on old disks that are a majority of some partition here (P13).
+    /// The nodes on old disks that, with others that may be, are a majority of some partition here (P13).
     pub doubted: Vec<NodeId>,
 }
 
@@ -236,6 +240,7 @@ struct Deadlines {
     recall_again: Moment,
     eviction: Moment,
     comparison: Moment,
+    marks: Moment,
 }
 
 impl Host {
@@ -310,6 +315,7 @@ impl Host {
             }
             Event::Destroy { partition } => self.deliver(partition, Input::Drop),
             Event::Forget { node } => self.forget(node),
+            Event::ForgottenEarlier { node } => self.recollect_forget(node),
             Event::Accept { node } => {
                 self.recall.accepted.insert(node);
                 self.finish_recalls();

@@ -1,11 +1,13 @@
 //! Which run of each node is heeded, and whether this one's disk is current. The rules are in `runs`.
 
+use std::time::Duration;
+
 use rookery_layout::PartitionId;
 use rookery_runtime::{NodeId, format};
 use rookery_storage::{GroupId, LogWrite};
 
-use super::Host;
 use super::slots::Slot;
+use super::{Host, is_due};
 use crate::message::Message;
 use crate::recall::{Disk, Trust};
 use crate::record::Standing;
@@ -13,6 +15,9 @@ use crate::replica::Replica;
 use crate::runs::{Mark, Run, Sighting};
 use crate::survey::{SIGHTINGS, STAMP};
 use crate::{DiskOrigin, Envelope};
+
+/// How often a node that is writing keeps the marks that it has heard, to know old disks after a restart.
+const MARKS_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Host {
     /// RUN-1. A node that made its disk has had no run before, and need not wait.
@@ -101,9 +106,13 @@ impl Host {
         passing.map(|(partition, ..)| partition).collect()
     }
 
-    /// Many runs may be met at once, so they are written once for each batch of events.
+    /// Many runs may be met at once, so they are written once for each batch of events. Marks only go with
+    /// a write that starts anyway: each write is news to the peers, and the fleet would never fall idle.
     pub(super) fn write_sightings(&mut self) {
-        if std::mem::take(&mut self.are_sightings_changed) {
+        let now = self.out.now;
+        let are_marks_due = self.out.log.deadline().is_some_and(|start| start <= now)
+            && is_due(&mut self.due.marks, now, MARKS_INTERVAL);
+        if std::mem::take(&mut self.are_sightings_changed) || are_marks_due {
             let (me, peers) = (self.out.me, &self.out.peers);
             self.recall.sightings.trim(|node| node == me || peers.is_remembered(node));
             let (group, record) = (GroupId(SIGHTINGS.0), format::encode(&self.recall.sightings));

@@ -169,17 +169,26 @@ impl Nemesis {
         select(pin!(self.await_recovery()), pin!(self.forget_when_told())).await;
     }
 
-    /// A disk is forgotten only where a node says that it, or another, cannot prove itself current.
+    /// An operator steps in only where a node says that it lacks proof, and a power cut explains that.
     async fn forget_when_told(&self) {
         let fleet = &*self.fleet;
         loop {
             fleet.outside.sleep(ADVICE_PAUSE).await;
             for machine in fleet.machines() {
                 let status = fleet.on(machine, |node| async move { node.cluster.status().await });
-                let status = status.await.filter(|it| it.unproved.len() + it.copies.len() > 0);
-                for disk in status.into_iter().flat_map(|it| it.awaited) {
-                    if fleet.machine_of(disk).is_none() {
+                let Some(status) = status.await else { continue };
+                if status.unproved.iter().chain(&status.copies).any(|&it| fleet.may_lack_proof(it))
+                {
+                    for &disk in status.awaited.iter().filter(|&&it| fleet.machine_of(it).is_none())
+                    {
                         fleet.stack.forget(fleet, disk).await;
+                    }
+                }
+                for old in status.doubted {
+                    let mut others =
+                        fleet.machines().map(|it| fleet.id(it)).filter(|&it| it != old);
+                    if fleet.may_lack_proof(old) && others.any(|it| fleet.may_lack_proof(it)) {
+                        fleet.accept(old);
                     }
                 }
             }
@@ -210,7 +219,7 @@ impl Nemesis {
                 trace!(machine, ?status, "a node is asked whether it has caught up");
                 (status.caught_up && fleet.has_mates(machine, status.alive)).then_some(())?;
                 fleet.node(machine)?.cluster.note_caught_up();
-                status.is_current.then_some(())
+                status.is_current.then(|| fleet.note_current(machine))
             };
             fleet.insist(&format!("catch up on machine {machine}"), ready).await;
         }

@@ -84,8 +84,10 @@ enum Command {
     /// The same, but the node can tell that its files are copies.
     RestoreCopy(usize),
     Wipe(usize),
-    /// Puts back the disk that was last wiped, as it was then.
+    /// Puts back the disk that was last wiped, as it was then, in a machine that has stayed on.
     Unwipe(usize),
+    /// Tells the nodes that run that the machine has no better disk than its old one.
+    Accept(usize),
     /// Tells the nodes that run that the machine's wiped disk, or else its present one, is gone for good.
     Forget(usize),
     /// Forgets the disk that was wiped, and replaces its replica.
@@ -307,7 +309,8 @@ impl Stage {
                 self.wiped.push(fleet.back_up(machine));
                 fleet.wipe(machine);
             }
-            Command::Unwipe(machine) => fleet.restore(machine, &self.wiped.pop().unwrap()),
+            Command::Unwipe(machine) => fleet.put_back(machine, &self.wiped.pop().unwrap()),
+            Command::Accept(machine) => fleet.accept(fleet.id(machine)),
             Command::Forget(machine) => {
                 let mut wiped = self.wiped.iter().map(|disk| disk.id);
                 let gone = wiped.rfind(|&disk| Fleet::machine_named_in(disk) == machine);
@@ -480,6 +483,7 @@ stories! {
     empty_disk_beside_a_copy
     empty_disk_after_a_power_cut
     empty_disk_beside_a_snapshot
+    old_disk_after_a_power_cut
     sleeping_tenant
     leader_needs_snapshot
     heir_lags

@@ -51,6 +51,8 @@ enum Step {
     },
     /// Its process is killed, and what it had not flushed is lost. The machine stays on.
     Restart(MachineId),
+    /// The same, but nothing is left to prove that its disk is current.
+    CutPower(MachineId),
     /// Its process stands still, and another starts on a copy of its disk.
     StartBesideFrozen(MachineId),
     /// Those two change places.
@@ -98,6 +100,7 @@ struct Budget {
     empty_disks: u8,
     former_disks: u8,
     forgets: u8,
+    power_cuts: u8,
     twins: u8,
     thaws: u8,
     orders: u8,
@@ -212,6 +215,7 @@ const NONE: Budget = Budget {
     empty_disks: 0,
     former_disks: 0,
     forgets: 0,
+    power_cuts: 0,
     twins: 0,
     thaws: 0,
     orders: 0,
@@ -295,6 +299,47 @@ fn model_of_two_snapshots_that_a_peer_has_seen_overtaken() {
     let budget = Budget { writes: 2, old_disks: 2, ..NONE };
     let small = Bounds { opening: OPENING, has_losses_at_once: true, budget, ..THREE };
     check(small, Bounds { terms: 2, ..small });
+}
+
+/// The same, but the third node has gone on writing, and so still knows after a power cut.
+#[test]
+fn model_of_two_snapshots_that_a_peer_has_on_its_disk_as_overtaken() {
+    const OPENING: &[Step] = &[
+        Step::CopyDisk(MachineId(0)),
+        Step::CopyDisk(MachineId(1)),
+        run("012", 0),
+        run("012", 0),
+        run("01", 0),
+        Step::RestartOnCopy(MachineId(0)),
+        Step::RestartOnCopy(MachineId(1)),
+    ];
+    let budget = Budget { writes: 3, old_disks: 2, power_cuts: 1, ..NONE };
+    let small = Bounds { opening: OPENING, has_losses_at_once: true, budget, ..THREE };
+    check(small, Bounds { budget: Budget { power_cuts: 2, ..budget }, ..small });
+}
+
+/// The third node has seen only the first of them overtaken.
+#[test]
+fn model_of_a_disk_that_is_seen_to_be_old_beside_a_snapshot() {
+    const OPENING: &[Step] = &[
+        Step::CopyDisk(MachineId(0)),
+        run("012", 0),
+        Step::CopyDisk(MachineId(1)),
+        run("01", 0),
+        Step::RestartOnCopy(MachineId(0)),
+        Step::RestartOnCopy(MachineId(1)),
+    ];
+    let budget = Budget { writes: 2, old_disks: 2, ..NONE };
+    let small = Bounds { opening: OPENING, has_losses_at_once: true, budget, ..THREE };
+    check(small, Bounds { terms: 2, ..small });
+}
+
+#[test]
+fn model_of_power_cuts() {
+    const OPENING: &[Step] =
+        &[run("01", 0), Step::CutPower(MachineId(0)), Step::CutPower(MachineId(1))];
+    let large = Bounds { budget: Budget { power_cuts: 3, ..NONE }, ..THREE };
+    check(Bounds { opening: OPENING, ..large }, large);
 }
 
 #[test]

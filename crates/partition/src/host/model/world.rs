@@ -213,6 +213,7 @@ impl World {
             |disk: &Option<(MachineId, Disk)>| disk.as_ref().is_some_and(|it| it.0 == machine);
         let faults = [
             (restarts > 0, Step::Restart(machine)),
+            (self.budget.power_cuts > 0, Step::CutPower(machine)),
             (old_disks > 0 && !has_copy, Step::CopyDisk(machine)),
             (may_lose && has_copy, Step::RestartOnCopy(machine)),
             (may_lose && twins > 0, Step::StartBesideFrozen(machine)),
@@ -245,6 +246,14 @@ impl World {
             Step::Restart(machine) => {
                 self.budget.restarts -= 1;
                 self.restart(machine, self.machine(machine).disk.after_kill());
+            }
+            Step::CutPower(machine) => {
+                self.budget.power_cuts -= 1;
+                if self.faulty.len() > 0 {
+                    // Beside a loss, an unproved disk counts as a second one.
+                    self.faulty = self.faulty.iter().chain([machine]).collect();
+                }
+                self.restart(machine, self.machine(machine).disk.after_power_loss());
             }
             Step::StartBesideFrozen(machine) => {
                 self.budget.twins -= 1;

@@ -13,5 +13,5 @@ is a part of an output, HAVING or a window.
 **Cost.** None that was measured.
 
 **Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, about 20 queries. `array_agg(DISTINCT (subquery) ORDER BY (subquery))` was
-still refused, and is mended. A key whose columns are qualified otherwise than in the output still gets 42803. A subquery that reads nothing and is a key of a grouping
-set is blanked within a larger expression too, which PostgreSQL does not do.
+still refused, and is mended. A key whose columns are qualified otherwise than in the output got 42803, and now gets 0A000. A subquery that reads nothing and is a key of a grouping
+set was blanked within a larger expression too; it now counts as a constant (`repeated_keys.slt`).

@@ -4,7 +4,7 @@
 
 **Cause.** Every expression that equals a key was replaced by the key as its set shows it.
 
-**Fix.** A constant is replaced only in the output that the clause names, and as a key of ORDER BY or DISTINCT ON.
+**Fix.** A constant is replaced only in the output that the clause names, and as a key of ORDER BY, DISTINCT ON or a window.
 
 **Test.** `tests/sql/repeated_keys.slt`.
 

@@ -12,4 +12,4 @@ not.
 **Cost.** None.
 
 **Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, mixed strings, numbers and times, in groups, indexes, checks and a dump.
-One difference is left: an aggregate of a constant counts as reading a column. An index that 371472b filled from such a list keeps its old entries until `REINDEX`.
+One difference is left: an aggregate of a constant counts as reading a column. An index that 371472b filled from such a list kept its old entries: see [stale indexes](bug-stale-indexes.md).

@@ -11,7 +11,7 @@ step by step and can be stopped. 6,000 random patterns, each on twelve texts, ga
 
 **Cost.** Groups are found by simulating an automaton, twice for each part of the pattern, which is slower than the engine was. Not measured. `~` and patterns with no group are as they were.
 
-**Attacked.** An independent review compared some 5,000 random patterns, with flags, in nine functions, with PostgreSQL 15. The one difference in an answer is older: a
-last group under `{0}` is left out of the result. Some quantifiers that PostgreSQL refuses, as in `^?`, are accepted. On texts of megabytes, finding groups took 2 to 14
-times as long as before, and two patterns that took milliseconds now ran into a timeout of 5 s, as they did on PostgreSQL. **An index that 371472b filled keeps the old
-values,** so a lookup misses rows until `REINDEX`.
+**Attacked.** An independent review compared some 5,000 random patterns, with flags, in nine functions, with PostgreSQL 15. The one difference in an answer was older: a
+last group under `{0}` was [left out](bug-group-repeated-no-times.md) of the result. Some quantifiers that PostgreSQL refuses, as in `^?`, are accepted. On texts of megabytes, finding groups took 2 to 14
+times as long as before, and two patterns that took milliseconds now ran into a timeout of 5 s, as they did on PostgreSQL. An index that 371472b filled kept the old
+values, and is now [built again](bug-stale-indexes.md).

@@ -16,4 +16,4 @@ WITH walks its tree once more. Not measured.
 
 **Attacked.** An independent review compared with PostgreSQL 15, on a whole and a split tenant, mentions through other WITH queries, set operations, RETURNING and MERGE.
 The fix took the target of an INSERT for a second mention of a query with its name, so a condition no longer came before a division by zero. That is mended
-(`with_mentions.slt`); a name that an inner WITH hides still has that effect. The mentions of a NOT MATERIALIZED query may still break ties differently.
+(`with_mentions.slt`); so is a name that an inner WITH hides, which had the same effect. The mentions of a NOT MATERIALIZED query may still break ties differently.

@@ -66,5 +66,6 @@ CREATE VIEW smaller AS SELECT s.shelf.size FROM shelf WHERE EXISTS (SELECT FROM 
 CREATE VIEW hidden AS SELECT shelf.size FROM shelf WHERE EXISTS (SELECT FROM (SELECT 9 AS size) shelf WHERE shelf.size > s.shelf.size);
 CREATE VIEW paired AS SELECT s.shelf.*, to_json(other.shelf.*) FROM s.shelf JOIN other.shelf ON id = place;
 CREATE VIEW beside_a_join AS SELECT to_json(shelf), b FROM shelf, (shelf x JOIN other.shelf y ON true) j (a, b, c, d);
+CREATE VIEW row_and_fields AS SELECT to_json(shelf), (shelf).*, (shelf.*).size + 1 AS more FROM shelf;
 ALTER TABLE shelf RENAME size TO "wi.dth";
 ALTER TABLE shelf ADD COLUMN depth int DEFAULT 3;

@@ -25,3 +25,4 @@ SELECT t::text FROM smaller t;
 SELECT t::text FROM hidden t;
 SELECT t::text FROM paired t;
 SELECT t::text FROM beside_a_join t;
+SELECT t::text FROM row_and_fields t;

@@ -38,6 +38,8 @@ pub struct Prepared {
     catalog: Arc<Catalog>,
     /// The rows that each table had when it was planned.
     sizes: Vec<(IndexId, i64)>,
+    /// The tables within its reach that have a stale index.
+    stale: Vec<Oid>,
     uses: AtomicU32,
     bound: Bound,
     /// What its lookups read besides its relations: their schemas, and the names that were missed.
@@ -219,6 +221,9 @@ impl Context<'_> {
             let message = format!("{given} parameters were given, but the statement has {needed}");
             return Err(Error::new(SqlState::PROTOCOL_VIOLATION, message));
         }
+        if !prepared.stale.is_empty() {
+            Box::pin(self.rebuild_stale(prepared)).await?;
+        }
         self.kv.begin_statement();
         let replanned = self.secure(prepared).await?;
         let prepared = replanned.as_ref().unwrap_or(prepared);
@@ -280,6 +285,19 @@ impl Context<'_> {
             Action::CopyOut(dump) => Outcome::CopyOut(Box::pin(dump.start(self, frame)).await?),
             Action::Explain(_) | Action::Utility => unreachable!("it was run above"),
         })
+    }
+
+    /// For a write, as if REINDEX had been the statement before. It comes before the write's own lock on each
+    /// table, which two writers could not both upgrade.
+    async fn rebuild_stale(&mut self, prepared: &Prepared) -> Result<()> {
+        if prepared.writing_command().is_none() || self.session.is_read_only() {
+            return Ok(());
+        }
+        self.kv.begin_statement();
+        if !self.state.searches.is_empty() {
+            self.validate_searches_of(|_| true).await?;
+        }
+        ddl::rebuild_stale(self, &prepared.stale).await
     }
 
     /// Locks what a plan relies on, and gives another plan if that one has gone stale.
@@ -400,6 +418,7 @@ impl Context<'_> {
             search_path: search_path.clone(),
             catalog: catalog.clone(),
             sizes: sizes.collect(),
+            stale: catalog.stale_tables(&bound.relations),
             uses: AtomicU32::new(0),
             bound,
             reads: Reads::default(),

@@ -6,6 +6,9 @@ use rookery_budget::checkpoint;
 use rookery_syntax::ast::{self, Node, NodeEnum};
 use rookery_value::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+use crate::ddl::formula::as_json;
 
 /// The nodes of one kind in a list.
 macro_rules! each {
@@ -108,12 +111,53 @@ pub fn outline(tree: &impl Serialize) -> Result<String> {
     given(String::from_utf8(json.into_inner()).ok())
 }
 
-/// Each mention of a relation by a name without a schema, other than as the target of a write.
-pub fn bare_names(tree: &impl Serialize) -> Result<Vec<String>> {
+/// An [`outline`] with only the last name of each reference to a column.
+pub fn without_qualifiers(outline: &str) -> String {
+    let last_name = |piece: &'_ str| {
+        let fields = &piece[..piece.find(r#"],"location":"#).unwrap_or(0)];
+        piece[fields.rfind(r#"{"node":"#).unwrap_or(0)..].to_owned()
+    };
+    let mut pieces = outline.split(r#""ColumnRef":{"fields":["#);
+    pieces.next().map(String::from).into_iter().chain(pieces.map(last_name)).collect()
+}
+
+/// Each mention of a relation by a name without a schema, other than as the target of a write, or of
+/// a query of an inner WITH. `own_withs` is 1 for a statement that has a WITH itself, and else 0.
+pub fn bare_names(tree: &impl Serialize, own_withs: usize) -> Result<Vec<String>> {
+    let outline = outline(tree)?;
+    // Scopes take a copy of the tree, which is many times the size of its outline.
+    if outline.matches(r#""with_clause":{"#).count() > own_withs {
+        return Ok(unhidden_names(&as_json(tree)?));
+    }
     let name =
         |rest| given(String::deserialize(&mut serde_json::Deserializer::from_str(rest)).ok());
     let opening = r#""RangeVar":{"catalogname":"","schemaname":"","relname":"#;
-    outline(tree)?.split(opening).skip(1).map(name).collect()
+    outline.split(opening).skip(1).map(name).collect()
+}
+
+fn unhidden_names(root: &Json) -> Vec<String> {
+    fn parts(tree: &Json) -> impl Iterator<Item = &Json> {
+        let fields = tree.as_object().into_iter().flat_map(|fields| fields.values());
+        fields.chain(tree.as_array().into_iter().flatten())
+    }
+    // Each part sees the first so many of `hidden`. Those that see the most are taken first.
+    let mut unseen = Vec::from_iter(parts(root).map(|part| (part, 0)));
+    let (mut hidden, mut names) = (Vec::new(), Vec::new());
+    while let Some((tree, in_sight)) = unseen.pop() {
+        checkpoint();
+        hidden.truncate(in_sight);
+        let (with, relation) = (&tree["with_clause"], &tree["RangeVar"]);
+        if relation["schemaname"] == "" && !hidden.contains(&&relation["relname"]) {
+            names.extend(relation["relname"].as_str().map(String::from));
+        }
+        let queries = || parts(&with["ctes"]).map(|query| &query["node"]["CommonTableExpr"]);
+        hidden.extend(queries().map(|query| &query["ctename"]));
+        let sight = |earlier| if with["recursive"] == true { hidden.len() } else { earlier };
+        unseen.extend(queries().zip((in_sight..).map(sight)));
+        let others = parts(tree).filter(|&part| !std::ptr::eq(part, with));
+        unseen.extend(others.map(|part| (part, hidden.len())));
+    }
+    names
 }
 
 pub fn column_ref(name: &str) -> Node {

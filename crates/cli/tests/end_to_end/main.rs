@@ -42,6 +42,7 @@ mod spanning;
 mod spilling;
 mod splits;
 mod spread;
+mod stale_indexes;
 mod surrogates;
 mod temporary;
 mod wire;

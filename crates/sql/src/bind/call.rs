@@ -102,14 +102,13 @@ impl Binder<'_> {
                 let collation = Collation::of(&arguments);
                 Ok(self.set_call(function, arguments)?.collated(collation))
             }
-            _ => Ok(Expr::apply(self.under_collation(function, &arguments)?.into(), arguments, ty)),
+            _ => Ok(Expr::apply(function.into(), arguments, ty)),
         }
     }
 
-    /// Under the collation "C", only the letters of ASCII have another case.
+    /// Under the collation "C", only the letters of ASCII are letters, and have another case.
     pub(super) fn under_collation(&self, call: Call, arguments: &[Expr]) -> Result<Call> {
-        // The entries that indexes have stored were computed without regard to it.
-        if !Collation::of(arguments).is_c() || self.scope().clause == Clause::Index {
+        if !Collation::of(arguments).is_c() {
             return Ok(call);
         }
         let name = match call.name() {
@@ -118,6 +117,11 @@ impl Binder<'_> {
             "initcap" => "_pg_ascii_initcap",
             "~~*" => "_pg_ascii_ilike",
             "!~~*" => "_pg_ascii_not_ilike",
+            "substring" if call.arguments[1] == Type::Text => "_pg_ascii_substring",
+            name @ ("~" | "!~" | "~*" | "!~*") if call.result == Type::Bool => {
+                &format!("_pg_ascii_{name}")
+            }
+            name if name.starts_with("regexp_") => &format!("_pg_ascii_{name}"),
             _ => return Ok(call),
         };
         resolve_named(name, &call.arguments, &[])
@@ -138,7 +142,7 @@ impl Binder<'_> {
     /// Casts the arguments for the function.
     fn fitted(&mut self, mut function: Call, arguments: Vec<Expr>) -> Result<(Call, Vec<Expr>)> {
         let arguments = self.convert_for(&mut function, arguments)?;
-        Ok((function, arguments))
+        Ok((self.under_collation(function, &arguments)?, arguments))
     }
 
     /// The arguments, and the names of the last of them.

@@ -284,7 +284,9 @@ impl Binder<'_> {
             self.descend(1)?;
             expr = match &step.node {
                 Some(NodeEnum::AIndices(indices)) => self.subscript(expr, indices)?,
-                Some(NodeEnum::String(name)) => self.field(expr, &name.sval)?,
+                Some(NodeEnum::String(name)) => {
+                    self.mention_selection(&path.arg, |binder| binder.field(expr, &name.sval))?
+                }
                 _ => return Err(Error::unsupported("selecting every field of a row")),
             };
         }

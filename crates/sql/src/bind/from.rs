@@ -255,7 +255,8 @@ impl Binder<'_> {
         let lists: Vec<_> = if is_split { call.args.chunks(1).collect() } else { vec![&call.args] };
         for list in lists {
             let (function, arguments) = self.resolve(call, list)?;
-            let name = alias.filter(|_| !is_split).map_or(function.name(), String::as_str);
+            let written = function.name().trim_start_matches("_pg_ascii_");
+            let name = alias.filter(|_| !is_split).map_or(written, String::as_str);
             let lone = [(name, function.result)];
             let mut slots = Vec::new();
             for &(name, ty) in

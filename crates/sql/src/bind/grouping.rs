@@ -1,15 +1,16 @@
 //! GROUP BY, and the rule that what comes after it may use only what a group has one of.
 
 use rookery_syntax::ast::{CoercionForm, Node, NodeEnum};
-use rookery_value::{Result, SqlState};
+use rookery_value::{Error, Result, SqlState};
 
 use super::call::expand;
-use super::grouping_sets::GroupBy;
+use super::grouping_sets::{GroupBy, is_constant};
 use super::scope::{Item, Scope};
 use super::select::{Projection, comparable};
 use super::{Binder, Clause, fault};
-use crate::expr::{Expr, Op, Slot, SlotSet};
+use crate::expr::{Expr, Op, Slot, SlotSet, Subquery};
 use crate::plan::{Grouping, Output, Relation, Stage, Window};
+use crate::tree;
 
 impl Binder<'_> {
     pub(super) fn group_keys(
@@ -63,7 +64,7 @@ impl Binder<'_> {
         let input = expand(input, early);
 
         let mut ungrouped = input.defines();
-        let pinned = self.pin(keys, projection);
+        let pinned = self.pin(keys, projection, |key| !is_plain && is_constant(key));
         // A key may also be a part of what is computed from the groups.
         let pairs =
             Vec::from_iter(pinned.iter().map(|(slot, key)| (key.clone(), key.in_slot(*slot))));
@@ -85,7 +86,7 @@ impl Binder<'_> {
             }
         }
         ungrouped.retain(|&slot| place_of(slot).is_none());
-        let check = Check { scope, keys, ungrouped };
+        let check = Check { scope, keys, pinned: &pinned, ungrouped };
         projection.exprs_mut().try_for_each(|expr| check.expr(expr))?;
         let windows = scope.windows.iter().flat_map(Window::exprs);
         let sets = scope.sets.iter().flat_map(|set| &set.arguments);
@@ -140,11 +141,17 @@ impl Scope {
 struct Check<'a> {
     scope: &'a Scope,
     keys: &'a [Expr],
+    pinned: &'a [(Slot, Expr)],
     /// The slots that may differ within a group.
     ungrouped: SlotSet,
 }
 
 impl Check<'_> {
+    fn unqualified(&self, subquery: &Subquery) -> Option<String> {
+        let (outline, _) = self.scope.subqueries.iter().find(|it| *it.1 == subquery.original)?;
+        Some(tree::without_qualifiers(outline))
+    }
+
     fn expr(&self, expr: &Expr) -> Result<()> {
         if self.keys.contains(expr) {
             return Ok(());
@@ -159,6 +166,16 @@ impl Check<'_> {
                 else {
                     return Ok(());
                 };
+                // Subqueries are compared as they were written, and PostgreSQL compares what they mean.
+                let is_alike = |other: &Subquery| {
+                    let [own, others] = [&**subquery, other].map(|it| self.unqualified(it));
+                    other.free == subquery.free && own.is_some() && own == others
+                };
+                if self.pinned.iter().any(|(_, key)| key.any_subquery(&is_alike)) {
+                    return Err(Error::unsupported(
+                        "a subquery whose columns are qualified otherwise in GROUP BY",
+                    ));
+                }
                 let name = self.scope.name_of(slot);
                 format!("subquery uses ungrouped column \"{name}\" from outer query")
             }

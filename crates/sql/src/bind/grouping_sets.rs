@@ -13,7 +13,7 @@ use rookery_value::{Error, Result, SqlState, Type};
 use super::select::Projection;
 use super::{Binder, Clause, fault, too_complex};
 use crate::expr::{Expr, Op, Slot, SlotSet, Volatility};
-use crate::plan::{Grouping, JoinKind, Output, Relation, Stage, Step, Values};
+use crate::plan::{FrameEdge, Grouping, JoinKind, Output, Relation, Stage, Step, Values, Window};
 use crate::tree::each;
 
 /// As in PostgreSQL.
@@ -224,6 +224,7 @@ impl Binder<'_> {
             let Projection { outputs, order, distinct_on } = &mut *projection;
             let outputs = outputs.iter_mut().map(|output| &mut output.expr);
             let others = order.iter_mut().map(|key| &mut key.expr).chain(distinct_on);
+            let others = others.chain(self.scope_mut().windows.iter_mut().flat_map(window_keys));
             let is_key = |expr: &&mut Expr| **expr == constant;
             for expr in outputs.filter(is_key).take(1).chain(others.filter(is_key)) {
                 expr.kind = shown.kind.clone();
@@ -284,8 +285,22 @@ impl Binder<'_> {
     }
 }
 
-fn is_constant(key: &Expr) -> bool {
-    key.volatility() == Volatility::Immutable && key.slots().is_empty()
+/// PostgreSQL runs each copy of a subquery by itself, so one that reads no column counts too.
+pub(super) fn is_constant(key: &Expr) -> bool {
+    let is_fixed = match key.volatility() {
+        Volatility::Immutable => true,
+        Volatility::Stable => key.any_subquery(&|_| true),
+        Volatility::Volatile => false,
+    };
+    is_fixed && key.slots().is_empty()
+}
+
+/// Its order is left out if an edge of its frame is computed from that.
+fn window_keys(window: &mut Window) -> impl Iterator<Item = &mut Expr> {
+    let is_free =
+        ![&window.start, &window.end].iter().any(|it| matches!(it, FrameEdge::Key { .. }));
+    let order = window.order.iter_mut().filter(move |_| is_free).map(|key| &mut key.expr);
+    window.partition.iter_mut().chain(order)
 }
 
 fn truth(truth: bool) -> Expr {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rookery_function::quote_identifier;
-use rookery_syntax::ast::{ColumnRef, RangeVar};
+use rookery_syntax::ast::{ColumnRef, Node, NodeEnum, RangeVar};
 use rookery_value::Result;
 
 use super::Binder;
@@ -24,6 +24,8 @@ pub enum Mention {
         is_row: bool,
         stands_for: Option<Vec<Spread>>,
     },
+    /// `(table).column` or `(table).*`, of the source at this location.
+    Selection(usize),
 }
 
 /// One of the references that a `*` stands for.
@@ -124,6 +126,23 @@ impl Binder<'_> {
         if let Some(Mention::Reference { is_row, .. }) = self.mention_at(location as usize) {
             *is_row = false;
         }
+    }
+
+    /// Has `select` take fields from `row`, which is bound. If that names a source, they are its columns.
+    pub(super) fn mention_selection<T>(
+        &mut self,
+        row: &Option<Box<Node>>,
+        select: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        if let Some(NodeEnum::ColumnRef(reference)) = tree::inner(row)
+            && let Some(mention) = self.mention_at(reference.location as usize)
+            && let Mention::Reference { path, source: Some(source), is_row: true, .. } = mention
+            && path.len() == 1
+        {
+            *mention = Mention::Selection(*source);
+            return self.unmentioned(select);
+        }
+        select(self)
     }
 
     pub(super) fn mention_positional(&mut self, source: Option<usize>) {

@@ -42,7 +42,7 @@ impl Binder<'_> {
                     if let [Node { node: Some(NodeEnum::AStar(_)) }] = path.indirection[..] =>
                 {
                     let row = self.child(&path.arg)?;
-                    for field in self.fields_of(&row, "*")? {
+                    for field in self.mention_selection(&path.arg, |it| it.fields_of(&row, "*"))? {
                         self.note_use(field.origin);
                         outputs.push(field);
                     }

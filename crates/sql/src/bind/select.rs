@@ -283,7 +283,7 @@ impl Binder<'_> {
             projection.outputs.iter().map(|output| output.expr.clone()).collect()
         };
         let mut keys = if is_plainly_distinct { shown(projection) } else { sorted_by(projection) };
-        let mut relation = relation.compute(self.pin(&mut keys, projection));
+        let mut relation = relation.compute(self.pin(&mut keys, projection, |_| false));
         if is_plainly_distinct {
             relation = relation.then(Stage::Distinct(keys));
         }
@@ -297,16 +297,17 @@ impl Binder<'_> {
     }
 
     /// Keys are computed wherever they are used, except those that would cost much or come out
-    /// differently. This moves those to slots, and gives what to fill the slots with.
+    /// differently. This moves those to slots, unless they are `spared`, and gives what to fill the slots with.
     pub(super) fn pin(
         &mut self,
         keys: &mut [Expr],
         projection: &mut Projection,
+        spared: impl Fn(&Expr) -> bool,
     ) -> Vec<(Slot, Expr)> {
         let mut pinned = Vec::new();
         for position in 0..keys.len() {
             let key = keys[position].clone();
-            if key.is_volatile() || !key.is_pure() {
+            if (key.is_volatile() || !key.is_pure()) && !spared(&key) {
                 let slot = self.new_slot();
                 let uses = keys.iter_mut().chain(projection.exprs_mut());
                 uses.filter(|expr| **expr == key).for_each(|expr| *expr = expr.in_slot(slot));

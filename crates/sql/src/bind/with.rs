@@ -84,16 +84,15 @@ impl Binder<'_> {
         if with.ctes.len() > QUERIES_PER_WITH_MAX {
             return Err(super::too_complex("the WITH clause has too many queries"));
         }
-        // A name that an inner WITH hides is counted too, which can only make a query shared.
         let mut mentions = BTreeMap::<String, usize>::new();
-        for name in tree::bare_names(statement)? {
+        for name in tree::bare_names(statement, 1)? {
             *mentions.entry(name).or_default() += 1;
         }
         for cte in in_order_of_use(with)? {
             let name = cte.ctename.clone();
             if !with.recursive {
                 // Its text can mention only the queries before it.
-                for name in tree::bare_names(cte)? {
+                for name in tree::bare_names(cte, 0)? {
                     mentions.entry(name).and_modify(|count| *count -= 1);
                 }
             }

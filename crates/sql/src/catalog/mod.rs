@@ -11,6 +11,7 @@ mod enumeration;
 mod lookup;
 mod relation;
 pub mod row;
+mod stale;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -78,6 +79,8 @@ pub struct Catalog {
     changes: u64,
     /// The size of its rows.
     pub(crate) stored_bytes: usize,
+    /// Spares all other tenants the search for one.
+    may_have_stale_index: bool,
 }
 
 impl Catalog {
@@ -92,7 +95,7 @@ impl Catalog {
                 let head: Head = format::decode(cells::first(row)).map_err(damaged)?;
                 (catalog.changes, has_public) = (head.changes, head.has_public);
             } else {
-                catalog.put(format::decode(cells::first(row)).map_err(damaged)?);
+                catalog.put(stale::decode(cells::first(row)).map_err(damaged)?);
             }
         }
         if has_public && catalog.entry(Oid::PUBLIC).is_none() {
@@ -120,7 +123,7 @@ impl Catalog {
                 changes: self.changes + 1,
                 has_public: self.entry(Oid::PUBLIC).is_some(),
             }),
-            _ => format::encode(self.entries.get(&oid)?),
+            _ => stale::encode(self.entries.get(&oid)?),
         };
         Some(cells::single(&bytes))
     }
@@ -137,6 +140,7 @@ impl Catalog {
             id_blocks: VecDeque::new(),
             changes: 0,
             stored_bytes: 0,
+            may_have_stale_index: false,
         }
     }
 
@@ -306,6 +310,7 @@ impl Catalog {
             self.names.entry(relation.schema()).or_default().insert(relation.name().into(), oid);
         }
         if let Entry::Table(table) = &entry {
+            self.may_have_stale_index |= table.has_stale_index();
             self.holders.extend(table.part_oids().map(|part| (part, oid)));
         }
         self.entries.insert(oid, entry);

@@ -103,6 +103,9 @@ pub struct Index {
     pub comment: Option<String>,
     pub method: Method,
     pub options: Vec<String>,
+    /// Its entries may disagree with its formulas: see [`super::stale`]. The format of its table's row tells.
+    #[serde(skip)]
+    pub is_stale: bool,
 }
 
 /// What USING asked for.
@@ -282,14 +285,8 @@ impl Table {
             Some(ColumnDefault::Expression(formula)) => Some(formula),
             _ => column.generation(),
         });
-        let parts = self.indexes.iter().flat_map(|index| &index.parts);
-        let computed = parts.filter_map(|part| match &part.source {
-            PartSource::Expression(formula) => Some(formula),
-            PartSource::Column(_) => None,
-        });
-        let predicates = self.indexes.iter().flat_map(|index| &index.predicate);
         let conditions = self.checks.iter().map(|check| &check.condition);
-        defaults.chain(computed).chain(predicates).chain(conditions)
+        defaults.chain(self.indexes.iter().flat_map(Index::formulas)).chain(conditions)
     }
 
     pub fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {
@@ -403,6 +400,7 @@ impl Index {
             comment: None,
             method: Method::Btree,
             options: Vec::new(),
+            is_stale: false,
         }
     }
 
@@ -425,6 +423,15 @@ impl Index {
     /// The columns of the parts, unless one is an expression.
     pub fn plain_columns(&self) -> Option<Vec<ColumnId>> {
         self.parts.iter().map(IndexPart::column).collect()
+    }
+
+    /// Its expressions and its predicate.
+    pub fn formulas(&self) -> impl Iterator<Item = &Formula> {
+        let computed = self.parts.iter().filter_map(|part| match &part.source {
+            PartSource::Expression(formula) => Some(formula),
+            PartSource::Column(_) => None,
+        });
+        computed.chain(&self.predicate)
     }
 
     /// The columns that decide whether a row has an entry, and where. Some may repeat.

@@ -39,7 +39,7 @@ pub struct Editor<'a, 'c> {
     /// To be done, in order, once the changes are saved.
     pub jobs: Vec<Job>,
     pub command: &'static str,
-    /// Whether it changes only names or comments, which no pending check minds.
+    /// Whether it changes only what no pending check minds, such as names or comments.
     pub is_cosmetic: bool,
     has_written: bool,
 }

@@ -305,7 +305,7 @@ pub fn dotted_name_at(text: &str, start: usize) -> Range<usize> {
 }
 
 /// The tree's own walker skips many kinds of node, and its serialization none.
-fn as_json(tree: &impl serde::Serialize) -> Result<Json> {
+pub fn as_json(tree: &impl serde::Serialize) -> Result<Json> {
     drop(room_for_a_copy(tree, JSON_BYTES_PER_NODE)?);
     serde_json::to_value(tree).map_err(|error| Error::internal(error.to_string()))
 }

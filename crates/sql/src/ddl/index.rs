@@ -16,6 +16,7 @@ use super::maintenance::refuse_in_block;
 use super::naming::admit_constraint_name;
 use super::storage_options::admit_storage_options;
 use super::table::admit_tablespace;
+use crate::Context;
 use crate::bind::{Clause, require_collatable};
 use crate::catalog::{Formula, Index, IndexPart, Method, Oid, PartSource, Relation, Table, Timing};
 use crate::system::other_class_named;
@@ -150,6 +151,7 @@ impl Editor<'_, '_> {
         }
         self.admit_relation_name(table.schema, &index.name)?;
         (index.oid, index.entries) = (self.catalog.new_oid()?, self.catalog.new_index_id()?);
+        index.is_stale = false;
         if let Some(constraint) = &mut index.constraint {
             admit_constraint_name(&table, &index.name)?;
             constraint.oid = self.catalog.new_oid()?;
@@ -210,6 +212,7 @@ impl Editor<'_, '_> {
         for index in &mut table.indexes {
             index.entries =
                 if clusters(index) { table.rows } else { self.catalog.new_index_id()? };
+            index.is_stale = false;
         }
         self.change_table(oid, |old| *old = table);
         Ok(())
@@ -234,15 +237,47 @@ impl Editor<'_, '_> {
             other => return Err(other.is_not(if of_index { "an index" } else { "a table" })),
         };
         for old in table.secondary().filter(|index| only.is_none_or(|oid| oid == index.oid)) {
-            let entries = self.catalog.new_index_id()?;
-            self.change_table(table.oid, |table| {
-                let index = table.index_mut(old.oid);
-                (index.entries, index.is_valid) = (entries, true);
-            });
-            self.jobs.push(Job { table: table.oid, task: Task::Build(old.oid) });
+            self.rebuild(table.oid, old.oid)?;
         }
         Ok(())
     }
+
+    fn rebuild(&mut self, table: Oid, index: Oid) -> Result<()> {
+        let entries = self.catalog.new_index_id()?;
+        self.change_table(table, |table| {
+            let index = table.index_mut(index);
+            (index.entries, index.is_valid, index.is_stale) = (entries, true, false);
+        });
+        self.jobs.push(Job { table, task: Task::Build(index) });
+        Ok(())
+    }
+
+    async fn rebuild_stale(&mut self, tables: &[Oid]) -> Result<()> {
+        for table in self.catalog.stale_tables(tables) {
+            for index in self.table(table).indexes.iter().filter(|index| index.is_stale) {
+                self.rebuild(table, index.oid)?;
+            }
+        }
+        self.save().await
+    }
+}
+
+/// Builds again, as a part of this transaction, whichever indexes of `tables` are still stale.
+pub async fn rebuild_stale(context: &mut Context<'_>, tables: &[Oid]) -> Result<()> {
+    let mut editor = Editor::open(context, "REINDEX").await?;
+    // No constraint rests on an index that has a formula.
+    editor.is_cosmetic = true;
+    let mut attempt = 0;
+    while let Err(error) = editor.rebuild_stale(tables).await {
+        editor.start_over(error, attempt).await.map_err(|error| match error.state {
+            SqlState::UNIQUE_VIOLATION => error.with_hint(
+                "An earlier release computed this index otherwise. Drop it, mend the rows, and create it again.",
+            ),
+            _ => error,
+        })?;
+        attempt += 1;
+    }
+    Ok(())
 }
 
 /// Whether a table that has this index keeps its rows in it.

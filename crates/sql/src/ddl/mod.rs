@@ -43,6 +43,7 @@ pub use backfill::Sequel;
 pub use dependency::needs_key;
 use editor::Editor;
 pub use editor::write_head;
+pub use index::rebuild_stale;
 pub use maintenance::lock_mode_name;
 
 /// The parameters of CREATE TABLE AS.

@@ -38,7 +38,11 @@ impl Editor<'_, '_> {
         }
         changes.sort_by_key(|change| change.0);
         let rewrites = |(position, new, using): &&(usize, Column, Option<&Node>)| {
-            using.is_some() || !holds_as_is(&old.columns[*position], new.ty, new.typmod)
+            let mut indexed = old.indexes.iter().flat_map(|index| index.formulas());
+            using.is_some()
+                || !holds_as_is(&old.columns[*position], new.ty, new.typmod)
+                || old.columns[*position].collation != new.collation
+                    && indexed.any(|formula| formula.columns.contains(&new.id))
         };
         let rewritten: Vec<_> = changes.iter().filter(rewrites).collect();
         let fill = {

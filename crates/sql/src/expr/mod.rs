@@ -271,6 +271,14 @@ impl Expr {
         !slots.is_empty() && self.any_slot(&mut |slot| slots.contains(&slot))
     }
 
+    pub fn any_subquery(&self, test: &dyn Fn(&Subquery) -> bool) -> bool {
+        match self.as_apply() {
+            Some((Op::Subquery(subquery), _)) => test(subquery),
+            Some((_, operands)) => operands.iter().any(|operand| operand.any_subquery(test)),
+            None => false,
+        }
+    }
+
     fn any_slot(&self, test: &mut dyn FnMut(Slot) -> bool) -> bool {
         match (&self.kind, self.as_apply()) {
             (Kind::Slot(slot), _) => test(*slot),

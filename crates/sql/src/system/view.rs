@@ -93,6 +93,9 @@ impl Restater<'_> {
                 .is_some_and(|it| columns_of(it).iter().any(is_new))
         });
         for (&start, mention) in self.mentions {
+            if let Mention::Selection(source) = mention {
+                edits.push(self.selection(start, *source, &qualifiers[source].short));
+            }
             let Mention::Reference { path, source, stands_for, .. } = mention else { continue };
             if let Some(spread) =
                 stands_for.as_ref().filter(|_| has_grown && self.means == Means::Aliases)
@@ -113,6 +116,23 @@ impl Restater<'_> {
         edits.sort_by_key(|edit| edit.0.start);
         edits.into_iter().rev().for_each(|(place, text)| sql.replace_range(place, &text));
         Ok(sql)
+    }
+
+    /// The edit that makes plain references of `(table).column` or `(table).*`, whose name is at `start`.
+    fn selection(&self, start: usize, source: usize, qualifier: &str) -> (Range<usize>, String) {
+        let sql = &self.view.sql;
+        let (name_end, open) = (dotted_name_at(sql, start).end, start - "(".len());
+        let end = name_end + if sql[..name_end].ends_with('.') { "*)".len() } else { ")".len() };
+        match &self.mentions[&source] {
+            Mention::Source { columns, .. }
+                if sql[end..].starts_with(".*") && self.means == Means::Aliases =>
+            {
+                let written =
+                    columns.iter().map(|it| format!("{qualifier}.{}", quote_identifier(it)));
+                (open..end + ".*".len(), Vec::from_iter(written).join(", "))
+            }
+            _ => (open..end, qualifier.to_owned()),
+        }
     }
 
     /// The extent of what names a source in the reference at `start`, and how many parts that has.

@@ -1,7 +1,7 @@
 //! Where a row stands in one index.
 
 use rookery_kv::ColumnSet;
-use rookery_value::{Result, Value};
+use rookery_value::{Error, Result, SqlState, Value};
 
 use crate::Context;
 use crate::bind::{Binder, Clause};
@@ -59,6 +59,12 @@ impl IndexWriter {
         row_key: &[u8],
         key: &mut Vec<u8>,
     ) -> Result<Option<Entry>> {
+        // A write rebuilds it first, unless the write is within DDL or the schema has changed under it.
+        if self.index.is_stale {
+            let message = format!("index \"{}\" must be built again", self.index.name);
+            let error = Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+            return Err(error.with_hint("An earlier release filled it. REINDEX its table."));
+        }
         key.clear();
         if let Some(predicate) = &self.predicate
             && predicate.eval_row(context, values)?.as_bool() != Some(true)

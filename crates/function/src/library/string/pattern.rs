@@ -16,7 +16,7 @@ use regex_automata::util::captures::Captures;
 use regex_automata::util::primitives::NonMaxUsize;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind, PatternID};
-use regex_syntax::hir::{Hir, HirKind};
+use regex_syntax::hir::{Capture, Class, Hir, HirKind};
 use rookery_budget::pausable;
 use rookery_value::{Error, Result, SqlState};
 
@@ -50,6 +50,8 @@ thread_local! {
 pub struct Flags {
     pub global: bool,
     pub ignore_case: bool,
+    /// Only the characters of ASCII are in a class, or have another case.
+    pub ascii: bool,
     dot_stops_at_newline: bool,
     anchors_see_lines: bool,
     literal: bool,
@@ -261,13 +263,19 @@ impl Pattern {
         let mut translator = Translator { rest, flags, ..Translator::default() };
         translator.translate()?;
         let syntax = syntax::Config::new()
-            .case_insensitive(flags.ignore_case)
+            .case_insensitive(flags.ignore_case && !flags.ascii)
             .multi_line(flags.anchors_see_lines)
             .dot_matches_new_line(!flags.dot_stops_at_newline)
             .nest_limit(NESTING_MAX);
-        let tree = syntax::parse_with(&translator.output, &syntax).map_err(|error| {
+        let mut tree = syntax::parse_with(&translator.output, &syntax).map_err(|error| {
             malformed(error.to_string().rsplit("error: ").next().unwrap_or_default())
         })?;
+        // The parser drops a group that is repeated no times, and the engine counts up to the last one.
+        if tree.properties().explicit_captures_len() < translator.groups as usize {
+            let last =
+                Capture { index: translator.groups, name: None, sub: Box::new(Hir::empty()) };
+            tree = Hir::concat(vec![tree, Hir::capture(last)]);
+        }
         let build = |kind| {
             let config = Regex::config()
                 .match_kind(kind)
@@ -330,16 +338,17 @@ struct Translator<'a> {
     flags: Flags,
     output: String,
     has_lazy_quantifier: bool,
+    groups: u32,
 }
 
 impl Translator<'_> {
     fn translate(&mut self) -> Result<()> {
         while let Some(c) = self.next() {
             match c {
-                _ if self.flags.literal => self.literal(c),
+                _ if self.flags.literal => self.character(c),
                 _ if self.flags.expanded && c.is_whitespace() => {}
                 '#' if self.flags.expanded => _ = self.until("\n"),
-                '\\' => self.escape()?,
+                '\\' => self.escape(Self::character)?,
                 '[' => self.brackets()?,
                 '(' if self.eat("?#") => _ = self.until(")"),
                 '(' if self.eat("?:") => self.output += "(?:",
@@ -349,8 +358,11 @@ impl Translator<'_> {
                 '(' if self.eat("?") => return Err(malformed("quantifier operand invalid")),
                 '{' if self.rest.starts_with(|c: char| c.is_ascii_digit()) => self.bound()?,
                 '*' | '+' | '?' => self.quantifier(&c.to_string())?,
-                '(' | ')' | '|' | '.' | '^' | '$' => self.output.push(c),
-                _ => self.literal(c),
+                '(' | ')' | '|' | '.' | '^' | '$' => {
+                    self.groups += u32::from(c == '(');
+                    self.output.push(c);
+                }
+                _ => self.character(c),
             }
         }
         Ok(())
@@ -375,12 +387,20 @@ impl Translator<'_> {
         Ok(())
     }
 
-    fn escape(&mut self) -> Result<()> {
+    fn escape(&mut self, put: fn(&mut Self, char)) -> Result<()> {
         let invalid = || malformed("invalid escape \\ sequence");
         let c = self.next().ok_or_else(invalid)?;
         let translated = match c {
             'd' => "[0-9]",
             'D' => "[^0-9]",
+            'w' if self.flags.ascii => "[[:word:]]",
+            'W' if self.flags.ascii => "[[:^word:]]",
+            's' if self.flags.ascii => "[[:space:]]",
+            'S' if self.flags.ascii => "[[:^space:]]",
+            'm' if self.flags.ascii => r"(?-u:\b{start})",
+            'M' if self.flags.ascii => r"(?-u:\b{end})",
+            'y' if self.flags.ascii => r"(?-u:\b)",
+            'Y' if self.flags.ascii => r"(?-u:\B)",
             'w' => r"\w",
             'W' => r"\W",
             's' => r"\s",
@@ -396,7 +416,7 @@ impl Translator<'_> {
             }
             _ => {
                 let c = self.escaped_character(c).ok_or_else(invalid)?;
-                self.literal(c);
+                put(self, c);
                 return Ok(());
             }
         };
@@ -430,20 +450,33 @@ impl Translator<'_> {
                 ']' if !first => break,
                 '[' if self.eat(":") => {
                     let name = self.until(":]").ok_or_else(unbalanced)?;
-                    self.output += &class(&name)?;
+                    self.output += &class(&name, self.flags.ascii)?;
                 }
                 '[' if self.rest.starts_with(['.', '=']) => {
                     return Err(Error::unsupported("a collating element in a regular expression"));
                 }
-                '\\' => self.escape()?,
+                '\\' => self.escape(Self::literal)?,
                 '-' if !first && !self.rest.starts_with(']') && !self.output.ends_with('-') => {
                     self.output.push('-');
                 }
                 c => self.literal(c),
             }
         }
+        if self.flags.ascii && self.flags.ignore_case {
+            let cases = other_ascii_cases(&self.output[start..]);
+            self.output += &cases;
+        }
         self.output += if negated && self.flags.dot_stops_at_newline { r"\n]" } else { "]" };
         Ok(())
+    }
+
+    /// One that is not within brackets.
+    fn character(&mut self, c: char) {
+        if self.flags.ascii && self.flags.ignore_case && c.is_ascii_alphabetic() {
+            self.output.extend(['[', c.to_ascii_lowercase(), c.to_ascii_uppercase(), ']']);
+        } else {
+            self.literal(c);
+        }
     }
 
     fn literal(&mut self, c: char) {
@@ -469,8 +502,27 @@ impl Translator<'_> {
     }
 }
 
-fn class(name: &str) -> Result<String> {
+/// The letters whose other case is among the translated `items` of a list in brackets.
+fn other_ascii_cases(items: &str) -> String {
+    let list = syntax::parse(&format!("[{items}]")).ok();
+    let has = |letter: u8| match list.as_ref().map(Hir::kind) {
+        Some(HirKind::Literal(only)) => *only.0 == [letter],
+        Some(HirKind::Class(Class::Unicode(class))) => {
+            class.iter().any(|range| (range.start()..=range.end()).contains(&letter.into()))
+        }
+        _ => false,
+    };
+    let letters = (b'a'..=b'z').map(|lower| [lower, lower.to_ascii_uppercase()]);
+    letters.filter(|cases| has(cases[0]) != has(cases[1])).flatten().map(char::from).collect()
+}
+
+fn class(name: &str, is_ascii: bool) -> Result<String> {
     Ok(match name {
+        "alpha" | "upper" | "lower" | "space" | "alnum" | "word" | "print" | "graph"
+            if is_ascii =>
+        {
+            format!("[:{name}:]")
+        }
         "alpha" | "upper" | "lower" | "space" => format!(r"\p{{{name}}}"),
         "alnum" => r"\p{alpha}0-9".to_owned(),
         "word" => r"\w".to_owned(),

@@ -13,58 +13,71 @@ use crate::library::{invalid_parameter, rows};
 use crate::registry::{Registry, ScalarBody};
 use crate::{Effort, limit};
 
+/// Each entry has a twin for the collation "C", whose name starts so.
+const ASCII_PREFIX: &str = "_pg_ascii_";
+
 pub fn register(r: &mut Registry) {
-    let operators: [(&str, ScalarBody); 4] = [
-        ("~", with!(_, cx, |s: &str, p: &str| is_match(s, p, "", cx.effort())?)),
-        ("!~", with!(_, cx, |s: &str, p: &str| !is_match(s, p, "", cx.effort())?)),
-        ("~*", with!(_, cx, |s: &str, p: &str| is_match(s, p, "i", cx.effort())?)),
-        ("!~*", with!(_, cx, |s: &str, p: &str| !is_match(s, p, "i", cx.effort())?)),
-    ];
-    for (symbol, body) in operators {
-        r.function(format!("{symbol}(text, text) -> bool"), body);
-        r.function(format!("{symbol}(bpchar, text) -> bool"), body);
+    for prefix in ["", ASCII_PREFIX] {
+        register_operators(r, prefix);
+        register_searches(r, prefix);
+        register_positional(r, prefix);
     }
-    register_searches(r);
-    register_positional(r);
 }
 
-fn register_searches(r: &mut Registry) {
+fn register_operators(r: &mut Registry, prefix: &str) {
+    let operators: [(&str, ScalarBody); 4] = [
+        ("~", with!(call, cx, |s: &str, p: &str| is_match(call.name(), s, p, "", cx.effort())?)),
+        ("!~", with!(call, cx, |s: &str, p: &str| !is_match(call.name(), s, p, "", cx.effort())?)),
+        ("~*", with!(call, cx, |s: &str, p: &str| is_match(call.name(), s, p, "i", cx.effort())?)),
+        (
+            "!~*",
+            with!(call, cx, |s: &str, p: &str| !is_match(call.name(), s, p, "i", cx.effort())?),
+        ),
+    ];
+    for (symbol, body) in operators {
+        r.function(format!("{prefix}{symbol}(text, text) -> bool"), body);
+        r.function(format!("{prefix}{symbol}(bpchar, text) -> bool"), body);
+    }
+}
+
+fn register_searches(r: &mut Registry, prefix: &str) {
     r.function(
-        "substring(text, text) -> text",
-        with!(_, cx, |s: &str, p: &str| substring(s, p, cx.effort())?),
+        format!("{prefix}substring(text, text) -> text"),
+        with!(call, cx, |s: &str, p: &str| substring(call.name(), s, p, cx.effort())?),
     );
     r.function(
-        "substring(text, text, text) -> text",
-        with!(_, cx, |s: &str, p: &str, escape: &str| substring(
+        format!("{prefix}substring(text, text, text) -> text"),
+        with!(call, cx, |s: &str, p: &str, escape: &str| substring(
+            call.name(),
             s,
             &similar_to_regex(p, escape)?,
             cx.effort()
         )?),
     );
     r.function(
-        "regexp_like(text, text, text = '') -> bool",
+        format!("{prefix}regexp_like(text, text, text = '') -> bool"),
         with!(call, cx, |s: &str, p: &str, flags: &str| once(call.name(), p, flags, cx.effort())?
             .is_match(s, cx.effort())?),
     );
     r.function(
-        "regexp_match(text, text, text = '') -> text[]",
+        format!("{prefix}regexp_match(text, text, text = '') -> text[]"),
         with!(call, cx, |s: &str, p: &str, flags: &str| {
             let found = once(call.name(), p, flags, cx.effort())?.matches(s, 0, cx.effort()).next();
             found.map(|found| groups(s, &found?)).transpose()?
         }),
     );
     r.set(
-        "regexp_matches(text, text, text = '') -> text[]",
-        with!(_, cx, |s: &str, p: &str, flags: &str| {
+        format!("{prefix}regexp_matches(text, text, text = '') -> text[]"),
+        with!(call, cx, |s: &str, p: &str, flags: &str| {
             let count = if Flags::parse(flags)?.global { usize::MAX } else { 1 };
-            let pattern = compile(p, flags, cx.effort())?;
+            let pattern = compile(call.name(), p, flags, cx.effort())?;
             rows(limit::collect(
                 pattern.matches(s, 0, cx.effort()).take(count).map(|found| groups(s, &found?)),
             )?)
         }),
     );
     r.function(
-        "regexp_split_to_array(text, text, text = '') -> text[]",
+        format!("{prefix}regexp_split_to_array(text, text, text = '') -> text[]"),
         with!(call, cx, |s: &str, p: &str, flags: &str| {
             Value::array(
                 Type::Text,
@@ -73,47 +86,47 @@ fn register_searches(r: &mut Registry) {
         }),
     );
     r.set(
-        "regexp_split_to_table(text, text, text = '') -> text",
+        format!("{prefix}regexp_split_to_table(text, text, text = '') -> text"),
         with!(call, cx, |s: &str, p: &str, flags: &str| {
             rows(split(s, &*once(call.name(), p, flags, cx.effort())?, cx.effort())?)
         }),
     );
     r.function(
-        "regexp_replace(text, text, text, text = '') -> text",
-        with!(_, cx, |s: &str, p: &str, with: &str, flags: &str| replace(
+        format!("{prefix}regexp_replace(text, text, text, text = '') -> text"),
+        with!(call, cx, |s: &str, p: &str, with: &str, flags: &str| replace(
             s,
             p,
             with,
             1,
             None,
-            flags,
+            flags_for(call.name(), flags)?,
             cx.effort()
         )?),
     );
 }
 
 /// Those that take a character to start at, and which match is wanted.
-fn register_positional(r: &mut Registry) {
+fn register_positional(r: &mut Registry, prefix: &str) {
     r.function(
-        "regexp_replace(text, text, text, int4) -> text",
-        with!(_, cx, |s: &str, p: &str, with: &str, start: i64| replace(
+        format!("{prefix}regexp_replace(text, text, text, int4) -> text"),
+        with!(call, cx, |s: &str, p: &str, with: &str, start: i64| replace(
             s,
             p,
             with,
             start,
             None,
-            "",
+            flags_for(call.name(), "")?,
             cx.effort()
         )?),
     );
     r.function(
-        "regexp_replace(text, text, text, int4, int4, text = '') -> text",
-        with!(_, cx, |s: &str, p: &str, with: &str, start: i64, n: i64, flags: &str| {
-            replace(s, p, with, start, Some(n), flags, cx.effort())?
+        format!("{prefix}regexp_replace(text, text, text, int4, int4, text = '') -> text"),
+        with!(call, cx, |s: &str, p: &str, with: &str, start: i64, n: i64, flags: &str| {
+            replace(s, p, with, start, Some(n), flags_for(call.name(), flags)?, cx.effort())?
         }),
     );
     r.function(
-        "regexp_count(text, text, int4 = 1, text = '') -> int4",
+        format!("{prefix}regexp_count(text, text, int4 = 1, text = '') -> int4"),
         with!(call, cx, |s: &str, p: &str, start: i64, flags: &str| {
             let pattern = once(call.name(), p, flags, cx.effort())?;
             let matches = pattern.matches(s, offset(s, start)?, cx.effort());
@@ -121,14 +134,16 @@ fn register_positional(r: &mut Registry) {
         }),
     );
     r.function(
-        "regexp_substr(text, text, int4 = 1, int4 = 1, text = '', int4 = 0) -> text",
+        format!(
+            "{prefix}regexp_substr(text, text, int4 = 1, int4 = 1, text = '', int4 = 0) -> text"
+        ),
         with!(call, cx, |s: &str, p: &str, start: i64, n: i64, flags: &str, group: i64| {
             find(s, &*once(call.name(), p, flags, cx.effort())?, start, n, group, cx.effort())?
                 .map(|span| &s[span])
         }),
     );
     r.function(
-        "regexp_instr(text, text, int4 = 1, int4 = 1, int4 = 0, text = '', int4 = 0) -> int4",
+        format!("{prefix}regexp_instr(text, text, int4 = 1, int4 = 1, int4 = 0, text = '', int4 = 0) -> int4"),
         with!(call, cx, |s: &str,
                          p: &str,
                          start: i64,
@@ -146,22 +161,35 @@ fn register_positional(r: &mut Registry) {
     );
 }
 
-fn compile(source: &str, flags: &str, effort: &mut Effort) -> Result<Rc<Pattern>> {
-    Pattern::cached(source, Flags::parse(flags)?, effort)
+fn flags_for(function: &str, letters: &str) -> Result<Flags> {
+    let mut flags = Flags::parse(letters)?;
+    flags.ascii = function.starts_with(ASCII_PREFIX);
+    Ok(flags)
 }
 
-fn is_match(text: &str, source: &str, flags: &str, effort: &mut Effort) -> Result<bool> {
-    compile(source, flags, effort)?.is_match(text, effort)
+fn compile(function: &str, source: &str, flags: &str, effort: &mut Effort) -> Result<Rc<Pattern>> {
+    Pattern::cached(source, flags_for(function, flags)?, effort)
+}
+
+fn is_match(
+    function: &str,
+    text: &str,
+    source: &str,
+    flags: &str,
+    effort: &mut Effort,
+) -> Result<bool> {
+    compile(function, source, flags, effort)?.is_match(text, effort)
 }
 
 /// For a function to which the flag `g` makes no sense.
 fn once(function: &str, source: &str, flags: &str, effort: &mut Effort) -> Result<Rc<Pattern>> {
     if Flags::parse(flags)?.global {
         return Err(invalid_parameter(format!(
-            "{function}() does not support the \"global\" option"
+            "{}() does not support the \"global\" option",
+            function.trim_start_matches(ASCII_PREFIX)
         )));
     }
-    compile(source, flags, effort)
+    compile(function, source, flags, effort)
 }
 
 fn bad_parameter(name: &str, value: i64) -> rookery_value::Error {
@@ -190,8 +218,13 @@ fn groups(text: &str, found: &Captures) -> Result<Value> {
     Ok(Value::array(Type::Text, items))
 }
 
-fn substring<'a>(text: &'a str, source: &str, effort: &mut Effort) -> Result<Option<&'a str>> {
-    let pattern = compile(source, "", effort)?;
+fn substring<'a>(
+    function: &str,
+    text: &'a str,
+    source: &str,
+    effort: &mut Effort,
+) -> Result<Option<&'a str>> {
+    let pattern = compile(function, source, "", effort)?;
     let found = pattern.matches(text, 0, effort).next().transpose()?;
     Ok(found.and_then(|found| group(text, &found, pattern.groups().min(1))))
 }
@@ -240,15 +273,15 @@ fn replace(
     template: &str,
     start: i64,
     n: Option<i64>,
-    flags: &str,
+    flags: Flags,
     effort: &mut Effort,
 ) -> Result<String> {
-    let (skip, count) = match above(0, "n", n.unwrap_or((!Flags::parse(flags)?.global).into()))? {
+    let (skip, count) = match above(0, "n", n.unwrap_or((!flags.global).into()))? {
         0 => (0, usize::MAX),
         n => (n - 1, 1),
     };
     let (mut result, mut from) = (String::new(), 0);
-    let pattern = compile(source, flags, effort)?;
+    let pattern = Pattern::cached(source, flags, effort)?;
     // A template of empty groups takes time, and no room in the result.
     effort.admit(template.matches('\\').count().saturating_mul(text.len().min(count)))?;
     for found in after(skip, pattern.matches(text, offset(text, start)?, effort)).take(count) {

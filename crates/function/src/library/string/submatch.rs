@@ -137,7 +137,8 @@ impl Builder<'_> {
 
     fn part(&mut self, tree: &Ast) -> Option<Part> {
         match tree {
-            Ast::Group(group) => {
+            // One that sets a flag holds a boundary of a word, and nothing else.
+            Ast::Group(group) if group.flags().is_none_or(|flags| flags.items.is_empty()) => {
                 let inner = self.part(&group.ast)?;
                 let Some(number) = group.capture_index() else { return Some(inner) };
                 let (begin, end, traits) = (inner.begin, inner.end, inner.traits);

@@ -1,0 +1,57 @@
+//! Indexes that an earlier build filled by expressions whose meaning has since been corrected.
+//!
+//! `tests/backups/README.md` says what the backup holds.
+
+use std::path::Path;
+
+use crate::harness::{Cluster, sql, try_sql};
+
+const TITLE: &str = "substring(name from '^(Mr|Mrs).*')";
+
+fn restore(cluster: &Cluster, name: &str, backup: &str) -> String {
+    let backups = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/backups").join(backup);
+    cluster.run(&format!("db restore {name} --from {}", backups.canonicalize().unwrap().display()))
+}
+
+fn state(url: &str, statement: &str) -> String {
+    try_sql(url, statement).expect_err(statement).code().unwrap().code().to_owned()
+}
+
+fn assert_found(url: &str, table: &str, ids: &str, is_by_index: bool) {
+    let query = format!("SELECT id FROM {table} WHERE {TITLE} = 'Mrs'");
+    assert_eq!(sql(url, &query), ids, "{table}");
+    let plan = sql(url, &format!("EXPLAIN {query}"));
+    assert_eq!(plan.contains(&format!("{table}_title")), is_by_index, "{plan}");
+}
+
+#[test]
+fn a_stale_index_is_not_read_and_is_built_again_by_the_first_write() {
+    let cluster = Cluster::start();
+    let vault = tempfile::tempdir().unwrap();
+    cluster.run(&format!("fleet backups --to {} --every never", vault.path().display()));
+    for (name, backup) in [("whole", "stale"), ("split", "stale-split")] {
+        let url = restore(&cluster, name, backup);
+        assert_found(&url, "person", "1", false);
+        assert_eq!(sql(&url, "SELECT id FROM word WHERE lower(bytewise) = 'Éa'"), "1");
+        let plan = sql(&url, "EXPLAIN SELECT id FROM word WHERE lower(plain) = 'éa'");
+        assert!(plan.contains("word_plain"), "{plan}");
+
+        // Neither a write that fails, nor another change of the table, nor a backup makes it fresh.
+        assert_eq!(state(&url, "INSERT INTO person VALUES (2, 'Mrs Jones')"), "23505");
+        sql(&url, "ALTER TABLE person ADD note text");
+        cluster.run(&format!("db backup {name}"));
+        let copy = cluster.run(&format!("db restore {name}-again --from {name}"));
+        assert_found(&copy, "person", "1", false);
+        assert_found(&url, "person", "1", false);
+
+        sql(&url, "INSERT INTO person VALUES (2, 'Mr Jones')");
+        assert_found(&url, "person", "1", true);
+
+        sql(&url, "DELETE FROM house WHERE id = 1");
+        assert_found(&url, "guest", "2", true);
+
+        // These rows were unique only by the old meaning.
+        assert_eq!(state(&url, "DELETE FROM twin"), "23505");
+        sql(&url, "DROP INDEX twin_rest; DELETE FROM twin");
+    }
+}

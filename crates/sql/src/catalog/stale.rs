@@ -1,0 +1,78 @@
+//! Indexes that were filled before some expressions got PostgreSQL's meaning.
+//!
+//! A table's row in the catalog stays in format 1 for as long as it has such an index, so a backup keeps
+//! that too. No query reads a stale index, and the first write builds it again (`crate::ddl::rebuild_stale`).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rookery_runtime::format::{self, Format, FormatError};
+
+use super::{Action, Catalog, Entry, ForeignKey, Formula, Oid, Table};
+
+/// Since this one, regular expressions, IN, intervals and collations mean what they do now.
+const CORRECTED: Format = Format(2);
+/// What is known to mean the same as before is a formula with no other calls than these,
+const UNCHANGED_CALLS: [&str; 3] = ["lower", "upper", "coalesce"];
+/// and with none of these. To find one in a literal or a name costs only a needless build.
+const SUSPECT_SYNTAX: [&str; 6] = ["~", "::", "||", " in ", "similar", "collate"];
+
+pub(super) fn decode(bytes: &[u8]) -> Result<Entry, FormatError> {
+    let mut entry = format::decode(bytes)?;
+    if let Entry::Table(table) = &mut entry
+        && Format::of(bytes)? < CORRECTED
+    {
+        // One that is not valid is never read, and may be in the middle of being filled.
+        let filled = table.secondary().filter(|index| index.is_valid);
+        let stale = filled.filter(|index| index.formulas().any(|it| may_have_changed(it, table)));
+        for oid in Vec::from_iter(stale.map(|index| index.oid)) {
+            Arc::make_mut(table).index_mut(oid).is_stale = true;
+        }
+    }
+    Ok(entry)
+}
+
+pub(super) fn encode(entry: &Entry) -> Vec<u8> {
+    match entry {
+        Entry::Table(table) if !table.has_stale_index() => format::encode_in(CORRECTED, entry),
+        _ => format::encode(entry),
+    }
+}
+
+fn may_have_changed(formula: &Formula, table: &Table) -> bool {
+    let sql = formula.sql.to_ascii_lowercase();
+    let is_call = |before: &str| {
+        let mut words = before.rsplit(|c: char| !c.is_alphanumeric() && !"_\"".contains(c));
+        words.next().is_some_and(|name| !name.is_empty() && !UNCHANGED_CALLS.contains(&name))
+    };
+    SUSPECT_SYNTAX.iter().any(|syntax| sql.contains(syntax))
+        || sql.rsplit('(').skip(1).any(is_call)
+        || formula.columns.iter().any(|&id| table.column(id).collation.is_some())
+}
+
+impl Table {
+    pub fn has_stale_index(&self) -> bool {
+        self.indexes.iter().any(|index| index.is_stale)
+    }
+}
+
+impl Catalog {
+    /// The tables with a stale index, among `relations` and those that a write to them may cascade to.
+    pub(crate) fn stale_tables(&self, relations: &[Oid]) -> Vec<Oid> {
+        if !self.may_have_stale_index {
+            return Vec::new();
+        }
+        let writes = |action| !matches!(action, Action::Refuse | Action::Restrict);
+        let cascades = |key: &ForeignKey| writes(key.on_update) || writes(key.on_delete);
+        let (mut reached, mut unseen) = (BTreeSet::new(), relations.to_vec());
+        while let Some(oid) = unseen.pop() {
+            if reached.insert(oid) {
+                let children = self.references_to(oid).filter(|(_, key)| cascades(key));
+                unseen.extend(children.map(|(child, _)| child.oid));
+            }
+        }
+        let is_stale =
+            |&oid: &Oid| matches!(self.entry(oid), Some(Entry::Table(it)) if it.has_stale_index());
+        reached.into_iter().filter(is_stale).collect()
+    }
+}

@@ -11,3 +11,5 @@ hold a whole large row are loaded one at a time on each node.
 
 **Cost.** A backup may now hold pointers and pages of overflow indexes, which an earlier build must not load. The one-at-a-time loading of earlier
 backups still takes about twice the row.
+
+**Attacked.** An independent review restored, changed and split values of up to 2 MB from old and new backups, with the same checksums and sizes. It measured no memory.

@@ -12,3 +12,6 @@ empty disks took in the other three nodes, which erased what the new directory d
 
 **Cost.** Format 2: the file `cluster`, and the id in each hello. A node on another cluster's disk is away, rather than replaced, until somebody acts.
 One that has lost the file does not start until it is given another node's. Speed was not measured; only handshakes do more.
+
+**Attacked.** An independent review made two clusters of format 1 with one secret, and upgraded one with a disk of the other in it. That disk was refused. A blank node that met
+it first joined it, and was refused too. With their own disks back the nodes had their row. A blank disk joined the second cell of an upgraded fleet.

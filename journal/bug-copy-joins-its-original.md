@@ -11,3 +11,6 @@ them ([cluster-identity.md](cluster-identity.md#copies)). Such a node uses its s
 **Test.** `a_copy_of_a_cluster_at_other_addresses_stays_apart_from_it`, `a_node_that_has_moved_dials_no_former_address_until_it_meets_one`.
 
 **Cost.** A node that has moved, and whose seeds are all gone, waits until `--join` is put right. Format 2: the file `peers` also has the node's own address, and those that it shuns.
+
+**Attacked.** An independent review started a copy of two cells beside its running original, on one machine. No link was made, each kept its own writes, and the original
+restarted without a command. But the copy [removed the original's backups](bug-backup-after-a-rollback-is-removed.md), which is still open.

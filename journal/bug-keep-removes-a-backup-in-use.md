@@ -16,3 +16,7 @@ out.
 **Cost.** Four more requests for a restore, and two for each backup that is removed; not measured. `Chore` has a new variant, and a restored home a
 new record. A hold that is left behind (the restoring cluster was destroyed, or a node crashed while it dropped a half-restored database) keeps one
 backup too many. A cluster that may not write to the place restores without a hold.
+
+**Attacked.** An independent review read it, restored from a place that was mounted read-only, and restored in two cells, after which no hold was left. It found
+that an order which was repeated released the running restore's hold if it was refused, and left a hold for good if it found a later backup. Both are mended
+(`a_restore_that_is_ordered_again_neither_drops_its_hold_nor_leaves_another`). An order that ends in 503 and is never repeated still leaves its hold.

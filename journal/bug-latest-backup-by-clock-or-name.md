@@ -14,3 +14,7 @@ and says so. A backup also names its customer, and a name alone does not restore
 
 **Cost.** One or two more requests for a backup; not measured. A new file `customer` in its folder. Two series that were both written by an earlier
 build are still ordered by the times that it gave them, and a renamed backup of another tenant by the time in its manifest.
+
+**Attacked.** An independent review read it, and saw the build of format 1 give one customer's backup to another by the steps of the last test. It found that
+[ids could choose the wrong backup too](bug-backup-after-a-rollback-is-removed.md). By reading, a backup that is renamed to another well-formed name of its series is still
+removed in that name's turn.

@@ -18,6 +18,10 @@ that something else has filled. The log is sized by its disk.
 partitions, though a majority has room. A new kind of message, every ten seconds on an ample disk. Speed was not measured; on ample disks a small
 commit reads one atomic more.
 
-**Still open.** On the disks of 100 MB of `make siege-of-disks`, no node ends, but the small neighbour gets 53100 for a fraction of a second in
-some trials, so that target fails. The measured room seems to dip by more than the 12 MiB that are lent to small partitions; why is not known.
-One cause was found and removed: the store allocated each new file's greatest size ahead.
+**The neighbour's errors.** On the disks of 100 MB of `make siege-of-disks` a small neighbour at first got 53100 for a fraction of a second. The store
+allocated each new file's greatest size ahead, which it no longer does. And as a compaction ends, 22 MB were seen to be neither free nor in any
+file for 10 ms, since blocks are freed after their name has gone. So a small partition is judged by the best report of the last second, unless the disk
+is exhausted. Test: `a_dip_in_the_room_refuses_no_small_partition_unless_it_lasts`.
+
+**Attacked.** An independent review read it, and on real file systems filled two followers and then all three nodes from outside, started them with no free
+byte, and filled the disks with long keys. The nodes started, served reads and dropped the database. It found [two faults of large deletes](bug-deletes-fill-the-disk.md).

@@ -10,3 +10,5 @@ Otherwise they may be the last copy of something, and are kept. Then the rebuild
 **Test.** `files_that_the_peers_have_verified_make_way_for_a_rebuild_that_needs_their_room`.
 
 **Cost.** On a disk that is over a third full, the old files are no longer there to look at.
+
+**Attacked.** An independent review only read it, and found nothing.

@@ -11,3 +11,5 @@ every node sees it.
 **Test.** `a_restore_waits_for_a_place_that_is_away_and_fails_for_a_backup_that_is_gone`.
 
 **Cost.** A restore from a place that was removed whole waits until its database is dropped.
+
+**Attacked.** An independent review only read it, and found nothing.

@@ -15,3 +15,6 @@ Replicas are not repaired block by block. If all three of a partition are damage
 
 **Cost.** A rebuild begins only after the node's peers have read their stores, with one thread each at full speed. A store that is not compacted gets slower and larger. Neither was measured.
 A partition with fewer than three replicas keeps its damaged node from starting over by itself.
+
+**Attacked.** An independent review read it, and took `store/CURRENT` from a node: in either cell of an upgraded fleet, after all were killed, and after a power cut. Each time
+its files were set aside and no row was lost. After the power cut the others waited for `fleet forget`, as beside any lost disk.

@@ -9,3 +9,5 @@
 **Test.** `a_node_with_an_unreadable_sector_is_rebuilt`.
 
 **Cost.** A read error that would have passed now costs a rebuild. The statement that is first to meet the sector still gets 58030.
+
+**Attacked.** An independent review only read it, and found nothing.

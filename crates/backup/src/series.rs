@@ -260,15 +260,16 @@ impl Backups {
         Ok(name.map(|name| String::from_utf8_lossy(&name).into_owned()))
     }
 
-    /// `None` too if the latest is damaged, so that another is taken.
-    pub(crate) async fn latest(&self, series: &Series) -> Result<Option<Manifest>> {
+    /// Its id, and its manifest unless it is damaged, so that another is taken.
+    pub(crate) async fn latest(&self, series: &Series) -> Result<(u64, Option<Manifest>)> {
         for name in self.names_of(series).await? {
             let entry = self.entry(&series.folder(), name).await?;
             if let Some(entry) = entry.filter(|it| !it.is_renamed()) {
-                return Ok(entry.manifest.ok());
+                let id = Name::parse(&entry.name).expect("it is of the series").id;
+                return Ok((id, entry.manifest.ok()));
             }
         }
-        Ok(None)
+        Ok((0, None))
     }
 
     /// K3. What an interrupted backup left behind goes as soon as a later one has been finished.

@@ -23,6 +23,9 @@ use crate::series::OWNER;
 use crate::service::{Question, Task};
 use crate::{Address, Backups, Error, Placed, Result, Series};
 
+/// In [`id_after`]. Far fewer than a term has, since a restore skips all terms up to its backup's id.
+const IDS_PER_TERM: u64 = 1 << 24;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
     pub series: Series,
@@ -63,7 +66,7 @@ impl Need {
 impl Backups {
     /// Returns once a backup that meets the need is durable. `partitions` begin with the home.
     pub async fn back_up(&self, order: &Order, partitions: &[Placed]) -> Result<Outcome> {
-        let latest = self.candidate(order).await?;
+        let (_, latest) = self.candidate(order).await?;
         let outcome = match order.need.not_due(latest.as_ref(), self.cluster.env().wall_clock()) {
             Some(not_due) => not_due,
             None if self.rests_as_in(latest, partitions).await => Outcome::Unchanged,
@@ -76,11 +79,11 @@ impl Backups {
         Ok(outcome)
     }
 
-    /// The backup that might make another needless.
-    async fn candidate(&self, order: &Order) -> Result<Option<Manifest>> {
+    /// The id of the latest backup, and its manifest if that might make another needless.
+    async fn candidate(&self, order: &Order) -> Result<(u64, Option<Manifest>)> {
         self.read_marker(&order.series.root).await?;
-        let latest = self.latest(&order.series).await?;
-        Ok(latest.filter(|it| order.need != Need::Fresh && it.quota == order.quota))
+        let (id, latest) = self.latest(&order.series).await?;
+        Ok((id, latest.filter(|it| order.need != Need::Fresh && it.quota == order.quota)))
     }
 
     async fn rests_as_in(&self, latest: Option<Manifest>, partitions: &[Placed]) -> bool {
@@ -98,7 +101,8 @@ impl Backups {
 
     /// At the home's leader.
     pub(crate) async fn take(&self, home: &Arc<Leader>, order: &Order) -> Result<Outcome> {
-        let (latest, taken_at) = (self.candidate(order).await?, self.cluster.env().wall_clock());
+        let (latest_id, latest) = self.candidate(order).await?;
+        let taken_at = self.cluster.env().wall_clock();
         if let Some(not_due) = order.need.not_due(latest.as_ref(), taken_at) {
             return Ok(not_due);
         }
@@ -110,8 +114,9 @@ impl Backups {
         if latest.is_some_and(|latest| latest.parts == parts) {
             return Ok(Outcome::Unchanged);
         }
+        let id = id_after(latest_id, export.id, home.term());
         let others = self.names(&order.series.folder()).await?;
-        let folder = order.series.folder().join(&order.series.name(taken_at, export.id, &others));
+        let folder = order.series.folder().join(&order.series.name(taken_at, id, &others));
         if let Some(customer) = &order.customer {
             self.vault.put(&folder.join(OWNER), customer.clone().into()).await?;
         }
@@ -131,7 +136,7 @@ impl Backups {
             used_bytes: counted_bytes(&export.layout, &inventories),
             layout: (*export.layout).clone(),
             parts,
-            last_id: export.id,
+            last_id: id,
             chunks,
         };
         // It would be listed, push a sound backup out, and be refused when it was needed.
@@ -166,6 +171,13 @@ impl Backups {
         }
         Ok(chunks)
     }
+}
+
+/// A home's ids go back when its disks do. But the `latest` backup was there before the export that
+/// has the id `drawn`, and so is older. Attempts that saw the same one still differ, and keep their order.
+fn id_after(latest: u64, drawn: u64, term: u64) -> u64 {
+    let step = term * IDS_PER_TERM + drawn % IDS_PER_TERM;
+    if drawn > latest { drawn } else { latest.saturating_add(step) }
 }
 
 /// What counts against the tenant's size, in which a copied index is only once.

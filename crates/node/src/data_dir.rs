@@ -25,7 +25,8 @@
 //!     A directory that is refused is not changed.
 //! I4. Files that are not where `inodes` says are copies, and may be old. They count as such, through
 //!     any number of restarts, until the node has caught up on them.
-//! I5. Earlier builds are shut out before the log or the store is opened, since opening writes.
+//! I5. Earlier builds are shut out before anything is written that they would misread, but not from a
+//!     disk with a move that only they can finish.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -37,11 +38,13 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
-use rookery_cluster::DiskOrigin;
+use rookery_cluster::{DiskOrigin, is_partition};
 use rookery_guard::Fingerprint;
+use rookery_layout::{Layout, PartitionId};
 use rookery_runtime::NodeId;
 use rookery_runtime::format::{self, Format, FormatError, Formats};
 use rookery_storage::{Error, Storage, StorageOptions};
+use rookery_transaction::is_half_moved;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::stored_bytes;
@@ -153,6 +156,10 @@ impl DataDir {
         let open_or_create = || {
             let identity = self.identity(secrets)?;
             if self.stated_format()? < Format::BASE {
+                if let Some(Ok(storage)) = identity.as_ref().map(|it| self.reopen(options(it.salt)))
+                {
+                    self.prepare_upgrade(&storage)?;
+                }
                 self.require_format(Format::BASE)?; // I5
             }
             self.remember_secrets(secrets)?;
@@ -188,6 +195,21 @@ impl DataDir {
         };
         open_or_create()
             .with_context(|| format!("cannot use the data directory {}", self.path.display()))
+    }
+
+    fn prepare_upgrade(&self, Storage { log, store, .. }: &Storage) -> Result<()> {
+        let groups = log.groups().into_iter().filter(|&group| is_partition(group));
+        for partition in groups.map(|group| PartitionId(group.0)) {
+            // What cannot be read is damage, and is dealt with once the node runs.
+            if is_half_moved(partition, &**log, &**store).unwrap_or(false) {
+                bail!("in {partition}, {}, on all nodes", Layout::HALF_MOVED);
+            }
+        }
+        // The first builds kept no such file, so its lack is no sign of a copy.
+        if self.read(INODES)?.is_none() {
+            self.adopt_files()?;
+        }
+        Ok(())
     }
 
     fn identity(&self, secrets: &[Fingerprint]) -> Result<Option<Identity>> {
@@ -398,6 +420,18 @@ mod tests {
             assert_eq!([origin(), origin()], [expected; 2], "{script}");
             DataDir::lock(path).unwrap().adopt_files().unwrap();
             assert_eq!(origin(), DiskOrigin::LastUsed);
+        }
+    }
+
+    #[test]
+    fn only_in_the_first_format_are_files_without_a_note_of_their_inodes_no_copies() {
+        for (format, expected) in [("1\n", DiskOrigin::LastUsed), ("2\n", DiskOrigin::Copy)] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path();
+            open(path, 1).unwrap();
+            fs::remove_file(path.join(INODES)).unwrap();
+            fs::write(path.join(FORMAT), format).unwrap();
+            assert_eq!(open(path, 1).unwrap().1, expected);
         }
     }
 

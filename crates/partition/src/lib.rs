@@ -57,6 +57,6 @@ pub use record::{Position, RecordSummary};
 pub use runs::Stamp;
 pub use shadow::{ShadowStep, Shadowing};
 pub use state::State;
-pub use survey::{Survey, is_partition, state_at_rest};
+pub use survey::{Survey, index_at_rest, is_partition, state_at_rest};
 pub use view::{Space, View};
 pub use zones::{Refusal, Zones};

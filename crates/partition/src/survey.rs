@@ -4,19 +4,20 @@
 //! moments. The survey brings each replica's record into line with its rows, so that afterwards
 //! the log always continues where the store ends.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
+use rookery_kv::IndexId;
 use rookery_layout::PartitionId;
 use rookery_storage::{self as storage, Log, Order, Reach, Snapshot, Store, StoreBatch};
 
-use crate::State;
 use crate::bars::Bars;
 use crate::job::erase_if_used;
 use crate::recall::Told;
 use crate::record::{Record, Standing};
 use crate::runs::{Sightings, Stamp};
 use crate::state::{Prefix, decode};
+use crate::{Change, Command, State};
 
 /// No partition has these ids. Their records in the log are about the node as a whole.
 pub(crate) const BARS: PartitionId = PartitionId(u64::MAX);
@@ -108,6 +109,46 @@ pub fn state_at_rest(
     let is_whole =
         |state: &State| record.standing == Standing::Member && state.applied == record.last();
     Ok(state.filter(is_whole))
+}
+
+/// The rows of one of a replica's own small indexes, as they will be once its whole log is applied.
+pub fn index_at_rest(
+    partition: PartitionId,
+    index: IndexId,
+    log: &dyn Log,
+    store: &dyn Store,
+) -> storage::Result<Vec<Vec<u8>>> {
+    let (group, snapshot) = (storage::GroupId(partition.0), store.snapshot());
+    let Some(bytes) = log.record(group) else { return Ok(Vec::new()) };
+    let record: Record = decode(&bytes, "the record", partition)?;
+    let state = State::read(partition, &*snapshot)?.unwrap_or_else(|| State::initial(&record));
+    let (prefix, mut rows) = (state.prefix(partition, index), BTreeMap::new());
+    snapshot.scan(
+        prefix.bytes()..&prefix.end(),
+        Order::Ascending,
+        Reach::Disk,
+        &mut |key, row| {
+            rows.insert(key[prefix.bytes().len()..].to_vec(), row.to_vec());
+            ControlFlow::Continue(())
+        },
+    )?;
+    for at in state.applied.index + 1..=record.last_index {
+        let entry = log.entries(group, at..at + 1, 0)?.and_then(|mut entries| entries.pop());
+        let Some(entry) = entry else { break };
+        if entry.get_entry_type() != raft::eraftpb::EntryType::EntryNormal || entry.data.is_empty()
+        {
+            continue;
+        }
+        let command: Command = decode(&entry.data, "an entry", partition)?;
+        for write in command.writes().iter().filter(|write| write.index == index) {
+            match write.change {
+                Change::Put(row) => rows.insert(write.key.to_vec(), row.to_vec()),
+                Change::Delete => rows.remove(write.key),
+                Change::Patch(_) => None,
+            };
+        }
+    }
+    Ok(rows.into_values().collect())
 }
 
 /// The first partition from `from` on that has rows. Keys from `0xff` on are the control plane's.

@@ -8,17 +8,20 @@
 //! DISK-3. In three quarters of it, the writes of small partitions, so that whoever filled the disk is
 //!         refused long before its neighbours are.
 //! DISK-4. Always: deletes and drops, the decisions of commits that have prepared, and Rookery's own work.
+//! DISK-5. But a delete writes its keys before it frees anything. One with so many that the disk could
+//!         not take them would end the node, and has to come in parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rookery_kv as kv;
-use rookery_partition::{Change, State};
+use rookery_partition::State;
 use rookery_runtime::NodeId;
 use rookery_storage::Room;
 
 use crate::buffer::Pending;
+use crate::staging::measure;
 use crate::{Leader, LocalTransaction};
 
 /// A byte is in the log, in the store, and once more in the compaction that rewrites it.
@@ -28,6 +31,11 @@ const COPIES_OF_PUBLISHED: u64 = 2;
 const RESERVE_BYTES_PER_SMALL_PARTITION_BYTE: u64 = 16;
 /// A delete or a drop may write this much besides, in the catalog or in rows that referred to it.
 const INCIDENTAL_BYTES_MAX: u64 = 64 << 10;
+/// A delete with no more keys than this is not the bulk that an exhausted replica sheds.
+const SMALL_DELETE_BYTES_MAX: u64 = 16 << 10;
+/// A file's blocks are freed a little after its name has gone, so each compaction ends with a dip in
+/// the room that is measured. Small partitions are judged by the best of so many ticks.
+const RECENT_TICKS: usize = 10;
 
 /// What one node knows of its own disk and its peers'. A node that it knows nothing of is held against
 /// no write, since that would not reach it either.
@@ -39,6 +47,7 @@ pub struct Disks {
 
 struct Disk {
     room: Room,
+    recent_spare_bytes: VecDeque<i64>,
     /// Admitted here so lately that `room` may not show it.
     pledged_bytes: i64,
     /// The part of that which small partitions wrote.
@@ -64,7 +73,8 @@ impl Default for Disks {
 
 impl Disks {
     pub fn hear(&self, node: NodeId, room: Room) {
-        let new = Disk { room, pledged_bytes: 0, small_pledged_bytes: 0 };
+        let recent_spare_bytes = VecDeque::new();
+        let new = Disk { room, recent_spare_bytes, pledged_bytes: 0, small_pledged_bytes: 0 };
         self.known.lock().entry(node).or_insert(new).room = room;
         self.least_spare_bytes.fetch_min(room.spare_bytes, Relaxed);
     }
@@ -76,6 +86,8 @@ impl Disks {
         for disk in known.values_mut() {
             disk.pledged_bytes /= 2;
             disk.small_pledged_bytes /= 2;
+            disk.recent_spare_bytes.push_front(disk.room.spare_bytes);
+            disk.recent_spare_bytes.truncate(RECENT_TICKS);
         }
         let least = known.values().map(|disk| disk.room.spare_bytes).min().unwrap_or(i64::MAX);
         self.least_spare_bytes.store(least, Relaxed);
@@ -103,21 +115,52 @@ impl Disks {
         }
         Ok(())
     }
+
+    /// DISK-5. A follower that is exhausted sheds what it cannot take, and is not needed beside a majority.
+    fn admit_deletes(&self, nodes: &[NodeId], own: Option<Room>, bytes: u64) -> kv::Result<()> {
+        let mut known = self.known.lock();
+        let disks = nodes.iter().filter_map(|node| known.get(node));
+        let (exhausted, others): (Vec<_>, Vec<_>) = disks.partition(|it| it.room.is_exhausted);
+        if own.is_some_and(|it| it.is_exhausted)
+            || 2 * exhausted.len() >= nodes.len()
+            || !others.iter().all(|it| it.takes_deletes(bytes))
+        {
+            return Err(kv::Error::NoRoom(
+                "a disk that holds the database is too full to log so large a delete; delete fewer \
+                 rows at a time, or use TRUNCATE or DROP"
+                    .into(),
+            ));
+        }
+        for node in nodes {
+            known.entry(*node).and_modify(|disk| disk.pledged_bytes += bytes as i64);
+        }
+        Ok(())
+    }
 }
 
 impl Disk {
+    /// One that is not exhausted has a quarter of its reserve free, whatever else it has set aside.
+    fn takes_deletes(&self, bytes: u64) -> bool {
+        let reserve_bytes = self.room.reserve_bytes as i64;
+        let left_bytes = self.room.spare_bytes + reserve_bytes - self.pledged_bytes;
+        bytes as i64 <= left_bytes.max(reserve_bytes / 8)
+    }
+
     fn is_small(&self, demand: Demand) -> bool {
         demand.held_bytes <= self.room.reserve_bytes / RESERVE_BYTES_PER_SMALL_PARTITION_BYTE
     }
 
     fn takes(&self, demand: Demand) -> bool {
         let quarter_bytes = self.room.reserve_bytes as i64 / 4;
+        let may_be_a_dip = self.is_small(demand) && !self.room.is_exhausted;
+        let recent = self.recent_spare_bytes.iter().copied().filter(|_| may_be_a_dip);
+        let spare_bytes = recent.fold(self.room.spare_bytes, i64::max);
         let (pledged_bytes, lent_bytes) = match (self.is_small(demand), demand.grows) {
             (false, true) => (self.pledged_bytes, 0), // DISK-1
             (false, false) => (self.pledged_bytes, quarter_bytes), // DISK-2
             (true, _) => (self.small_pledged_bytes, 3 * quarter_bytes), // DISK-3
         };
-        pledged_bytes + demand.bytes as i64 <= self.room.spare_bytes + lent_bytes
+        pledged_bytes + demand.bytes as i64 <= spare_bytes + lent_bytes
     }
 
     fn pledge(&mut self, demand: Demand) {
@@ -130,6 +173,15 @@ impl Leader {
     /// Admits `bytes` of new rows that are about to be logged.
     pub fn admit_growth(&self, bytes: u64) -> kv::Result<()> {
         self.admit_writes(&self.state(), bytes, 0, true)
+    }
+
+    /// Admits the keys of deletes that are about to be logged, or to be published from a staged run.
+    pub(crate) fn admit_deletes(&self, logged_bytes: u64, published_bytes: u64) -> kv::Result<()> {
+        if logged_bytes + published_bytes <= SMALL_DELETE_BYTES_MAX {
+            return Ok(());
+        }
+        let bytes = COPIES_OF_LOGGED * logged_bytes + COPIES_OF_PUBLISHED * published_bytes;
+        self.disks.admit_deletes(&self.state().members.voters, self.store.room(), bytes)
     }
 
     fn admit_writes(
@@ -148,13 +200,15 @@ impl Leader {
 impl LocalTransaction {
     /// Comes before a commit or a prepare is proposed, and after all its writes.
     pub(crate) fn check_disks(&mut self) -> kv::Result<()> {
-        let staged_bytes = self.staging.put_bytes();
-        if self.account.is_none() || staged_bytes == 0 && self.leader.disks.are_ample() {
+        let (staged_bytes, staged_key_bytes) =
+            (self.staging.put_bytes(), self.staging.delete_bytes());
+        let has_staged = staged_bytes + staged_key_bytes > 0;
+        if self.account.is_none() || !has_staged && self.leader.disks.are_ample() {
             return Ok(());
         }
         let (all, state) = (self.buffer.flatten(), self.leader.state());
-        let puts = all.writes().filter(|write| write.change != Change::Delete);
-        let logged_bytes = puts.map(|write| write.size_bytes() as u64).sum::<u64>();
+        let (bytes, logged_bytes) = measure(all.writes());
+        self.leader.admit_deletes(bytes - logged_bytes, staged_key_bytes)?;
         let mut writes = all.memory.values().flat_map(|writes| writes.values());
         let removes = !all.discards.is_empty()
             || all.net_bytes < 0
@@ -170,5 +224,28 @@ impl LocalTransaction {
         let published_bytes = if is_copied { staged_bytes } else { 0 };
         let grows = all.net_bytes > 0 || all.changes_schema;
         self.leader.admit_writes(&state, logged_bytes, published_bytes, grows)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dip_in_the_room_refuses_no_small_partition_unless_it_lasts() {
+        let (disks, nodes) = (Disks::default(), [NodeId(1)]);
+        let tick = |spare_bytes| {
+            disks.age(&nodes);
+            disks
+                .hear(nodes[0], Room { spare_bytes, reserve_bytes: 16 << 20, is_exhausted: false });
+            let admits =
+                |held_bytes| disks.admit(&nodes, Demand { bytes: 1, held_bytes, grows: true });
+            [1, 1 << 30].map(|held_bytes| admits(held_bytes).is_ok())
+        };
+        assert_eq!(tick(1 << 20), [true, true]);
+        for _ in 0..RECENT_TICKS {
+            assert_eq!(tick(-20 << 20), [true, false]);
+        }
+        assert_eq!(tick(-20 << 20), [false, false]);
     }
 }

@@ -17,8 +17,9 @@ use std::time::Duration;
 
 use rookery_kv::{self as kv, Access, ColumnSet, IndexId, KeyRange, TransactionId, cells};
 use rookery_layout::{Layout, PartitionId};
-use rookery_partition::{Change, Command, Commit, Part, Tally, Write};
+use rookery_partition::{Change, Command, Commit, Part, Tally, Write, index_at_rest};
 use rookery_runtime::{Moment, format};
+use rookery_storage::{Log, Store};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -81,6 +82,23 @@ fn layout_written(commit: &Commit<'_>) -> kv::Result<Option<Arc<Layout>>> {
         Some(Write { change: Change::Put(row), .. }) => decode(row).map(Some),
         _ => Ok(None),
     }
+}
+
+/// Whether a replica that does not run has, or has prepared, a layout that is [`Layout::HALF_MOVED`].
+pub fn is_half_moved(partition: PartitionId, log: &dyn Log, store: &dyn Store) -> kv::Result<bool> {
+    let rows = |index| {
+        index_at_rest(partition, index, log, store).map_err(|it| kv::Error::Disk(it.to_string()))
+    };
+    let mut layouts = Vec::<Arc<Layout>>::new();
+    for row in rows(LAYOUT)? {
+        layouts.push(decode(&row)?);
+    }
+    for row in rows(PREPARED)? {
+        if let Some(intent) = decode::<Record>(&row)?.intent {
+            layouts.extend(layout_written(&intent.commit()?)?);
+        }
+    }
+    Ok(layouts.iter().any(|layout| layout.half_moved_from.is_some()))
 }
 
 impl LocalTransaction {

@@ -66,7 +66,7 @@ impl Drop for Charge {
 }
 
 /// The size of all, and of those that are no deletes.
-fn measure<'a>(writes: impl Iterator<Item = impl Borrow<Write<'a>>>) -> (u64, u64) {
+pub(crate) fn measure<'a>(writes: impl Iterator<Item = impl Borrow<Write<'a>>>) -> (u64, u64) {
     writes.fold((0, 0), |(bytes, put_bytes), write| {
         let size = write.borrow().size_bytes() as u64;
         (bytes + size, put_bytes + if write.borrow().change == Change::Delete { 0 } else { size })
@@ -76,6 +76,10 @@ fn measure<'a>(writes: impl Iterator<Item = impl Borrow<Write<'a>>>) -> (u64, u6
 impl Staging {
     pub fn put_bytes(&self) -> u64 {
         self.charges.values().map(|charge| charge.put_bytes).sum()
+    }
+
+    pub fn delete_bytes(&self) -> u64 {
+        self.charges.values().map(|charge| charge.bytes - charge.put_bytes).sum()
     }
 
     /// Comes before any of the writes that were measured is sent.
@@ -92,6 +96,7 @@ impl Staging {
                  or resize it"
             )));
         }
+        leader.admit_deletes(bytes - put_bytes, 0)?;
         if put_bytes == 0 { Ok(()) } else { leader.admit_growth(put_bytes) }
     }
 

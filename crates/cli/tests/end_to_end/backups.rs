@@ -12,7 +12,8 @@ use tempfile::TempDir;
 
 use crate::catalog::{assert_same, load, script};
 use crate::dumps::{ROWS, contents};
-use crate::harness::{Cluster, connect, eventually, sql, text, try_sql};
+use crate::harness::{Cluster, connect, copy_dir, eventually, sql, success, text, try_sql};
+use crate::machines::Machines;
 use crate::splits::Stop;
 
 struct Place {
@@ -190,6 +191,37 @@ fn a_name_alone_does_not_give_one_customers_backup_to_another() {
     cluster.refuses("db restore shop --from shop --customer bob", "of customer \"ann\"");
     cluster.run("db restore shop --from shop --customer ann");
     cluster.run(&format!("db restore gift --from {backup} --customer bob"));
+}
+
+#[test]
+fn a_backup_taken_after_the_disks_were_put_back_is_the_latest_and_stays() {
+    let (machines, place) = (Machines::new(), Place::new());
+    let (node, url) = machines.start_alone("--name 0");
+    let run = |words: &str| success(&mut machines.operator(0, words));
+    run(&format!("fleet backups --to {} --every never --keep 1", place.address));
+    sql(&url, "CREATE TABLE t AS SELECT 0 AS n");
+    drop(node);
+    for disk in ["first", "second"] {
+        copy_dir(&machines.path("disk"), &machines.path(disk));
+    }
+    // Each start takes the database's ids further, and the second copy never gets as far as the first.
+    for (n, disk) in (1..).zip(["disk", "first", "first", "first", "first", "second"]) {
+        let options =
+            format!("--name 0 --data-dir {disk} --advertise 127.0.0.1 --secret-file secret");
+        let _node = machines.start_with(0, &options);
+        eventually("the node to be up", || {
+            let status = run("fleet status --json");
+            if status.contains("the latest disks") {
+                run("fleet forget 0");
+            }
+            let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+            (status["nodes"][0]["up"] == true).then_some(())
+        });
+        eventually("an answer", || try_sql(&url, &format!("UPDATE t SET n = {n}")).ok());
+        run("db backup shop");
+        let copy = run(&format!("db restore copy{n} --from shop"));
+        assert_eq!(sql(&copy, "TABLE t"), n.to_string());
+    }
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
+use serde_json::Value;
+
 use crate::harness::{copy_dir, eventually, refusal, sql, success, try_sql};
 use crate::machines::Machines;
 
@@ -97,4 +99,57 @@ fn a_copy_of_a_cluster_at_other_addresses_stays_apart_from_it() {
     eventually("the copies to find each other", || (links(2) > 0).then_some(()));
     thread::sleep(Duration::from_secs(2));
     assert_eq!(links(0), before);
+
+    let _last = start(1);
+    let copy = url.replace(&machines.address(0, 1), &machines.address(2, 1));
+    for (url, own) in [(&url, 2), (&copy, 3)] {
+        eventually("an answer", || {
+            // Copies go on only once the latest disks have been given up.
+            let status = success(&mut machines.operator(2, "fleet status"));
+            if status.contains("fleet forget 1") {
+                machines.operator(2, "fleet forget 1").output().unwrap();
+            }
+            status.matches(" up").nth(1).and_then(|_| try_sql(url, "TABLE t").ok())
+        });
+        sql(url, &format!("INSERT INTO t VALUES ({own})"));
+    }
+    assert_eq!([&url, &copy].map(|url| sql(url, "SELECT * FROM t ORDER BY 1")), ["1\n2", "1\n3"]);
+}
+
+#[test]
+fn cells_find_each_other_by_their_seeds_when_every_node_has_a_new_address() {
+    let machines = Machines::new();
+    // Node N listens in the place `first + N`.
+    let start = |first: u16, node: u16, seeds: u16| {
+        let own = machines.address(first + node, 0);
+        let seeds = Vec::from_iter((first..first + seeds).map(|it| machines.address(it, 0)));
+        let words = format!(
+            "--name {node} --data-dir disk{node} --advertise {own} --join {} --secret-file secret \
+             --cell-nodes 3 --memory 1GB",
+            seeds.join(",")
+        );
+        machines.start_with(first + node, &words)
+    };
+    let await_all = |through: u16| {
+        eventually("every node up", || {
+            let status = machines.operator(through, "fleet status --json").output().unwrap();
+            let nodes = serde_json::from_slice::<Value>(&status.stdout).ok()?["nodes"].take();
+            let up = nodes.as_array()?.iter().filter(|it| it["up"] == true);
+            let cells = Vec::from_iter(up.filter_map(|it| it["cell"].as_u64()));
+            cells.iter().copied().max().filter(|&last| cells.len() == 6 && last > 0)
+        })
+    };
+    let first_cell = [0, 1, 2].map(|node| start(0, node, 3));
+    success(&mut machines.command(0, "init --secret-file secret"));
+    let url = success(&mut machines.operator(0, "db create shop --size 1GB --tps 1"));
+    let second_cell = [3, 4, 5].map(|node| start(0, node, 3));
+    let cell = await_all(0);
+    success(&mut machines.operator(0, &format!("db move shop --cell {cell} --wait")));
+    sql(&url, "CREATE TABLE t AS SELECT 1");
+    drop((first_cell, second_cell));
+
+    let _nodes = [0, 1, 2, 3, 4, 5].map(|node| start(6, node, if node < 3 { 3 } else { 6 }));
+    await_all(6);
+    let url = url.replace(&machines.address(0, 1), &machines.address(6, 1));
+    assert_eq!(eventually("an answer", || try_sql(&url, "TABLE t").ok()), "1");
 }

@@ -99,25 +99,37 @@ impl Control {
         let is_by_name_alone = series.is_none() && source.address != place;
         let checked = self.check_restore(&order, &source, &manifest, is_by_name_alone).await;
         let checked = checked.and(check_size(size_bytes, &manifest));
-        if let Err(refusal) = checked {
-            self.backups.release(&source, hold).await;
-            return Err(refusal);
-        }
-        let partitions = manifest.parts.len();
+        let (name, partitions) = (order.name.clone(), manifest.parts.len());
         let chore = Box::new(Chore::Restore { source: source.clone(), partitions, hold });
         let (granted_tps, stored_bytes) = (manifest.quota.tps, manifest.stored_bytes());
         let restore = Restore { chore, granted_tps, stored_bytes, partitions };
-        let created = self.create(scope, order, request_key, Some(restore)).await;
-        let may_be_running = match &created {
-            Ok(CreatedDatabase { database, .. }) => {
-                database.restoring && database.failure.is_none()
-            }
-            Err(error) => matches!(error, Error::Unavailable(_)),
+        let created = match checked {
+            Ok(()) => self.create(scope, order, request_key, Some(restore)).await,
+            Err(refusal) => Err(refusal),
         };
-        if !may_be_running {
+        if !self.may_need(&name, (&source, hold), &created).await {
             self.backups.release(&source, hold).await;
         }
         created
+    }
+
+    /// An order that is repeated may be refused though the first was granted, or find a later backup.
+    async fn may_need(
+        &self,
+        name: &str,
+        held: (&Source, Hold),
+        created: &Result<CreatedDatabase>,
+    ) -> bool {
+        match created {
+            Ok(it) if !it.database.restoring || it.database.failure.is_some() => return false,
+            Err(Error::Unavailable(_)) => return true,
+            _ => {}
+        }
+        let Ok(seen) = self.tenants.search(name, None, CHANGE_PATIENCE).await else { return true };
+        match seen.as_ref().and_then(|it| it.record.chore.as_deref()) {
+            Some(Chore::Restore { source, hold, .. }) if *hold == held.1 => source == held.0,
+            _ => created.is_ok(),
+        }
     }
 
     /// The latest may be removed just as it is found, and is then no longer the latest.

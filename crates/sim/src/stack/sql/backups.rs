@@ -538,6 +538,36 @@ fn a_restore_that_was_granted_keeps_its_backup_from_being_removed() {
 }
 
 #[test]
+fn a_restore_that_is_ordered_again_neither_drops_its_hold_nor_leaves_another() {
+    let story = async |bank: Arc<Bank>| {
+        bank.open(1).await;
+        bank.back_up().await;
+        let files = &bank.stack.listing.files;
+        files.withholds_rows.store(true, Relaxed);
+        let order = async |size_bytes| {
+            let order = RestoreDatabase { size_bytes, ..restore_order(1, &name(0)) };
+            let restore = |it: Arc<Control>| async move {
+                it.restore_database(&Operator, order, Some(b"key")).await
+            };
+            bank.stack.control(&bank.fleet, restore).await.unwrap()
+        };
+        let holds =
+            || Vec::from_iter(bank.files().into_iter().filter(|it| it.contains("restoring-")));
+        let (created, first) = (order(None).await.unwrap(), holds());
+        order(Some(1)).await.unwrap_err();
+        assert_eq!((first.len(), &holds()), (1, &first));
+        bank.order_backup(true).await;
+        assert_eq!(bank.await_backup().await, None);
+        order(None).await.unwrap();
+        assert_eq!(holds(), first);
+        files.withholds_rows.store(false, Relaxed);
+        bank.await_restore(1, created).await;
+        assert!(holds().is_empty());
+    };
+    play(0, story, |_, _| {});
+}
+
+#[test]
 fn a_restore_waits_for_a_place_that_is_away_and_fails_for_a_backup_that_is_gone() {
     let story = async |bank: Arc<Bank>| {
         bank.open(2).await;

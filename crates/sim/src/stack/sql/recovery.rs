@@ -10,7 +10,7 @@ use rookery_control::api::{
 use rookery_control::{Control, Error, Scope};
 use rookery_layout::{Layout, LayoutVersion, PartitionId, Scheme};
 use rookery_runtime::CellId;
-use rookery_transaction::Insistence;
+use rookery_transaction::{Insistence, is_half_moved};
 use tokio_postgres::Config;
 
 use super::{SqlSession, SqlStack, name, voters_of};
@@ -279,6 +279,28 @@ fn a_move_that_an_earlier_build_left_half_done_is_not_recorded_as_done() {
         scene.order_split(1).await;
         fleet.outside.sleep(REST).await;
         assert!(scene.call(async |it| it.split_state(&name(0)).await).await.unwrap().running);
+    });
+}
+
+#[test]
+fn a_move_that_an_earlier_build_left_half_done_is_found_on_the_disk_flushed_or_not() {
+    play((3, 3), async |scene: Scene| {
+        let (fleet, home) = (&*scene.fleet, scene.fleet.stack.partitions(0)[0]);
+        let (machine, leader) = fleet.leader_of(home).unwrap();
+        let coordinator = scene.stack.listing.nodes.lock()[&machine].coordinator.clone();
+        let verdicts = || {
+            let (crashed, running) = (fleet.back_up(machine), fleet.node(machine).unwrap());
+            [crashed.store, running.store]
+                .map(|it| is_half_moved(home, &*crashed.log, &*it).unwrap())
+        };
+        assert_eq!(verdicts(), [false; 2]);
+        let half_moved_from = Some(Scheme::hashed(vec![home, PartitionId(home.0 + 1)]));
+        let layout =
+            Layout { version: LayoutVersion(1), order: 1, half_moved_from, ..Layout::whole(home) };
+        let stored = fleet.on(machine, |_| async move { coordinator.unite(&leader, layout).await });
+        stored.await.unwrap().unwrap();
+        fleet.outside.sleep(Duration::from_millis(100)).await;
+        assert_eq!(verdicts(), [true; 2]);
     });
 }
 

@@ -172,6 +172,30 @@ fn any_replicas_full_disk_refuses_growth_first_and_deletes_never() {
 }
 
 #[test]
+fn a_delete_whose_keys_the_disks_cannot_take_is_refused_and_holds_no_smaller_one_up() {
+    play(async |scene| {
+        let mut session = scene.create(1, 1000 * MB, 1).await;
+        let fill = "CREATE TABLE k (n int, key text, PRIMARY KEY (n, key));
+            INSERT INTO k SELECT n, repeat('x', 1000) FROM generate_series(1, 12000) n";
+        session.run_script(fill).await.unwrap();
+        let all = "DELETE FROM k WHERE n > 0";
+        let open = format!("BEGIN; {all}");
+        scene.set_room(1, 0).await;
+        assert_eq!(session.state_after(all).await, "53100");
+        scene.fleet.outside.sleep(REST).await;
+        assert_eq!(session.state_after("DELETE FROM k WHERE n < 2000").await, "ok");
+
+        scene.set_room(1, -RESERVE_BYTES).await;
+        assert_eq!(session.state_after("DELETE FROM k WHERE n < 2500").await, "ok");
+        scene.set_room(2, -RESERVE_BYTES).await;
+        assert_eq!(states(&mut session, &[&open, "ROLLBACK"]).await, "53100 ok");
+        let scripts =
+            ["DELETE FROM k WHERE n < 3000", "DELETE FROM k WHERE n < 2505", "DROP TABLE k"];
+        assert_eq!(states(&mut session, &scripts).await, "53100 ok ok");
+    });
+}
+
+#[test]
 fn a_replica_whose_disk_is_exhausted_catches_up_only_once_it_has_room() {
     play(async |scene| {
         let mut session = scene.create(1, 1000 * MB, 1).await;

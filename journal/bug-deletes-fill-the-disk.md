@@ -1,0 +1,15 @@
+# Large deletes filled a disk that was nearly full, or hung and held up the drop
+
+**How it showed.** On disks of 100 MB, a table with long keys was filled until 53100, and deleted and rolled back a few times. The disks then had no
+free byte. And with two exhausted followers a delete of 20,000 rows never ended, nor did any later delete or `DROP TABLE` in that database.
+
+**Cause.** Deletes were admitted whatever their size, though each key is logged, stored and compacted before anything is freed. An exhausted follower
+sheds bulk, so with two of them such an entry was never committed, and all others waited behind it.
+
+**Fix.** A delete of over 16 KiB of keys must fit in what is left of the whole reserve, and needs a leader and a majority that are not exhausted (DISK-5
+in `transaction/src/disks.rs`). Otherwise it gets 53100, which says to delete in parts. Smaller deletes, `TRUNCATE` and drops always go on.
+
+**Test.** `a_delete_whose_keys_the_disks_cannot_take_is_refused_and_holds_no_smaller_one_up`.
+
+**Cost.** On a nearly full disk a very large delete is refused, though it might just have fitted. A bulk entry that is in flight as the second follower
+becomes exhausted still waits until one has room.

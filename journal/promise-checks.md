@@ -301,3 +301,35 @@ The reading missed all three stalls.
 | The simulator's moves of rows | Stricter: cancellations, small batches, parents and leftovers. `writer_meets_a_copy` demands a success where it took a refusal |
 | A backup in mid-move | As strict in effect. The restored copy now shows only that the backup came before the handover; that the move had begun rests on the vault's holding it up |
 | Tests and regression patches that went with the old mover | Three tests, where the commit says two, and four patches. Their code is gone. `skip_locked_skips_no_row_for_being_moved` and `an_index_that_is_dropped_during_a_split_is_not_copied` remain, but nothing shows that they can still fail |
+
+## The check at 76e6c5e, against the promises of 371472b
+The list is [docs/promises-at-371472b.md](../docs/promises-at-371472b.md). An independent black-box check records what clients send and get back, with every node
+as its own process, and judges the record. It was run once, with new seeds and the shipped build settings, by someone who wrote none of the product, its tests or that check.
+**No commit was lost and no answer was wrong, but three of the four clusters failed,** for two causes.
+
+| cluster | seed | faults and orders | transactions (committed) | backups judged | outcome |
+| --- | --- | --- | --- | --- | --- |
+| 3 nodes | 51405 | 205 | 263,745 (241,394) | 34 | passed |
+| 6 nodes in 3 zones, with the autopilot and slow disks | 51406 | 209 | 287,192 (265,117) | 19 | **failed:** `restore-failed` (1), `reader-aborted` (2) |
+| 12 nodes in 2 cells | 51407 | 215 | 485,993 (447,819) | 10 | **failed:** `restore-failed` (1) |
+| 5 nodes, with moves and no crash | 51408 | 410 | 347,226 (325,331) | 83 | **failed:** `reader-aborted` (9) |
+| chaos, 6 nodes in one cell, 468 s | 3605680836 | 61 faults, of all 31 kinds | 303,886 (252,674) | | passed |
+
+The four clusters ran side by side, with 14 minutes of faults each, on a machine of 32 cores that others were using for builds and simulations. Its load average was
+50 to 98, with a median of 88, and it was 4% idle. In one sample the check had a third of the processors. Chaos overlapped its last three minutes, at a like load.
+
+**`restore-failed`: over TLS, a client on libpq waits for ever for answers of certain lengths** (P39, P48; new, and in 371472b too). The restores were done. But each
+read of the copy stopped at one `SELECT`, while the server showed the session as idle. The SQL port sent TLS records of up to 16 KiB. In its asynchronous calls libpq makes room
+for 8 KiB, reads once, and then polls the socket, while the end of the answer lies in OpenSSL's buffer. PostgreSQL's send buffer keeps its records within 8 KiB.
+Both backups were restored again on a new cluster. They hung at the same statements, with 67 and 109 bytes pending in OpenSSL, and were read to the end without TLS.
+Plain psycopg shows it with `SELECT repeat('x', 389) FROM generate_series(1, 81)`. Those two copies were not judged, and their clusters took no backup after the fourth and the eighth minute.
+
+**`reader-aborted`: a long reader gets 40001 after its leader has moved** (P37; a known issue at this commit). All eleven had read every account, and had not sent COMMIT. Between those
+the client asks only for a table's highest id and then for its sequence's `last_value`, as pg_dump does. Nine overlapped a drain, and the other two came within seconds of the autopilot's
+handing a leader on. That fits `reader_of_a_sequence_is_aborted_by_a_move`, whose script still showed its bug. The record does not say which of the two statements failed.
+
+**Within the limits.** No busy tenant went more than 17 s without a commit, where a fault lasts up to 16 s, and every node was `up` within 19 s. With no crash at all the longest gap was 2.7 s.
+Outside any fault, 19 requests outlasted a client's patience of 3 s, at five moments. That has not been explained.
+
+**Not checked:** whatever the list marks so, two cells under chaos, and all that is later than 76e6c5e. That includes 019c732, which changes when an old disk waits.
+Every loss of power here left `/dev/shm` as it was, so no node restarted without its proof for that reason.

@@ -92,14 +92,7 @@ impl Office {
         let (tenants, census) = (self.agent().mirror.tenants(), self.directory.census.lock());
         let is_busy = |record: &&Arc<TenantRecord>| {
             let profiles = record.serving().filter_map(|it| census.profile(it.id));
-            let means = |it: &Profile| {
-                [PRESENT_SECONDS, LASTING_SECONDS].map(|seconds| it.mean(census.now(), seconds))
-            };
-            profiles
-                .map(means)
-                .map(|[present, lasting]| present.max(lasting).transactions)
-                .sum::<f32>()
-                >= NEIGHBOUR_RATE_MIN
+            is_neighbour(profiles, census.now())
         };
         let is_crowded = tenants.iter().filter(is_busy).nth(1).is_some();
         let remarkable = |record: Arc<TenantRecord>| {
@@ -184,6 +177,17 @@ impl Office {
     }
 }
 
+/// Whether the tenant with these profiles is busy enough to mind a flood. One that has been counts
+/// for as long as it is in use at all, since it may be the flood that has slowed it.
+fn is_neighbour<'a>(profiles: impl Iterator<Item = &'a Profile>, now: Second) -> bool {
+    let rate = |it: &Profile| {
+        let [present, lasting] = [PRESENT_SECONDS, LASTING_SECONDS].map(|span| it.mean(now, span));
+        let former = if it.is_in_use(now) { it.peak(now) } else { Load::default() };
+        present.max(lasting).max(former).transactions
+    };
+    profiles.map(rate).sum::<f32>() >= NEIGHBOUR_RATE_MIN
+}
+
 /// All but what is the same for every tenant. `None` until each partition has a profile.
 fn measure(
     census: &Census,
@@ -236,6 +240,20 @@ fn percent(share: f64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_neighbour_that_slows_down_is_still_one_until_it_stops() {
+        let (mut profile, mut now) = (Profile::default(), Second(1e9));
+        let mut counts_after = |seconds: f64, transactions| {
+            now.0 += seconds;
+            profile.record(now, seconds, Load { transactions, ..Load::default() });
+            is_neighbour([&profile].into_iter(), now)
+        };
+        assert!(!counts_after(90.0, 0.4));
+        assert!(counts_after(15.0, 2.0));
+        assert!(counts_after(45.0, 0.4));
+        assert!(!counts_after(25.0, 0.0));
+    }
 
     #[test]
     fn a_bulk_load_is_no_reason_to_split_while_it_runs_or_after() {

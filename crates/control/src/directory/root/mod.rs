@@ -64,6 +64,22 @@ pub struct Root {
     queue: admission::Queue,
 }
 
+impl Root {
+    /// `own` is how the first cell stands now. Its last report may be from before its nodes had all
+    /// registered, and every tenant of a new fleet would then go elsewhere.
+    fn vacancies(&mut self, now: Moment, own: Standing) -> Vec<CellId> {
+        if let Some((_, reported)) = self.standings.get_mut(&CellId::FIRST) {
+            // The count of tenants includes those that have just been assigned.
+            *reported = Standing { tenants: reported.tenants, ..own };
+        }
+        let has_room =
+            |(at, standing): &(Moment, Standing)| now - *at < SILENCE_MAX && !standing.is_full;
+        let mut cells = Vec::from_iter(self.standings.iter().filter(|(_, it)| has_room(it)));
+        cells.sort_by_key(|(_, (_, standing))| (standing.tenants << 10) / standing.nodes.max(1));
+        cells.into_iter().map(|(&cell, _)| cell).collect()
+    }
+}
+
 impl Office {
     pub(super) async fn answer_as_root(&self, request: RootRequest) -> Bytes {
         if self.cell() != CellId::FIRST {
@@ -115,12 +131,8 @@ impl Office {
     }
 
     fn vacancies(&self) -> Vec<CellId> {
-        let (now, root) = (self.cluster().env().now(), self.directory.root.lock());
-        let has_room =
-            |(at, standing): &(Moment, Standing)| now - *at < SILENCE_MAX && !standing.is_full;
-        let mut cells = Vec::from_iter(root.standings.iter().filter(|(_, it)| has_room(it)));
-        cells.sort_by_key(|(_, (_, standing))| (standing.tenants << 10) / standing.nodes.max(1));
-        cells.into_iter().map(|(&cell, _)| cell).collect()
+        let (now, own) = (self.cluster().env().now(), self.standing());
+        self.directory.root.lock().vacancies(now, own)
     }
 
     async fn assign(&self, name: &str) -> Result<Vec<CellId>> {
@@ -161,5 +173,20 @@ impl Office {
             false => Some((edition, rows.fleet_wide().await?)),
         };
         rows.conclude(Ok(news)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_cell_is_given_tenants_though_it_last_reported_before_its_nodes_had_registered() {
+        let standing = |tenants, nodes| Standing { tenants, nodes, is_full: nodes < 3 };
+        let (now, other, mut root) = (Moment::default(), CellId(1), Root::default());
+        root.standings.insert(CellId::FIRST, (now, standing(0, 2)));
+        root.standings.insert(other, (now, standing(1, 3)));
+        assert_eq!(root.vacancies(now, standing(0, 2)), [other]);
+        assert_eq!(root.vacancies(now, standing(0, 3)), [CellId::FIRST, other]);
     }
 }

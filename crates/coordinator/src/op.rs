@@ -188,6 +188,20 @@ impl Op {
         !blind && self.locks()
     }
 
+    /// Whether `advice` has it take an update lock at each partition that it is sent to.
+    pub fn takes_update_lock(&self, advice: &Advice) -> bool {
+        let (Op::Get(Lookup { index, access, .. })
+        | Op::Scan(Scan { index, access, .. })
+        | Op::Evaluate(Scan { index, access, .. }, _)
+        | Op::LockRange(index, _, access)) = self
+        else {
+            return false;
+        };
+        *access != Access::UNLOCKED
+            && access.writes().is_empty()
+            && advice.upgrades.iter().flatten().any(|it| it.index == *index)
+    }
+
     /// Whether it locks only the rows that turn out to be there.
     pub fn finds(&self) -> bool {
         matches!(self, Op::Find(_) | Op::Look { .. })

@@ -250,7 +250,7 @@ impl Party {
     /// Like [`Party::broadcast`]. A reader that is kept waiting gives way, and reads on from there.
     pub async fn call_each(&mut self, ops: Vec<(PartitionId, Op)>) -> kv::Result<Vec<Answer>> {
         if self.mode != Mode::Reading {
-            return self.attempt(ops).await;
+            return self.attempt_in_order(ops).await;
         }
         let began = self.terms.coordinator.env.now();
         loop {
@@ -258,11 +258,25 @@ impl Party {
             if self.signals.is_nudged() || waited >= READER_PATIENCE {
                 Box::pin(self.give_way()).await?;
             }
-            match self.attempt(ops.clone()).await {
+            match self.attempt_in_order(ops.clone()).await {
                 Err(kv::Error::LockTimeout) => {}
                 answers => return answers,
             }
         }
+    }
+
+    /// Update locks are taken in one order everywhere. Two that each got some would deadlock, go on
+    /// without the rest, and both read what only one of them can write.
+    async fn attempt_in_order(&mut self, ops: Vec<(PartitionId, Op)>) -> kv::Result<Vec<Answer>> {
+        let must_queue = ops.iter().any(|(_, op)| op.takes_update_lock(&self.advice));
+        if !must_queue || self.mode == Mode::Snapshot {
+            return self.attempt(ops).await;
+        }
+        let mut answers = Vec::with_capacity(ops.len());
+        for op in ops {
+            answers.extend(self.attempt(vec![op]).await?);
+        }
+        Ok(answers)
     }
 
     pub async fn attempt(&mut self, ops: Vec<(PartitionId, Op)>) -> kv::Result<Vec<Answer>> {

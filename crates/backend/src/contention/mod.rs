@@ -113,11 +113,13 @@ impl Scheduling {
             Box::pin(self.predictor.load(&self.surroundings)).await;
         }
         let context = self.enter(outline, !prepared.is_pure_read());
+        self.consult_other_partitions(context).await;
         let mut prediction = self.predict(context, prepared);
         if self.serial_lock.is_none() && self.needs_serial_lock(&prediction, prepared) {
             Box::pin(self.take_serial_lock()).await;
             // Those who were ahead in the queue have been learned from.
             self.is_unsure = false;
+            self.consult_other_partitions(context).await;
             prediction = self.predict(context, prepared);
         }
         if !(self.needs_serial_lock(&prediction, prepared) || prediction.has_hazard_ahead) {
@@ -129,6 +131,15 @@ impl Scheduling {
             prediction.hazards
         } else {
             Vec::new()
+        }
+    }
+
+    /// The serial lock does not keep out those at a partition that knows `context`, and so has them
+    /// take update locks instead.
+    async fn consult_other_partitions(&self, context: Context) {
+        let is_familiar = self.predictor.model.read().is_familiar(context);
+        if !is_familiar && !self.surroundings.leader.layout().is_whole() {
+            Box::pin(self.predictor.refresh(&self.surroundings)).await;
         }
     }
 

@@ -149,7 +149,35 @@ pub(super) enum News {
     Context,
 }
 
+impl Pattern {
+    fn is_familiar(&self) -> bool {
+        self.runs >= FAMILIAR_RUNS_MIN
+    }
+
+    /// Nothing is added up, since `other` may be what this leader has stored itself.
+    fn absorb(&mut self, other: Pattern) {
+        if !self.is_familiar() {
+            self.runs = self.runs.max(other.runs);
+            self.writes = self.writes.max(other.writes);
+            self.expects_write = self.expects_write.max(other.expects_write);
+            self.near_misses = self.near_misses.max(other.near_misses);
+            self.upgrades.absorb(other.upgrades);
+            self.upgrades_ahead.absorb(other.upgrades_ahead);
+        }
+    }
+}
+
 impl Expected {
+    fn absorb(&mut self, other: Expected) {
+        for (upgrade, runs) in other.0 {
+            if let Some(own) = self.0.iter_mut().find(|it| it.0 == upgrade) {
+                own.1 = own.1.max(runs);
+            } else if self.0.len() < UPGRADES_PER_CONTEXT_MAX {
+                self.0.push((upgrade, runs));
+            }
+        }
+    }
+
     fn iter(&self) -> impl Iterator<Item = Upgrade> + Clone {
         self.0.iter().map(|it| it.0)
     }
@@ -181,6 +209,15 @@ fn expected_runs(before: u16, has_happened: bool) -> u16 {
 }
 
 impl Conflicts {
+    /// A sign of a hazard that only one of the two has seen is kept.
+    fn absorb(&mut self, other: Conflicts) {
+        if self.runs < SINGLE_RUNS_MIN && self.runs < other.runs {
+            let sorted_runs = self.sorted_runs.into_iter().chain(other.sorted_runs).min();
+            let expects_spread = self.expects_spread.max(other.expects_spread);
+            *self = Conflicts { sorted_runs, expects_spread, ..other };
+        }
+    }
+
     fn is_hazard(&self) -> bool {
         self.sorted_runs.map_or(self.runs < SINGLE_RUNS_MIN, |runs| runs < SORTED_RUNS_MIN)
             && (self.pairs_sharing + 1) * PAIRS_PER_SHARED_MIN > self.pairs
@@ -214,17 +251,24 @@ impl Knowledge {
         !self.conflicts.is_empty() || self.warmed_up > 0
     }
 
-    /// Takes up what another leader has learned, where this one has seen nothing itself.
+    /// Takes up what another leader has learned, where this one has seen too little itself.
     pub fn absorb(&mut self, other: Knowledge) {
-        fn fill<K: Ord, V>(own: &mut BTreeMap<K, V>, other: BTreeMap<K, V>, count_max: usize) {
+        fn fill<K: Ord, V>(
+            own: &mut BTreeMap<K, V>,
+            other: BTreeMap<K, V>,
+            count_max: usize,
+            absorb: fn(&mut V, V),
+        ) {
             for (key, value) in other {
-                if own.len() < count_max {
-                    own.entry(key).or_insert(value);
+                if let Some(known) = own.get_mut(&key) {
+                    absorb(known, value);
+                } else if own.len() < count_max {
+                    own.insert(key, value);
                 }
             }
         }
-        fill(&mut self.patterns, other.patterns, CONTEXTS_MAX);
-        fill(&mut self.conflicts, other.conflicts, UPGRADES_MAX);
+        fill(&mut self.patterns, other.patterns, CONTEXTS_MAX, Pattern::absorb);
+        fill(&mut self.conflicts, other.conflicts, UPGRADES_MAX, Conflicts::absorb);
         self.warmed_up = self.warmed_up.max(other.warmed_up);
     }
 }
@@ -237,7 +281,7 @@ impl Model {
         let is_hazard = |upgrade| conflicts.get(&upgrade).is_some_and(Conflicts::is_hazard);
         let (pattern, blank) = (patterns.get(&context), Pattern::default());
         let (is_new, pattern) = (pattern.is_none(), pattern.unwrap_or(&blank));
-        let is_familiar = pattern.runs >= FAMILIAR_RUNS_MIN;
+        let is_familiar = pattern.is_familiar();
         let writes = if pattern.expects_write > 0 { pattern.writes } else { 0 };
         let mut prediction = Prediction {
             is_new,
@@ -264,6 +308,10 @@ impl Model {
             prediction.is_spread |= conflicts[&upgrade].is_spread();
         }
         prediction
+    }
+
+    pub fn is_familiar(&self, context: Context) -> bool {
+        self.knowledge.patterns.get(&context).is_some_and(Pattern::is_familiar)
     }
 
     pub fn is_warming_up(&self) -> bool {
@@ -431,6 +479,16 @@ mod tests {
             let Prediction { upgrades, patience, .. } = predict(&model);
             assert_eq!([upgrades[0].is_some(), !patience.is_zero()], [is_expected; 2]);
         }
+    }
+
+    #[test]
+    fn a_leader_that_has_run_a_statement_once_takes_up_what_another_knows_of_it() {
+        let (mut novice, mut expert) = (Model::default(), Model::default());
+        run(&mut novice, &[1]);
+        (1..100).for_each(|number| run(&mut expert, &[number, 0]));
+        let known = predict(&expert);
+        novice.knowledge.absorb(expert.knowledge);
+        assert_eq!(predict(&novice), known);
     }
 
     #[test]

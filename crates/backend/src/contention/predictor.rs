@@ -1,7 +1,8 @@
 //! One leader's model of its tenant's transactions, shared by all that are anchored there.
 //!
 //! It is read from the tenant's home when it is first needed, and stored there a while after it has
-//! changed. So it outlasts a rest, a failover and a move, and one partition learns from another.
+//! changed. So it outlasts a rest, a failover and a move. In a split tenant it is read again while
+//! unfamiliar statements come, since another partition may have run them all along.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -23,10 +24,15 @@ const QUIET_RUNS_MIN: u32 = 256;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// It doubles each time. The first ends before a leader that has had no more work rests.
 const STORE_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(16);
+/// What the other partitions have stored is asked for at most this often, and waited for this long.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+const REFRESH_MAX: Duration = Duration::from_millis(100);
 
 pub(crate) struct Predictor {
     pub(super) model: RwLock<Model>,
     loaded: OnceCell<()>,
+    /// Held during a refresh, so that those who come meanwhile learn from it too.
+    refresh_at: tokio::sync::Mutex<Moment>,
     quiet_runs: AtomicU32,
     sample_at_micros: AtomicU64,
     /// `None` while a task is waiting to store it.
@@ -43,9 +49,9 @@ pub(crate) struct Surroundings {
 
 impl Default for Predictor {
     fn default() -> Predictor {
-        let (model, loaded, quiet_runs, sample_at_micros) = Default::default();
+        let (model, loaded, refresh_at, quiet_runs, sample_at_micros) = Default::default();
         let store_delay = Mutex::new(Some(STORE_DELAY.start));
-        Predictor { model, loaded, quiet_runs, sample_at_micros, store_delay }
+        Predictor { model, loaded, refresh_at, quiet_runs, sample_at_micros, store_delay }
     }
 }
 
@@ -56,6 +62,15 @@ impl Predictor {
 
     pub(super) async fn load(&self, surroundings: &Surroundings) {
         self.loaded.get_or_init(|| self.absorb_stored(surroundings)).await;
+    }
+
+    /// Takes up what the leaders of the tenant's other partitions have learned.
+    pub(super) async fn refresh(&self, surroundings: &Surroundings) {
+        let (env, mut due) = (&surroundings.env, self.refresh_at.lock().await);
+        if env.now() >= *due {
+            _ = env.timeout(REFRESH_MAX, self.absorb_stored(surroundings)).await;
+            *due = env.now() + REFRESH_INTERVAL;
+        }
     }
 
     /// What cannot be read is learned again.

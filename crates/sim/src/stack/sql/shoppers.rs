@@ -100,6 +100,10 @@ impl Shopper<'_> {
     /// Returns the first value, if there is one.
     async fn run(&self, sql: &str) -> Option<i64> {
         self.fleet.outside.sleep(self.fleet.dice().spread(THINKING)).await;
+        self.run_now(sql).await
+    }
+
+    async fn run_now(&self, sql: &str) -> Option<i64> {
         let messages =
             self.client.simple_query(sql).await.unwrap_or_else(|it| panic!("{sql}: {it:?}"));
         messages.iter().find_map(|message| match message {
@@ -199,6 +203,53 @@ fn a_query_that_finds_all_its_rows_locks_them_in_order_and_holds_up_nobody_else(
         };
         join_all((0..SHOPPERS).map(practise)).await;
         shop.cross_baskets().await;
+    });
+}
+
+/// Every partition is kept awake by queries of another kind, so none starts afresh from what is stored.
+#[test]
+fn what_one_partition_has_learned_holds_for_a_checkout_that_begins_at_another() {
+    in_a_shop(0..2, |shop| async move {
+        shop.split().await;
+        let (first, second) = (shop.shopper().await, shop.shopper().await);
+        for _ in 0..60 {
+            first.check_out_at_once("0", async {}).await;
+            for product in 0..PRODUCTS {
+                second.run(&format!("BEGIN; SELECT sold FROM stock WHERE id = {product}")).await;
+                second.run_now("COMMIT").await;
+            }
+        }
+        let after = |millis| shop.fleet.outside.sleep(Duration::from_millis(millis));
+        for product in 1..PRODUCTS {
+            let late = async {
+                after(100).await;
+                second.check_out_at_once(&format!("{product},0"), async {}).await;
+            };
+            join(first.check_out_at_once("0", after(300)), late).await;
+        }
+    });
+}
+
+/// They are anchored at different partitions, and all ask every partition at the same instant.
+#[test]
+fn those_that_search_every_partition_and_then_add_a_row_take_turns() {
+    in_a_shop(0..2, |shop| async move {
+        const BEAT_MICROS: u64 = 50_000;
+        shop.split().await;
+        let outside = &shop.fleet.outside;
+        let order = async |product| {
+            let shopper = shop.shopper().await;
+            for _ in 0..100 {
+                shopper.run("BEGIN").await;
+                shopper.sold(product).await;
+                let past_micros = outside.now().0.as_micros() as u64 % BEAT_MICROS;
+                outside.sleep(Duration::from_micros(BEAT_MICROS - past_micros)).await;
+                let last = shopper.run_now("SELECT max(number) FROM orders").await.unwrap_or(0);
+                shopper.run(&format!("INSERT INTO orders VALUES ({}, 0)", last + 1)).await;
+                shopper.run("COMMIT").await;
+            }
+        };
+        join_all((0..3).map(order)).await;
     });
 }
 

@@ -6,13 +6,16 @@
 **Cause.** A leader read the tenant's stored predictions once, and again only before it stored news of its own. So a statement that was familiar
 at one partition could stay new at another for good. There it took the serial lock and no update locks, while elsewhere it took update locks and
 no serial lock, and neither kept the other out. A leader that had run it once also preferred that one run to all that was stored.
+And of two leaders that stored at once, the second wiped out what the first had learned.
 
 **Fix.** In a split tenant, a leader that meets an unfamiliar statement first reads what is stored, at most four times a second. Where it has
-seen too little itself, it adds that to what it knows. News is still stored only after 1 to 16 s, and for that long two partitions can disagree
+seen too little itself, it adds that to what it knows. The home stores predictions only over those that the leader has taken up, and otherwise the
+leader tries again. News is still stored only after 1 to 16 s, and for that long two partitions can disagree
 about a new kind of transaction.
 
 **Test.** `what_one_partition_has_learned_holds_for_a_checkout_that_begins_at_another`,
-`a_leader_that_has_run_a_statement_once_takes_up_what_another_knows_of_it`.
+`a_leader_that_has_run_a_statement_once_takes_up_what_another_knows_of_it`,
+`a_partition_does_not_store_its_predictions_over_those_that_it_has_not_seen`.
 
 **Cost.** Such a statement may wait for a round trip to the home, 100 ms at most, and again after the serial lock. Not measured. What is stored
-keeps its shape.
+keeps its shape; the request to store it also carries the former bytes.

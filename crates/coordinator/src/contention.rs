@@ -29,7 +29,7 @@ pub(crate) enum Ask {
     RenewSerialLock(Owner),
     FreeSerialLock(Owner),
     Predictions,
-    StorePredictions(ByteBuf),
+    StorePredictions { former: Option<ByteBuf>, bytes: ByteBuf },
 }
 
 impl Ask {
@@ -47,7 +47,9 @@ impl Ask {
                 reply(Ok(()))
             }
             Ask::Predictions => reply(leader.predictions().await),
-            Ask::StorePredictions(bytes) => reply(leader.store_predictions(bytes).await),
+            Ask::StorePredictions { former, bytes } => {
+                reply(leader.store_predictions(former, bytes).await)
+            }
         }
     }
 }
@@ -90,10 +92,19 @@ impl Coordinator {
         }
     }
 
-    pub async fn store_predictions(&self, leader: &Arc<Leader>, bytes: Vec<u8>) -> kv::Result<()> {
+    /// See [`Leader::store_predictions`].
+    pub async fn store_predictions(
+        &self,
+        leader: &Arc<Leader>,
+        former: Option<ByteBuf>,
+        bytes: Vec<u8>,
+    ) -> kv::Result<bool> {
+        let bytes = ByteBuf::from(bytes);
         match leader.layout().home() {
-            home if home == leader.partition() => leader.store_predictions(bytes.into()).await,
-            home => self.ask(home, &Request::Contention(Ask::StorePredictions(bytes.into()))).await,
+            home if home == leader.partition() => leader.store_predictions(former, bytes).await,
+            home => {
+                self.ask(home, &Request::Contention(Ask::StorePredictions { former, bytes })).await
+            }
         }
     }
 

@@ -17,10 +17,18 @@ impl Leader {
         row.map(|row| decode(&row)).transpose()
     }
 
-    pub async fn store_predictions(self: &Arc<Self>, predictions: ByteBuf) -> kv::Result<()> {
+    /// Returns whether it has stored them. It does not if `former` has been replaced meanwhile.
+    pub async fn store_predictions(
+        self: &Arc<Self>,
+        former: Option<ByteBuf>,
+        predictions: ByteBuf,
+    ) -> kv::Result<bool> {
         let mut transaction = self.begin(None)?;
-        transaction.lock_record::<ByteBuf>(IndexId::CONTENTION, &[]).await?;
+        let present = transaction.lock_record::<ByteBuf>(IndexId::CONTENTION, &[]).await?;
+        if present != former {
+            return Ok(false);
+        }
         transaction.put_record(IndexId::CONTENTION, &[], &predictions);
-        transaction.commit(None).await
+        transaction.commit(None).await.map(|()| true)
     }
 }

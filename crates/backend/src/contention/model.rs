@@ -211,7 +211,7 @@ fn expected_runs(before: u16, has_happened: bool) -> u16 {
 impl Conflicts {
     /// A sign of a hazard that only one of the two has seen is kept.
     fn absorb(&mut self, other: Conflicts) {
-        if self.runs < SINGLE_RUNS_MIN && self.runs < other.runs {
+        if self.runs < other.runs.min(SINGLE_RUNS_MIN) {
             let sorted_runs = self.sorted_runs.into_iter().chain(other.sorted_runs).min();
             let expects_spread = self.expects_spread.max(other.expects_spread);
             *self = Conflicts { sorted_runs, expects_spread, ..other };

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rookery_coordinator::Coordinator;
+use rookery_layout::Scheme;
 use rookery_runtime::{Moment, SharedEnv, format};
 use rookery_transaction::Leader;
 use tokio::sync::OnceCell;
@@ -24,6 +25,8 @@ const QUIET_RUNS_MIN: u32 = 256;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// It doubles each time. The first ends before a leader that has had no more work rests.
 const STORE_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(16);
+/// In each round one of the leaders that try succeeds.
+const STORE_ATTEMPTS_MAX: usize = Scheme::PARTITIONS_MAX;
 /// What the other partitions have stored is asked for at most this often, and waited for this long.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 const REFRESH_MAX: Duration = Duration::from_millis(100);
@@ -73,11 +76,15 @@ impl Predictor {
         }
     }
 
-    /// What cannot be read is learned again.
     async fn absorb_stored(&self, Surroundings { coordinator, leader, .. }: &Surroundings) {
-        if let Ok(Some(bytes)) = coordinator.predictions(leader).await
-            && let Ok(stored) = format::decode::<Knowledge>(&bytes)
-        {
+        if let Ok(Some(bytes)) = coordinator.predictions(leader).await {
+            self.absorb(&bytes);
+        }
+    }
+
+    /// What cannot be read is learned again.
+    fn absorb(&self, bytes: &[u8]) {
+        if let Ok(stored) = format::decode::<Knowledge>(bytes) {
             self.model.write().knowledge.absorb(stored);
         }
     }
@@ -109,12 +116,19 @@ impl Predictor {
         }
     }
 
-    /// Two leaders that do this at once may each leave out what the other has just learned.
+    /// Leaders whose clients began together do this at once. One that comes second takes up what the
+    /// first has stored and tries again, since neither may ever have news again.
     async fn store(self: Arc<Self>, delay: Duration, surroundings: Surroundings) {
-        surroundings.env.sleep(delay).await;
-        self.absorb_stored(&surroundings).await;
+        let Surroundings { env, coordinator, leader } = &surroundings;
+        env.sleep(delay).await;
         *self.store_delay.lock() = Some(STORE_DELAY.end.min(delay * 2));
-        let bytes = format::encode(&self.model.read().knowledge);
-        _ = surroundings.coordinator.store_predictions(&surroundings.leader, bytes).await;
+        for _ in 0..STORE_ATTEMPTS_MAX {
+            let Ok(former) = coordinator.predictions(leader).await else { return };
+            former.iter().for_each(|bytes| self.absorb(bytes));
+            let bytes = format::encode(&self.model.read().knowledge);
+            if coordinator.store_predictions(leader, former, bytes).await != Ok(false) {
+                return;
+            }
+        }
     }
 }

@@ -230,6 +230,20 @@ fn what_one_partition_has_learned_holds_for_a_checkout_that_begins_at_another() 
     });
 }
 
+#[test]
+fn a_partition_does_not_store_its_predictions_over_those_that_it_has_not_seen() {
+    in_a_shop(0..1, |shop| async move {
+        let (machine, home) = shop.fleet.leader_of(shop.stack.partitions(0)[0]).unwrap();
+        let race = shop.fleet.on(machine, |_| async move {
+            let former = home.predictions().await.unwrap();
+            let first = home.store_predictions(former.clone(), vec![1].into()).await;
+            let second = home.store_predictions(former, vec![2].into()).await;
+            (first, second, home.predictions().await)
+        });
+        assert_eq!(race.await.unwrap(), (Ok(true), Ok(false), Ok(Some(vec![1].into()))));
+    });
+}
+
 /// They are anchored at different partitions, and all ask every partition at the same instant.
 #[test]
 fn those_that_search_every_partition_and_then_add_a_row_take_turns() {
